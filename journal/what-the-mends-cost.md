@@ -18,10 +18,10 @@ A join costs the authority about 7% more, which is outside the earlier range. Co
 
 ## Connections at a start
 
-After a start of all three replicas, each asks the largest homes of every group for its chain, and those connections stay until they are idle. The lab relays all of a federation's
-connections in one process. With 80 servers and 2,400 groups that start together it reached its 20,000 open files and never began, where `b2366e5` began after 23 s.
+After a start of all three replicas, each asks the largest homes of every group for its chain. At first those connections stayed until they were idle. The lab relays all of a federation's
+connections in one process, so with 80 servers and 2,400 groups it reached its 20,000 open files and never began.
 
-My first guess was that homes greet every authority after a start. Slowing that fiftyfold changed nothing, and it was taken back. Most of the connections had carried one small request, which fits
-the questions about chains, but that was not confirmed by leaving them out. Closing each after its answer is the thing to try.
+My first guess was that homes greet every authority after a start. Slowing that fiftyfold changed nothing, and it was taken back. Each connection is now closed after its answer, and the lab begins after 13 s.
+The test is `no_connection_to_a_home_is_kept_once_it_has_been_asked`, which failed before.
 
 `slow-phones.toml` missed a deadline in nine runs of nine with debug builds on a busy machine, and held every gate in one run of a release build. That is not explained.

@@ -35,6 +35,7 @@ pub(crate) struct Running {
     pub handler: Option<Arc<dyn Handler>>,
     /// Dropped when the process ends.
     pub alive: watch::Sender<()>,
+    connections: Arc<Connections>,
 }
 
 /// One start of a node. Once it has ended it can reach neither the network nor the disk.
@@ -65,8 +66,9 @@ impl Node {
     pub fn start(&self, key: Option<ServerKey>) -> Host {
         self.kill();
         let (sender, alive) = watch::channel(());
-        *self.state.running.lock() = Some(Running { key, handler: None, alive: sender });
-        let (connections, progress) = Default::default();
+        let (connections, progress): (Arc<Connections>, _) = Default::default();
+        *self.state.running.lock() =
+            Some(Running { key, handler: None, alive: sender, connections: connections.clone() });
         let process = Arc::new(Process { node: self.clone(), key, alive, connections, progress });
         Host {
             net: process.clone(),
@@ -106,6 +108,12 @@ impl Node {
     /// Ends a pause.
     pub fn resume(&self) {
         self.world.0.links.send_if_modified(|links| links.paused.remove(self.address()));
+    }
+
+    /// Whether its process keeps a connection to `address`.
+    pub fn is_connected_to(&self, address: &str) -> bool {
+        let running = self.state.running.lock();
+        running.iter().any(|it| it.connections.lock().keys().any(|(to, _)| **to == *address))
     }
 
     /// Where the node listens.

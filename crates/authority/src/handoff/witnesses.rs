@@ -113,7 +113,10 @@ impl LocalTenure {
         let link = Link::new(hint, replica.host.net.clone(), replica.host.random.clone());
         let request = Request::Chain { group, known, last }.to_bytes();
         let call = link.errand(Route::Client, Lane::Live, request);
-        let (frame, _) = timeout(WITNESS_WAIT, call).await.ok()?.ok()?;
+        let answer = timeout(WITNESS_WAIT, call).await;
+        // Hundreds of servers may be asked, and most of them nothing more.
+        link.close(None);
+        let (frame, _) = answer.ok()?.ok()?;
         match Heard::from_prefixed(&frame)? {
             Heard::Client(Frame::Chain(part)) => {
                 replica.learn(group, &part);

@@ -136,3 +136,17 @@ fn commits_that_only_a_server_which_has_stood_down_has_are_kept() {
         assert_ne!(site.files_with(b"ONLY HERE"), []);
     });
 }
+
+#[test]
+fn no_connection_to_a_home_is_kept_once_it_has_been_asked() {
+    run(async {
+        let (scene, homes, _) = with_homes().await;
+        scene.first.crash_all();
+        scene.first.start_all().await;
+        sleep(seconds(5)).await;
+        for home in &homes {
+            let address = &home.config.replicas[0];
+            scene.first.each(|node| assert!(!node.is_connected_to(address), "to {address}"));
+        }
+    });
+}
