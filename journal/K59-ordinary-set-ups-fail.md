@@ -1,25 +1,26 @@
 # K59: Ordinary set-ups fail
 
-**Open. No fix has been tried.** Found by testers, models, with their scripts `operator/11`, `older/31` and `older/32`, and by the
-independent check.
+**Fixed.** Found by testers, models, with their scripts `operator/11`, `older/31` and `older/32`, and by the independent check. All three scripts pass.
+Only the first has a control.
 
-## How it shows
+| Set-up | Cause | Fix | Test, seen to fail without it |
+|---|---|---|---|
+| Behind stock nginx the page got no snapshot | nginx holds an open answer back | Answers carry `x-accel-buffering: no` | `a_tail_asks_a_reverse_proxy_not_to_hold_it_back`. The script runs nginx itself. |
+| Behind one TCP balancer, a frozen replica failed a third of all commands | Callers took one address for one replica, and kept to one connection | The server lists the address three times. `Hint::ways` gives each listing connections of its own, in clients, homes and a handoff's source. | `a_frozen_replica_behind_a_balancer_fails_no_join_write_or_handoff`. TypeScript: "a balancer's address gives one connection for each time that it is listed". |
+| Replicas whose names have only IPv6 addresses never met | `server init` wrote `listen = "0.0.0.0:…"` | For a name it writes `[::]`, which is bound for both families | The config's test of that advice. By hand, in a network of three such names, `status` exits 0 where it exited 3. |
+| The program advised adding two replicas to one, and then did not start | The number is part of a log's stamp | The advice is gone, and the refusal names both numbers and the way back | `a_server_of_one_replica_that_is_given_two_more_says_why_not_and_keeps_its_accounts` |
+| Idle replicas 300 ms apart elected without end | An idle log forgot the round trip, so its waits shrank below it | It measures the round trip until it rests | `replicas_that_are_300_ms_or_more_apart_keep_their_leader`: 60 seeds, up to 2 s apart |
+| systemd gave the unit up after five quick failures | Its default | `StartLimitIntervalSec=0` | None. It was not tried under systemd. |
 
-Idle replicas with a round trip of 300 ms go through about 20 terms in two minutes, on 3 seeds of 12. A server of one replica that is given
-two more, as the program advises, does not start: its log "belongs to another server, log or number of replicas".
+## Options
 
-## Cause
+- **Growing one replica to three** would be a new feature, so the set-up is refused. Its expected failure asked for growth, and the test above takes its place.
+- **Trying any single address three times**, in the caller, needs no word from the server. But it would triple the requests at a home of one replica just when that is slow. Not built.
+- **Stretching the waits by the quickest call ever** did nothing where the distance had grown since the start: 7 terms in two minutes, as before.
+- **Measuring for as long as calls are slow** kept far logs from resting, with 1,351 requests a minute where 122 are allowed. The preferred leader took the distance for a queue, and declined the log.
+  An idle replica now takes it whatever the queue.
 
-An idle log forgets the round trip, and so does not lengthen its waits. The number of replicas is part of a log's stamp, and nothing changes
-it.
+## What it costs
 
-## Expected failures
-
-- `replicas_that_are_300_ms_apart_keep_their_leader`, in `crates/server/tests/known/set_ups.rs`
-- `a_server_of_one_replica_keeps_its_accounts_when_two_are_added`, in `crates/server/tests/known/set_ups.rs`
-- `a_tail_asks_a_reverse_proxy_not_to_hold_it_back`, in `crates/net/tests/loopback/web.rs`
-
-Stock nginx holds an open answer back, so a page behind it gets no snapshot. The third test needs no nginx: it asks for the header `x-accel-buffering: no`. With a stand-in for the listener,
-nginx 1.22.1 passed an open answer on with that header, and held it without. Until it is sent, `proxy_buffering off` does the same.
-
-No test shows one balancer for three replicas, or names with only IPv6 addresses.
+Released clients still keep to one connection at a balancer. A read of history has a connection of its own, and waits 5 s if the balancer gives that to a frozen replica.
+A log too far apart to rest sends up to 24 pings a second.

@@ -72,3 +72,27 @@ test("the first hello has a key share for X25519, so that no server asks for ano
   // The extension `key_share` with one entry: group 0x001d, of 32 bytes.
   assert.match(hello.toString("hex"), /003300260024001d0020/);
 });
+
+test("a balancer's address gives one connection for each time that it is listed", async () => {
+  const sockets: Socket[] = [];
+  const listener = createServer((socket) => {
+    if (sockets.push(socket) === 3) for (const it of sockets) it.destroy();
+  }).listen(0, "127.0.0.1");
+  await once(listener, "listening");
+  const [balancer, transport] = [`127.0.0.1:${(listener.address() as AddressInfo).port}`, new PinnedTransport()];
+  const ways = transport.addresses({ server: "", addresses: [balancer, balancer, balancer] });
+  const call = { server: "", lane: "live", body: new Uint8Array(), signal: new AbortController().signal } as const;
+  await Promise.all(
+    ways.map((address) =>
+      assert.rejects(
+        transport
+          .call({ ...call, address })
+          [Symbol.asyncIterator]()
+          .next(),
+      ),
+    ),
+  );
+  for (const it of sockets) it.destroy();
+  listener.close();
+  assert.equal(sockets.length, 3);
+});

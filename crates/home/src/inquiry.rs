@@ -86,8 +86,7 @@ impl Home {
                 }
             };
             // A sibling's fellows are heard from all the time.
-            let watched =
-                sibling.map_or(hint.addresses.clone(), |it| vec![own.replicas[it].clone()]);
+            let watched = sibling.map_or(hint.ways(), |it| vec![own.replicas[it].clone()]);
             let (net, random) = (self.replica.host.net.clone(), self.replica.host.random.clone());
             let link = Link::starting_at(&hint, net, random, first);
             let ((done, answered), home) = (oneshot::channel(), self.clone());

@@ -38,9 +38,10 @@ impl Ways {
         let (own, hint) = (&*replica.config, &card.value.hint);
         let (owner, first) = ends_of_trunk(own, hint);
         let ranked = rotated(&own.replicas, owner).take_while(|(index, _)| *index != own.replica);
-        let all = ranked.chain(rotated(&hint.addresses, first));
+        let ways = hint.ways();
+        let all = ranked.chain(rotated(&ways, first));
         let addresses = Vec::from_iter(all.map(|(_, address)| address.as_str().into()));
-        let (net, siblings) = (replica.host.net.clone(), addresses.len() - hint.addresses.len());
+        let (net, siblings) = (replica.host.net.clone(), addresses.len() - ways.len());
         Self { net, home: own.key.public(), card: Arc::new(card), addresses, siblings }
     }
 

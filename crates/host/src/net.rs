@@ -53,7 +53,7 @@ pub enum Lane {
 pub struct Call {
     /// The key that the other end must prove before anything is sent.
     pub server: ServerKey,
-    /// `host:port`.
+    /// `host:port`. A `#` and a number after it only keep connections apart.
     pub address: Arc<str>,
     /// Which connection carries the call.
     pub lane: Lane,

@@ -91,8 +91,7 @@ impl Link {
         random: Arc<dyn Random>,
         preferred: usize,
     ) -> Self {
-        let addresses = server.addresses.iter().take(ADDRESSES_MAX);
-        let addresses: Vec<_> = addresses.map(|address| address.as_str().into()).collect();
+        let addresses = Vec::from_iter(server.ways().into_iter().map(Arc::from));
         let preferred = preferred % addresses.len().max(1);
         let health = Mutex::new(Health { preferred, ..Health::default() });
         let deserted = addresses.iter().map(|_| watch::Sender::new(())).collect();
@@ -114,7 +113,7 @@ impl Link {
     /// Whether this link was made from `hint`.
     pub fn is_to(&self, hint: &Hint) -> bool {
         let ours = self.addresses.iter().map(|address| &**address);
-        self.server == hint.server && ours.eq(hint.addresses.iter().map(String::as_str))
+        self.server == hint.server && ours.eq(hint.ways().iter().map(String::as_str))
     }
 
     /// How many requests have been sent, counting each replica asked.

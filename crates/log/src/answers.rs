@@ -186,6 +186,7 @@ fn would_lead(replica: &Replica) -> bool {
         && state.is_caught_up()
         && !state.has_resigned()
         && !state.delays.is_late()
-        && state.delays.lag() < HEARTBEAT
+        // An idle log can rest only under its preferred leader, and adds nothing to its queues.
+        && (state.is_idle() || state.delays.lag() < HEARTBEAT)
         && state.checkpoint_error.is_none()
 }

@@ -68,14 +68,25 @@ pub enum OpenError {
         /// The version found.
         version: u32,
     },
-    /// The files were made for another key, log number or number of replicas.
-    #[error(
-        "{} belongs to another server, log or number of replicas; check the configuration",
-        directory.display()
-    )]
+    /// The files were made for another key or log number.
+    #[error("{} belongs to another server or log; check the configuration", directory.display())]
     Foreign {
         /// The log's directory.
         directory: PathBuf,
+    },
+    /// The files were made for another number of replicas.
+    #[error(
+        "a server's number of replicas cannot change, and that of {} was first started with {first} \
+        and now has {now}; put the configuration back",
+        directory.display()
+    )]
+    Resized {
+        /// The log's directory.
+        directory: PathBuf,
+        /// The number in its files.
+        first: u8,
+        /// The number in the configuration.
+        now: u8,
     },
     /// The machine's checkpoint comes from a log that has nothing in common with this one.
     #[error(

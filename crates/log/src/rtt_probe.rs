@@ -10,7 +10,7 @@ use futures::future::select_ok;
 use tokio::time::{Instant, sleep_until};
 
 use crate::replica::Replica;
-use crate::timing::{REST, ROUND_TRIP_MAX};
+use crate::timing::ROUND_TRIP_MAX;
 use crate::wire::Request;
 
 const EVERY: Duration = Duration::from_millis(250);
@@ -33,8 +33,10 @@ pub async fn run(replica: Arc<Replica>) {
     }
 }
 
-/// Nobody waits for an idle log, and a machine that runs late has no time for more calls.
+/// Nobody waits for a log at rest, and a machine that runs late has no time for more calls. An idle
+/// log that does not rest still needs waits that fit the round trip, or it would go on electing.
 fn is_worth_asking(replica: &Replica) -> bool {
     let state = replica.state.lock();
-    state.wanted_at.elapsed() < REST + ROUND_TRIP_MAX && !state.delays.is_late()
+    let rests = state.is_idle() && state.contact_at > Some(Instant::now());
+    !rests && !state.delays.is_late()
 }

@@ -89,8 +89,8 @@ pub(crate) async fn connect(
     options: &NetOptions,
 ) -> Result<(SendRequest<Bytes>, Connection<SharedSession>, SharedSession, Place), NetError> {
     let is_replica = target.is_replica;
-    let (found, _) =
-        step((path, options), options.resolver.find(&target.address, is_replica)).await?;
+    let name = target.address.split_once('#').map_or(&*target.address, |(name, _)| name);
+    let (found, _) = step((path, options), options.resolver.find(name, is_replica)).await?;
     let allow_private = options.allow_private_addresses || is_replica;
     let candidates = address::allowed(found, allow_private, options.allow_loopback)?;
     let dialling = dial_any(candidates, target.lane, is_replica, options);

@@ -23,6 +23,10 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = socket_for(address)?;
     socket.set_reuseaddr(true)?;
+    if address.is_ipv6() {
+        // Whether `[::]` also takes IPv4 is otherwise a setting of the host.
+        rustix::net::sockopt::set_ipv6_v6only(&socket, false)?;
+    }
     // A connection that waits in the backlog inherits this when it arrives, not when it is taken.
     socket.set_nodelay(true)?;
     socket.bind(address)?;
@@ -99,5 +103,13 @@ mod tests {
         let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
         let _caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         assert!(listener.accept().await.unwrap().0.nodelay().unwrap());
+    }
+
+    #[tokio::test]
+    async fn a_listener_on_every_ipv6_interface_takes_ipv4_too() {
+        let listener = listen(([0u16; 8], 0).into()).unwrap();
+        let port = listener.local_addr().unwrap().port();
+        let caller = TcpStream::connect(("127.0.0.1", port)).await.unwrap();
+        assert_eq!(listener.accept().await.unwrap().1.port(), caller.local_addr().unwrap().port());
     }
 }

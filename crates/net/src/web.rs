@@ -244,6 +244,8 @@ impl Site {
                     .chain(failure);
                 response
                     .header(header::CONTENT_TYPE, "application/octet-stream")
+                    // Or nginx holds a tail's frames back until they fill its buffer.
+                    .header("x-accel-buffering", "no")
                     .body(StreamBody::new(frames.boxed()))
             }
         }

@@ -40,6 +40,17 @@ impl Hint {
         };
         (1..=ADDRESSES_MAX).contains(&self.addresses.len()) && self.addresses.iter().all(sane)
     }
+
+    /// The addresses as a caller uses them. A balancer's is listed once for each replica behind it,
+    /// and each repeat gets `#` and its index, so that it has connections of its own.
+    pub fn ways(&self) -> Vec<String> {
+        let way =
+            |(index, address): (usize, &String)| match self.addresses[..index].contains(address) {
+                true => format!("{address}#{index}"),
+                false => address.clone(),
+            };
+        self.addresses.iter().take(ADDRESSES_MAX).enumerate().map(way).collect()
+    }
 }
 
 impl fmt::Display for Hint {

@@ -26,8 +26,9 @@ interface Connection {
 export class PinnedTransport implements Transport {
   private readonly connections = new Map<string, Connection>();
 
-  addresses(server: Server): readonly string[] {
-    return server.addresses ?? [];
+  /** A balancer's is listed once for each replica behind it. Each repeat is marked, so that it has connections of its own. */
+  addresses({ addresses = [] }: Server): readonly string[] {
+    return addresses.map((address, index) => (addresses.indexOf(address) < index ? `${address}#${index}` : address));
   }
 
   async *call(call: Call): AsyncIterable<Uint8Array> {
@@ -103,7 +104,7 @@ export class PinnedTransport implements Transport {
 function ignore(): void {}
 
 async function connect({ server, address, lane, connected }: Call, closing: AbortController) {
-  const target = splitAddress(address);
+  const target = splitAddress(address.replace(/#\d+$/, ""));
   if (!target) throw new Error("the address is not host:port");
   const [{ signal }, servername, began] = [closing, `${lane}.invalid`, performance.now()];
   const limit = setTimeout(() => closing.abort(), CONNECT_LIMIT_MS);

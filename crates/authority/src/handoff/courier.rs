@@ -15,7 +15,7 @@ use futures::stream::FuturesUnordered;
 use guildhall_flow::{CALL_LIMIT, RETRY_MAX, Rtt};
 use guildhall_host::{Call, Expected, Frames, Lane, Route};
 use guildhall_machine::TenureId;
-use guildhall_protocol::limits::{ADDRESSES_MAX, FRAME_BYTES_MAX};
+use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{Frame, HandoffOutcome, Hint, Problem, PublicKey};
 use guildhall_replica::Replica;
 use guildhall_replica::peer::{Fragment, Heard, PeerFrame, PeerRequest};
@@ -79,8 +79,7 @@ pub struct Courier {
 
 impl Courier {
     pub fn new(replica: Arc<Replica>, target: &Hint, names: (TenureId, u64)) -> Self {
-        let addresses = target.addresses.iter().take(ADDRESSES_MAX);
-        let addresses: Vec<Arc<str>> = addresses.map(|address| address.as_str().into()).collect();
+        let addresses = Vec::from_iter(target.ways().into_iter().map(Arc::from));
         Self {
             dealt: (replica.host.random.below(addresses.len() as u64) as usize).into(),
             number: ((replica.config.replica as u64) << 56 | replica.host.random.below(1 << 55))

@@ -167,7 +167,8 @@ async fn found(
 
 fn show(output: Output, Visit { group, snapshot, .. }: &Visit) -> Outcome {
     let chain = group.chain().expect("a snapshot is verified by a chain");
-    let card = group.card();
+    let mut card = group.card();
+    card.iter_mut().for_each(|card| card.hint.addresses.dedup());
     let mut lines = vec![format!("Group  {}", group.id()), format!("Owner  {}", chain.owner())];
     lines.extend(card.iter().map(|card| format!("Server {} {}", quoted(&card.name), card.hint)));
     lines.extend(chain.tenures().iter().map(|tenure| {

@@ -130,8 +130,8 @@ impl Config {
             return Err(format!("a server has one [[replica]] or three, not {count}"));
         }
         if count == 1 && (self.allow.groups != Who::Nobody || self.allow.handoffs != Who::Nobody) {
-            return Err("a server of one replica is a home only: add two more, or set `groups` \
-                and `handoffs` to \"nobody\""
+            return Err("a server of one replica is a home only, and cannot grow: set `groups` \
+                and `handoffs` to \"nobody\", and make a second server of three for groups"
                 .into());
         }
         let mut seen = BTreeSet::new();
@@ -229,9 +229,14 @@ impl Config {
         }
     }
 
-    /// What members give to `register`, `group create` and `handoff`.
+    /// What members give to `register`, `group create` and `handoff`. One address for all replicas
+    /// is a balancer's, and is listed for each, so that callers try another connection if one fails.
     pub fn hint(&self, server: PublicKey) -> Hint {
-        Hint { server, addresses: self.public().iter().map(ToString::to_string).collect() }
+        let addresses = match self.public()[..] {
+            [only] => vec![only; self.replicas.len()],
+            _ => self.public(),
+        };
+        Hint { server, addresses: addresses.iter().map(ToString::to_string).collect() }
     }
 
     /// Whether only this machine can reach the server. A public address on a loopback listener

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt::{self, Display};
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, SocketAddrV4};
 use std::str::FromStr;
 
 use guildhall_protocol::{Hint, PublicKey};
@@ -35,9 +35,10 @@ impl Address {
         SocketAddr::new(ip, port.expect("an address has a port"))
     }
 
-    /// A listener for every interface of its family.
+    /// A listener for every interface. A name may lead to either family, and `[::]` takes both.
     pub fn on_any_interface(&self) -> SocketAddr {
-        self.on(if self.0.starts_with('[') { [0u16; 8].into() } else { [0u8; 4].into() })
+        let is_ipv4 = self.0.parse::<SocketAddrV4>().is_ok();
+        self.on(if is_ipv4 { [0u8; 4].into() } else { [0u16; 8].into() })
     }
 }
 

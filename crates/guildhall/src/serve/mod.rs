@@ -201,7 +201,11 @@ fn host(config: &Config, replica: usize, identity: Identity) -> Outcome<Host> {
     let host = guildhall_net::system_host(options);
     let replicas =
         config.replicas.iter().map(|replica| replica.address.0.to_string().into()).collect();
-    Ok(Host { net: Arc::new(OwnCalls { public, replicas, inside, outside: host.net }), ..host })
+    let (server, public) = (public.server.0, public.ways());
+    Ok(Host {
+        net: Arc::new(OwnCalls { server, public, replicas, inside, outside: host.net }),
+        ..host
+    })
 }
 
 fn server_config(config: &Config, replica: usize, key: SecretKey) -> guildhall_server::Config {

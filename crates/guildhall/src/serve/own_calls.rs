@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use guildhall_host::{Call, Expected, Net, NetError, Reply, Route, ServerKey};
-use guildhall_protocol::Hint;
 
 /// Sends those calls to the replicas' own addresses. The public ones may be private addresses,
 /// which the server refuses to call, or lead to a gateway that does not turn traffic back inside.
 pub struct OwnCalls {
-    /// The server's key and public addresses.
-    pub public: Hint,
+    /// The server's key.
+    pub server: ServerKey,
+    /// The ways to its public addresses.
+    pub public: Vec<String>,
     /// The configured address of each replica.
     pub replicas: Vec<Arc<str>>,
     /// May call private addresses, and is given none but those of `replicas`.
@@ -23,7 +24,7 @@ pub struct OwnCalls {
 impl OwnCalls {
     /// A caller that tries each public address in turn then tries each replica in turn.
     fn replica_at(&self, public: &str) -> &Arc<str> {
-        let index = self.public.addresses.iter().position(|address| address == public);
+        let index = self.public.iter().position(|address| address == public);
         &self.replicas[index.unwrap_or(0) % self.replicas.len()]
     }
 }
@@ -32,14 +33,14 @@ impl OwnCalls {
 #[deny(clippy::missing_trait_methods)]
 impl Net for OwnCalls {
     fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
-        if call.server != self.public.server.0 || call.route == Route::Replica {
+        if call.server != self.server || call.route == Route::Replica {
             return self.outside.call(call);
         }
         self.inside.call(Call { address: self.replica_at(&call.address).clone(), ..call })
     }
 
     fn call_wide(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
-        match call.server == self.public.server.0 {
+        match call.server == self.server {
             true => self.call(call),
             false => self.outside.call_wide(call),
         }
@@ -54,7 +55,7 @@ impl Net for OwnCalls {
     }
 
     fn progress(&self, address: &str) -> u64 {
-        let is_own = self.public.addresses.iter().any(|own| own == address);
+        let is_own = self.public.iter().any(|own| own == address);
         let inside = is_own.then(|| self.inside.progress(self.replica_at(address)));
         self.outside.progress(address) + inside.unwrap_or(0)
     }
@@ -64,7 +65,7 @@ impl Net for OwnCalls {
     }
 
     fn warm(&self, server: ServerKey, address: &str, expected: Expected) {
-        if server != self.public.server.0 {
+        if server != self.server {
             self.outside.warm(server, address, expected);
         }
     }

@@ -1,5 +1,6 @@
 //! The built program, run as a user would run it, against real server processes.
 
+mod balancer;
 mod demo;
 mod exit_codes;
 mod fixture;

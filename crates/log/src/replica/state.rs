@@ -64,6 +64,11 @@ impl State {
         self.gate.stage() == Stage::Open && !self.refilling
     }
 
+    /// Nothing has been wanted of the log for longer than a call can take.
+    pub fn is_idle(&self) -> bool {
+        self.wanted_at.elapsed() >= timing::REST + timing::ROUND_TRIP_MAX
+    }
+
     pub fn has_resigned(&self) -> bool {
         self.resigned_until.is_some_and(|until| Instant::now() < until)
     }

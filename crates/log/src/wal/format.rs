@@ -96,7 +96,7 @@ pub struct Owner {
 
 impl Owner {
     pub fn admits(self, opener: Self) -> bool {
-        self.replicas == opener.replicas && (self.log.is_none() || self.log == opener.log)
+        self.log.is_none() || self.log == opener.log
     }
 }
 

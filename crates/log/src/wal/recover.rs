@@ -134,6 +134,10 @@ impl Files {
         if !index.owner.admits(self.owner) {
             return Err(OpenError::Foreign { directory: self.directory.clone() });
         }
+        let (first, now) = (index.owner.replicas, self.owner.replicas);
+        if first != now {
+            return Err(OpenError::Resized { directory: self.directory.clone(), first, now });
+        }
         // Format 1 and a seed name no replica, so they belong to the first that opens them.
         (self.stamp, self.index) =
             match format::version(&bytes) == Some(1) || index.owner.log.is_none() {

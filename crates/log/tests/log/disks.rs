@@ -113,11 +113,13 @@ fn files_of_a_newer_release_or_another_log_are_refused_and_left_alone() {
             assert!(matches!(opened, Err(OpenError::NewerFormat { version: 4, .. })), "{opened:?}");
             assert!(cluster.node(0).disk().image() == newer);
         }
-        for (replicas, number) in [(3, 1), (1, 0)] {
+        let open_as = async |replicas, number| {
             let other = Cluster::new(1, replicas, number);
             other.node(0).disk().restore(&image);
-            assert!(matches!(other.try_start(0).await, Err(OpenError::Foreign { .. })));
-        }
+            other.try_start(0).await
+        };
+        assert!(matches!(open_as(3, 1).await, Err(OpenError::Foreign { .. })));
+        assert!(matches!(open_as(1, 0).await, Err(OpenError::Resized { first: 3, now: 1, .. })));
     });
 }
 

@@ -54,7 +54,6 @@ async fn plain_http_serves_files_and_the_client_route_only() {
 
 /// Unless an answer has this header, stock nginx holds it back until a buffer is full or it ends.
 #[tokio::test]
-#[should_panic(expected = "K59: an open answer does not ask a proxy to pass it on at once")]
 async fn a_tail_asks_a_reverse_proxy_not_to_hold_it_back() {
     let server = start(WebOptions::default());
     let (mut socket, mut head) =
@@ -63,10 +62,7 @@ async fn a_tail_asks_a_reverse_proxy_not_to_hold_it_back() {
         head.push(soon(socket.read_u8()).await.unwrap().into());
     }
     assert!(head.contains("200 OK"), "{head}");
-    assert!(
-        head.contains("x-accel-buffering: no"),
-        "K59: an open answer does not ask a proxy to pass it on at once: {head}"
-    );
+    assert!(head.contains("x-accel-buffering: no"), "{head}");
 }
 
 #[tokio::test]

@@ -24,7 +24,6 @@ mod leftovers;
 mod long_handoffs;
 mod lost_replicas;
 mod renewals;
-mod set_ups;
 mod snapshots;
 mod sockets;
 mod stage;

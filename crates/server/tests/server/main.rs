@@ -52,6 +52,7 @@ mod rival_branches;
 mod rival_homes;
 mod sealed_history;
 mod sent_again;
+mod set_ups;
 mod shared_pages;
 mod sick_disks;
 mod slow_copies;
