@@ -1,20 +1,54 @@
 # K60: An order to hand off never ends
 
-**Open. No fix has been tried.** Found by a model that read the journal and the manual.
+**Partly open.** Found by a model that read the journal and the manual.
 
-## How it shows
+## How it showed
 
 The owner's handoff to one server fails, and the group then goes to a second. An hour later the source offers the old order again. Its
 target is honest, takes the group, and gives a member a receipt for a position and tenure at which the true authority has another commit.
-The test's source is the unchanged server, put back to a moment at which it held the order.
+
+`guildhall handoff GROUP` with the present server printed "Copying the history", and signed a real order for that server, only to ask whether a handoff was under way.
 
 ## Cause
 
-An `Order` names the chain's last record, a tenure and a server, but no time. Nothing of the owner's outranks it, so the target cannot tell
-it from a fresh one.
+An `Order` names the chain's last record, a tenure and a server, but no time. It cannot gain one: it is part of the chain, which released readers must verify.
+And all that the target knew of the owner's will came through the source.
 
-## Expected failures
+## Fix
 
-- `the_order_of_a_failed_handoff_is_of_no_use_an_hour_after_the_next`, in `crates/server/tests/known/former_authorities.rs`
+The owner sends the target [a mandate](the-owners-mandate.md), past the source. The target accepts no offer without one, for that attempt and of the last 300 s.
 
-A dishonest target could ignore any end of an order, so a reader would also need a later word of the owner.
+That leaves a source which makes its offer in time, gets the promise, and keeps the seals. So the owner's client withdraws the mandate when it is told of a failure, and
+the target drops the copy. If the owner has stopped waiting or cannot reach it, the target asks the mandate's homes for the chain until one shows that the group has gone on without it.
+A change of owner counts as that too, which it did not before.
+
+The question whether a handoff is under way now bears an order for the key `ZERO`, under which no signature holds. The command says only "Nothing to hand off".
+
+## Tests
+
+In `crates/server/tests/server/mandates.rs`, each seen to fail with its part of the fix taken out:
+
+- `the_order_of_a_failed_handoff_is_of_no_use_an_hour_after_the_next`
+- `a_mandate_is_good_for_its_attempt_and_its_time_until_it_is_withdrawn`
+- `a_target_drops_a_promised_copy_once_the_owner_is_told_that_it_has_failed`
+- `a_target_drops_a_promised_copy_once_a_home_shows_that_the_group_has_gone_elsewhere`
+- `a_move_to_the_present_server_sends_no_order_that_could_be_carried_out`
+
+`a_handoff_to_the_present_server_says_only_that_there_is_nothing_to_do`, in `crates/guildhall/tests/cli/governance.rs`, checks the command's words. No tester's script shows this bug.
+
+## What remains
+
+Both expected failures are in `crates/server/tests/known/former_authorities.rs`.
+
+**An honest target that has promised, and hears from nobody but the source**
+(`a_promise_is_of_no_use_an_hour_after_the_next_handoff_although_nobody_tells_its_target`). In one world an honest source released the group on the promise, the link failed for an
+hour, and the owner is away. In the other the source aborted, handed the group elsewhere, and an hour later signs the seals with the old date. The target gets the same bytes at the same times.
+If it refuses, the first group is never served again, since its source cannot take it back. It also holds for a source that finishes within seconds of the other handoff, before the homes are asked.
+
+That argument needs the owner to be silent. An owner who stopped waiting and later orders another handoff could withdraw the first mandate then, if the client stored it. That was not built, for lack of time.
+Nor does a target wait for the homes before it activates, which would put their round trip into the pause.
+
+**A target that lies too**, or runs 0.3.0 (`a_member_takes_no_branch_that_a_source_and_a_target_sign_from_a_failed_order`). A member has been away since before the order, and reaches only those two.
+In one world the handoff succeeded and the owner has been away since. In the other it failed, and the two sign the record later. Every signature of the owner's that the member can be shown exists in both.
+A word of the owner after the activation would tell them apart, but the group would then be unserved until the owner came back, and no stored chain has one. The source needs no order for this harm: it can as well go on
+with its own tenure ([K61](K61-a-former-authority-gives-receipts.md)).

@@ -12,7 +12,7 @@ import { must, run } from "../program.js";
 import { marksIn } from "../record.js";
 import { message } from "../user.js";
 import { Liar } from "./liar.js";
-import { Spy, signAsk } from "./spy.js";
+import { mandate, Spy, signAsk } from "./spy.js";
 import type { Stage } from "./stage.js";
 import { STALLS } from "./tricks.js";
 import { bare, frameOf, Request, versioned } from "./wire.js";
@@ -274,6 +274,9 @@ async function orders({ root, den, dice, note }: Stage): Promise<void> {
 
   for (const replica of target.replicas) replica.start();
   await Promise.all(target.replicas.map((replica) => replica.serving()));
+  // So that only the source stands in the way.
+  for (const founder of [held, passed])
+    for (const attempt of [1n, 2n, 3n]) await mandate(liar.mock, founder, target.hint, attempt);
   const copies = liar.requests.filter(isOrder);
   for (const request of [...copies.map(bare), first]) await spy.pass(0, request);
   const trial = async (setting: string, founder: Founder, told: number) => {

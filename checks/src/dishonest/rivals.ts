@@ -14,7 +14,7 @@ import { OneDoor } from "./kept-history.js";
 import { Liar } from "./liar.js";
 import { type Lodger, libraryLodger, shellLodger, shown } from "./lodgers.js";
 import { lodge, say } from "./nosy-home.js";
-import { Spy, signAsk } from "./spy.js";
+import { mandate, Spy, signAsk } from "./spy.js";
 import { type Stage, shownIn } from "./stage.js";
 import type { Trick } from "./tricks.js";
 import { bare, type Frame, frameOf, Peer, Request, successionOf, versioned } from "./wire.js";
@@ -124,6 +124,8 @@ async function keptOrder(stage: Stage): Promise<void> {
   const numbered = await order(null);
   const [verdict] = numbered.kind === "Verdicts" ? numbered.value.value.verdicts : [];
   if (verdict?.kind !== "Attempt") throw new Error("the authority named no attempt");
+  // An honest target would need this from the owner.
+  await mandate(liar.mock, founder, lair.hint, verdict.value);
   // The handoff goes on if the call is given up.
   await order(verdict.value).catch(() => {});
   const usurper = founder.at(source.hint);
@@ -179,6 +181,7 @@ async function twoReleases(stage: Stage): Promise<void> {
     source: parseHint(source.hint),
   } as const;
   const atTarget = new Spy(liar.mock, parseHint(keep.hint).addresses[0] ?? "", founder.id, []);
+  await mandate(liar.mock, founder, keep.hint, offer.attempt);
   const succession = successionOf(Buffer.from(await atTarget.first("server", versioned(Peer, offer)), "hex"));
   const dead = [
     ...records,

@@ -1,13 +1,26 @@
 // A server that asks an authority, on a trunk of its own, for everything in everybody's name.
 
-import { randomBytes } from "node:crypto";
-import { hash, type SecretKey } from "guildhall";
+import { createHash, randomBytes } from "node:crypto";
+import { hash, parseHint, type SecretKey } from "guildhall";
+import { encode, fixed, struct, u8 } from "../../../clients/typescript/dist/wire/bcs.js";
+import type { Founder } from "../founder.js";
 import type { Note } from "../record.js";
 import { marksIn, now } from "../record.js";
 import { Dictionary } from "./dictionary.js";
 import type { Shown } from "./liar.js";
 import type { Mock, Route } from "./mock.js";
-import { type Batch, type Change, type Down, downOf, type Held, Request, splitSlots, Up, versioned } from "./wire.js";
+import {
+  type Batch,
+  type Change,
+  type Down,
+  downOf,
+  type Held,
+  Mandate,
+  Request,
+  splitSlots,
+  Up,
+  versioned,
+} from "./wire.js";
 
 const CALL_LIMIT_MS = 3000;
 
@@ -22,6 +35,19 @@ export function signAsk(
   const [nonce, expires] = [randomBytes(16).toString("hex"), Math.floor(Date.now() / 1000) + 120];
   const ask = { tenure: 0, record: to.via ? null : to.group, ...to, user: user.public, nonce, expires, operation };
   return versioned(Request, { kind: "Ask", value: user.signed(hash.ask, ask) });
+}
+
+/** The owner lets `target` take that attempt, as their program does beside an order. */
+export async function mandate(mock: Mock, founder: Founder, target: string, attempt: bigint): Promise<void> {
+  const [REQUEST, TAG] = [11, 36];
+  const { server, addresses } = parseHint(target);
+  const { records } = await founder.seenBy(founder.key).locate();
+  const value = { server, group: founder.id, records, attempt, terms: "010000" };
+  const digest = createHash("sha256").update(Uint8Array.of(TAG)).update(encode(Mandate, value)).digest("hex");
+  const request = { variant: REQUEST, value, signature: founder.key.sign(digest) };
+  const body = versioned(struct({ variant: u8, value: Mandate, signature: fixed(64) }), request);
+  const answer = await new Spy(mock, addresses[0] ?? "", founder.id, []).send(body);
+  if (answer !== "06") throw new Error(`the mandate was answered with ${answer}`);
 }
 
 export class Spy {

@@ -96,7 +96,7 @@ impl Client {
         Content::Create { name: name.into(), history, profile: self.profile() }
     }
 
-    async fn call(&self, link: &Link, request: &Request) -> Result<Frame, Error> {
+    pub(crate) async fn call(&self, link: &Link, request: &Request) -> Result<Frame, Error> {
         let (time_limit, outage_limit) = (self.options().time_limit, self.options().outage_limit);
         let (began, body) = (Instant::now(), request.to_bytes());
         let mut failures = 0;

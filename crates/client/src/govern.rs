@@ -7,13 +7,17 @@ use futures::FutureExt;
 use guildhall_protocol::limits::CHAIN_RECORDS_MAX;
 use guildhall_protocol::verify::{Lie, Receipt, Verifier};
 use guildhall_protocol::{
-    Ask, Chain, Content, Endorsement, Frame, Hint, Operation, Order, PublicKey, Refusal, Request,
-    Signed, StreamId, Tenure, Verdict,
+    Ask, Chain, Content, Endorsement, Frame, HandoffOutcome, Hint, Operation, Order, PublicKey,
+    Refusal, Request, Signed, StreamId, Tenure, Terms, Verdict,
 };
 
 use crate::ask::{Asker, is_about_time};
+use crate::mandate::Mandated;
 use crate::question::{Question, Routing, Setback};
 use crate::{Error, Group};
+
+/// No signature holds under this key, so an order that names it can never become a record.
+const NOBODY: PublicKey = PublicKey::ZERO;
 
 /// Follows redirects until a tenure's own server knows of no later one.
 struct Locate;
@@ -46,21 +50,21 @@ impl Question for Locate {
     }
 }
 
-/// Has no answer of its own: it ends in a refusal, or when its tenure does.
+/// With no `attempt` it begins nothing, and is answered with the number to name. With one it has no
+/// answer of its own: it ends in a refusal, or when its tenure does.
 struct HandOff<'a> {
     order: Signed<Order>,
     target: &'a Hint,
-    /// Once the authority has named it, it stays: every request is for the one attempt.
     attempt: Option<u64>,
     asker: Asker,
 }
 
 impl Question for HandOff<'_> {
     type Sent = Ask;
-    type Answer = std::convert::Infallible;
+    type Answer = u64;
 
     fn routing(&self) -> Routing {
-        Routing::Patient
+        if self.order.value.server == NOBODY { Routing::Direct } else { Routing::Patient }
     }
 
     fn request(
@@ -82,48 +86,30 @@ impl Question for HandOff<'_> {
         verifier: Verifier<'_>,
         ask: Ask,
         frame: Frame,
-    ) -> Result<Self::Answer, Setback> {
-        if let (Operation::HandOff { attempt: None, .. }, Frame::Verdicts(signed)) =
-            (&ask.operation, &frame)
+    ) -> Result<u64, Setback> {
+        if let (None, Frame::Verdicts(signed)) = (self.attempt, &frame)
             && let (Verdict::Attempt(attempt), time) = verifier.verdict(&ask, signed)?
         {
             group.knowledge().set_time(time);
-            self.attempt.get_or_insert(attempt);
-            return Err(Setback::Again);
+            return Ok(attempt);
         }
         Err(self.asker.other(group, verifier, &ask, frame))
     }
 }
 
-/// An order that names no attempt, and so begins none. It is refused while the group is leaving.
-struct Stay<'a>(HandOff<'a>);
+/// What the owner asks for, beside the target.
+#[derive(Clone, Copy, PartialEq)]
+enum Wish {
+    NewTenure,
+    Move,
+    MoveDespiteLoss,
+}
 
-impl Question for Stay<'_> {
-    type Sent = Ask;
-    type Answer = ();
-
-    fn routing(&self) -> Routing {
-        Routing::Direct
-    }
-
-    fn request(
-        &mut self,
-        group: &Group,
-        tenure: u32,
-        via: Option<PublicKey>,
-    ) -> Result<(Request, Ask), Error> {
-        self.0.request(group, tenure, via)
-    }
-
-    fn check(
-        &mut self,
-        group: &Group,
-        verifier: Verifier<'_>,
-        ask: Ask,
-        frame: Frame,
-    ) -> Result<(), Setback> {
-        let Err(setback) = self.0.check(group, verifier, ask, frame);
-        self.0.attempt.take().map(drop).ok_or(setback)
+/// Whether `error` is the authority's signed word that an order has come to nothing.
+fn is_verdict(error: &Error) -> bool {
+    match error {
+        Error::Refused(refusal) => !is_about_time(*refusal),
+        _ => matches!(error, Error::HandoffFailed(_)),
     }
 }
 
@@ -140,27 +126,40 @@ impl Group {
     /// As the owner, hands the group to `target`. Returns once the new tenure serves, which takes
     /// as long as copying the history does. The homes that this client knows of are then told.
     ///
+    /// The client must reach `target`, which takes no copy that lacks a commit that this client has
+    /// verified. The handoff then fails with [`HandoffOutcome::CopyFailed`].
+    ///
     /// If `target` governs already, this renews its tenure key. So to wait again for a handoff that
     /// may have ended, use [`Self::move_to`].
     pub async fn hand_off(&self, target: &Hint) -> Result<Tenure, Error> {
-        self.order(target, true).await
+        self.order(target, Wish::NewTenure).await
     }
 
     /// As [`Self::hand_off`], but if `target` governs already, it returns that tenure. It can be
     /// repeated at any time, and never begins a second handoff. While one to another server is under
     /// way, it is refused with [`Refusal::HandoffUnderWay`].
     pub async fn move_to(&self, target: &Hint) -> Result<Tenure, Error> {
-        self.order(target, false).await
+        self.order(target, Wish::Move).await
     }
 
-    async fn order(&self, target: &Hint, may_renew: bool) -> Result<Tenure, Error> {
+    /// As [`Self::move_to`], but `target` takes the copy even if it lacks commits that this client
+    /// has verified. Those are then gone for good, and readers who hold them report a fork.
+    pub async fn move_despite_loss(&self, target: &Hint) -> Result<Tenure, Error> {
+        self.order(target, Wish::MoveDespiteLoss).await
+    }
+
+    async fn order(&self, target: &Hint, wish: Wish) -> Result<Tenure, Error> {
         // The order does not depend on the homes, and has refusals of its own.
         let homes = self.homes().map(|homes| Ok(homes.map_or(Vec::new(), |(homes, _)| homes)));
         let (chain, homes) = futures::try_join!(self.locate(), homes)?;
-        let is_there = chain.current().server == target.server && !may_renew;
+        let is_there = chain.current().server == target.server && wish != Wish::NewTenure;
+        let mut terms = self.terms(&homes);
+        if wish != Wish::MoveDespiteLoss {
+            terms.heads = self.heads_signed_by(chain.current().number);
+        }
         let tenure = match is_there {
             true => self.stay(&chain, target).await?,
-            false => self.await_order(&chain, target).await?,
+            false => self.await_order(&chain, target, terms).await?,
         };
         self.add_hint(target.clone());
         self.probe().await.map_err(|error| if is_there { error } else { error.after_change() })?;
@@ -170,24 +169,53 @@ impl Group {
 
     /// The present tenure, once its server, `target`, has said that it is handing the group to no other.
     async fn stay(&self, chain: &Chain, target: &Hint) -> Result<Tenure, Error> {
-        let order = self.client().key().sign(chain.order(target.server));
-        let question = HandOff { order, target, attempt: None, asker: Asker::default() };
-        self.exchange(&mut Stay(question)).await.map(|()| *chain.current())
+        let order = self.client().key().sign(chain.order(NOBODY));
+        let mut question = HandOff { order, target, attempt: None, asker: Asker::default() };
+        self.exchange(&mut question).await.map(|_| *chain.current())
     }
 
     /// Orders the tenure after the last of `chain`, and returns it once it has begun.
-    async fn await_order(&self, chain: &Chain, target: &Hint) -> Result<Tenure, Error> {
+    async fn await_order(
+        &self,
+        chain: &Chain,
+        target: &Hint,
+        terms: Terms,
+    ) -> Result<Tenure, Error> {
         let order = self.client().key().sign(with_room(chain)?.order(target.server));
-        let number = order.value.tenure;
+        let begun = || {
+            let tenure = *self.chain()?.tenure(chain.current().number + 1)?;
+            (tenure.server == target.server).then_some(tenure)
+        };
         let mut question = HandOff { order, target, attempt: None, asker: Asker::default() };
-        let Err(error) = self.exchange(&mut question).await;
-        let begun = self.chain().and_then(|chain| chain.tenure(number).copied());
-        begun.filter(|tenure| tenure.server == target.server).ok_or(match error {
-            Error::Refused(refusal) if !is_about_time(refusal) => error,
-            Error::HandoffFailed(_) | Error::Lied { .. } | Error::Forked(_) => error,
+        let attempt = match self.exchange(&mut question).await {
+            Ok(attempt) => attempt,
+            Err(error) => return begun().ok_or(error),
+        };
+        question.attempt = Some(attempt);
+        // Whatever comes of the mandate, the source is asked for the outcome: the attempt may be under
+        // way already, and a target of an earlier release needs none.
+        let mandate = match target.server == chain.current().server {
+            true => None,
+            false => Some(Mandated::give(self, chain, target, attempt, terms).await),
+        };
+        let error = self.exchange(&mut question).await.expect_err("an attempt has no answer");
+        if let Some(tenure) = begun() {
+            return Ok(tenure);
+        }
+        let is_unheard = match mandate {
+            Some(mandate) if is_verdict(&error) => {
+                mandate.withdraw().await.is_err_and(|it| it.is_passing())
+            }
+            _ => false,
+        };
+        Err(match error {
+            Error::HandoffFailed(HandoffOutcome::Declined) if is_unheard => {
+                Error::HandoffFailed(HandoffOutcome::Stalled)
+            }
+            Error::Lied { .. } | Error::Forked(_) => error,
+            _ if is_verdict(&error) => error,
             // A request that names its attempt can begin it until it expires, whatever was said of it.
-            _ if question.attempt.is_some() => Error::HandoffUnknown { cause: error.into() },
-            _ => error,
+            _ => Error::HandoffUnknown { cause: error.into() },
         })
     }
 

@@ -52,6 +52,7 @@ mod invite;
 mod join;
 mod join_log;
 mod listing;
+mod mandate;
 mod moves;
 mod offers;
 mod open;

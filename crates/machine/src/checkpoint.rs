@@ -2,7 +2,7 @@
 //!
 //! | Table | Header | Rows |
 //! |---|---|---|
-//! | Root | The format, the log's mark and the time | Tenures, the directory, offers, accounts |
+//! | Root | The format, the log's mark, the time and the mandates | Tenures, the directory, offers, accounts |
 //! | Tenure | Its state, with the key | Its streams, its refusals, its homes' cards |
 //! | Stream | The head, the settings and the open block | Roster, bans, invites, purged ranges |
 
@@ -22,7 +22,9 @@ use serde::{Deserialize, Serialize};
 pub use self::save::{Saved, save};
 use self::table::{Rows, fold};
 use super::homes::HomeCard;
-use super::{FORMAT, Group, Known, Refused, TenureId, TenureState, View, format1, format2};
+use super::{
+    FORMAT, Group, Known, Mandates, Refused, TenureId, TenureState, View, format1, format2,
+};
 use crate::history::{Archive, SavedStream, Stream};
 use crate::restore::{damaged, restore};
 
@@ -94,15 +96,18 @@ pub fn remove_unused(archive: &Archive, view: &View) -> Result<(), StoreError> {
 }
 
 fn load_from(archive: &Archive, root: &[u8]) -> Result<(View, Vec<u8>), StoreError> {
-    match root.first_chunk().map(|format| u32::from_le_bytes(*format)) {
-        Some(1) => return format1::load(archive, root),
-        Some(format) if !(2..=u32::from(FORMAT)).contains(&format) => {
-            return Err(StoreError::Version(format));
-        }
-        _ => {}
-    }
-    let (Root { format, mark, time }, changes) =
-        table::load::<_, RootChanges>(&*archive.store, ROOT.space)?;
+    let store = &*archive.store;
+    let (header, changes): ((Root, Mandates), Vec<RootChanges>) =
+        match root.first_chunk().map(|format| u32::from_le_bytes(*format)) {
+            Some(1) => return format1::load(archive, root),
+            Some(format) if !(2..=u32::from(FORMAT)).contains(&format) => {
+                return Err(StoreError::Version(format));
+            }
+            Some(2) => table::load(store, ROOT.space)
+                .map(|(root, changes)| ((root, Mandates::default()), changes))?,
+            _ => table::load(store, ROOT.space)?,
+        };
+    let (Root { format, mark, time }, mandates) = header;
     let (tenures, directory, offers, handles): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
         changes.into_iter().collect();
     let group =
@@ -113,6 +118,7 @@ fn load_from(archive: &Archive, root: &[u8]) -> Result<(View, Vec<u8>), StoreErr
         groups: fold(tenures).map(group).collect::<Result<_, StoreError>>()?,
         directory: OrdMap::from_iter(fold(directory)).into(),
         offers: fold(offers).collect(),
+        mandates,
         accounts: Arc::new(OrdMap::from_iter(fold(handles)).into()),
         ..View::default()
     };

@@ -2,7 +2,7 @@
 
 use guildhall_protocol::{
     Addressed, Card, EntryHashes, Facts, Handoff, HandoffOutcome, Hash, Header, Hint, Order,
-    PublicKey, Refusal, Salt, SecretKey, Signed, StreamId, Succession, Time,
+    PublicKey, Refusal, Salt, SecretKey, Signed, StreamId, Succession, Terms, Time,
 };
 use serde::{Deserialize, Serialize};
 
@@ -104,6 +104,7 @@ pub enum SourceStep {
 /// The incoming server's steps. `tenure` is the one that begins.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum TargetStep {
+    /// A renewal, or any offer as earlier formats logged it.
     Accept {
         known: Known,
         key: SecretKey,
@@ -121,6 +122,19 @@ pub enum TargetStep {
     Refusals(Vec<Refused>),
     /// Which of their commits are younger than their dates say.
     Misdated(Vec<Misdated>),
+    /// The owner lets the attempt be accepted, for a while.
+    Mandate {
+        order: Order,
+        terms: Terms,
+    },
+    /// The owner has the source's word that the attempt is over.
+    Withdraw(Order),
+    /// An offer that is accepted only while its mandate holds.
+    AcceptMandated {
+        known: Known,
+        key: SecretKey,
+        incoming: Incoming,
+    },
 }
 
 /// What the target does after importing.

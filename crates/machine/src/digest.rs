@@ -49,6 +49,9 @@ impl Digest {
                 let progress = (tenure.arrival, tenure.attempt, tenure.chain.records().len());
                 let times = (tenure.release_by, tenure.lapsed_offers.len(), &tenure.dating);
                 rows.push(row("tenure", id, (progress, tenure.key.public(), &tenure.phase, times)));
+                rows.extend(
+                    tenure.incoming().map(|_| row("awaited", id, tenure.awaited.heads.len())),
+                );
             }
             let cards = [old, new].map(|group| group.map_or(&no_cards, |it| &it.homes.cards));
             changed(&mut rows, cards[0], cards[1], |home, card| row("home", (id, home), card));
@@ -60,6 +63,8 @@ impl Digest {
             row("chain", group, (known.chain.records().last(), &known.card))
         });
         changed(&mut rows, &old.offers, &new.offers, |group, offer| row("offer", group, offer));
+        let mandates = [&old, &new].map(|view| &view.mandates.rows);
+        changed(&mut rows, mandates[0], mandates[1], |key, it| row("mandate", key, it));
         let handles = [&old, &new].map(|view| view.accounts.handles());
         changed(&mut rows, handles[0], handles[1], |handle, user| row("account", handle, user));
         for row in &rows {

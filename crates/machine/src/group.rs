@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::circles::Circles;
 use super::dating::Dating;
 use super::homes::{Cards, Homes};
+use super::mandates::Awaited;
 use super::refusals::Refusals;
 use crate::history::Stream;
 
@@ -57,6 +58,7 @@ pub struct TenureState {
     /// Offers whose user was out of the group in the very second in which they were made, so that
     /// their time cannot show it. Each is its circle and position, with when it expires.
     pub lapsed_offers: OrdMap<(StreamId, u64), Time>,
+    pub awaited: Awaited,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -160,6 +162,7 @@ impl TenureState {
             release_by: Time::MAX,
             dating: Dating::default(),
             lapsed_offers: OrdMap::new(),
+            awaited: Awaited::default(),
         }
     }
 

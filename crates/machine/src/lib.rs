@@ -27,6 +27,7 @@ mod group;
 pub mod history;
 mod hold;
 mod homes;
+mod mandates;
 mod manifest;
 mod offers;
 #[cfg(feature = "planted")]
@@ -56,6 +57,7 @@ pub use format::FORMAT;
 pub use format::FORMAT as DATA_FORMAT;
 pub use group::{Aborted, Attempt, Group, Halt, Incoming, Phase, TenureId, TenureState};
 pub use homes::{HomeCard, HomeStep};
+pub use mandates::{Awaited, Mandates};
 pub use manifest::Manifest;
 pub use refusals::{Refusals, Refused};
 pub use view::{Changes, View};

@@ -7,7 +7,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::homes::Cards;
-use super::{Accounts, Directory, Group, TenureState, View};
+use super::{Accounts, Directory, Group, Mandates, TenureState, View};
 use crate::history::Stream;
 
 /// A view without its streams' contents.
@@ -17,6 +17,7 @@ pub struct Outline {
     pub groups: Vec<(Arc<TenureState>, Vec<Head>, Cards)>,
     pub directory: Directory,
     pub offers: OrdMap<GroupId, (u32, u64)>,
+    pub mandates: Mandates,
 }
 
 impl Outline {
@@ -34,6 +35,7 @@ impl Outline {
             groups,
             directory: view.directory.clone(),
             offers: view.offers.clone(),
+            mandates: view.mandates.clone(),
         }
     }
 
@@ -50,6 +52,7 @@ impl Outline {
             groups,
             directory: self.directory,
             offers: self.offers,
+            mandates: self.mandates,
             accounts,
             ..View::default()
         }

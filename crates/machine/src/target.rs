@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
+use bytes::Buf;
 use guildhall_protocol::limits::CIRCLES_MAX;
 use guildhall_protocol::{
-    Chain, Class, Content, Handoff, PublicKey, Record, Role, SecretKey, Slots, Time,
+    Chain, Class, Content, Handoff, Order, PublicKey, Record, Role, SecretKey, Slots, Time,
 };
 
 use super::group::RosterChange;
 use super::{
-    Changes, Checked, Group, Incoming, Known, NextStep, Outcome, Phase, Run, TargetStep, TenureId,
-    TenureState, View,
+    Awaited, Changes, Checked, Group, Incoming, Known, NextStep, Outcome, Phase, Run, TargetStep,
+    TenureId, TenureState, View,
 };
 use crate::history::Stream;
 
@@ -35,6 +36,8 @@ enum Fault {
     Circles,
     #[error("the streams do not end where the source says, or disagree with each other")]
     Unfinished,
+    #[error("it lacks a commit that the source has signed for the group's owner")]
+    Incomplete,
 }
 
 impl View {
@@ -44,6 +47,18 @@ impl View {
             Some(held) => !held.tenure.is_copy(),
             None => self.directory.get(&id.group).is_some_and(|known| known.tenure() > id),
         }
+    }
+
+    /// Whether there is a mandate for `attempt` at `order`, or a copy that it has made.
+    pub fn has_attempt(&self, order: &Order, attempt: u64, now: Time) -> bool {
+        self.mandates.find(order, attempt, now).is_some() || self.has_copy(order, attempt)
+    }
+
+    fn has_copy(&self, order: &Order, attempt: u64) -> bool {
+        let held = self.groups.get(&TenureId { group: order.group, number: order.tenure });
+        let copy =
+            held.filter(|it| it.tenure.arrival == attempt).and_then(|it| it.tenure.incoming());
+        copy.is_some_and(|copy| copy.succession.value.order.value == *order)
     }
 
     /// How much of the copies' blocks no checkpoint has stored.
@@ -68,9 +83,38 @@ impl View {
         step: TargetStep,
         changes: &mut Changes,
     ) -> Option<Outcome> {
-        if let TargetStep::Accept { known, key, incoming } = step {
-            return self.accept(id, attempt, (known, key, incoming), changes);
+        match step {
+            TargetStep::Mandate { order, terms } => {
+                self.mandates.insert(&order, attempt, terms, self.time);
+            }
+            TargetStep::Withdraw(order) => {
+                self.mandates.remove(&order, attempt);
+                if self.has_copy(&order, attempt) {
+                    self.erase(id, changes);
+                }
+            }
+            TargetStep::Accept { known, key, incoming } => {
+                return self.accept(id, attempt, (known, key, incoming), changes);
+            }
+            TargetStep::AcceptMandated { known, key, incoming } => {
+                let order = incoming.succession.value.order.value.clone();
+                let awaited = self.mandates.find(&order, attempt, self.time)?.into();
+                self.accept(id, attempt, (known, key, incoming), changes)?;
+                self.mandates.remove(&order, attempt);
+                Arc::make_mut(&mut self.group_mut(id)?.tenure).awaited = awaited;
+            }
+            step => return self.copy_step(id, attempt, step, changes),
         }
+        Some(Outcome::Done)
+    }
+
+    fn copy_step(
+        &mut self,
+        id: TenureId,
+        attempt: u64,
+        step: TargetStep,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
         let held = self.groups.get(&id).filter(|held| held.tenure.arrival == attempt)?;
         let incoming = held.tenure.incoming()?.clone();
         match step {
@@ -122,7 +166,7 @@ impl View {
             return None;
         }
         let imported =
-            group.import(checked, &new, self.time, &mut self.erasures).and_then(|users| {
+            group.import_awaited(checked, &new, self.time, &mut self.erasures).and_then(|users| {
                 let head = group.streams[&stream].head();
                 let is_ready =
                     group.tenure.incoming().is_some_and(|copy| copy.final_heads().is_some());
@@ -211,7 +255,15 @@ impl View {
         if !fits {
             return Some(self.reject(group, Fault::Unfinished, changes));
         }
+        if !matches!(then, NextStep::Wait) && incoming.ready.is_none() {
+            if group.lacks_awaited() {
+                return Some(self.reject(group, Fault::Incomplete, changes));
+            }
+            // The owner may yet enter a circle, and the remainder must not be refused for that.
+            Arc::make_mut(&mut group.tenure).awaited.heads.clear();
+        }
         if matches!(then, NextStep::Activate(_)) && self.format() >= 3 {
+            Arc::make_mut(&mut group.tenure).awaited = Awaited::default();
             let sealed = group.group_wide().map_or(self.time, |stream| stream.tip().time());
             Arc::make_mut(&mut group.tenure).dating.begin(self.time, sealed);
         }
@@ -262,6 +314,39 @@ impl TenureState {
 }
 
 impl Group {
+    /// As [`Self::import`], stopping at each of the owner's heads to compare it.
+    fn import_awaited(
+        &mut self,
+        checked: &Checked,
+        slots: &Slots,
+        now: Time,
+        erasures: &mut u64,
+    ) -> Result<Vec<PublicKey>, Fault> {
+        let (stream, mut rest, mut users) = (checked.run.stream, slots.clone(), Vec::new());
+        let mut size = self.streams.get(&stream).map_or(0, |held| held.size());
+        while !rest.0.is_empty() {
+            let stop = self.tenure.awaited.next(stream, size);
+            let piece =
+                stop.map_or(rest.clone(), |at| rest.slice(0, (at - size).saturating_add(1)));
+            rest.0.advance(piece.0.len());
+            users.extend(self.import(checked, &piece, now, erasures)?);
+            let head = self.streams[&stream].head().head();
+            if stop == Some(head.position) {
+                Arc::make_mut(&mut self.tenure).awaited.note(head);
+            }
+            size = head.position + 1;
+        }
+        Ok(users)
+    }
+
+    /// Whether one of the owner's heads has not come. Only the streams that the owner is in count:
+    /// another may have been erased, and the outcome must not show whether it exists.
+    fn lacks_awaited(&self) -> bool {
+        let owner = self.tenure.chain.owner();
+        let mut streams = self.tenure.awaited.heads.iter().filter_map(|it| self.streams.get(&it.0));
+        streams.any(|stream| stream.state().roster.get(&owner).is_some())
+    }
+
     /// Appends `slots`, which are what is new of a run, and returns whose places they may have
     /// changed. After an error the group must be dropped.
     fn import(

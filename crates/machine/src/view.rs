@@ -6,7 +6,7 @@ use std::sync::Arc;
 use guildhall_protocol::{GroupId, PublicKey, StreamId, Time};
 use imbl::OrdMap;
 
-use super::{Accounts, Directory, Group, Known, Outcome, Phase, TenureId};
+use super::{Accounts, Directory, Group, Known, Mandates, Outcome, Phase, TenureId};
 use crate::history::Stream;
 
 /// Cloning is cheap. A reader that keeps to one view sees one atomic cut.
@@ -22,6 +22,7 @@ pub struct View {
     pub directory: Directory,
     /// The latest tenure and attempt that each group has offered this server.
     pub offers: OrdMap<GroupId, (u32, u64)>,
+    pub mandates: Mandates,
     /// Only the first log has any.
     pub accounts: Arc<Accounts>,
     /// Rises whenever text or a key must leave the disk. Not replicated.

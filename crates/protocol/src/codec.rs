@@ -96,6 +96,7 @@ pub enum Tag {
     Pages = 33,
     Attestation = 34,
     Endorsement = 35,
+    Mandate = 36,
 }
 
 /// SHA-256 of `tag` followed by the encoding of `value`.

@@ -23,6 +23,7 @@ mod keys;
 mod ledger;
 pub mod limits;
 mod makers;
+mod mandate;
 mod map;
 mod message;
 mod owed;
@@ -55,6 +56,7 @@ pub use invite::{Hint, InviteLink, LinkError};
 pub use keys::{Claim, SecretKey, Signed};
 pub use ledger::{Ledger, Refold, ReplayError};
 pub use makers::Makers;
+pub use mandate::{Mandate, Terms};
 pub use map::{MapProof, MapProofError, MerkleMap, Token};
 pub use message::{
     Mismatch, WIRE_VERSION, decode_message, decode_versioned, decode_weighed, encode_versioned,

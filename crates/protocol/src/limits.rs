@@ -34,6 +34,12 @@ pub const HINTS_MAX: usize = 8;
 pub const HANDED_RECORDS_MAX: usize = 32;
 /// Members' homes that an authority names for a link.
 pub const LINK_HOMES_MAX: usize = 3;
+/// How long a target keeps an owner's mandate for the source's offer.
+pub const MANDATE_S: u32 = 300;
+/// Heads in a mandate.
+pub const MANDATE_HEADS_MAX: usize = 4096;
+/// Homes in a mandate.
+pub const MANDATE_HOMES_MAX: usize = 4;
 /// Entries in one request.
 pub const ENTRIES_MAX: usize = 256;
 /// A member in this many circles cannot enter another. One that they were the last to leave counts

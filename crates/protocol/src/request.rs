@@ -9,8 +9,8 @@ use crate::codec::tagged;
 use crate::limits::*;
 use crate::{
     Addressed, Attestation, ChainPart, Charter, Content, DecodeError, Endorsement, GroupId, Hash,
-    Hint, Order, Positions, PublicKey, Refusal, SecretKey, Signed, Statement, StreamId, Tag, Time,
-    decode_weighed, encode_versioned, hash,
+    Hint, Mandate, Order, Positions, PublicKey, Refusal, SecretKey, Signed, Statement, StreamId,
+    Tag, Time, decode_weighed, encode_versioned, hash,
 };
 
 /// Random bytes that tie an answer to one request.
@@ -54,6 +54,8 @@ pub enum Request {
     Reached(Signed<Attestation>),
     /// From the owner, to a server that knows the group: the chain after a handoff.
     Endorse(Signed<Endorsement>),
+    /// From the owner, to the target of a handoff: take this attempt, or drop it.
+    Mandate(Signed<Mandate>),
 }
 
 /// What a home carries. Its tenure is the least that may answer.
@@ -364,6 +366,12 @@ impl Request {
         match self {
             Self::Register(Signed { value, .. }) => {
                 over(value.handle.len(), LABEL_BYTES_MAX, "bytes of handle")
+            }
+            Self::Mandate(Signed { value, .. }) => {
+                let terms = value.terms.as_ref()?;
+                over(terms.heads.len(), MANDATE_HEADS_MAX, "heads")
+                    .or_else(|| over(terms.homes.len(), MANDATE_HOMES_MAX, "homes"))
+                    .or_else(|| broken_hint(&terms.homes))
             }
             _ => self.ask()?.value.broken_rule(),
         }

@@ -1,64 +1,118 @@
 //! How the incoming server learns that a copy is no longer wanted.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_flow::{UPKEEP_PERIOD, WAIT_LIMIT};
+use futures::future::join_all;
+use guildhall_flow::{UPKEEP_PERIOD, WAIT_LIMIT, backoff};
 use guildhall_host::{Lane, Route};
 use guildhall_link::Link;
-use guildhall_machine::{Command, Known, TargetStep};
-use guildhall_protocol::{Frame, Hint};
+use guildhall_machine::{Command, Known, TargetStep, TenureState};
+use guildhall_protocol::{Chain, ChainPart, Frame, Hint, Record, Request};
 use guildhall_replica::Floor;
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::LocalTenure;
 
-/// A copy that is not ready is dropped when its source has been silent for this long.
+/// A copy that is not ready is dropped when its source has neither answered nor added to it for this long.
 const ABANDONED: Duration = Duration::from_secs(600);
+/// The longest wait between two questions to the owner's homes.
+const HOMES_PAUSE_MAX: Duration = Duration::from_secs(10);
 
-/// Keeps asking the source about an attempt, and drops the copy and its key once it is dead.
+/// Keeps asking about an attempt, and drops the copy and its key once it is dead.
 pub async fn await_fate(local: LocalTenure, attempt: u64, source: Hint) {
-    let (authority, id) = (&local.authority, local.id);
-    let link = Link::new(
-        &source,
-        authority.replica.host.net.clone(),
-        authority.replica.host.random.clone(),
-    );
-    let mut heard = Instant::now();
+    tokio::select! {
+        biased;
+        () = ask_source(&local, attempt, &source) => {}
+        () = ask_homes(&local, attempt) => {}
+    }
+}
+
+async fn ask_source(local: &LocalTenure, attempt: u64, source: &Hint) {
+    let (replica, id) = (local.replica(), local.id);
+    let link = Link::new(source, replica.host.net.clone(), replica.host.random.clone());
+    let (mut heard, mut slots) = (Instant::now(), 0);
     loop {
         sleep(UPKEEP_PERIOD).await;
         let request = PeerRequest::Fate { tenure: id, attempt }.to_bytes();
         let answer = timeout(WAIT_LIMIT, link.errand(Route::Server, Lane::Live, request)).await;
-        let Some(tenure) = local.glance().map(|cut| cut.group.tenure.clone()) else { return };
+        let Some(group) = local.glance().map(|cut| cut.group) else { return };
+        // A source that takes no calls from here may well be sending.
+        let held: u64 = group.streams.values().map(|stream| stream.size()).sum();
+        if std::mem::replace(&mut slots, held) < held {
+            heard = Instant::now();
+        }
+        let tenure = group.tenure.clone();
+        drop(group);
         let (mut is_dead, mut shown) = (false, None);
         match answer.ok().and_then(Result::ok).and_then(|(frame, _)| Heard::from_prefixed(&frame)) {
             Some(Heard::Peer(PeerFrame::Yes)) => heard = Instant::now(),
             Some(Heard::Peer(PeerFrame::No)) => is_dead = true,
             Some(Heard::Client(Frame::Chain(part))) => {
-                // The part continues the copy's chain, which is not in the directory.
-                let ours = Known { chain: tenure.chain.clone(), card: None };
-                let verify = move || Known::from_part(Some(&ours), id.group, &part);
-                if let Some(known) = authority.replica.host.threads.bulk(verify).await {
-                    authority.replica.learn(id.group, &known.chain.part(0, known.card));
+                if let Some(known) = continued(local, &tenure, part).await {
+                    replica.learn(id.group, &known.chain.part(0, known.card));
                     shown = Some(known.chain);
                 }
             }
             _ => {}
         }
-        // Anyone can file a chain, and one that forks from the copy's says nothing of this attempt.
-        let filed = authority.replica.known(id.group).map(|known| known.chain.clone());
-        let chains = shown.into_iter().chain(filed);
-        let named = chains
-            .filter(|chain| chain.records().starts_with(tenure.chain.records()))
-            .find_map(|chain| Some(chain.tenure(id.number)?.key));
-        let even_ready = named.map_or(is_dead, |named| named != tenure.key.public());
-        let is_in_the_way = !(authority.replica.space.has_room(Floor::Additions)
-            && authority.replica.memory.has_room())
+        let filed = replica.known(id.group).map(|known| known.chain.clone());
+        let mut chains = shown.into_iter().chain(filed);
+        let even_ready = chains.find_map(|chain| has_passed_by(&chain, &tenure)).unwrap_or(is_dead);
+        let is_in_the_way = !(replica.space.has_room(Floor::Additions)
+            && replica.memory.has_room())
             && tenure.incoming().is_some_and(|copy| copy.ready.is_none());
         if even_ready || is_in_the_way || heard.elapsed() > ABANDONED {
-            let step = TargetStep::Discard { even_ready };
-            let _ = local.shard().propose(&Command::Target { tenure: id, attempt, step }).await;
+            discard(local, attempt, even_ready).await;
             heard = Instant::now();
         }
     }
+}
+
+/// A source can say for ever that an attempt goes on, and release it long after the group has gone
+/// elsewhere. The homes that the owner named then have the chain. Nothing waits for them, and
+/// only signed records count, so a dead or lying one stops nothing.
+async fn ask_homes(local: &LocalTenure, attempt: u64) {
+    let host = &local.replica().host;
+    for round in 1.. {
+        sleep(WAIT_LIMIT + backoff(round, HOMES_PAUSE_MAX, host.random.below(u64::MAX))).await;
+        let Some(tenure) = local.glance().map(|cut| cut.group.tenure.clone()) else { return };
+        let (known, last) = (tenure.chain.records().len() as u32, Some(tenure.chain.last()));
+        let ask = async |home: &Hint| {
+            let link = Link::new(home, host.net.clone(), host.random.clone());
+            let request = Request::Chain { group: local.id.group, known, last }.to_bytes();
+            let call = link.errand(Route::Client, Lane::History, request);
+            let (frame, _) = timeout(WAIT_LIMIT, call).await.ok()?.ok()?;
+            let Heard::Client(Frame::Chain(part)) = Heard::from_prefixed(&frame)? else {
+                return None;
+            };
+            has_passed_by(&continued(local, &tenure, part).await?.chain, &tenure)
+        };
+        // Until the promise they have had no notice, and could time the copy by these calls.
+        let is_ready = tenure.incoming().is_some_and(|copy| copy.ready.is_some());
+        let homes = tenure.awaited.homes.iter().filter(|_| is_ready);
+        let answers = join_all(homes.map(ask)).await;
+        if answers.contains(&Some(true)) && !answers.contains(&Some(false)) {
+            discard(local, attempt, true).await;
+        }
+    }
+}
+
+/// The copy's chain, which is not in the directory, with `part`.
+async fn continued(local: &LocalTenure, copy: &Arc<TenureState>, part: ChainPart) -> Option<Known> {
+    let (ours, group) = (Known { chain: copy.chain.clone(), card: None }, local.id.group);
+    local.replica().host.threads.bulk(move || Known::from_part(Some(&ours), group, &part)).await
+}
+
+/// Whether `chain` goes on from the copy's with another record than its own. `None` if it does not go
+/// on from it: anyone can file a chain, and one that forks from the copy's says nothing of this attempt.
+fn has_passed_by(chain: &Chain, copy: &TenureState) -> Option<bool> {
+    let next = chain.records().strip_prefix(copy.chain.records())?.first()?;
+    Some(!matches!(next, Record::Handoff(it) if it.succession.value.key == copy.key.public()))
+}
+
+async fn discard(local: &LocalTenure, attempt: u64, even_ready: bool) {
+    let step = TargetStep::Discard { even_ready };
+    let _ = local.shard().propose(&Command::Target { tenure: local.id, attempt, step }).await;
 }

@@ -6,6 +6,7 @@ mod courier;
 mod fate;
 mod fragments;
 mod import;
+mod mandate;
 #[cfg(test)]
 mod model_tests;
 mod order;

@@ -46,6 +46,8 @@ pub struct Sender {
     attempt: u64,
     courier: Arc<Courier>,
     requests_max: usize,
+    /// A pass in bulk that has more to send than this ends the attempt.
+    pub pass_bytes_max: usize,
     /// Other replicas send the rest of this pass.
     is_shared: bool,
     /// What the target said that it has, and then the view that the last pass sent.
@@ -80,6 +82,7 @@ impl Sender {
             attempt,
             courier,
             requests_max,
+            pass_bytes_max: usize::MAX,
             is_shared: false,
             held,
             sent,
@@ -167,6 +170,10 @@ impl Sender {
             let mut runs: Vec<Part>;
             (runs, pass) = read.map_err(again)?;
             bytes += runs.iter().map(|(run, _)| run.slots.0.len()).sum::<usize>();
+            if is_bulk && bytes > self.pass_bytes_max {
+                tracing::warn!(group = %tenure.group, "writes outrun the link to a handoff's target");
+                return Err(Failure::Final(HandoffOutcome::Stalled));
+            }
             is_done = pass.is_done();
             let ends = runs.iter().map(|(run, _)| (run.stream, run.start + run.slots.count()));
             let cargo =

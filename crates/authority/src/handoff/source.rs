@@ -321,6 +321,8 @@ impl Driver {
         }
         let (moved_at, began) = (self.courier.patience.moved_at(), Instant::now());
         let (last, notice) = (self.last_pass, self.notice());
+        // After a failure a pass also has what was written meanwhile.
+        let is_sequel = sender.held().is_none();
         let has_levelled =
             |bytes| last.is_some_and(|(last, _)| (last / 4 * 3..=LAG_BYTES_MAX).contains(&bytes));
         let brief = last.map_or(0.0, |(bytes, took)| bytes as f64 * notice.div_duration_f64(took));
@@ -342,6 +344,9 @@ impl Driver {
         let ((bytes, is_level, answer), took, waits) =
             (sent?, began.elapsed(), sender.take_waits());
         tracing::debug!(group = %self.local.id.group, bytes, ?took, ?waits, "a pass of a copy has ended");
+        // One pass that has grown may be a burst. With a second the copy is losing ground.
+        let has_grown = is_sequel && last.is_some_and(|(last, _)| bytes >= last.max(LAG_BYTES_MAX));
+        sender.pass_bytes_max = if has_grown { bytes } else { usize::MAX };
         self.last_pass = Some((bytes, took));
         self.largest_pass = self.largest_pass.max((bytes, took));
         // As if the seals and a pass like this one had to cross within the shortest notice.

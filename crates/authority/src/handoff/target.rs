@@ -18,6 +18,7 @@ use tokio::time::Instant;
 
 use super::copy::{CHUNK_BYTES, weight};
 use super::import::{Import, book_memory, incoming, lack_of_memory};
+use super::mandate::{await_mandate, check_admission};
 use super::remainder;
 use super::source::CARDS_AT_ONCE;
 use crate::{Authority, LocalTenure};
@@ -73,12 +74,7 @@ pub async fn offer(
     {
         return Err(bad_request("the offer is not the authority's, on its owner's order"));
     }
-    // Renewing a tenure key brings no new group in, and must work on a closed server too.
-    let is_renewal = caller == config.key.public();
-    let is_admitted = config.handoffs.admits(&claimed.owner()) || config.handoffs.admits(&caller);
-    if !config.can_govern() || !(is_renewal || is_admitted) {
-        return Err(Problem::NotAllowed.into());
-    }
+    check_admission(config, &claimed)?;
     check_time(&authority.tenure(id), caller)?;
     let _booking =
         authority.replica.space.book(Floor::Copies, records.len() * COMMAND_BYTES).await?;
@@ -86,6 +82,11 @@ pub async fn offer(
     let chain =
         authority.replica.host.threads.bulk(move || Chain::verify(id.group, &records)).await;
     let chain = chain.map_err(unverified)?;
+    // A server has nothing to learn from the owner about itself.
+    let is_renewal = caller == config.key.public();
+    if !is_renewal {
+        await_mandate(shard, &order.value, attempt).await?;
+    }
     // The order is the owner's word on the branch. Any other chain stays unfiled until it is served.
     if authority.replica.known(id.group).is_some_and(|ours| ours.chain.fork(&chain).is_some()) {
         authority.replica.hear(chain.owner(), id.group, &chain.part(0, None)).await?;
@@ -93,8 +94,11 @@ pub async fn offer(
     let key = SecretKey::from_seed(authority.replica.host.random.bytes());
     let succession = config.key.sign(Succession { order, key: key.public() });
     let known = Known { chain: Arc::new(chain), card: None };
-    let step =
-        TargetStep::Accept { known, key, incoming: Incoming { source, succession, ready: None } };
+    let incoming = Incoming { source, succession, ready: None };
+    let step = match is_renewal {
+        true => TargetStep::Accept { known, key, incoming },
+        false => TargetStep::AcceptMandated { known, key, incoming },
+    };
     shard.propose(&Command::Target { tenure: id, attempt, step }).await?;
     Ok(held(&shard.view()).unwrap_or(PeerFrame::No))
 }

@@ -24,6 +24,9 @@ pub enum GovernanceCommand {
         /// Hand it to the server that has it now, which renews the tenure key
         #[arg(long, conflicts_with = "server")]
         renew: bool,
+        /// Hand it on even if its server has lost commits that you have seen. They are then gone for good
+        #[arg(long, conflicts_with = "renew")]
+        accept_loss: bool,
     },
 }
 
@@ -37,30 +40,54 @@ impl GovernanceCommand {
                 saved_about(account.output, "Ownership passed to", &user, receipt);
                 Ok(())
             }
-            Self::Handoff { group, server, .. } => hand_off(account, &group, server).await,
+            Self::Handoff { group, server, accept_loss, .. } => {
+                hand_off(account, &group, server, accept_loss).await
+            }
         }
     }
 }
 
-async fn hand_off(account: &mut Account, group: &str, server: Option<Hint>) -> Outcome {
-    let group = account.visit_group(account.find_group(group)?, &[]).await?.group;
+async fn hand_off(
+    account: &mut Account,
+    group: &str,
+    server: Option<Hint>,
+    accepts_loss: bool,
+) -> Outcome {
+    let id = account.find_group(group)?;
+    let group = match accepts_loss {
+        // A snapshot would fail for the loss, and stop an honest server that was rolled back.
+        true => {
+            let client = account.client(None)?;
+            account.open(&client, id, || client.group(id, &[]))?
+        }
+        false => account.visit_group(id, &[]).await?.group,
+    };
     let before = *group.locate().await?.current();
     let unknown =
         || Failure::usage("the authority's addresses are not known").next("name the server");
     let is_renewal = server.is_none();
     let target = server.or(group.card().map(|card| card.hint)).ok_or_else(unknown)?;
-    account.output.note(match is_renewal {
-        true => "Copying the history. The renewal goes on if you interrupt this.",
-        false => "Copying the history. The handoff goes on if you interrupt this; repeat it to wait again.",
-    });
-    let handed =
-        if is_renewal { group.hand_off(&target).await } else { group.move_to(&target).await };
+    if is_renewal {
+        account.output.note("Copying the history. The renewal goes on if you interrupt this.");
+    } else if target.server != before.server {
+        account.output.note(
+            "Copying the history. The handoff goes on if you interrupt this; repeat it to wait again.",
+        );
+    }
+    let handed = match (is_renewal, accepts_loss) {
+        (true, _) => group.hand_off(&target).await,
+        (false, false) => group.move_to(&target).await,
+        (false, true) => group.move_despite_loss(&target).await,
+    };
     let tenure = handed.map_err(|error| match error {
         Error::HandoffFailed(HandoffOutcome::Stalled) => {
             Failure { kind: Kind::Unreachable, ..error.into() }
         }
         Error::HandoffFailed(HandoffOutcome::Declined) => Failure::from(error).next(
             "ask its operator to add your key (`guildhall key show`) to `handoffs` under [allow]",
+        ),
+        Error::HandoffFailed(HandoffOutcome::CopyFailed) => Failure::from(error).next(
+            "the target's log says why; if the copy lacks commits that you have seen, `--accept-loss` hands it on without them",
         ),
         Error::HandoffFailed(HandoffOutcome::NoRoom) => {
             Failure::from(error).next("purge history, or ask its operator for more room")

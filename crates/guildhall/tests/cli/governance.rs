@@ -49,6 +49,41 @@ fn a_stale_invite_leads_through_a_handoff() {
 }
 
 #[test]
+fn a_handoff_to_the_present_server_says_only_that_there_is_nothing_to_do() {
+    let world = World::new();
+    let ember = world.server("ember", 3);
+    let (ada, _) = world.guild(&ember);
+    let (code, out, notes) = ada.run(&format!("handoff Guild {}", ember.hint), b"");
+    assert!(code == 0 && out.starts_with("Nothing to hand off"), "{out}");
+    assert_eq!(notes, "");
+}
+
+#[test]
+fn an_owner_can_hand_on_a_group_that_has_lost_commits() {
+    let world = World::new();
+    let (mut ember, frost) = (world.server("ember", 3), world.server("frost", 3));
+    let (ada, link) = world.guild(&ember);
+    let bob = world.member("bob", &link);
+    ada.ok("send Guild kept");
+    let (data, old) =
+        (ember.config.directory(0).parent().unwrap().to_owned(), world.path().join("old"));
+    stop_all(&mut ember, Signal::TERM);
+    copy_tree(&data, &old);
+    start(&mut ember);
+    ada.ok("send Guild lost");
+    stop_all(&mut ember, Signal::TERM);
+    fs::remove_dir_all(&data).unwrap();
+    copy_tree(&old, &data);
+    start_on_copies(&mut ember);
+
+    assert_eq!(ada.column(&format!("handoff Guild {} --accept-loss", frost.hint), "tenure"), [1]);
+    assert_eq!(bob.messages("Guild"), ["kept"]);
+    // She may be told of the fork once.
+    ada.run("history Guild", b"");
+    assert_eq!(ada.messages("Guild"), ["kept"]);
+}
+
+#[test]
 fn a_member_moves_to_another_home() {
     let world = World::new();
     let (ember, hearth) = (world.server("ember", 3), world.server("hearth", 1));

@@ -11,25 +11,6 @@ async fn hand_off(scene: &Scene, target: &Site) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "K62: the banned member got a receipt of tenure 1")]
-fn a_target_takes_no_copy_without_a_ban_for_which_the_owner_has_a_receipt() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let (banned, second) = (scene.member().await, scene.site("second").await);
-        scene.first.settle().await;
-        let before = scene.first.back_up();
-        scene.owner.ban(scene.stream, banned.id).await.unwrap();
-        scene.first.restore(&before).await;
-
-        if hand_off(&scene, &second).await
-            && let Ok(receipt) = banned.group.send_text(scene.stream, "still here").await
-        {
-            panic!("K62: the banned member got a receipt of tenure {}", receipt.header().tenure);
-        }
-    });
-}
-
-#[test]
 #[should_panic(expected = "K62: the refused entry got a receipt of tenure 1")]
 fn a_refusal_holds_although_the_source_keeps_it_from_the_target() {
     run(async {
@@ -47,6 +28,45 @@ fn a_refusal_holds_although_the_source_keeps_it_from_the_target() {
             && let Ok(receipt) = user.group.commit(entry).await
         {
             panic!("K62: the refused entry got a receipt of tenure {}", receipt.header().tenure);
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "K62: the target serves a history without a member's message")]
+fn a_target_takes_no_copy_without_a_message_that_only_its_author_has_seen() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (user, second) = (scene.member().await, scene.site("second").await);
+        scene.first.settle().await;
+        let before = scene.first.back_up();
+        let receipt = user.group.send_text(scene.stream, "saved").await.unwrap();
+        scene.first.restore(&before).await;
+
+        if hand_off(&scene, &second).await {
+            let is_kept = ids(&history(&scene.owner, scene.stream).await).contains(&receipt.id());
+            assert!(is_kept, "K62: the target serves a history without a member's message");
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "K62: the target has none of the owner's circle")]
+fn a_target_takes_no_copy_without_a_whole_circle_of_the_owners() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let second = scene.site("second").await;
+        scene.first.settle().await;
+        let before = scene.first.back_up();
+        let circle = scene.circle(&[]).await;
+        scene.first.restore(&before).await;
+
+        if hand_off(&scene, &second).await {
+            let written = scene.owner.send_text(circle, "still here").await;
+            assert!(
+                written != Err(Refusal::NoAccess.into()),
+                "K62: the target has none of the owner's circle"
+            );
         }
     });
 }

@@ -3,9 +3,8 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use guildhall_client::Error;
 use guildhall_host::{Handler, Incoming, Response, Route};
-use guildhall_protocol::{HandoffOutcome, Header, Policy};
+use guildhall_protocol::{Frame, Handoff, Policy, Record};
 use guildhall_server::Server;
 use guildhall_server::peers::{PeerFrame, PeerRequest};
 
@@ -31,38 +30,6 @@ fn a_member_who_missed_a_handoff_gets_no_receipt_from_the_former_authority() {
             saved.contains(&receipt.id()),
             "K61: the true history lacks a write with a receipt of tenure {}",
             receipt.header().tenure
-        );
-    });
-}
-
-#[test]
-#[should_panic(expected = "K60: two servers gave receipts for position 4 of tenure 1")]
-fn the_order_of_a_failed_handoff_is_of_no_use_an_hour_after_the_next() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let (member, third) = (scene.member().await, scene.site("third").await);
-        part(&scene, &scene.first, &third);
-        let hint = third.hint();
-        let (failed, with_the_order) = tokio::join!(scene.owner.hand_off(&hint), async {
-            sleep(seconds(1)).await;
-            assert!(scene.first.is_in_phase("sending a copy"));
-            scene.first.back_up()
-        });
-        assert_eq!(failed, Err(Error::HandoffFailed(HandoffOutcome::Stalled)));
-        let _second = scene.hand_off("second").await;
-        let saved = scene.owner.send_text(scene.stream, "true").await.unwrap();
-        sleep(HOUR).await;
-
-        // The first server offers the old order again. The third is honest.
-        scene.world.heal();
-        scene.first.restore(&with_the_order).await;
-        sleep(seconds(60)).await;
-        let Ok(rival) = member.group.send_text(scene.stream, "false").await else { return };
-        let place = |header: &Header| (header.position, header.tenure);
-        let (position, tenure) = place(rival.header());
-        assert!(
-            place(saved.header()) != (position, tenure),
-            "K60: two servers gave receipts for position {position} of tenure {tenure}"
         );
     });
 }
@@ -110,5 +77,45 @@ fn a_small_home_hears_of_a_handoff_although_the_source_keeps_its_card_from_the_t
         let Ok(receipt) = user.group.send_text(scene.stream, "saved").await else { return };
         let tenure = receipt.header().tenure;
         assert!(tenure == 1, "K6: a home relayed a receipt of tenure {tenure} after the handoff");
+    });
+}
+
+/// The owner stopped waiting, and no member has a home.
+#[test]
+#[should_panic(expected = "K60: a target that promised an hour ago serves a second tenure 1")]
+fn a_promise_is_of_no_use_an_hour_after_the_next_handoff_although_nobody_tells_its_target() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (third, wait, disks) = promise_and_part(&scene).await;
+        wait.abort();
+        sleep(seconds(60)).await;
+        let is_taken = is_taken_late(&scene, &third, &disks).await;
+        assert!(!is_taken, "K60: a target that promised an hour ago serves a second tenure 1");
+    });
+}
+
+#[test]
+#[should_panic(expected = "K60: a member took a branch from the order of a failed handoff")]
+fn a_member_takes_no_branch_that_a_source_and_a_target_sign_from_a_failed_order() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (member, chain) = (scene.member().await, scene.owner.chain().unwrap());
+        let (target, outgoing) =
+            (Mock::start(&scene, "mock", "mock:0"), scene.tenure_key(&scene.first, 0));
+        assert!(scene.owner.hand_off(&target.hint).await.is_err());
+        let _second = scene.hand_off("second").await;
+        sleep(HOUR).await;
+
+        let order = key_of("owner").sign(chain.order(target.hint.server));
+        let PeerFrame::Accepted { succession, card, .. } = acceptance(order) else {
+            unreachable!()
+        };
+        let record = Record::Handoff(Handoff::release(succession, &outgoing));
+        let rival = (*chain).clone().appended(&[record]).unwrap();
+        let shown = Frame::Chain(rival.part(0, Some(card))).to_bytes();
+        scene.first.alter(move |_, _| stream::iter([shown.clone()]).boxed());
+        let _ = member.group.snapshot().await;
+        let is_taken = member.group.chain().as_deref() == Some(&rival);
+        assert!(!is_taken, "K60: a member took a branch from the order of a failed handoff");
     });
 }

@@ -21,7 +21,6 @@ mod hidden_load;
 mod lagging_replicas;
 mod leaving;
 mod leftovers;
-mod long_handoffs;
 mod lost_replicas;
 mod renewals;
 mod snapshots;

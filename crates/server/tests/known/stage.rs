@@ -3,7 +3,7 @@
 use guildhall_client::{Error, Options};
 use guildhall_protocol::{Addressed, Content, Frame, Policy, StreamId, Tenure, Verdict};
 use guildhall_server::Config;
-use guildhall_testhost::{Uplink, World};
+use guildhall_testhost::{Image, Uplink, World};
 use tokio::task::JoinHandle;
 
 use crate::harness::*;
@@ -99,4 +99,31 @@ pub async fn is_served_within(scene: &Scene, limit: Duration) -> bool {
         }
     };
     timeout(limit, write).await.is_ok()
+}
+
+/// The owner orders a handoff to a new server, which promises to take the group and is then parted
+/// from the source. Returns that server, the owner's wait, and the source's disks at that moment.
+pub async fn promise_and_part(
+    scene: &Scene,
+) -> (Site, JoinHandle<Result<Tenure, Error>>, Vec<Image>) {
+    let target = scene.site("third").await;
+    let wait = order(scene, &target);
+    within(seconds(10), "a promise", || target.is_in_phase("promised")).await;
+    part(scene, &scene.first, &target);
+    (target, wait, scene.first.back_up())
+}
+
+/// The group goes to a second server. An hour later the first goes on from `disks`, with the order
+/// that they hold. Returns whether `target` then serves the group too.
+pub async fn is_taken_late(scene: &Scene, target: &Site, disks: &[Image]) -> bool {
+    let second = scene.hand_off("second").await;
+    sleep(HOUR).await;
+    scene.first.crash_all();
+    scene.world.heal();
+    // It listens to nobody who knows better.
+    scene.first.each(|node| scene.world.cut("owner:0", node.address()));
+    scene.first.each(|node| scene.world.cut("home:0", node.address()));
+    part(scene, &scene.first, &second);
+    scene.first.restore(disks).await;
+    comes_true(seconds(60), || target.status(target.leader()).groups == 1).await
 }

@@ -104,6 +104,7 @@ impl Source {
         let (server, source) = (self.scene.first.key(), config("source", 1).hint());
         let order = key_of("owner").sign(self.chain.order(server));
         let records = self.chain.records().to_vec();
+        self.scene.mandate(&self.chain, &self.scene.first, 1).await;
         let answer = self.step(PeerRequest::Offer { attempt: 1, records, order, source }).await;
         let PeerFrame::Accepted { succession, .. } = answer else { panic!("{answer:?}") };
         let tips = Vec::from_iter(self.streams.values().map(|(ledger, _)| ledger.tip().clone()));

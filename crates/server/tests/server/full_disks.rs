@@ -225,8 +225,9 @@ fn a_copy_that_outgrows_the_room_is_refused_and_dropped_even_with_no_byte_free()
         // The copy fits once, but not twice over, as it must until its log is trimmed.
         let small = site(&scene.world, config("small", 3), "/", [32; 3]).await;
         sleep(seconds(2)).await;
-        let refused = scene.owner.hand_off(&small.hint()).await;
-        assert_eq!(refused, Err(Error::HandoffFailed(HandoffOutcome::NoRoom)));
+        // The owner's client would have the target drop it at once.
+        scene.mandate(&scene.owner.chain().unwrap(), &small, 1).await;
+        assert_eq!(scene.bare_order(&small, 1).await, Some(HandoffOutcome::NoRoom));
         assert!(small.is_in_phase("receiving"));
         assert!(small.statuses().iter().all(|status| !status.disk.is_full));
 

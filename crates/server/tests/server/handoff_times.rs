@@ -322,6 +322,7 @@ fn a_fault_of_clocks_is_signed_as_an_outcome_that_the_last_release_knows() {
         let order = owner.sign(chain.order(target.key()));
         let order = Operation::HandOff { order, target: target.hint(), attempt: Some(1) };
         let request = wire.ask(&owner, order);
+        scene.mandate(&chain, &target, 1).await;
         let answer = wire.raw((&scene.first, 0), Route::Client, request.to_bytes()).await;
         let answer = guildhall_protocol::decode_message(&answer[4..]).unwrap();
         assert_eq!(verdicts(&answer), [Verdict::Handoff(HandoffOutcome::Declined)]);

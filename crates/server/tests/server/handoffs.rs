@@ -204,6 +204,7 @@ fn no_request_of_an_order_that_has_ended_begins_another_attempt_by_any_clock() {
                 site.each(|node| scene.world.isolate(node.address()));
             }
             // Two attempts fail, and an order is refused during the first.
+            let sites = [&second, &third];
             let (second, third) = (second.hint(), third.hint());
             let meanwhile = async {
                 sleep(seconds(1)).await;
@@ -218,6 +219,9 @@ fn no_request_of_an_order_that_has_ended_begins_another_attempt_by_any_clock() {
             let wire = scene.wire(None);
             for wait_s in [0, 300] {
                 sleep(seconds(wait_s)).await;
+                for site in sites {
+                    scene.mandate(&scene.owner.chain().unwrap(), site, 3).await;
+                }
                 for request in owner.tap.requests() {
                     wire.call((&scene.first, 0), &request).await;
                 }

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use guildhall_client::{Client, Environment, Error, Options};
-use guildhall_host::{Call, Frames, Host, Lane, Route, Task};
+use guildhall_host::{Call, Frames, Host, Lane, Net, NetError, Reply, Route, Task};
 use guildhall_net::{
     Identity, NetOptions, ServeOptions, SystemThreads, listen, serve, system_host,
 };
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
-use guildhall_protocol::{Hint, Policy, Request};
+use guildhall_protocol::{Hint, Policy, PublicKey, Request};
 use guildhall_server::{Config, Server};
 use tokio::net::TcpListener;
 
@@ -86,11 +86,26 @@ async fn a_users_hint_leads_a_server_to_a_private_address_only_if_its_operator_a
     }
 }
 
+/// A network on which no other server answers.
+struct OnlyTo(PublicKey, Arc<dyn Net>);
+
+impl Net for OnlyTo {
+    fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
+        if call.server == self.0.0 {
+            self.1.call(call)
+        } else {
+            Box::pin(async { Err(NetError::Forbidden) })
+        }
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_owners_order_does_not_lead_a_server_to_a_private_address() {
     let (host, (bait, address)) = (host(NetOptions::user()), listener());
     let server = start("first", 3, false).await;
-    let owner = client(&host, "owner", None);
+    // The owner calls the target too, and may.
+    let net = Arc::new(OnlyTo(server.hint.server, host.net.clone()));
+    let owner = client(&Host { net, ..host }, "owner", None);
     let group = owner.found(&server.hint, "Guild", Policy::Full).await.unwrap();
     let target = Hint { server: key_of("bait").public(), addresses: vec![address] };
     tokio::select! {

@@ -59,6 +59,7 @@ async fn pieces_taken(
     let (wire, chain) = (scene.wire(Some(scene.first.key())), scene.owner.chain().unwrap());
     let (records, order) = (chain.records().into(), key_of("owner").sign(chain.order(site.key())));
     let offer = PeerRequest::Offer { attempt: 1, records, order, source: source.hint.clone() };
+    scene.mandate(&chain, site, 1).await;
     wire.raw((site, 0), Route::Server, offer.to_bytes()).await;
     for count in 0..40 {
         let request = piece(TenureId::current(&chain).next(), count);

@@ -111,6 +111,7 @@ fn a_source_may_have_only_so_many_pieces_of_a_copy_under_way() {
         let (order, source) = (key_of("owner").sign(chain.order(target.key())), scene.first.hint());
         let offer =
             PeerRequest::Offer { attempt: 1, records: chain.records().into(), order, source };
+        scene.mandate(&chain, &target, 1).await;
         wire.raw(at, Route::Server, offer.to_bytes()).await;
         target.each(|node| node.set_disk_delay(ms(50), ms(50)));
         let tenure = TenureId::current(&chain).next();

@@ -199,6 +199,7 @@ fn a_full_target_takes_the_remainder_however_often_its_log_could_not() {
         };
         let (records, order) =
             (chain.records().into(), key_of("owner").sign(chain.order(target.key())));
+        scene.mandate(&chain, &target, 1).await;
         send(PeerRequest::Offer { attempt: 1, records, order, source: source.hint.clone() }).await;
         let promise = send(copy(0, promised, NextStep::Promise)).await;
         assert!(matches!(promise, Some(Heard::Peer(PeerFrame::Promised { .. }))));

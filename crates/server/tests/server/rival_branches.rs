@@ -95,6 +95,7 @@ async fn release_twice(scene: &Scene, home: &Site) -> Site {
     let (order, source) = (key_of("owner").sign(chain.order(second.key())), scene.first.hint());
     let offer = PeerRequest::Offer { attempt: 0, records: chain.records().to_vec(), order, source };
     let wire = scene.wire(Some(scene.first.key()));
+    scene.mandate(&chain, &second, 0).await;
     let answer =
         Heard::from_prefixed(&wire.raw((&second, 0), Route::Server, offer.to_bytes()).await);
     let Some(Heard::Peer(PeerFrame::Accepted { succession, card, .. })) = answer else { panic!() };
@@ -404,6 +405,7 @@ fn a_target_files_no_release_of_a_copy_that_was_replaced_or_is_not_ready() {
             (key_of("owner").sign(chain.order(second.key())), scene.wire(Some(scene.first.key())));
         let mut accepted = Vec::new();
         for attempt in 0..2 {
+            scene.mandate(&chain, &second, attempt).await;
             let (records, order, source) =
                 (chain.records().to_vec(), order.clone(), scene.first.hint());
             let offer = PeerRequest::Offer { attempt, records, order, source }.to_bytes();

@@ -43,7 +43,7 @@ impl Stream {
                 Ok((facts.copied(), slot))
             };
             let opening = self.tip().opening();
-            if let Some(link) = links.after(&opening) {
+            if let Some(link) = links.after(&opening).filter(|_| piece.count() == BLOCK_SLOTS) {
                 let block = Block::with_root(opening, piece, link.root);
                 self.import_linked(chain, block, link, now, read)?;
                 continue;

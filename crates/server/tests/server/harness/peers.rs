@@ -7,8 +7,8 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use guildhall_host::{Handler, Incoming, Response, Route};
 use guildhall_protocol::{
-    Card, Chain, Frame, Hash, Hint, Operation, Order, Policy, Signed, Slots, Succession, Tip,
-    encode,
+    Card, Chain, Frame, Hash, Hint, Operation, Order, Policy, Request, Signed, Slots, Succession,
+    Tip, encode,
 };
 use guildhall_server::peers::{
     Assembly, Heard, NextStep, PeerFrame, PeerRequest, REPLICA_TAG, ReplicaRequest, Run, TenureId,
@@ -47,6 +47,11 @@ impl Mock {
 
 impl Handler for Mock {
     fn handle(self: Arc<Self>, request: Incoming) -> Response {
+        if request.route == Route::Client
+            && matches!(Request::from_bytes(&request.body), Ok(Request::Mandate(_)))
+        {
+            return stream::iter([Frame::Done.to_bytes()]).boxed();
+        }
         let answer = |body: &[u8]| {
             let answer = PeerRequest::from_bytes(body).ok().and_then(&*self.answer.lock());
             answer.map_or(stream::pending().boxed(), |frame| stream::iter([frame]).boxed())
@@ -161,6 +166,9 @@ impl Peers {
                 &mut request
             {
                 self.attempt += 2;
+                for attempt in [self.attempt, self.attempt + 1] {
+                    self.scene.mandate(&self.chain, &self.second, attempt).await;
+                }
                 self.wires[0].raw((&self.second, replica), route, self.offer()).await;
                 *attempt = self.attempt + *attempt % 2;
                 body = request.to_bytes();
@@ -202,6 +210,7 @@ impl Peers {
         if kind % 3 == 2 {
             self.attempt += 2;
             self.source.answer(move |_| Some(frame.clone()));
+            self.scene.mandate(&self.chain, &self.second, self.attempt).await;
             self.wires[0].raw((&self.second, 0), Route::Server, self.offer()).await;
             sleep(ms(1100)).await;
         } else {

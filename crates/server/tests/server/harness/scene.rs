@@ -4,7 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use guildhall_client::{Client, Environment, Group, Options, Session, View};
-use guildhall_protocol::{Content, InviteLink, Policy, PublicKey, SecretKey, StreamId};
+use guildhall_protocol::{
+    Chain, Content, Frame, HandoffOutcome, InviteLink, Mandate, Operation, Policy, PublicKey,
+    Request, SecretKey, StreamId, Terms, Verdict,
+};
 use guildhall_server::Config;
 use guildhall_testhost::{Node, World};
 
@@ -163,6 +166,26 @@ impl Scene {
         let mut wire = Wire::new(node.start(server.map(|key| key.0)), self.owner.id());
         (wire.is_server, wire.reader) = (server.is_some(), Some(self.owner.clone()));
         wire
+    }
+
+    /// The key "owner" lets `target` take `attempt` after `chain`, whatever the copy holds.
+    pub async fn mandate(&self, chain: &Chain, target: &Site, attempt: u64) {
+        let (server, group, records) = (target.key(), chain.group(), chain.records().to_vec());
+        let mandate = Mandate { server, group, records, attempt, terms: Some(Terms::default()) };
+        let request = Request::Mandate(key_of("owner").sign(mandate));
+        assert_eq!(self.wire(None).call((target, 0), &request).await, Frame::Done);
+    }
+
+    /// Has the first server make `attempt`, and says nothing to the target. Returns why it failed, if it did.
+    pub async fn bare_order(&self, target: &Site, attempt: u64) -> Option<HandoffOutcome> {
+        let (wire, owner) = (self.wire(None), key_of("owner"));
+        let order = owner.sign(self.owner.chain().unwrap().order(target.key()));
+        let order = Operation::HandOff { order, target: target.hint(), attempt: Some(attempt) };
+        let answer = wire.call((&self.first, 0), &wire.ask(&owner, order)).await;
+        answer.statement().map(|statement| match statement.value.verdicts[..] {
+            [Verdict::Handoff(outcome)] => outcome,
+            _ => panic!("{answer:?}"),
+        })
     }
 
     /// Replays all of the group-wide stream, and returns how many slots are withheld.

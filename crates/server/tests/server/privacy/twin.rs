@@ -245,6 +245,7 @@ impl Twin {
             }
             Visible::HandOff => {
                 let order = self.order(&key_of("owner"), &self.second);
+                self.scene.mandate(&self.scene.owner.chain().unwrap(), &self.second, 1).await;
                 self.record("the handoff", (self.authority(), 0), wire, &order).await;
                 self.scene.owner.locate().await.unwrap();
                 self.wire.tenure = 1;

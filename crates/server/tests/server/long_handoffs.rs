@@ -1,14 +1,14 @@
 //! A handoff goes on for as long as it gains ground, and no longer.
 
 use futures::{StreamExt, stream};
+use guildhall_client::Error;
 use guildhall_host::Task;
-use guildhall_protocol::Policy;
+use guildhall_protocol::{HandoffOutcome, Policy};
 
 use crate::harness::*;
 use crate::stage::*;
 
 #[test]
-#[should_panic(expected = "K54: the handoff ended with Err(HandoffFailed(CopyFailed))")]
 fn a_copy_that_arrives_for_over_ten_minutes_is_kept_although_the_source_takes_no_calls() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
@@ -24,14 +24,11 @@ fn a_copy_that_arrives_for_over_ten_minutes_is_kept_although_the_source_takes_no
         let began = Instant::now();
         let handed = scene.owner.hand_off(&target.hint()).await;
         assert!(began.elapsed() > seconds(600), "{handed:?}");
-        assert!(handed.is_ok(), "K54: the handoff ended with {handed:?}");
+        assert!(handed.is_ok(), "the handoff ended with {handed:?}");
     });
 }
 
 #[test]
-#[should_panic(
-    expected = "K54: after five minutes the handoff has neither ended nor been given up"
-)]
 fn a_handoff_on_a_link_that_is_slower_than_the_writes_is_given_up() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
@@ -44,10 +41,24 @@ fn a_handoff_on_a_link_that_is_slower_than_the_writes_is_given_up() {
                 let (_, ()) = tokio::join!(owner.send_text(stream, &body), sleep(ms(200)));
             }
         });
-        let has_ended = timeout(seconds(300), order(&scene, &target)).await.is_ok();
-        assert!(
-            has_ended,
-            "K54: after five minutes the handoff has neither ended nor been given up"
-        );
+        let ended = timeout(seconds(300), order(&scene, &target)).await;
+        let ended = ended.expect("within five minutes").unwrap();
+        assert_eq!(ended, Err(Error::HandoffFailed(HandoffOutcome::Stalled)));
+    });
+}
+
+#[test]
+fn a_handoff_outlasts_a_burst_that_makes_one_pass_grow() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        write_mb(&scene, scene.stream, 9).await;
+        let target = scene.site("second").await;
+        scene.world.set_uplink(&target.config.replicas, link_of(2_000_000));
+        let order = order(&scene, &target);
+        sleep(seconds(1)).await;
+        write_mb(&scene, scene.stream, 12).await;
+        sleep(seconds(45)).await;
+        write_mb(&scene, scene.stream, 10).await;
+        assert_eq!(order.await.unwrap().map(|tenure| tenure.number), Ok(1));
     });
 }
