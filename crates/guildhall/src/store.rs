@@ -3,6 +3,8 @@
 //! Every file is replaced whole, so a reader needs no lock and a crash leaves the old one.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 
 use guildhall_client::{Cursor, GroupState, LEFT_STREAMS_MAX};
@@ -167,6 +169,17 @@ impl Store {
         Ok(result)
     }
 
+    /// Marks something unanswered as this command's for as long as it runs, unless another has it.
+    pub fn claim(&self, name: impl Display) -> Outcome<Option<Claim>> {
+        let directory = self.0.join("unanswered").join(name.to_string());
+        let lock = files::lock_file(&directory)?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Some(Claim { directory, _lock: lock })),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(error)) => Err(error).at("lock", &directory),
+        }
+    }
+
     pub fn forget_group(&self, group: GroupId) -> Outcome {
         let path = self.group_file(group);
         std::fs::remove_file(&path).at("remove", &path)
@@ -202,4 +215,17 @@ fn parse<T: DeserializeOwned>(text: &str, path: &Path) -> Outcome<T> {
         return Err(format!("it has format version {}", outline.version)).at("read", path);
     }
     Ok(serde_json::from_str::<Versioned<T>>(text).at("read", path)?.contents)
+}
+
+/// See [`Store::claim`].
+pub struct Claim {
+    directory: PathBuf,
+    _lock: File,
+}
+
+impl Claim {
+    /// For when nothing is left to claim.
+    pub fn end(self) -> Outcome {
+        std::fs::remove_dir_all(&self.directory).at("remove", &self.directory)
+    }
 }

@@ -1,14 +1,14 @@
 //! Founding, listing and inspecting groups and circles.
 
-use guildhall_client::{Client, Error};
+use guildhall_protocol::Hint;
 use guildhall_protocol::verify::VerifiedStream;
-use guildhall_protocol::{Charter, Content, GroupId, Hint, Policy, Signed};
 use serde_json::{Value, json};
 
+use super::founding::found;
 use super::values::{self, History};
 use crate::account::Account;
 use crate::commits::role_name;
-use crate::failure::{Failure, Kind, Outcome};
+use crate::failure::{Failure, Outcome};
 use crate::names::short;
 use crate::output::{Output, quoted};
 use crate::visit::Visit;
@@ -124,45 +124,6 @@ impl CircleCommand {
                 .try_for_each(|circle| output.emit(stream_json(circle), stream_line(circle))),
         }
     }
-}
-
-/// Founds a group. Its charter is saved until that is done, so a repeat finishes the same one.
-async fn found(
-    account: &mut Account,
-    client: &Client,
-    server: &Hint,
-    name: &str,
-    history: Policy,
-) -> Outcome<GroupId> {
-    type Begun = Vec<((String, Policy), Signed<Charter>)>;
-    Content::Create { name: name.into(), history, profile: client.profile() }
-        .check_size()
-        .map_err(Error::from)?;
-    let file = format!("charters-{}", server.server);
-    let charter = account.store.update_unanswered(&file, |begun: &mut Begun| {
-        let asked = (name.to_owned(), history);
-        let earlier = begun.iter().position(|(other, _)| *other == asked);
-        begun.extend(earlier.is_none().then(|| (asked, client.charter(server.server))));
-        begun[earlier.unwrap_or(begun.len() - 1)].1.clone()
-    })?;
-    let repeat = |failure: Failure| match failure.kind {
-        Kind::Unreachable | Kind::OutcomeUnknown => {
-            failure.next("repeat this command, which finishes the same group")
-        }
-        _ => failure,
-    };
-    let group = client.chartered(server, charter.clone()).await.map_err(|it| repeat(it.into()))?;
-    let group = account.open(client, group.id(), || group)?;
-    account.name_group(name);
-    group.create(name, history).await.map_err(|it| repeat(Failure::from(it).after_change()))?;
-    // Until the group is saved, only the charter leads to it.
-    let forget = |begun: &mut Begun| begun.retain(|(_, other)| *other != charter);
-    if let Err(failure) =
-        account.save().and_then(|()| account.store.update_unanswered(&file, forget))
-    {
-        account.output.warn(format_args!("the founding is not noted as done: {}", failure.cause));
-    }
-    Ok(group.id())
 }
 
 fn show(output: Output, Visit { group, snapshot, .. }: &Visit) -> Outcome {

@@ -1,6 +1,7 @@
 //! The command line. A doc comment on an argument or a command is its `--help`.
 
 mod audit;
+mod founding;
 mod governance;
 mod groups;
 mod identity;
