@@ -1,18 +1,38 @@
 # K61: A former authority gives receipts for writes that are not saved
 
-**Open. No fix has been tried.** Found by a model that read the journal and the manual.
+**Partly fixed.** Found by a model that read the journal and the manual.
 
-## How it shows
+**How it showed.** A member missed a handoff, and the former authority went on with its old state and key. The member's next write got a receipt, and was not
+in the true history, although the client had the new authority among its hints.
 
-A member misses a handoff, and the former authority goes on with its old state and key. The member's next write gets a receipt, and is not
-in the true history. The test's client even has the new authority among its hints.
+**Cause.** A call asked nobody but the last authority that it knew, and its home. Only a session asked a hint, after a minute or two.
 
-## Cause
+**Fix.** Both libraries ask every hint for the chain beside a write or a snapshot, a join included, and hold the answer until those have spoken
+([the rule](../docs/protocol.md#other-sources), `corroboration.rs` and `corroboration.ts`). Nothing changes on the wire.
 
-A call outside a session asks nobody but the last authority that it knows. Only a session asks a hint, after a minute or two.
+| Option | Why not |
+|---|---|
+| Ask one hint | It may be the dead one, or a liar |
+| Ask only where no home carries the answer | Built first. The home may have missed the handoff too. |
+| Spare joins through a home | Built second, for the sake of their budget. A newcomer with an old link then gets a false first screen. |
+| Ask for spot checks, pages and reopened tails too | All of a home's users make those at once after an outage, and the largest homes would get three handshakes from each |
+| Ask former servers through a home too | Every joiner and writer would call the source of a handoff just after it. Two existing tests forbid that. |
+| Ask the home of a user with `Options::direct` | An existing test forbids it. A stored state has that home among its hints, and it is then asked. |
 
-## Expected failures
+**Tests.** `crates/server/tests/server/missed_handoffs.rs`, whose first test was the expected failure, and `missed-handoffs.test.ts`. They were seen to fail without the fix.
 
-- `a_member_who_missed_a_handoff_gets_no_receipt_from_the_former_authority`, in `crates/server/tests/known/former_authorities.rs`
+**Cost.** One handshake at each hint, of which a link has up to three: for a join, for each command, and then for a writer at most once in 10 s, or in 10 minutes
+through a home. That answer comes no sooner than three round trips to the farthest hint, and a second later if one is silent for the first time. So joins with a paused hint miss their budget of 600 ms.
+The budgets of the scenarios on many machines were not measured again. A hint learns when a client is active. The simulated crowds keep within their bounds.
 
-A client that can reach no better source cannot tell. The test asks only for what one with such a source could do.
+## What remains
+
+| Case | Why |
+|---|---|
+| No source that the client can call knows better | In one world the group has moved, and in the other it has not. Every server that the client hears sends the same bytes in both, so it must take the receipt in both or in neither. A browser that can call only its home is often in this case. |
+| The source that knows is over a second slower than the answer | In the other world that source is dead and the authority is the true one. Until it speaks the two are the same. Any bounded wait has this case, and an unbounded one lets a dead hint stop its group. |
+| It was silent the last time, and has come back | **A choice.** Waiting would add a second to most writes for as long as a hint is dead, as a retired server is for good. It is still asked, so the next answer is right. |
+| It was asked in the last 10 s, or 10 minutes through a home, or it is a former server and the answer came through a home | **A choice.** Asking beside every write would close it, but for the time that a hint takes to learn. It would cost each hint a handshake for each of thousands of writes a second, and show it the moment of every write to a hidden circle. |
+| A session only reads | The same choice. It hears from its home, or within an hour or two from a hint. |
+
+The expected failure, of the fourth row, is `a_hint_that_was_asked_just_before_a_handoff_is_asked_again`, in `crates/server/tests/known/missed_handoffs.rs`.

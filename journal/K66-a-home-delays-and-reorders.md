@@ -1,20 +1,42 @@
-# K66: A home can hold, mute and reorder for longer than was promised
+# K66: A home could hold, mute and reorder for longer than was promised
 
-**Open. No fix has been tried.** Found by a model that read the journal and the manual.
+**Reordering and holding are fixed. Muting is open.** Found by a model that read the journal and the manual.
 
-## How it shows
+## Fixed: reordering
 
-A home that only says "wait" holds a write for 16.9 s of its 20, where 0.2.0's test allowed 14.5. One that turns a tail's frames into `Idle`
-is not noticed for 50 s, after which the test stops; 0.1.0 took 10. One that passes on the last entry of a request first has two writes
-committed in reverse, each with a receipt.
+A home that passed on the last entry of a request first had two writes committed in reverse, each with a receipt. An entry does not name the one before it, and anyone may submit it.
 
-## Cause
+Both libraries now give a home an entry only once the one before has a verdict or is given up, so the home never holds two that can both get a receipt. A request that first went direct with several is cut to its
+first when it turns to the home. Direct, and at a home that is the authority's own server, writes overlap as before. It needs nothing of the servers, so it holds with released ones.
 
-The router trusts status frames, which are unsigned, so that an outage brings the authority no crowd. Only a spot check, every 60 to 120 s,
-looks past a tail. An entry does not name the one that must come before it.
+| Option | Why not |
+|---|---|
+| A field in the entry that names the one before | A new format of entries takes a new wire version |
+| The same, as an addition | The home can strip it |
+| The same, inside the salt | It halves the salt that hides a purged message's author. Released authorities ignore it. And an entry could no longer be submitted again by itself, as the manual says to after `OutcomeUnknown`. |
+| Send overlapping writes direct | Every user with two writes waiting would call an authority that is down |
+| Check the receipts' order | It comes too late |
 
-## Expected failures
+**Cost.** Through a home on another server one user commits one write in a round trip: in Rust to each stream, and in TypeScript to each group. Fifty at once took under 160 ms on a simulated link of 80 ms, and take 5.6 s.
+Other users do not wait. Rust's `Writer` and `submit` still send many at once, and promise no order against a home.
 
-- `a_home_cannot_reorder_a_users_writes`, in `crates/server/tests/known/dishonest_homes.rs`
-- `a_home_that_says_to_wait_leaves_a_request_time_to_go_direct`, in `crates/server/tests/known/dishonest_homes.rs`
-- `a_home_cannot_make_a_busy_stream_look_idle_for_long`, in `crates/server/tests/known/dishonest_homes.rs`
+**Tests.** `a_home_cannot_reorder_a_users_writes`, which was the expected failure, and the last test in `crates/server/tests/server/delaying_homes.rs`. The last two in `writes.test.ts`. They were seen to fail without the fix.
+
+## Fixed: holding a request
+
+A home that only said "wait" held a write for 17 s of its 20, where release 0.2.0's test allowed 14.5. The grace that keeps a crowd from an authority that has just come back had been added after the probe, which stayed at 60 to 70% of the limit.
+
+The probe now comes earlier by the grace, which is a fifth of the limit. So a request goes direct at 12 to 14 s, and has 6 s left where it had 2 or 3.
+At first that also probed beside a page that took 13 s to arrive, which an existing test forbids. So a reply that has begun keeps the later probe, and has no grace after it.
+
+**Cost.** An outage brings its one probe from each waiting client after 8 to 10 s, where that was 12 to 14. The simulated crowds keep within their bounds, also when the authority comes back after 15 s.
+
+**Test.** `a_home_that_says_to_wait_leaves_a_request_time_to_go_direct`, in `delaying_homes.rs`, was the expected failure. The router's story and `routing.test.ts` have the stricter times.
+
+A page of a session's gap is still held for 23 to 26 s. The same change was tried for it, and broke the test that an honest home may take 15 s over such a page without one call to the authority.
+In one world the home is a liar. In the other the page waits its turn at an authority that is busy with a crowd's gaps. The home says "wait" in both, and the authority answers a probe in both.
+
+## Open: muting a tail
+
+A home that turns a tail's frames into `Idle` is noticed only by the next spot check, within 130 s. Release 0.1.0 took 10.
+The expected failure is `a_home_cannot_make_a_busy_stream_look_idle_for_long`, in `crates/server/tests/known/dishonest_homes.rs`.

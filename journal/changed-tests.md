@@ -81,3 +81,12 @@ A third reader took the second reader's own changes, and the mends that followed
 | `8a72a62` keeps the head that vouches for a purge | Right. It is compared with the kept heads first, and its test fails unless the lie is named. |
 | `cc18d9b`: grafts, false removals and strangers | Stricter. The old cases keep their outcomes. The flood's pause may last 7 s longer, to meet a refusal. |
 | `e335486`, `ab2a607` | Right. The strangers still hold their connections, and the story is untried unless they keep someone out. |
+
+## A home no longer reorders, and hints are asked
+
+| Test | Was | Is |
+|---|---|---|
+| Fifty messages at once, through a home | The time of one, and in TypeScript one request | That for each. It asked for what let a home [reorder them](K66-a-home-delays-and-reorders.md). Direct it is unchanged. |
+| A home that says to wait, in the router's story and `routing.test.ts` | 16.5 to 18 s, and 17.2 | 12 to 14.5 s, and 13.0. A silent home's page has its probe at 9 s, not 10.25. |
+| TypeScript's two writes that share a slow link | Through any home | Through the authority's own server, since no other is given two |
+| Three of TypeScript's lists of requests for the chain | Without the hint's | With exactly [those](K61-a-former-authority-gives-receipts.md) |

@@ -14,7 +14,10 @@ test("a member with no home learns new addresses while they write", async (conte
   const source = (): Frame => chainFrame(0, card);
   const { group, settled, write, located } = await scene(context, (_, it) => signedAnswer(it), {}, source);
   await settled(write(1));
-  assert.deepEqual(located, []);
+  assert.deepEqual(
+    located.map(({ address }) => address),
+    ["s1"],
+  );
   card = cardAt(["a:0", "b:1"], 2n);
   await settled(sleep(3000).then(() => write(2).then(() => sleep(100))));
   assert.deepEqual(group.card?.value.hint.addresses, ["a:0", "b:1"]);

@@ -50,8 +50,11 @@ test("a busy replica is asked again when it said, and nobody else is", async (co
   assert.match(String(await settled(group.snapshot())), /Unreachable.*Busy/);
   assert.deepEqual(new Set(addresses()), new Set(["a1"]));
   assert.deepEqual(times("a1").slice(0, 4), [0, 3010, 6030, 9070]);
-  // A former authority could say `Busy` for ever.
-  assert.equal(located[0]?.atMs, 13_010);
+  // A former authority could say `Busy` for ever. The first two calls go beside tries, and the third is the search.
+  assert.deepEqual(
+    located.slice(0, 3).map(({ atMs }) => atMs),
+    [0, 12_150, 13_010],
+  );
 });
 
 test("a client stays with the busy replica that it found after a failed and a silent one", async (context) => {
@@ -68,10 +71,10 @@ test("a client stays with the busy replica that it found after a failed and a si
 for (const value of ["Waiting", "UpstreamDown"] as const) {
   // Each status earns its request a millisecond.
   for (const [timeLimitMs, probeAtMs, directAtMs] of [
-    [20_000, 13_020, 17_230],
-    [4000, 2610, 2610],
-    [50_000, 32_540, 37_550],
-    [100_000, 39_040, 44_050],
+    [20_000, 9010, 13_020],
+    [4000, 1810, 2010],
+    [50_000, 27_530, 32_540],
+    [100_000, 34_040, 39_050],
   ] as const) {
     test(`a home that only says ${value} holds a request of ${timeLimitMs} ms for ${directAtMs}`, async (context) => {
       const { write, settled, times, addresses, located } = await scene(
@@ -80,7 +83,18 @@ for (const value of ["Waiting", "UpstreamDown"] as const) {
         { home, timeLimitMs },
       );
       assert.ok(Array.isArray(await settled(write(1))));
-      assert.deepEqual([addresses(), times("a1"), located], [["h1", "a1", "a1"], [probeAtMs, directAtMs], []]);
+      assert.deepEqual(
+        [addresses(), times("a1")],
+        [
+          ["h1", "a1", "a1"],
+          [probeAtMs, directAtMs],
+        ],
+      );
+      // There is no search. The hint is only asked beside the write itself.
+      assert.deepEqual(
+        located.map(({ atMs }) => atMs),
+        directAtMs < 10_000 ? [0] : [0, directAtMs],
+      );
     });
   }
 }
@@ -102,7 +116,7 @@ for (const [name, reply, directAtMs] of [
   ["is unavailable", UNAVAILABLE, 1780],
   ["takes no connection", new Error("refused"), 250],
   ["is cut off", status("CutOff"), 250],
-  ["stays busy", busy(3000), 17_220],
+  ["stays busy", busy(3000), 13_020],
   ["does not know the user", { kind: "Problem", value: { kind: "NotRegistered" } }, 0],
   ["lies", { kind: "Done" }, 0],
 ] satisfies [string, Reply, number][]) {
@@ -235,7 +249,8 @@ test("an answer that is still arriving is not silence, for its own request or fo
     const bytes = framed(signedAnswer(request));
     return Date.now() > 0 ? [6000, bytes] : [...bytes].flatMap((byte) => [20, Uint8Array.of(byte)]);
   });
-  const { write, settled, addresses } = await scene(context, answer, { home });
+  // Only the authority's own server is given two writes at a time.
+  const { write, settled, addresses } = await scene(context, answer, { home: { ...home, server: authority.server } });
   assert.ok(Array.isArray(await settled(Promise.all([write(1), sleep(100).then(() => write(2))]))));
   assert.deepEqual(addresses(), ["h1", "h1"]);
 });
@@ -249,7 +264,7 @@ test("the replicas of a silent home are asked ever more slowly, and once each", 
 test("a page is given longer to begin", async (context) => {
   const { group, settled, times } = await scene(context, () => null, { home });
   await settled(group.read(group.id, { kind: "From", start: 0n, count: 1 }));
-  assert.deepEqual(["h1", "h2", "a1"].map(times), [[0], [10_000], [10_250]]);
+  assert.deepEqual(["h1", "h2", "a1"].map(times), [[0], [10_000], [9000]]);
 });
 
 test("liars are not asked twice, and nobody waits for them", async (context) => {

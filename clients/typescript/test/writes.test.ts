@@ -4,13 +4,14 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Full, OutcomeUnknown } from "../src/index.js";
 import type { Request } from "../src/wire/requests.js";
-import { scene, signedAnswer, sleep } from "./scene.js";
+import { home, scene, signedAnswer, sleep } from "./scene.js";
 
 const WAITING = { kind: "Status", value: { kind: "Waiting" } } as const;
 
 /** The first byte of each message in a request. */
 function held({ request }: { request: Request }): unknown[] {
-  const entries = request.kind === "Submit" ? request.value.entries : [];
+  const inner = request.kind === "ViaHome" ? request.request : request;
+  const entries = inner.kind === "Submit" ? inner.value.entries : [];
   return entries.map(({ entry: { content } }) => content.kind === "Message" && content.body[0]);
 }
 
@@ -55,4 +56,37 @@ test("a full server's refusal of one write does not take the next with it", asyn
   );
   const [first, second] = (await settled(Promise.allSettled([write(1), write(2)]))) as PromiseRejectedResult[];
   assert.deepEqual([first?.reason.cause, second?.status], [new Full(), "fulfilled"]);
+});
+
+test("a home is given each write only once the one before is answered", async (context) => {
+  const { write, settled, asked, times } = await scene(context, (_, request) => [80, signedAnswer(request)], { home });
+  await settled(Promise.all([write(1), write(2), sleep(30).then(() => write(3))]));
+  assert.deepEqual(
+    [asked.map(held), times("h1")],
+    [
+      [[1], [2], [3]],
+      [0, 80, 160],
+    ],
+  );
+});
+
+test("so are writes that first went direct, and together", async (context) => {
+  let isHomeUp = false;
+  const { write, settled, asked } = await scene(
+    context,
+    (address, request) => (address.startsWith("h") === isHomeUp ? [10, signedAnswer(request)] : new Error("refused")),
+    { home },
+  );
+  await settled(write(1).then(() => sleep(3000)));
+  [isHomeUp, asked.length] = [true, 0];
+  const results = (await settled(Promise.all([write(2), write(3)]))) as { position: bigint }[][];
+  const at = (server: string) => asked.filter((it) => it.address.startsWith(server) && held(it).length > 0).map(held);
+  assert.deepEqual(
+    [at("a")[0], at("h"), results.flat().map((it) => it.position)],
+    [
+      [2, 3],
+      [[2], [3]],
+      [2n, 3n],
+    ],
+  );
 });

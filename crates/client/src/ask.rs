@@ -98,7 +98,7 @@ impl Question for TimeProbe {
     type Answer = ();
 
     fn routing(&self) -> Routing {
-        Routing::Live
+        Routing::Routine
     }
 
     fn request(

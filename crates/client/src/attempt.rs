@@ -30,6 +30,8 @@ pub(crate) struct Attempt<'a> {
 #[derive(Clone, Default)]
 pub(crate) struct Signs {
     pub link: Option<Arc<Link>>,
+    /// `None` for an errand.
+    routing: Option<Routing>,
     pub may_have_arrived: bool,
     pub has_spoken: bool,
     /// Of long replies.
@@ -95,7 +97,8 @@ impl<'a> Attempt<'a> {
             return Err(Setback::Again);
         }
         let body = self.encode(request, deadline)?;
-        let is_history = matches!(question.lock().routing(), Routing::History | Routing::Gap);
+        let routing = question.lock().routing();
+        let is_history = matches!(routing, Routing::History | Routing::Gap);
         let lane = if is_history { Lane::History } else { Lane::Live };
         let hedge = match self.request {
             None => Hedge::Never,
@@ -103,6 +106,8 @@ impl<'a> Attempt<'a> {
             Some(_) => Hedge::Late,
         };
         group.count_attempt();
+        self.signs.lock().routing = self.request.map(|_| routing);
+        self.ask_sources();
         let had_arrived = {
             let mut signs = self.signs.lock();
             (signs.link, signs.doubt) = (Some(link.clone()), None);
@@ -120,6 +125,10 @@ impl<'a> Attempt<'a> {
         let frame = group.decode(&bytes)?;
         if let Frame::Chain(part) = &frame {
             group.learn(part, &link)?;
+        }
+        // A redirect is no answer, and shows a later tenure by itself.
+        if self.request.is_some() && frame.statement().is_some() {
+            group.corroborate(self.way, routing, deadline).await;
         }
         if is_direct && self.request.is_some() {
             client.dispatcher().until_home_is_heard(group.route()).await;
@@ -143,6 +152,12 @@ impl<'a> Attempt<'a> {
             group.knowledge().known_to_home = Some(chain.current().record);
         }
         Ok((answer, link, reply))
+    }
+
+    /// Begins what the answer will wait for, which takes a chain.
+    fn ask_sources(&self) {
+        let routing = self.signs.lock().routing;
+        routing.map(|routing| self.group.ask_sources(self.way, routing));
     }
 
     fn tell(&self, news: News) {
@@ -198,6 +213,9 @@ impl Observer for Attempt<'_> {
         };
         if is_interim {
             group.knowledge().counts.received_bytes += bytes.len() as u64;
+        }
+        if is_interim && Frame::is_chain(bytes) {
+            self.ask_sources();
         }
         let mut signs = self.signs.lock();
         (signs.has_spoken, signs.doubt) = (true, fault);

@@ -53,7 +53,9 @@ impl Client {
 
     async fn examine(&self, link: &InviteLink, hint: &Hint, all: &Group) -> SourceReport {
         let (alone, source, began) = (self.invited(link), self.link(hint), Instant::now());
-        let part = timeout(WAIT_LIMIT, alone.ask_chain(&source)).await.or(Err(Fault::Silent));
+        let part = timeout(WAIT_LIMIT, alone.ask_chain(&source, alone.hedge()))
+            .await
+            .or(Err(Fault::Silent));
         let tenure = part.flatten().and_then(|part| {
             alone.learn(&part, &source)?;
             all.learn(&part, &source)?;

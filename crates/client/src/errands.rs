@@ -17,6 +17,7 @@ use crate::error::{Fault, Incident};
 use crate::group::Group;
 use crate::question::Setback;
 use crate::router::{Decision, Event, Ms, Outcome, Way};
+use crate::time::Moment;
 
 /// The home soon asks another user, and until then each holds a connection to a silent authority.
 const VOUCH_LIMIT: Duration = Duration::from_secs(2);
@@ -128,7 +129,7 @@ impl Group {
         let Some(source) = sources.get(index) else {
             return Event::Searched { outcome: Outcome::Failed, is_last };
         };
-        let outcome = match self.consult(source, deadline).await {
+        let outcome = match self.consult(source, self.hedge(), deadline).await {
             Ok(records) => {
                 self.knowledge().shown.push((source.clone(), records));
                 self.correct_sources();
@@ -149,14 +150,19 @@ impl Group {
     pub(crate) async fn consult(
         &self,
         source: &Arc<Link>,
+        hedge: Hedge,
         deadline: Instant,
     ) -> Result<u32, Fault> {
         let borrowed = Borrowed(self, source);
-        let part = timeout_at(deadline, self.ask_chain(source)).await.unwrap_or_else(|_| {
+        let began = Moment::now(&*self.client().clock());
+        let part = timeout_at(deadline, self.ask_chain(source, hedge)).await.unwrap_or_else(|_| {
             source.avoid(source.replica());
             Err(Fault::Silent)
-        })?;
-        self.learn(&part, source)?;
+        });
+        let learned = part.and_then(|part| self.learn(&part, source).map(|()| part));
+        let is_silent = matches!(learned, Err(Fault::Silent));
+        self.knowledge().sources.note(source, began, is_silent);
+        let part = learned?;
         // The request that waits for this will go by the same connection.
         if self.location().is_some_and(|(_, link)| Arc::ptr_eq(&link, source)) {
             self.client().dispatcher().go_direct(self.route(), source);
@@ -165,15 +171,23 @@ impl Group {
         Ok(part.skipped.saturating_add(part.records.len() as u32))
     }
 
+    /// For a source that all the users of a home may be calling at once.
+    pub(crate) fn hedge(&self) -> Hedge {
+        if self.client().home().is_some() { Hedge::Silent } else { Hedge::Late }
+    }
+
     /// The chain that `source` has, still unverified. Only the home gets a signed request, which
     /// lets it ask others.
-    pub(crate) async fn ask_chain(&self, source: &Arc<Link>) -> Result<ChainPart, Fault> {
+    pub(crate) async fn ask_chain(
+        &self,
+        source: &Arc<Link>,
+        hedge: Hedge,
+    ) -> Result<ChainPart, Fault> {
         let client = self.client();
         let request = match client.is_home(source) {
             true => Request::Lookup(self.lookup(source.server())),
             false => self.knowledge().directory.request(self.id()),
         };
-        let hedge = if client.home().is_some() { Hedge::Silent } else { Hedge::Late };
         self.knowledge().counts.round_trips += 1;
         let call = (Route::Client, Lane::Live, request.to_bytes());
         match self.decode(&source.call_with(call, hedge, &()).await?.0)? {

@@ -59,10 +59,10 @@ impl<'a> Exchange<'a> {
         let (group, limit) = (self.group, Some(self.group.client().options().time_limit));
         let routing = question.routing();
         let (kind, limit) = match routing {
-            Routing::Live | Routing::History => (Kind::Plain, limit),
+            Routing::Live | Routing::Routine | Routing::History => (Kind::Plain, limit),
             // A probe cannot tell a home that holds a page from one that waits its turn at a busy
             // authority, and a crowd that goes direct fetches what its homes would share.
-            Routing::Gap => (Kind::Plain, limit.map(|limit| limit.saturating_add(limit / 2))),
+            Routing::Gap => (Kind::Gap, limit.map(|limit| limit.saturating_add(limit / 2))),
             Routing::Reopen => (Kind::Reopen, limit),
             Routing::Direct => (Kind::Direct, limit),
             // An order takes as long as its copy does.
@@ -100,7 +100,7 @@ impl<'a> Exchange<'a> {
                     group.knowledge().reports = Reports::default();
                     ticket.tell(way, News::Answered);
                     // A crowd that comes back asks later, in `Session`.
-                    if way == Way::Direct && routing == Routing::Live {
+                    if way == Way::Direct && matches!(routing, Routing::Live | Routing::Routine) {
                         group.check_card(&link);
                     }
                     return Ok((answer, Connection::new(reply, link, way, ticket)));

@@ -13,6 +13,7 @@ use guildhall_protocol::{
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::timeout;
 
+use crate::asked::AskedSources;
 use crate::cursor::{Cursor, Cursors, Progress};
 use crate::directory::Directory;
 use crate::heads::Heads;
@@ -69,6 +70,7 @@ impl Reports {
 
 pub(crate) struct Knowledge {
     pub directory: Directory,
+    pub sources: AskedSources,
     pub heads: Heads,
     pub cursors: Cursors,
     /// How often [`Group::clear_cursors`] has been called.
@@ -115,6 +117,7 @@ impl Group {
         let chain = chain.filter(|chain| chain.group() == id);
         let knowledge = Mutex::new(Knowledge {
             directory: Directory::new(chain, least_tenure, card, hints),
+            sources: AskedSources::default(),
             heads: heads.into(),
             cursors,
             clearings: 0,

@@ -26,6 +26,7 @@
 
 mod anchors;
 mod ask;
+mod asked;
 mod attempt;
 mod audit;
 mod authors;
@@ -33,6 +34,7 @@ mod blame;
 mod branches;
 mod client;
 mod connection;
+mod corroboration;
 mod cursor;
 mod delivery;
 mod diagnose;

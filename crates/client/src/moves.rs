@@ -25,7 +25,7 @@ impl Group {
         *seen = Some(Instant::now());
         let (group, link) = (self.clone(), link.clone());
         tokio::spawn(async move {
-            if let Ok(Ok(part)) = timeout(WAIT_LIMIT, group.ask_chain(&link)).await {
+            if let Ok(Ok(part)) = timeout(WAIT_LIMIT, group.ask_chain(&link, group.hedge())).await {
                 let _ = group.learn(&part, &link);
             }
             group.client().dispatcher().release(&link);

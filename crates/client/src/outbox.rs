@@ -25,6 +25,14 @@ const OVERHEAD_BYTES: usize = 256;
 
 pub(crate) type Verdict = Result<Receipt, Error>;
 
+/// Whether a request's entries must be committed in their order.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Order {
+    Any,
+    /// A relay could have them committed in any, so it gets only the first, and only that gets a verdict.
+    Kept,
+}
+
 /// Whose entry it is.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Signer {
@@ -36,8 +44,9 @@ pub(crate) enum Signer {
 
 /// In an ordered outbox each request first repeats the earlier entries that have no verdict yet.
 /// An entry commits only once, so whichever request arrives first, they commit in order.
+/// A home could take such a request apart, so it is given each entry only once the one before has ended.
 pub(crate) struct Outbox {
-    is_ordered: bool,
+    pub order: Order,
     /// Both by the order of the calls.
     unsent: BTreeMap<u64, Queued>,
     sent: BTreeMap<u64, Queued>,
@@ -83,9 +92,9 @@ fn size_bytes(entry: &Addressed) -> usize {
 }
 
 impl Outbox {
-    pub fn new(is_ordered: bool) -> Self {
+    pub fn new(order: Order) -> Self {
         Self {
-            is_ordered,
+            order,
             unsent: BTreeMap::new(),
             sent: BTreeMap::new(),
             last_place: 0,
@@ -129,15 +138,22 @@ impl Outbox {
     }
 
     /// `renew` sees each of the library's entries just before it first leaves.
-    pub fn take(&mut self, renew: impl Fn(&mut Addressed)) -> Option<(Batch, Vec<Addressed>)> {
+    pub fn take(
+        &mut self,
+        is_relayed: bool,
+        renew: impl Fn(&mut Addressed),
+    ) -> Option<(Batch, Vec<Addressed>)> {
         let (&first, _) = self.unsent.first_key_value().filter(|_| self.may_send())?;
-        let repeated = self.sent.range(..if self.is_ordered { first } else { 0 });
+        let is_ordered = self.order == Order::Kept;
+        let most =
+            if is_ordered && is_relayed { usize::from(self.sent.is_empty()) } else { ENTRIES_MAX };
+        let repeated = self.sent.range(..if is_ordered { first } else { 0 });
         let room = (self.window - self.bytes_under_way)
             .min(Route::Client.request_bytes_max() - 16 * OVERHEAD_BYTES);
         let (mut places, mut bytes) = (Vec::new(), 0);
-        let overtaken = self.sent.range(first..).next().filter(|_| self.is_ordered);
+        let overtaken = self.sent.range(first..).next().filter(|_| is_ordered);
         let fresh = self.unsent.range(..overtaken.map_or(u64::MAX, |(place, _)| *place));
-        for (&place, queued) in repeated.chain(fresh).take(ENTRIES_MAX) {
+        for (&place, queued) in repeated.chain(fresh).take(most) {
             // One that is back here may have failed for the sake of others, so it goes alone.
             let is_back = |place| self.unsent.get(place).is_some_and(|it| it.is_repeated);
             let waits = places.first().is_some_and(|first| is_back(first) || is_back(&place));
@@ -178,6 +194,7 @@ impl Outbox {
                 let _ = queued.verdict.send(result.map_err(|refusal| refused(entry, refusal)));
             }
         }
+        self.own_places(batch).into_iter().for_each(|place| self.take_back(place));
         self.bytes_answered += batch.bytes as u64;
         let (took, bytes) = (batch.began.0.elapsed(), self.bytes_answered - batch.began.1);
         let carried = (u128::from(bytes) * WINDOW_TIME.as_micros() / took.as_micros().max(1))
@@ -193,16 +210,14 @@ impl Outbox {
             Error::OutcomeUnknown { cause, .. } => (*cause, true),
             error => (error, false),
         };
-        let is_own = |place: &u64| self.sent.get(place).is_some_and(|it| it.request == batch.name);
         // A full server, say, turns a message away and with it the purge that came behind.
         let is_for_others = matches!(cause, Error::Full { .. } | Error::Declined { .. })
             && batch.places.len() > 1
-            && self.is_ordered;
-        for place in Vec::from_iter(batch.places.iter().copied().filter(is_own)) {
-            if !is_for_others {
-                self.fail(place, cause.clone(), may_have_arrived);
-            } else if let Some(queued) = self.sent.remove(&place) {
-                self.unsent.insert(place, Queued { is_repeated: true, ..queued });
+            && self.order == Order::Kept;
+        for place in self.own_places(batch) {
+            match is_for_others {
+                true => self.take_back(place),
+                false => self.fail(place, cause.clone(), may_have_arrived),
             }
         }
         self.window = WINDOW_MIN;
@@ -213,6 +228,19 @@ impl Outbox {
     pub fn end(&mut self, batch: Batch) {
         self.requests.remove(&batch.name);
         self.bytes_under_way -= batch.bytes;
+    }
+
+    /// Of the entries that still wait for `batch`, and for no other request.
+    fn own_places(&self, batch: &Batch) -> Vec<u64> {
+        let is_own = |place: &u64| self.sent.get(place).is_some_and(|it| it.request == batch.name);
+        batch.places.iter().copied().filter(is_own).collect()
+    }
+
+    /// Has an entry that was sent wait for another request.
+    fn take_back(&mut self, place: u64) {
+        if let Some(queued) = self.sent.remove(&place) {
+            self.unsent.insert(place, Queued { is_repeated: true, ..queued });
+        }
     }
 
     fn fail(&mut self, place: u64, cause: Error, may_have_arrived: bool) {

@@ -11,6 +11,8 @@ use crate::{Error, Fault, Group};
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Routing {
     Live,
+    /// Live, and for the library's own sake: a spot check, or the time.
+    Routine,
     /// Live, and in place of a tail that has ended.
     Reopen,
     History,

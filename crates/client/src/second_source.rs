@@ -58,7 +58,8 @@ impl Group {
             return false;
         }
         let link = &links[client.random().below(links.len() as u64) as usize];
-        let learned = self.consult(link, tokio::time::Instant::now() + CALL_LIMIT).await;
+        let learned =
+            self.consult(link, self.hedge(), tokio::time::Instant::now() + CALL_LIMIT).await;
         learned.inspect_err(|fault| self.note_incident(link.server(), fault)).is_ok()
     }
 }

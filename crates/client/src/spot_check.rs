@@ -47,7 +47,7 @@ struct Shown {
 
 impl Shown {
     async fn ask(group: Group, before: Vec<Head>) -> Result<Self, Error> {
-        let mut query = Query::new(Operation::Heads, Routing::Live, |verifier, ask, signed| {
+        let mut query = Query::new(Operation::Heads, Routing::Routine, |verifier, ask, signed| {
             verifier.heads(ask, signed).map(|_| signed.value.clone())
         });
         Ok(Self { statement: group.exchange(&mut query).await?, before })

@@ -8,11 +8,12 @@ use guildhall_protocol::{Addressed, Frame, PublicKey, Refusal, Relayed, Request,
 
 use crate::ask::unexpected;
 use crate::exchange::Exchange;
+use crate::outbox::Order;
 use crate::question::{Question, Routing, Setback};
 use crate::{Error, Group};
 
-/// Every copy that is sent holds the same entries. Only the tenure changes.
-struct Submission(Submit);
+/// Every copy that is sent holds the same entries, or the first of them.
+struct Submission(Submit, Order);
 
 impl Question for Submission {
     type Sent = Submit;
@@ -29,7 +30,10 @@ impl Question for Submission {
         via: Option<PublicKey>,
     ) -> Result<(Request, Submit), Error> {
         let record = group.knowledge().directory.record_of(tenure).filter(|_| via.is_none());
-        let submit = Submit { tenure, record, ..self.0.clone() };
+        let mut submit = Submit { tenure, record, ..self.0.clone() };
+        if self.1 == Order::Kept && via.is_some_and(|home| group.is_relay(home)) {
+            submit.entries.truncate(1);
+        }
         let request = match via {
             Some(home) => group.via_home(home, Relayed::Submit(submit.clone())),
             None => Request::Submit(submit.clone()),
@@ -60,15 +64,22 @@ impl Question for Submission {
 impl Group {
     /// Submits up to 256 signed entries of any authors, and returns the verdict on each.
     /// Submitting an entry again gives its first receipt, until its deadline. They are
-    /// committed in their order, but in none with those of other calls.
+    /// committed in their order, unless a dishonest home takes them apart, and in none with those of
+    /// other calls.
     pub async fn submit(&self, entries: Vec<Addressed>) -> Result<VerifiedVerdicts, Error> {
-        self.submit_keeping(entries).await.map(|(verdicts, _)| verdicts)
+        self.submit_keeping(entries, Order::Any).await.map(|(verdicts, _)| verdicts)
+    }
+
+    /// Whether `home` only passes requests on. The authority chooses the order in any case.
+    pub(crate) fn is_relay(&self, home: PublicKey) -> bool {
+        self.chain().is_none_or(|chain| chain.current().server != home)
     }
 
     /// As [`Group::submit`], and hands the entries back.
     pub(crate) async fn submit_keeping(
         &self,
         entries: Vec<Addressed>,
+        order: Order,
     ) -> Result<(VerifiedVerdicts, Vec<Addressed>), Error> {
         if entries.len() > ENTRIES_MAX {
             return Err(Refusal::TooLarge.into());
@@ -78,7 +89,7 @@ impl Group {
         }
         let nonce = self.client().random().bytes();
         let mut submission =
-            Submission(Submit { group: self.id(), tenure: 0, record: None, nonce, entries });
+            Submission(Submit { group: self.id(), tenure: 0, record: None, nonce, entries }, order);
         let exchange = Exchange::new(self);
         let (result, delivered) =
             (exchange.run(&mut submission).await, exchange.may_have_arrived());

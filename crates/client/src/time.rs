@@ -15,11 +15,28 @@ pub(crate) struct AuthorityTime {
     last: Option<Signed>,
 }
 
-/// A signed time, and when it arrived by each of the machine's clocks.
+/// A signed time, and when it arrived.
 struct Signed {
     time: Time,
+    at: Moment,
+}
+
+/// A moment by each of the machine's clocks. The steady one stands still in a suspend.
+#[derive(Clone, Copy)]
+pub(crate) struct Moment {
     steady: Instant,
     wall: Duration,
+}
+
+impl Moment {
+    pub fn now(clock: &dyn Clock) -> Self {
+        Self { steady: Instant::now(), wall: clock.wall() }
+    }
+
+    /// By the clock that has moved more.
+    pub fn elapsed(&self, clock: &dyn Clock) -> Duration {
+        self.steady.elapsed().max(clock.wall().abs_diff(self.wall))
+    }
 }
 
 impl AuthorityTime {
@@ -28,18 +45,17 @@ impl AuthorityTime {
     }
 
     pub fn set(&mut self, time: Time) {
-        self.last = Some(Signed { time, steady: Instant::now(), wall: self.clock.wall() });
+        self.last = Some(Signed { time, at: Moment::now(&*self.clock) });
     }
 
-    /// The time, if it was signed lately by both clocks. The steady one stands still in a suspend.
+    /// The time, if it was signed lately by both clocks.
     pub fn fresh(&self) -> Option<Time> {
-        let Signed { steady, wall, .. } = self.last.as_ref()?;
-        (steady.elapsed().max(self.clock.wall().abs_diff(*wall)) < FRESH).then(|| self.guess())
+        (self.last.as_ref()?.at.elapsed(&*self.clock) < FRESH).then(|| self.guess())
     }
 
     pub fn guess(&self) -> Time {
         match &self.last {
-            Some(last) => last.time.saturating_add(last.steady.elapsed().as_secs() as Time),
+            Some(last) => last.time.saturating_add(last.at.steady.elapsed().as_secs() as Time),
             None => self.clock.wall().as_secs() as Time,
         }
     }

@@ -4,6 +4,7 @@
 use guildhall_protocol::limits::ENTRIES_MAX;
 use guildhall_protocol::{Addressed, Refusal, StreamId};
 
+use crate::outbox::Order;
 use crate::{Error, Group};
 
 impl Group {
@@ -47,11 +48,12 @@ impl Group {
         if joins.is_empty() {
             return Ok(());
         }
-        let (verdicts, joins) = self.submit_keeping(joins).await.map_err(|error| match error {
-            // These entries are not the caller's.
-            Error::OutcomeUnknown { cause, .. } => *cause,
-            error => error,
-        })?;
+        let (verdicts, joins) =
+            self.submit_keeping(joins, Order::Any).await.map_err(|error| match error {
+                // These entries are not the caller's.
+                Error::OutcomeUnknown { cause, .. } => *cause,
+                error => error,
+            })?;
         self.note_verdicts(
             joins.iter().zip(verdicts.results().iter().map(|it| it.as_ref().err().copied())),
         );

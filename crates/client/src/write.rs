@@ -49,7 +49,7 @@ impl Group {
     }
 
     /// Signs and submits any content. The writes to one stream that get a receipt are committed in
-    /// the order in which they were first polled, although none waits for the one before.
+    /// the order in which they were first polled. Only through a home does each wait for the one before.
     pub async fn write(&self, stream: StreamId, content: Content) -> Result<Receipt, Error> {
         self.write_once_known(stream, async { Ok(content) }).await
     }

@@ -7,7 +7,7 @@ use guildhall_protocol::{Addressed, StreamId};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use crate::outbox::{Outbox, Signer};
+use crate::outbox::{Order, Outbox, Signer};
 use crate::{Error, Group};
 
 /// Submits signed entries of any authors to one group, batching those that wait. Clones share
@@ -31,14 +31,15 @@ impl Writer {
     /// A writer that goes the way `group` does. Through a home, every author must be registered
     /// there.
     pub fn new(group: Group) -> Self {
-        Self { group, outbox: Arc::new(Mutex::new(Outbox::new(false))) }
+        Self { group, outbox: Arc::new(Mutex::new(Outbox::new(Order::Any))) }
     }
 
     /// The one that keeps the user's own writes to `stream` in order.
     pub(crate) fn ordered(group: &Group, stream: StreamId) -> Self {
         let outboxes = &mut group.knowledge().outboxes;
         outboxes.retain(|id, outbox| *id == stream || Arc::strong_count(outbox) > 1);
-        let outbox = outboxes.entry(stream).or_insert_with(|| Mutex::new(Outbox::new(true)).into());
+        let outbox =
+            outboxes.entry(stream).or_insert_with(|| Mutex::new(Outbox::new(Order::Kept)).into());
         Self { group: group.clone(), outbox: outbox.clone() }
     }
 
@@ -88,18 +89,20 @@ impl Writer {
     }
 
     async fn carry(self) {
-        let now = self.group.guess_time();
-        let taken = {
+        let (client, now) = (self.group.client(), self.group.guess_time());
+        let is_relayed = client.dispatcher().is_at_home(self.group.route())
+            && client.home().is_some_and(|home| self.group.is_relay(home.server()));
+        let (taken, order) = {
             let outbox = &mut *self.outbox.lock();
             outbox.is_scheduled = false;
-            outbox.take(|unsent| self.group.renew(unsent, now))
+            (outbox.take(is_relayed, |unsent| self.group.renew(unsent, now)), outbox.order)
         };
         let Some((mut batch, entries)) = taken else { return };
         self.change(|_| {});
         let result = tokio::select! {
             biased;
             _ = &mut batch.abandoned => None,
-            result = self.group.submit_keeping(entries) => Some(result),
+            result = self.group.submit_keeping(entries, order) => Some(result),
         };
         self.change(|outbox| {
             match result {

@@ -97,6 +97,11 @@ export class Directory {
     return Math.max(this.leastTenure, this.chain?.current.number ?? 0);
   }
 
+  /** Whether a request goes `via` a server that only passes it on. */
+  isRelay(via: Key | null): boolean {
+    return via !== null && via !== this.chain?.current.server;
+  }
+
   get authority(): Link | null {
     return this.usable && this.user.links.to(this.usable.current.server, this.sources());
   }

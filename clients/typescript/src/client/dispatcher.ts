@@ -52,6 +52,10 @@ export class Dispatcher {
     return this.router.deadlineOf(group, request) - Math.floor(performance.now());
   }
 
+  isAtHome(group: number): boolean {
+    return this.router.isAtHome(group);
+  }
+
   tellAll(event: Event): void {
     for (const group of this.groups.keys()) this.tell(group, event);
   }

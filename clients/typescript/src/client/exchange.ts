@@ -23,6 +23,8 @@ export interface Terms {
   readonly limitMs?: number;
   /** It is history that a session reads by itself, as a whole crowd does after an outage. */
   readonly isGap?: boolean;
+  /** It is made for the library's own sake, as a spot check is. */
+  readonly isRoutine?: boolean;
   /** Told when the server is silent, or the home cannot reach the authority. */
   troubled?(): void;
   /** Told of the bytes that arrive for it. */
@@ -90,12 +92,19 @@ export class Exchange<T> {
     const { router, request, terms } = this;
     const sent = terms.attempt(way === "Home" ? link.server : null, router.timeLeftMs(request));
     if (this.errors[way].length === 0) this.errors[way] = [new CallFailed(link.addresses.join(), "no answer")];
+    const isRoutine = terms.isRoutine || terms.lane === "history" || terms.kind === "Reopen";
+    router.corroboration.ask(way, isRoutine);
     let connection: Connection;
     try {
       connection = await link.call(sent.request, {
         lane: terms.lane,
         signal,
-        isInterim: (frame, address) => this.heed(way, frame, address),
+        isInterim: (frame, address) => {
+          const isChain = this.heed(way, frame, address);
+          // Without a chain it was not known whom to ask.
+          if (isChain) router.corroboration.ask(way, isRoutine);
+          return isChain;
+        },
         heard: (bytes) => {
           terms.heard?.(bytes);
           this.tell(way, { Heard: bytes });
@@ -109,9 +118,12 @@ export class Exchange<T> {
       if (signal.aborted || !(error instanceof Unreachable)) throw error;
       return this.fail(way, error.errors);
     }
+    const { first, address } = connection;
+    // Neither is an answer, and a redirect shows a later tenure by itself.
+    if (first.kind !== "Problem" && first.kind !== "Chain")
+      await router.corroboration.wait(way, isRoutine, router.timeLeftMs(request), signal);
     if (way === "Direct") await router.errands.homeHasSpoken;
     signal.throwIfAborted();
-    const { first, address } = connection;
     // Another replica may know the group already.
     if (first.kind === "Problem" && first.value.kind === "UnknownGroup") link.avoid(address);
     try {
@@ -139,7 +151,7 @@ export class Exchange<T> {
         const test = (signal: AbortSignal) => {
           fellSilent();
           link.avoid(address);
-          return router.exchange("live", { signal }, router.askTime).then(
+          return router.exchange("live", { signal, isRoutine: true }, router.askTime).then(
             ({ hangUp }) => hangUp(),
             () => {},
           );

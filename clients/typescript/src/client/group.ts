@@ -57,7 +57,8 @@ export class Group {
     this.writes = new Writes(
       {
         makeRoom: (stream, signal, since) => this.parts.reader.makeRoomForReceipt(stream, signal, since),
-        send: (entries, signal, limitMs) => requester.submit(entries, { signal, limitMs }),
+        send: (entries, signal, limitMs) => requester.submit(entries, { signal, limitMs }, true),
+        isRelayed: () => router.isRelayed,
       },
       user.timeLimitMs,
     );

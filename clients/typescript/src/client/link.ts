@@ -20,6 +20,8 @@ export interface CallOptions extends Listener {
   readonly lane?: Lane;
   /** Asks one replica, and the next only if that takes no connection. */
   readonly isErrand?: boolean;
+  /** Asks the next replica as soon as one is late, even in a crowd. */
+  readonly isUrgent?: boolean;
   /** No replica has given a sign of life for longer than a failover takes. The call goes on. */
   silent?(): void;
 }
@@ -105,7 +107,7 @@ export class Link {
   }
 
   private async ask(body: Call["body"], running: Set<ReplicaCall>, options: CallOptions, signal: AbortSignal) {
-    const [{ path, server }, { lane = "live", isErrand }] = [this, options];
+    const [{ path, server }, { lane = "live", isErrand, isUrgent }] = [this, options];
     const failed = new Map<string, CallFailed>();
     for (let silences = 0, rounds = 0; ; ) {
       const order = [...this.addresses.slice(this.preferred), ...this.addresses.slice(0, this.preferred)];
@@ -116,7 +118,7 @@ export class Link {
         const waitMs = ((path.rtt ? LIMITS.firstStatusMs : 0) + path.timeoutMs()) * 2 ** Math.min(silences, 2);
         const firstMs = isErrand
           ? Infinity
-          : this.isCrowded || lane === "history"
+          : (this.isCrowded && !isUrgent) || lane === "history"
             ? SILENCE_MS
             : waitMs - path.timeoutMs();
         const dueAt = performance.now() + uploadMs(body) + firstMs;

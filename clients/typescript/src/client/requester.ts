@@ -115,8 +115,10 @@ export class Requester {
     }
   }
 
-  async submit(entries: readonly Addressed[], terms: Terms) {
+  /** A relay could have entries that are `inOrder` committed in any, so it gets only the first, and only that gets a result. */
+  async submit(all: readonly Addressed[], terms: Terms, inOrder = false) {
     const { value, hangUp } = await this.exchange("live", terms, (via) => {
+      const entries = inOrder && this.directory.isRelay(via) ? all.slice(0, 1) : all;
       const submit = { ...this.address(via), nonce: randomHex(16), entries };
       return {
         request: { kind: "Submit", value: submit },

@@ -3,6 +3,7 @@
 import type { Lane } from "../net/transport.js";
 import type { Decision, Event } from "../routing/step.js";
 import type { Hint } from "../wire/records.js";
+import { Corroboration } from "./corroboration.js";
 import type { Directory, User } from "./directory.js";
 import { Errands } from "./errands.js";
 import { errorFor } from "./errors.js";
@@ -14,6 +15,7 @@ const GAP_PATIENCE = 1.5;
 
 export class GroupRouter {
   readonly errands: Errands;
+  readonly corroboration: Corroboration;
   private readonly id: number;
   private readonly exchanges = new Map<number, Pick<Exchange<never>, keyof Exchange<never>>>();
   /** What the router was last told of. */
@@ -28,6 +30,7 @@ export class GroupRouter {
   ) {
     this.id = user.dispatcher.add(this);
     this.errands = new Errands(this);
+    this.corroboration = new Corroboration(user, directory);
     directory.changed = () => this.noteChange();
   }
 
@@ -42,10 +45,16 @@ export class GroupRouter {
     return [...this.exchanges.values()].some(({ way }) => way === "Direct");
   }
 
+  /** Whether requests go by way of a home that only passes them on. */
+  get isRelayed(): boolean {
+    return this.user.dispatcher.isAtHome(this.id) && this.directory.isRelay(this.user.home?.server ?? null);
+  }
+
   /** The first true answer. Nothing above this retries. */
   exchange<T>(lane: Lane, terms: Terms, attempt: Attempt<T>): Promise<Won<T>> {
     return new Promise((resolve, reject) => {
-      const { signal, kind = "Plain", isGap, limitMs = this.user.timeLimitMs * (isGap ? GAP_PATIENCE : 1) } = terms;
+      const { signal, isGap, limitMs = this.user.timeLimitMs * (isGap ? GAP_PATIENCE : 1) } = terms;
+      const kind = terms.kind ?? (isGap ? "Gap" : "Plain");
       signal.throwIfAborted();
       this.noteChange();
       const request = this.user.dispatcher.hold(this);

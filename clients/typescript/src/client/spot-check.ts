@@ -143,7 +143,7 @@ export class SpotChecks {
     this.dueAt = Math.max(dueAt, performance.now() + LIMITS.statusPeriodMs);
     if (--this.secondSource.checksLeft <= 0) void this.askSecondSource();
     const before = [...reader.heads.values(), ...requester.ledger.receipts.all()];
-    const outcome = await requester.ask({ kind: "Heads" }, verifyHeads, { signal }).then(
+    const outcome = await requester.ask({ kind: "Heads" }, verifyHeads, { signal, isRoutine: true }).then(
       ({ value, hangUp }): Outcome => {
         hangUp();
         return { shown: value.answer.statement.value, before };

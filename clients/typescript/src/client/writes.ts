@@ -1,7 +1,8 @@
 // One user's writes to a group, which commit in the order of their calls.
 //
-// No write waits for the one before. Its request repeats the unanswered entries first, and those commit only once, so
-// whichever request the authority takes first puts them in order.
+// A request repeats the unanswered entries first, and those commit only once, so whichever request the authority takes
+// first puts them in order. A home could take such a request apart, so it is given each entry only once the one before
+// has ended.
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
@@ -24,7 +25,9 @@ export type Result = Receipt | Refusal;
 export interface Carrier {
   /** Checks receipts until `stream` has room for more, and says whether that took any. The time limit began `since`. */
   makeRoom(stream: Hash, signal: AbortSignal, since: number): Promise<boolean>;
+  /** Gives the results of all, or of the first alone if a relay carried it. */
   send(entries: readonly Addressed[], signal: AbortSignal, limitMs: number): Promise<Result[]>;
+  isRelayed(): boolean;
 }
 
 /** Sees an entry just before it first leaves, and gives what is to leave in its place. */
@@ -101,11 +104,12 @@ export class Writes {
     while (this.calls[0]?.enter) this.calls.shift()?.enter?.(now);
     if (this.requests.size >= REQUESTS_MAX) return;
     const roomBytes = [...this.requests].reduce((room, { bytes }) => room - bytes, this.windowBytes);
+    const most = this.carrier.isRelayed() ? 1 : LIMITS.entries;
     const writes: Write[] = [];
     let bytes = 0;
     for (const write of this.unanswered.values()) {
       const isAlone = writes.length === 0 && this.requests.size === 0;
-      if (writes.length === LIMITS.entries || (bytes + write.bytes > roomBytes && !isAlone)) break;
+      if (writes.length === most || (bytes + write.bytes > roomBytes && !isAlone)) break;
       writes.push(write);
       bytes += write.bytes;
     }
@@ -144,7 +148,7 @@ export class Writes {
         cancel.signal,
         since + this.timeLimitMs - began + 1,
       );
-      for (const [index, write] of writes.entries())
+      for (const [index, write] of writes.slice(0, results.length).entries())
         for (const { resolve } of this.take(write)) resolve(results[index] as Result);
       const carriedBytes = (bytes * WINDOW.ms) / Math.max(this.restartLimits() - began, 1);
       this.windowBytes = Math.min(Math.max(carriedBytes, WINDOW.leastBytes), WINDOW.mostBytes);

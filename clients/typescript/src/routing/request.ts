@@ -6,6 +6,8 @@ import { errandLimit, FAILOVER, GRACE_MAX, type Kind, PAUSE_MAX, SPREAD, type St
 const HOLD_MAX = 60_000;
 /** A reply that comes at this pace, 32 kbit/s, uses up none of its request's time. */
 const BYTES_PER_MS = 4;
+/** Bytes that have earned this much are more than statuses. */
+const ANSWER_BEGUN = 500;
 
 export class Request {
   state: "Due" | "Sent" | "Open" = "Due";
@@ -29,6 +31,8 @@ export class Request {
   refusals = 0;
   private readonly began: number;
   private earned = 0;
+  /** How long after a probe the home is left. */
+  private grace = 0;
 
   constructor(
     step: Step,
@@ -50,29 +54,37 @@ export class Request {
     return Math.min(PAUSE_MAX, Math.floor(this.limit / 2));
   }
 
-  /** Starts afresh on `way`, which gets 60 to 70% of the time that is left. With no limit, a home only stands in. */
+  /**
+   * Starts afresh on `way`, which gets 60 to 70% of the time that is left, a home's grace included. With no limit, a
+   * home only stands in.
+   */
   turn(step: Step, way: Way, due = step.now): void {
     [this.way, this.state, this.at, this.hope, this.silentAt, this.isLost] = [way, "Due", due, due, Infinity, false];
     const part = (percent: number) =>
       Math.floor((Math.min(Math.max(this.deadline - step.now, 0), HOLD_MAX) * percent) / 100);
-    if (this.limit < Infinity) this.heldAt = step.after([part(60), part(70)]);
+    this.grace = way === "Home" ? Math.min(part(20), GRACE_MAX) : 0;
+    // An honest home may take long over a page of a gap, so there its grace is extra.
+    const sooner = this.kind === "Gap" ? 0 : this.grace;
+    if (this.limit < Infinity) this.heldAt = step.after([part(60), part(70)]) - sooner;
     else this.heldAt = way === "Home" ? step.after(FAILOVER) : Infinity;
     [this.leaveAt, this.isHomeUnwell] = [Infinity, false];
   }
 
   /** The authority may have come back this moment, so an honest home gets the time to find that out too. */
   giveGrace(step: Step): void {
-    const time = this.deadline - step.now;
     // What remains must be enough for a call like the probe.
-    const left = Math.max(Math.min(Math.floor((time * 3) / 5), time - errandLimit(0)), 0);
+    const left = Math.max(this.deadline - step.now - errandLimit(0), 0);
     this.heldAt = Infinity;
-    if (this.leaveAt === Infinity) this.leaveAt = step.now + (this.isHomeUnwell ? 0 : Math.min(left, GRACE_MAX));
+    if (this.leaveAt === Infinity) this.leaveAt = step.now + (this.isHomeUnwell ? 0 : Math.min(left, this.grace));
   }
 
   /** Bytes at most double the limit, so that a liar cannot buy time without end. */
   hear(now: number, bytes: number): void {
     const time = this.limit < Infinity ? Math.min(Math.floor(bytes / BYTES_PER_MS), this.limit - this.earned) : 0;
     this.leaveAt += time;
+    // A home that is sending the answer waits for no authority, so it has its grace before the probe.
+    if (this.earned + time >= ANSWER_BEGUN && this.kind !== "Gap" && this.heldAt > now && this.heldAt < Infinity)
+      [this.heldAt, this.grace] = [this.heldAt + this.grace, 0];
     // A home that has held it too long stays in doubt, or a few bytes would end the probe that this began.
     if (this.way === "Direct" || this.heldAt > now) this.heldAt += time;
     [this.earned, this.silentAt] = [this.earned + time, Infinity];

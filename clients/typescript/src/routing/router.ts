@@ -43,6 +43,11 @@ export class Router {
     return this.routes.get(group)?.requests.get(request)?.deadline ?? 0;
   }
 
+  /** Whether the requests of `group` go through the home now. */
+  isAtHome(group: number): boolean {
+    return this.hasHome && !this.away && !this.routes.get(group)?.detour;
+  }
+
   private isAway(route: Route): boolean {
     return (this.away ?? route.detour) !== null;
   }

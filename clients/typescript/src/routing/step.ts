@@ -1,8 +1,11 @@
 // What the router is told, what it decides, and what one step of it works with. Times are whole milliseconds.
 
 export type Way = "Home" | "Direct";
-/** A `Reopen` is a tail's, which nobody waits for. A `Direct` request avoids the home while it can. */
-export type Kind = "Plain" | "Reopen" | "Direct";
+/**
+ * A `Gap` is a page that a session reads by itself. A `Reopen` is a tail's, which nobody waits for. A `Direct` request
+ * avoids the home while it can.
+ */
+export type Kind = "Plain" | "Gap" | "Reopen" | "Direct";
 /** `Unreachable`: no replica took a connection. `Behind`: it lacks part of the chain. `Declined`: its own no. */
 export type Failure =
   { Busy: number } | "Unavailable" | "Unreachable" | "Behind" | "CutOff" | "Declined" | "Lied" | "Disowned";

@@ -16,6 +16,8 @@ pub(crate) enum Way {
 #[cfg_attr(test, derive(serde::Serialize))]
 pub(crate) enum Kind {
     Plain,
+    /// A page that a session reads by itself. An honest home may take long, so its grace is extra.
+    Gap,
     /// Opens a tail again. Nobody is waiting for it, and a whole crowd may be doing the same.
     Reopen,
     /// Goes to the authority if that can be reached, because a home's copy may be old.

@@ -24,6 +24,8 @@ pub(super) struct Request {
     pub held_at: Option<Ms>,
     /// The authority is up, and the home is left if it has not answered by then.
     pub leave_at: Option<Ms>,
+    /// How long after a probe that is.
+    grace: Ms,
     /// The home has said that it cannot answer, so the authority is not what it waits for.
     pub is_home_unwell: bool,
     /// The server is silent, and from then on that is acted on.
@@ -49,6 +51,7 @@ impl Request {
             earned: 0,
             held_at: None,
             leave_at: None,
+            grace: 0,
             is_home_unwell: false,
             silent_at: None,
             is_lost: false,
@@ -78,14 +81,19 @@ impl Request {
         self.limit.map_or(PAUSE_MAX, |limit| PAUSE_MAX.min(limit / 2))
     }
 
-    /// Starts afresh on `way`, which gets 60 to 70% of the time that is left. With no limit, a home
-    /// only stands in for an authority that has failed.
+    /// Starts afresh on `way`, which gets 60 to 70% of the time that is left, a home's grace included.
+    /// With no limit, a home only stands in for an authority that has failed.
     pub fn turn(&mut self, step: &Step, way: Way, due: Ms) {
         (self.way, self.state, self.hope) = (way, State::Due(due), due);
         (self.silent_at, self.is_lost) = (None, false);
         (self.leave_at, self.is_home_unwell) = (None, false);
         let left = self.deadline().map(|deadline| deadline.saturating_sub(step.now).min(HOLD_MAX));
-        self.held_at = left.map(|left| step.after((left * 60 / 100, left * 70 / 100)));
+        self.grace = match way {
+            Way::Home => left.map_or(GRACE_MAX, |left| GRACE_MAX.min(left / 5)),
+            Way::Direct => 0,
+        };
+        let sooner = if self.kind == Kind::Gap { 0 } else { self.grace };
+        self.held_at = left.map(|left| step.after((left * 60 / 100, left * 70 / 100)) - sooner);
         if way == Way::Home && left.is_none() {
             self.held_at = Some(step.after(FAILOVER));
         }
@@ -94,10 +102,10 @@ impl Request {
     /// A probe shows only that the authority is up now. It may have come back this moment, for all
     /// of the home's users, so an honest home gets the time to find that out too.
     pub fn give_grace(&mut self, step: &Step) {
-        let left = self.deadline().map(|deadline| deadline.saturating_sub(step.now));
+        let left = self.deadline().map_or(Ms::MAX, |deadline| deadline.saturating_sub(step.now));
         // What remains must be enough for a call like the probe.
-        let left = left.map(|left| (left * 3 / 5).min(left.saturating_sub(errand_limit(0))));
-        let grace = if self.is_home_unwell { 0 } else { left.unwrap_or(GRACE_MAX).min(GRACE_MAX) };
+        let grace = self.grace.min(left.saturating_sub(errand_limit(0)));
+        let grace = if self.is_home_unwell { 0 } else { grace };
         (self.held_at, self.leave_at) = (None, self.leave_at.or(Some(step.now + grace)));
     }
 
@@ -109,6 +117,13 @@ impl Request {
         self.is_lost &= self.way == Way::Home;
         let time = (bytes / BYTES_PER_MS).min(self.limit.unwrap_or(0) - self.earned);
         self.earned += time;
+        // A home that is sending the answer waits for no authority, so it has its grace before the probe.
+        if self.earned >= ANSWER_BEGUN
+            && self.kind != Kind::Gap
+            && let Some(at) = self.held_at.as_mut().filter(|at| **at > now)
+        {
+            *at += std::mem::take(&mut self.grace);
+        }
         let held_at = self.held_at.iter_mut().filter(|at| self.way == Way::Direct || **at > now);
         held_at.chain(&mut self.leave_at).for_each(|at| *at += time);
     }

@@ -31,6 +31,8 @@ pub(super) const HOLD_MAX: Ms = 60_000;
 pub(super) const PAUSE_MAX: Ms = 5000;
 /// A reply that comes at this pace, 32 kbit/s, uses up none of its request's time.
 pub(super) const BYTES_PER_MS: u64 = 4;
+/// Bytes that have earned this much are more than statuses.
+pub(super) const ANSWER_BEGUN: Ms = 500;
 /// A tail that ends sooner than this adds to a streak.
 pub(super) const BRIEF: Ms = 1000;
 /// Tails of a streak that are reopened at once, and how long a home may keep a streak up.

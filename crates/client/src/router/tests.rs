@@ -265,8 +265,16 @@ fn a_home_that_only_says_to_wait(it: &mut Model) {
     (it.home, it.is_located) = (Does::Wait, false);
     it.write(1);
     it.run(20_000);
-    assert!((16_500..18_000).contains(&it.sends(Way::Direct)[0]));
+    assert!((12_000..14_500).contains(&it.sends(Way::Direct)[0]));
     assert_eq!(times!(it, Decision::Fail { .. }), [0; 0]);
+}
+
+fn a_home_that_holds_a_page_of_a_gap(it: &mut Model) {
+    it.home = Does::Wait;
+    it.begin(1, Kind::Gap, Some(30_000), false);
+    it.run(30_000);
+    assert!(matches!(times!(it, Decision::Probe { .. })[..], [18_000..21_000]));
+    assert!(matches!(it.sends(Way::Direct)[..], [23_000..26_100]));
 }
 
 fn an_outage_that_ends_as_a_request_probes(it: &mut Model) {
@@ -415,6 +423,7 @@ fn each_story_holds_for_any_chances_and_the_vectors_are_up_to_date() {
         a_stalled_link,
         an_outage_of_the_authority,
         a_home_that_only_says_to_wait,
+        a_home_that_holds_a_page_of_a_gap,
         an_outage_that_ends_as_a_request_probes,
         a_home_that_talks_during_a_search,
         a_home_that_talks_during_a_probe,

@@ -23,8 +23,8 @@ async fn send_fifty(group: &Group, gap: Duration) {
 }
 
 #[test]
-fn fifty_messages_at_once_land_in_order_in_the_time_of_one() {
-    for via_home in [true, false] {
+fn fifty_messages_at_once_land_in_order_in_the_time_of_one_or_through_a_home_one_by_one() {
+    for (via_home, waits) in [(true, 49), (false, 0)] {
         run(async {
             let world = Federation::new(Policy::Full).await;
             let (user, session) = world.member(via_home).await;
@@ -38,7 +38,10 @@ fn fifty_messages_at_once_land_in_order_in_the_time_of_one() {
                 let (began, gap) = (Instant::now(), Duration::from_millis(gap_ms));
                 send_fifty(session.group(), gap).await;
                 let took = began.elapsed() - gap * 49;
-                assert!(took < Duration::from_millis(160) * round_trips, "{gap_ms}: {took:?}");
+                assert!(
+                    took < Duration::from_millis(160) * (round_trips + waits),
+                    "{gap_ms}: {took:?}"
+                );
             }
         });
     }

@@ -22,6 +22,7 @@ mod lagging_replicas;
 mod leaving;
 mod leftovers;
 mod lost_replicas;
+mod missed_handoffs;
 mod renewals;
 mod snapshots;
 mod sockets;
