@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Directory, type User } from "../src/client/directory.js";
-import { writeSaved } from "../src/client/saved.js";
+import { readSaved, writeSaved } from "../src/client/saved.js";
 import {
   Client,
   Forked,
@@ -84,9 +84,8 @@ function scene(rival: Branch, options?: Partial<Options>) {
   const misled = (hasServed: boolean) => {
     const heads = hasServed ? [{ stream: id, position: 7n, id, tenure: 1 }] : [];
     const hints = [hintOf(source), hintOf(target)];
-    return client.restore(
-      writeSaved({ group: id, chain: rival.part, hints, heads, receipts: [], cursors: [], isResumed: false, left: [] }),
-    );
+    const blank = readSaved(client.group(id, hints).save());
+    return client.restore(writeSaved({ ...blank, chain: rival.part, hints, heads }));
   };
   return { client, sent, misled };
 }

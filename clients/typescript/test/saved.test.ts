@@ -2,16 +2,8 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import {
-  Forked,
-  type Group,
-  type Lie,
-  parseLink,
-  SecretKey,
-  type TailMode,
-  Unreachable,
-  verifyEvidence,
-} from "../src/index.js";
+import { readSaved, writeSaved } from "../src/client/saved.js";
+import { Forked, type Group, parseLink, SecretKey, type TailMode, Unreachable, verifyEvidence } from "../src/index.js";
 import { type Fixture, startFixture } from "./fixture.js";
 
 const limit = { timeout: 120_000 };
@@ -39,6 +31,11 @@ async function tess(servers: Fixture, saved = servers.read("libraries/typescript
   return group;
 }
 
+/** Each snapshot brings a new statement of the same heads. */
+function withoutStatements(group: Group): string {
+  return writeSaved({ ...readSaved(group.save()), statements: [] });
+}
+
 test("a lost receipt is caught after others write past it", limit, async (context) => {
   const original = await startFixture();
   context.after(original.stop);
@@ -61,9 +58,10 @@ test("a lost receipt is caught after others write past it", limit, async (contex
   ];
   for (const call of calls) await assert.rejects(call(await tess(restored, writer.save())), Forked);
   const listing = (await tess(restored, reader.save())).list(reader.id, "Bans")[Symbol.asyncIterator]().next();
-  await assert.rejects(listing, ({ errors }: Unreachable) =>
-    errors.some(({ cause }) => (cause as Lie).failure === "Fork"),
-  );
+  await assert.rejects(listing, ({ evidence }: Forked) => {
+    assert.deepEqual(verifyEvidence(evidence ?? assert.fail()).tenures, [1, 1]);
+    return true;
+  });
 });
 
 test("what a former tenure signed outside its seal is told once, and then given up", limit, async (context) => {
@@ -114,17 +112,17 @@ test("a link that names a tenure which never was fails, and leaves nothing behin
   const link = parseLink(fixture.read("links/after-handoff"));
   const group = client.group(link.group);
   (await group.join(link)).close();
-  const before = group.save();
+  const before = withoutStatements(group);
   const hints = [{ server: key.public, addresses: fixture.frost.addresses }];
   await assert.rejects(group.locate({ ...link, tenure: 9, hints }), Unreachable);
   await assert.rejects(group.join({ ...link, tenure: 9, hints }), Unreachable);
   await group.snapshot();
-  assert.equal(group.save(), before);
+  assert.equal(withoutStatements(group), before);
 });
 
 test("a member who only writes keeps a bounded state", limit, async () => {
   const [{ group }, { group: other }] = [await member(), await member()];
-  const sizes = [group.save().length];
+  const [sizes, bare] = [[group.save().length], withoutStatements(group).length];
   for (let count = 0; count < 100; count++) {
     await other.sendText(group.id, "theirs");
     await group.sendText(group.id, "mine");
@@ -132,7 +130,8 @@ test("a member who only writes keeps a bounded state", limit, async () => {
   }
   assert.equal(Math.max(...sizes), sizes[32]);
   await group.snapshot();
-  assert.equal(group.save().length, sizes[0]);
+  assert.ok(group.save().length <= Math.min(...sizes));
+  assert.equal(withoutStatements(group).length, bare);
 });
 
 const MODES = ["Full", "Messages", "Heads"] as const;

@@ -9,8 +9,9 @@ import type { ChainPart, ChainRecord } from "../src/wire/records.js";
 import { Request } from "../src/wire/requests.js";
 import { ZERO } from "../src/wire/state.js";
 
-const [owner, first, second] = [new SecretKey(), new SecretKey(), new SecretKey()];
-const tenureKeys = [new SecretKey(), new SecretKey()] as const;
+export const owner = new SecretKey();
+const [first, second] = [new SecretKey(), new SecretKey()];
+export const tenureKeys = [new SecretKey(), new SecretKey()] as const;
 const charter = owner.signed(hash.charter, {
   version: 1,
   owner: owner.public,
@@ -19,7 +20,7 @@ const charter = owner.signed(hash.charter, {
 });
 const founding = first.sign(hash.founding([charter, tenureKeys[0].public]));
 const genesis: ChainRecord = { kind: "Genesis", charter, key: tenureKeys[0].public, signature: founding };
-const id = hash.record(genesis);
+export const id = hash.record(genesis);
 const order = owner.signed(hash.order, { version: 1, group: id, previous: id, tenure: 1, server: second.public });
 const succession = second.signed(hash.succession, { order, key: tenureKeys[1].public });
 const handoff: ChainRecord = { kind: "Handoff", succession, release: tenureKeys[0].sign(hash.release(succession)) };
@@ -92,7 +93,7 @@ export type Answer = (address: string, request: Request) => Reply;
 
 export function framed(frame: Frame): Uint8Array {
   const bytes = encode(Frame, frame);
-  return Uint8Array.of(...new Uint8Array(Uint32Array.of(bytes.length).buffer), ...bytes);
+  return Buffer.concat([new Uint8Array(Uint32Array.of(bytes.length).buffer), bytes]);
 }
 
 /** Servers that give the chain as `source` says, and `answer` to all else. Each link begins at its replica 1. */

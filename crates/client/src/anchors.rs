@@ -67,9 +67,10 @@ impl Anchors {
         })
     }
 
-    /// Verifies a snapshot.
+    /// Verifies a snapshot, and holds it to the heads that have come since it was asked for.
     pub fn verify(
         &self,
+        group: &Group,
         verifier: Verifier<'_>,
         ask: &Ask,
         signed: Arc<Signed<Statement>>,
@@ -85,10 +86,23 @@ impl Anchors {
             }
             checked => checked,
         };
-        snapshot.map_err(|lie| match lie {
+        let snapshot = snapshot.map_err(|lie| match lie {
             Lie::Rollback | Lie::Fork => self.accuse(verifier.chain, lie, &signed, parts),
             lie => lie.into(),
-        })
+        });
+        let heads = &mut group.knowledge().heads;
+        let snapshot = snapshot.and_then(|snapshot| {
+            for stream in snapshot.streams() {
+                let new = SignedHead { head: stream.head(), statement: signed.clone() };
+                heads.agree(verifier.chain, &new)?;
+                hold_to_heads(heads, stream)?;
+            }
+            Ok(snapshot)
+        });
+        if let Err(Setback::Disowned(..)) = snapshot {
+            heads.keep_proof(verifier.chain, &self.proven, &signed, parts);
+        }
+        snapshot
     }
 
     /// Verifies a snapshot, and keeps its heads.
@@ -100,15 +114,17 @@ impl Anchors {
         kept: Arc<Signed<Statement>>,
         parts: &[StreamSnapshot],
     ) -> Result<VerifiedSnapshot, Setback> {
-        let snapshot = self.verify(verifier, ask, kept.clone(), parts)?;
+        let snapshot = self.verify(group, verifier, ask, kept.clone(), parts)?;
         let knowledge = &mut *group.knowledge();
         knowledge.set_time(snapshot.time());
-        for (stream, &head) in snapshot.streams().iter().zip(&kept.value.heads) {
-            knowledge.heads.agree(verifier.chain, &SignedHead { head, statement: kept.clone() })?;
-            hold_to_heads(&knowledge.heads, stream)?;
-        }
+        let is_open = matches!(ask.operation, Operation::Open(_));
+        let has_room = !is_open || knowledge.heads.has_room_for(&kept.value.heads);
         for stream in snapshot.streams() {
             let (id, floor) = (stream.id(), stream.member().floor);
+            if !has_room && id != group.id().stream() && !knowledge.heads.has(id) {
+                // Its head waits for `Group::admit_circles`.
+                continue;
+            }
             let new = SignedHead { head: stream.head(), statement: kept.clone() };
             let from = self.proven.binary_search_by_key(&id, |old| old.head.stream);
             let from = from.ok().map(|at| self.proven[at].head).filter(|it| it.position >= floor);
@@ -117,7 +133,7 @@ impl Anchors {
             knowledge.heads.prove(verifier.chain, new, from, stream.page())?;
         }
         // Only an open lists all of the user's streams, and so shows which they have left.
-        if matches!(ask.operation, Operation::Open(_)) {
+        if is_open {
             let left = self.all().filter(|old| snapshot.stream(old.head.stream).is_none());
             left.for_each(|old| knowledge.heads.hide(old.head.stream, LEFT));
         }
@@ -160,7 +176,7 @@ fn disowned<'a>(lie: Lie, lost: impl Iterator<Item = &'a SignedHead>) -> Setback
 }
 
 /// Fails if the page of `stream` has another commit in the place of one of `heads`.
-pub(crate) fn hold_to_heads(heads: &Heads, stream: &VerifiedStream) -> Result<(), Setback> {
+fn hold_to_heads(heads: &Heads, stream: &VerifiedStream) -> Result<(), Setback> {
     match heads.contradicted(stream.id(), stream.page()) {
         Some(lost) => Err(disowned(Lie::Fork, [lost].into_iter())),
         None => Ok(()),

@@ -46,7 +46,16 @@ impl Group {
             let Some(chain) = self.chain().filter(|_| is_about_heads) else { return error };
             let silent = Incident { server: chain.current().server, fault: Fault::Silent };
             let limit = self.client().options().time_limit;
+            if matches!(error, Error::Lied { lie: Lie::Fork, .. }) {
+                let _ = tokio::time::timeout(limit, self.seek_proof()).await;
+            }
             let found = tokio::time::timeout(limit, self.find_disowned(&chain, evidence)).await;
+            if let (Ok(Ok(None)), None, Some(forked)) =
+                (&found, evidence, self.proof_against(&chain))
+            {
+                return forked;
+            }
+            self.report_proof(&chain);
             let explanation = match found.unwrap_or_else(|_| Err(silent.into())) {
                 Ok(Some(disowned)) => self.give_up(disowned),
                 Ok(None) => return error,

@@ -249,8 +249,9 @@ pub enum Fault {
     /// Its answer failed verification.
     #[error("it lied: {0}")]
     Lied(#[from] Lie),
-    /// It showed a rival branch of the chain, or signed one. Only the signer has lied.
-    #[error("it has a part in a chain of which an authority signed two branches")]
+    /// It showed or signed one of two branches of the chain, or of two histories. The evidence
+    /// names the signers, and nobody else has lied.
+    #[error("it has a part in two histories of the group, which were both signed")]
     Forked(Box<Evidence>),
 }
 

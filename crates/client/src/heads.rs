@@ -1,9 +1,10 @@
 //! The heads that a client has verified, each with the statement that binds the authority to it.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use guildhall_protocol::limits::SNAPSHOT_STREAMS_MAX;
 #[cfg(feature = "planted")]
 use guildhall_protocol::verify::planted;
 use guildhall_protocol::verify::{Commit, Lie};
@@ -11,7 +12,7 @@ use guildhall_protocol::{Chain, Evidence, Head, Header, Signed, Statement, Strea
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
-use crate::receipts::{Receipts, is_among};
+use crate::receipts::{LEFT, Receipts, is_among};
 pub(crate) use crate::signed_head::SignedHead;
 
 #[derive(Default)]
@@ -19,6 +20,11 @@ pub(crate) struct Heads {
     /// Each is proven to descend from the one that it replaced.
     pub proven: BTreeMap<StreamId, SignedHead>,
     pub receipts: Receipts,
+    /// Circles beyond the [room](Self::has_room_for) that someone else has put the user in. An
+    /// authority can make up any number, so their heads are neither stored nor kept once hidden.
+    pub unasked: BTreeSet<StreamId>,
+    /// That a signed head has a past without one of these.
+    pub proof: Option<Evidence>,
 }
 
 /// [`Heads`] with each statement written once.
@@ -30,12 +36,28 @@ pub(crate) struct StoredHeads {
 }
 
 impl Heads {
-    fn of(&self, stream: StreamId) -> impl Iterator<Item = &SignedHead> {
+    pub fn of(&self, stream: StreamId) -> impl Iterator<Item = &SignedHead> {
         self.proven.get(&stream).into_iter().chain(self.receipts.of(stream))
     }
 
     pub fn all(&self) -> impl Iterator<Item = &SignedHead> {
         self.proven.values().chain(self.receipts.all())
+    }
+
+    pub fn has(&self, stream: StreamId) -> bool {
+        self.of(stream).next().is_some()
+    }
+
+    /// Whether the streams of `new` can be kept on the authority's word alone. So many never push
+    /// another stream's heads out.
+    pub fn has_room_for(&self, new: &[Head]) -> bool {
+        let heads = self.all().map(|kept| &kept.head).chain(new);
+        BTreeSet::from_iter(heads.map(|head| head.stream)).len() <= SNAPSHOT_STREAMS_MAX
+    }
+
+    /// Whether the head is to outlast this run, and its stream's being shown.
+    fn lasts(&self, kept: &SignedHead) -> bool {
+        !self.unasked.contains(&kept.head.stream) || kept.is_receipt()
     }
 
     /// The furthest that the authority has said `stream` goes, by a head or a receipt.
@@ -111,6 +133,12 @@ impl Heads {
         {
             self.receipts.insert(old.remove());
         }
+        let hidden = self.receipts.within(stream, 0..floor).iter();
+        let passing = Vec::from_iter(hidden.filter(|old| !self.lasts(old)).map(|old| old.head));
+        self.receipts.remove(stream, |old| passing.contains(old));
+        if floor == LEFT {
+            self.unasked.remove(&stream);
+        }
         #[cfg(feature = "planted")]
         if planted::has(planted::Fault::ForgetStreamsLeft) {
             self.receipts.remove(stream, |old| old.position < floor);
@@ -155,8 +183,8 @@ impl Heads {
             });
             (*head, index as u32)
         };
-        let proven = self.proven.values().map(&mut row).collect();
-        let receipts = self.receipts.all().map(&mut row).collect();
+        let proven = self.proven.values().filter(|it| self.lasts(it)).map(&mut row).collect();
+        let receipts = self.receipts.all().filter(|it| self.lasts(it)).map(&mut row).collect();
         StoredHeads { statements, proven, receipts }
     }
 }

@@ -10,7 +10,7 @@ use guildhall_protocol::{
 };
 use tokio::time::Instant;
 
-use crate::anchors::{Anchors, hold_to_heads};
+use crate::anchors::Anchors;
 use crate::ask::Asker;
 use crate::exchange::Exchange;
 use crate::heads::SignedHead;
@@ -133,24 +133,21 @@ impl Question for Read<'_> {
         let verifier = Verifier { authors: self.authors, ..verifier };
         let statement = Arc::new(statement);
         let mut snapshot = match self.under {
-            Some(_) => anchors.verify(verifier, &ask, statement.clone(), &streams)?,
+            Some(_) => anchors.verify(group, verifier, &ask, statement.clone(), &streams)?,
             None => anchors.check(group, verifier, &ask, statement.clone(), &streams)?,
         };
         let stream = snapshot.streams_mut().first_mut().ok_or(Lie::Shape)?;
         if let Some(SignedHead { head, .. }) = &self.under {
-            // A receipt may have come since that head's snapshot was held to them all.
             let heads = &mut group.knowledge().heads;
-            hold_to_heads(heads, stream)?;
             // A raised floor moves the page past that head, where nothing that is kept vouches for it.
             let fixed = stream.page().partition_point(|it| it.position() <= head.position);
             heads.receipts.confirm(self.stream, &stream.page()[..fixed]);
             // Only the answer's own head vouches for a later purge, so the authority is held to it.
             let mut slots = stream.page().iter().map(Commit::slot);
             if slots.any(|it| matches!(*it, Slot::Withheld { purge, .. } if purge > head.position))
+                && heads.has(self.stream)
             {
-                let own = SignedHead { head: stream.head(), statement };
-                heads.agree(verifier.chain, &own)?;
-                heads.receipts.insert(own);
+                heads.receipts.insert(SignedHead { head: stream.head(), statement });
             }
         }
         let page = stream.take_page();

@@ -24,6 +24,7 @@
 //! }
 //! ```
 
+mod admissions;
 mod anchors;
 mod ask;
 mod asked;
@@ -60,6 +61,7 @@ mod offers;
 mod open;
 mod outbox;
 mod parallel;
+mod proofs;
 mod query;
 mod question;
 mod read_ahead;

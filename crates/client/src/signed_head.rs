@@ -16,6 +16,11 @@ impl SignedHead {
         self.statement.value.tenure
     }
 
+    /// Whether it answers a write of this client. Only the user decides how many of those there are.
+    pub fn is_receipt(&self) -> bool {
+        self.is_provable() && !self.statement.value.heads.contains(&self.head)
+    }
+
     /// Whether its statement can still be shown to others, unlike one that was [`abridged`].
     pub fn is_provable(&self) -> bool {
         let Statement { heads, verdicts, .. } = &self.statement.value;

@@ -220,11 +220,18 @@ impl Account {
             for incident in opened.group.take_incidents() {
                 match incident.fault {
                     Fault::Lied(_) => self.output.warn(incident),
-                    Fault::Forked(evidence) => self.output.warn(format_args!(
-                        "server {:.12} signed two branches of the group's chain; {}",
-                        evidence.chain().current().server,
-                        keep_evidence(&self.store, &evidence)
-                    )),
+                    Fault::Forked(evidence) => {
+                        let kept = keep_evidence(&self.store, &evidence);
+                        match *evidence {
+                            Evidence::Branches { chain, .. } => self.output.warn(format_args!(
+                                "server {:.12} signed two branches of the group's chain; {kept}",
+                                chain.current().server,
+                            )),
+                            _ => self.output.warn(format_args!(
+                                "two of the group's authorities signed different histories; {kept}"
+                            )),
+                        }
+                    }
                     Fault::Call(CallError::Net(NetError::WrongKey))
                         if Some(incident.server) == home =>
                     {

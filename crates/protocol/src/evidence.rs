@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::verify::check_statement;
-use crate::{Addressed, Chain, Content, Head, Record, Signed, Statement, StreamId};
+use crate::{Addressed, Chain, Content, Head, Past, Record, Signed, Statement, StreamId};
 
 /// Two things that an honest authority never both signs. Checking it needs no network.
 #[allow(missing_docs)]
@@ -16,6 +16,8 @@ pub enum Evidence {
     /// Two records that each follow the chain's last one, such as two releases. The finding names
     /// the group-wide stream, and as its position their index in the chain.
     Branches { chain: Chain, records: [Record; 2] },
+    /// The second statement has a head whose `past` has another id in the place of one of the first's.
+    OtherPast { chain: Chain, statements: [Signed<Statement>; 2], past: Past },
 }
 
 /// What checked evidence proves.
@@ -45,7 +47,8 @@ impl Evidence {
         match self {
             Self::Fork { chain, .. }
             | Self::BeyondSeal { chain, .. }
-            | Self::Branches { chain, .. } => chain,
+            | Self::Branches { chain, .. }
+            | Self::OtherPast { chain, .. } => chain,
         }
     }
 
@@ -73,6 +76,12 @@ impl Evidence {
                     let place = |head: &Head| (head.stream, head.position);
                     others.iter().any(|other| place(other) == place(head) && other.id != head.id)
                 };
+                (first.commits().find(rival), [first.tenure, second.tenure])
+            }
+            Self::OtherPast { statements: [first, second], past, .. } => {
+                let (first, second) = (signed(first)?, signed(second)?);
+                let is_proven = second.heads.contains(&past.header.head()) && past.holds();
+                let rival = |head: &Head| is_proven && past.contradicts(head);
                 (first.commits().find(rival), [first.tenure, second.tenure])
             }
             Self::BeyondSeal { statement, seal: Addressed { stream, entry }, .. } => {

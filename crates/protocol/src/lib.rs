@@ -27,6 +27,7 @@ mod mandate;
 mod map;
 mod message;
 mod owed;
+mod past;
 mod refusal;
 mod request;
 mod rows;
@@ -62,6 +63,7 @@ pub use message::{
     Mismatch, WIRE_VERSION, decode_message, decode_versioned, decode_weighed, encode_versioned,
 };
 pub use owed::Owed;
+pub use past::Past;
 pub use refusal::Refusal;
 pub use request::{
     Ask, Lookup, MapName, Nonce, Open, Operation, Registration, Relayed, Request, Secret, Submit,

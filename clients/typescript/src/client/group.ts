@@ -69,10 +69,9 @@ export class Group {
   static restore(user: User, text: string): Group {
     const saved = readSaved(text);
     const group = new Group(user, saved.group, saved.hints);
-    const { directory, requester, reader, cursors } = group.parts;
+    const { directory, reader, cursors } = group.parts;
     if (saved.chain.records.length > 0) directory.learn(saved.chain);
-    for (const head of saved.heads) reader.hold(head);
-    for (const receipt of saved.receipts) requester.ledger.receipts.add(receipt);
+    reader.restore(saved);
     for (const [stream, cursor] of saved.cursors) cursors.set(stream, cursor);
     for (const [stream, next] of saved.left) cursors.left.set(stream, next);
     cursors.isResumed = saved.isResumed;
@@ -81,14 +80,13 @@ export class Group {
 
   /** What to store between runs: the chain, the verified heads, receipts, and how far events were delivered. No secret. */
   save(): string {
-    const { directory, requester, reader } = this.parts;
+    const { directory, reader } = this.parts;
     const cursors = this.areCursorsCleared ? new Cursors() : this.parts.cursors;
     return writeSaved({
       group: this.id,
       chain: directory.known,
       hints: directory.savedHints,
-      heads: [...reader.heads.values()],
-      receipts: requester.ledger.receipts.all(),
+      ...reader.saved(),
       cursors: [...cursors],
       isResumed: cursors.isResumed,
       left: [...cursors.left],
@@ -105,9 +103,9 @@ export class Group {
     return this.parts.directory.card;
   }
 
-  /** The proof, for `verifyEvidence`, that an authority signed two branches of the chain, if one has been met. */
+  /** The proof, for `verifyEvidence`, of two branches of the chain or two histories, if one has been met. */
   get evidence(): Uint8Array | null {
-    return this.parts.directory.evidence;
+    return this.parts.directory.evidence ?? this.parts.requester.ledger.proof?.evidence ?? null;
   }
 
   /** Finds and verifies the chain now. Every other call does so when it needs to. */

@@ -1,22 +1,27 @@
 // What the authority has signed lately, to catch it signing something else.
 
+import { Lie } from "../lie.js";
 import { headNamedBy } from "../rules/tip.js";
 import type { Chain } from "../verify/chain.js";
+import { verifyEvidence } from "../verify/evidence.js";
+import { contradicts, pastsShownIn } from "../verify/past.js";
 import type { Seal } from "../verify/seal.js";
 import type { Commit } from "../verify/slots.js";
 import { type VerifiedStatement, vouched } from "../verify/statement.js";
 import { encode } from "../wire/bcs.js";
 import type { Head } from "../wire/entries.js";
-import { Evidence } from "../wire/frames.js";
-import type { Hash } from "../wire/state.js";
+import { Evidence, type Frame, type Statement } from "../wire/frames.js";
+import type { Hash, Signed } from "../wire/state.js";
 import { Forked } from "./errors.js";
-import { Receipts } from "./receipts.js";
+import { type Held, Receipts } from "./receipts.js";
 
 const HEADS_MAX = 4096;
 
 /** Receipts, pages and the tail are each verified alone. This is where they meet. */
 export class Ledger {
   readonly receipts = new Receipts();
+  /** That a signed head has a past without a head that is held, and who signed the two. */
+  proof: { readonly evidence: Uint8Array; readonly tenures: readonly number[] } | null = null;
   private readonly heads = new Map<string, { id: Hash; signer: number; statement: VerifiedStatement | null }>();
 
   /** Throws `Forked` if the statement, or a commit under it, contradicts what came before. */
@@ -24,21 +29,50 @@ export class Ledger {
     const { tenure } = statement.value;
     for (const head of vouched(statement)) this.note(chain, head, tenure, statement);
     for (const commit of commits) this.note(chain, commit, tenure, null);
-    for (const verdict of statement.value.verdicts) {
-      if (verdict.kind !== "Committed") continue;
-      this.receipts.receive(verdict.value, { ...headNamedBy(verdict.value), tenure });
-    }
     for (const name of this.heads.keys()) {
       if (this.heads.size <= HEADS_MAX) break;
       this.heads.delete(name);
     }
   }
 
+  /** Keeps the receipts in the answer to a write. */
+  receive(statement: VerifiedStatement): void {
+    const { tenure, verdicts } = statement.value;
+    for (const verdict of verdicts) {
+      if (verdict.kind !== "Committed") continue;
+      this.receipts.receive(verdict.value, { ...headNamedBy(verdict.value), tenure, isOwn: true, statement });
+    }
+  }
+
   /** Evidence that `head` lies beyond `seal`, if it does and its statement is still here. */
-  beyondSeal({ group, records }: Chain, head: Head, { stream, position, entry }: Seal): Uint8Array | null {
-    const statement = this.heads.get(`${stream} ${head.position}`)?.statement;
+  beyondSeal({ group, records }: Chain, head: Held, { stream, position, entry }: Seal): Uint8Array | null {
+    const statement = head.statement ?? this.heads.get(`${stream} ${head.position}`)?.statement;
     if (!statement || !entry || head.stream !== stream || head.position <= position) return null;
     return encode(Evidence, { kind: "BeyondSeal", group, records, statement, seal: { stream, entry } });
+  }
+
+  /**
+   * Looks in a snapshot that may be unverified for proof against the `held` heads or the receipts. That against the
+   * latest tenure's is best, since it may have one signer.
+   */
+  keepProof(chain: Chain, held: ReadonlyMap<Hash, Held>, frame: Frame): void {
+    if (frame.kind !== "Snapshot") return;
+    const [{ group, records }, second] = [chain, frame.statement];
+    const found = second.value.heads.flatMap(({ stream }, index) => {
+      const [part, kept] = [frame.streams[index], [held.get(stream) ?? [], this.receipts.of(stream)].flat()];
+      return (part ? pastsShownIn(chain, stream, part) : []).flatMap((past) =>
+        kept.flatMap((old) => (old.statement && contradicts(past, old) ? [{ first: old.statement, past }] : [])),
+      );
+    });
+    for (const { first, past } of found.sort((one, other) => other.first.value.tenure - one.first.value.tenure)) {
+      const evidence = encode(Evidence, { kind: "OtherPast", group, records, first, second, past });
+      try {
+        this.proof = { evidence, tenures: verifyEvidence(evidence).tenures };
+        return;
+      } catch (error) {
+        if (!(error instanceof Lie)) throw error;
+      }
+    }
   }
 
   /** Drops what `tenure` signed of `stream`. */
@@ -53,10 +87,11 @@ export class Ledger {
     const name = `${stream} ${position}`;
     const earlier = this.heads.get(name);
     const first = earlier?.statement;
-    if (earlier && earlier.id !== id) {
-      throw new Forked(first && second ? encode(Evidence, { kind: "Fork", group, records, first, second }) : null);
-    }
-    if (this.receipts.of(stream).some((kept) => kept.position === position && kept.id !== id)) throw new Forked(null);
+    const forked = (first?: Signed<Statement> | null) =>
+      new Forked(first && second ? encode(Evidence, { kind: "Fork", group, records, first, second }) : null);
+    if (earlier && earlier.id !== id) throw forked(first);
+    const kept = this.receipts.of(stream).find((kept) => kept.position === position && kept.id !== id);
+    if (kept) throw forked(kept.statement);
     if (!first) this.heads.set(name, { id, signer, statement: second });
   }
 }

@@ -9,16 +9,20 @@ import { type Offers, verifyOffers } from "../verify/offers.js";
 import { verifySeal } from "../verify/seal.js";
 import type { Commit } from "../verify/slots.js";
 import { type Snapshot, type StreamView, verifySnapshot } from "../verify/snapshot.js";
+import { type VerifiedStatement, vouched } from "../verify/statement.js";
 import type { Head } from "../wire/entries.js";
-import type { Frame, Offer } from "../wire/frames.js";
+import { type Frame, type Offer, SNAPSHOT_STREAMS_MAX } from "../wire/frames.js";
 import type { Ask, MapName, Operation, Window } from "../wire/requests.js";
 import { type Hash, ZERO } from "../wire/state.js";
+import { admitterTo } from "./admissions.js";
 import { Cursors, smaller } from "./cursors.js";
 import { Forked, Refused, Unreachable } from "./errors.js";
 import type { Terms, Won } from "./exchange.js";
 import { type Held, LEFT, RECEIPTS_MAX } from "./receipts.js";
 import type { Reply, Requester } from "./requester.js";
-import { type History, isAboutHeads, sealWithout } from "./seals.js";
+import type { SavedHeads } from "./saved.js";
+import { failedAs, type History, isAboutHeads, isBreak, sealWithout } from "./seals.js";
+import { newestStatements, trim } from "./trim.js";
 import { Turns } from "./turns.js";
 
 /** Small enough that checking a page's signatures does not hold up a browser for long. */
@@ -42,6 +46,11 @@ const BARE: Opening = { joins: [], tail: null, expected: [], windowOf: () => NO_
 export class GroupReader {
   /** Each stream's last verified head. Every later one must descend from it. */
   readonly heads = new Map<Hash, Held>();
+  /**
+   * Circles beyond the room for heads that someone else has put the user in. An authority can make up any number, so
+   * their heads are neither saved nor kept once hidden.
+   */
+  private readonly unasked = new Set<Hash>();
   /** Whether a session is open. */
   tailing = false;
   /** So that concurrent calls do not all ask for the same page of receipts. */
@@ -54,6 +63,30 @@ export class GroupReader {
     private readonly cursors = new Cursors(),
   ) {
     this.checks = new Turns(requester.timeLimitMs);
+  }
+
+  saved(): SavedHeads {
+    const lasting = (kept: Iterable<Held>) => [...kept].filter((head) => this.lasts(head));
+    const [heads, receipts] = [lasting(this.heads.values()), lasting(this.requester.ledger.receipts.all())];
+    const own = receipts.filter(({ isOwn }) => isOwn).map(({ id }) => id);
+    return { heads, receipts, own, statements: [...newestStatements([...heads, ...receipts])] };
+  }
+
+  restore({ heads, receipts, own, statements }: SavedHeads): void {
+    const proofs = new Map(statements.flatMap((it) => vouched(it).map(({ id }) => [`${it.value.tenure} ${id}`, it])));
+    const ownIds = new Set(own);
+    const whole = (it: Held) => ({ ...it, isOwn: ownIds.has(it.id), statement: proofs.get(`${it.tenure} ${it.id}`) });
+    for (const head of heads) this.hold(whole(head));
+    for (const receipt of receipts) this.requester.ledger.receipts.add(whole(receipt));
+  }
+
+  /** Whether the head is to outlast this run, and its stream's being shown. */
+  private lasts({ stream, isOwn = false }: Held): boolean {
+    return isOwn || !this.unasked.has(stream);
+  }
+
+  private has(stream: Hash): boolean {
+    return this.heads.has(stream) || this.requester.ledger.receipts.of(stream).length > 0;
   }
 
   /**
@@ -77,6 +110,8 @@ export class GroupReader {
       this.heads.delete(stream);
       receipts.add(old);
     }
+    receipts.remove(stream, (kept) => kept.position < floor && !this.lasts(kept));
+    if (floor === LEFT) this.unasked.delete(stream);
     receipts.setFloor(stream, floor);
   }
 
@@ -90,18 +125,27 @@ export class GroupReader {
   /** A snapshot whose history has all of the user's receipts that it makes readable. */
   async open(opening: Opening, terms: Terms, refused: readonly Hash[] = []): Promise<Won<Reply<Snapshot>>> {
     const won = await this.snapshotOf(opening, terms);
-    for (const view of won.value.answer.streams) {
+    const { streams, statement } = won.value.answer;
+    for (const view of streams) {
+      const { stream } = view.state.head;
       try {
+        if (!this.has(stream)) await this.admit(view, statement, terms.signal);
         await this.checkReceipts(view, terms.signal);
       } catch (error) {
         won.hangUp();
-        const { stream } = view.state.head;
         if (!isNoAccess(error) || refused.includes(stream)) throw error;
         // The user has been removed since, which the next snapshot must show.
         return this.open(opening, terms, [...refused, stream]);
       }
     }
     return won;
+  }
+
+  /** Keeps the head of a circle that there was no room for, once the user is proven to have entered it. */
+  private async admit(view: StreamView, statement: VerifiedStatement, signal: AbortSignal): Promise<void> {
+    const { head } = view.state;
+    if ((await admitterTo(view, this.requester, signal)) !== this.requester.userKey) this.unasked.add(head.stream);
+    this.hold({ ...head, tenure: statement.value.tenure, statement }, undefined, view.page);
   }
 
   /** The user's streams, with no pages and no tail. */
@@ -239,7 +283,7 @@ export class GroupReader {
         .catch((error) => this.yieldToSeals(error, signal));
       hangUp();
       // A listing has no proof of descent, so its head is checked as a receipt is.
-      const head = { ...value.answer.head, tenure: value.chain.current.number };
+      const head = { ...value.answer.head, tenure: value.chain.current.number, statement: value.answer.statement };
       if (head.id !== this.heads.get(stream)?.id) this.requester.ledger.receipts.add(head);
       await this.checkReceiptsIn(stream, head.position, head.position + 1n, signal);
       yield* value.answer.rows;
@@ -270,6 +314,7 @@ export class GroupReader {
   private async yieldToSeals(error: unknown, signal: AbortSignal): Promise<never> {
     const { chain, ledger } = this.requester;
     if (!chain || !isAboutHeads(error)) throw error;
+    if (failedAs(error, "Fork")) await this.seekProof(signal);
     // It takes the authority's history as it is, and holds its answers to each other.
     const reader = new GroupReader(this.requester.blank());
     const isEarlier = ({ tenure }: Held) => tenure < chain.current.number;
@@ -301,7 +346,30 @@ export class GroupReader {
         break;
       }
     }
+    // A proof of two signers does not say which of them lied.
+    const isItsOwn = ledger.proof?.tenures.every((tenure) => tenure === chain.current.number);
+    if (isItsOwn && found.every((it) => it === error)) found.push(new Forked(ledger.proof?.evidence ?? null));
     throw found.find(({ evidence }) => evidence) ?? found[0] ?? error;
+  }
+
+  /** An authority can leave the proof of descent out. A page at the held position shows as much. */
+  private async seekProof(signal: AbortSignal): Promise<void> {
+    const { requester, heads } = this;
+    const verify = async (chain: Chain, ask: Ask, frame: Frame) => {
+      const snapshot = await verifySnapshot(chain, ask, new Map(), frame);
+      requester.ledger.keepProof(chain, heads, frame);
+      return snapshot;
+    };
+    for (const { stream, position, statement } of [...heads.values()]) {
+      if (requester.ledger.proof) return;
+      if (!statement) continue;
+      const want = { stream, known: null, window: { kind: "From", start: position, count: 1 } } as const;
+      try {
+        (await requester.ask({ kind: "Read", value: want }, verify, { signal })).hangUp();
+      } catch (error) {
+        if (!isNoAccess(error)) return;
+      }
+    }
   }
 
   /**
@@ -321,31 +389,43 @@ export class GroupReader {
 
   /** A snapshot that continues every head that is held. */
   private async continuation(operation: Operation, terms: Terms): Promise<Won<Reply<Snapshot>>> {
-    const { receipts } = this.requester.ledger;
-    const [held, promised] = [new Map(this.heads), receipts.all()];
+    const { ledger } = this.requester;
+    const { receipts } = ledger;
+    const [held, promised, frames] = [new Map(this.heads), receipts.all(), new WeakMap<Snapshot, Frame>()];
     const verify = async (chain: Chain, ask: Ask, frame: Frame) => {
-      const snapshot = await verifySnapshot(chain, ask, held, frame);
-      checkNotBefore(promised, snapshot.statement.value.heads);
-      return snapshot;
+      try {
+        const snapshot = await verifySnapshot(chain, ask, held, frame);
+        checkNotBefore(promised, snapshot.statement.value.heads);
+        frames.set(snapshot, frame);
+        return snapshot;
+      } catch (error) {
+        if (isBreak(error)) ledger.keepProof(chain, held, frame);
+        throw error;
+      }
     };
     const won = await this.requester.ask(operation, verify, terms);
     const { answer, chain } = won.value;
+    const { statement } = answer;
     try {
-      this.requester.ledger.record(
+      ledger.record(
         chain,
-        answer.statement,
+        statement,
         answer.streams.flatMap(({ page }) => page),
       );
     } catch (forked) {
       won.hangUp();
+      ledger.keepProof(chain, held, frames.get(answer) as Frame);
       throw forked;
     }
+    const hasRoom = operation.kind !== "Open" || this.hasRoomFor(statement.value.heads);
     for (const { state, member, page } of answer.streams) {
+      // Its head waits for `admit`.
+      if (!hasRoom && state.head.stream !== chain.group && !this.has(state.head.stream)) continue;
       const from = held.get(state.head.stream);
       this.hide(state.head.stream, member.floor);
       receipts.trees.set(state.head.stream, state.tip.tree);
       this.hold(
-        { ...state.head, tenure: chain.current.number },
+        { ...state.head, tenure: chain.current.number, statement },
         from && from.position >= member.floor ? from : undefined,
         page,
       );
@@ -355,8 +435,14 @@ export class GroupReader {
       const present = new Set(answer.streams.map(({ state }) => state.head.stream));
       for (const { stream } of [...held.values(), ...promised]) if (!present.has(stream)) this.hide(stream, LEFT);
     }
-    receipts.trim(chain.group);
+    trim(receipts, chain.group);
     return won;
+  }
+
+  /** Whether the streams of `heads` can be kept on the authority's word alone. So many push no other stream's heads out. */
+  private hasRoomFor(heads: readonly Head[]): boolean {
+    const all = [...this.heads.values(), ...this.requester.ledger.receipts.all(), ...heads];
+    return new Set(all.map(({ stream }) => stream)).size <= SNAPSHOT_STREAMS_MAX;
   }
 }
 

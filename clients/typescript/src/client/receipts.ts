@@ -12,21 +12,25 @@ import { LIMITS } from "../rules/limits.js";
 import type { Tree } from "../rules/tree.js";
 import { type Infer, struct, u32, u64 } from "../wire/bcs.js";
 import type { Header } from "../wire/entries.js";
+import type { Statement } from "../wire/frames.js";
 import type { Window } from "../wire/requests.js";
-import { Hash } from "../wire/state.js";
+import { Hash, type Signed } from "../wire/state.js";
 
 /** With this many unchecked in a stream, a write there first checks the oldest. */
 export const RECEIPTS_MAX = 32;
 /** Receipts within this many positions share one read. */
 const WINDOW_SLOTS = 200n;
-/** Hidden heads kept of one group. Those of any one snapshot fit, with as many receipts. */
-const HIDDEN_MAX = 4096;
 /** The floor in a stream that the user has left. */
 export const LEFT = 2n ** 64n - 1n;
 
 /** A head or a receipt, and the tenure that signed it. */
 export const Held = struct({ stream: Hash, position: u64, id: Hash, tenure: u32 });
-export type Held = Infer<typeof Held>;
+export type Held = Infer<typeof Held> & {
+  /** It answers a write of this client. Only the user decides how many of those there are. */
+  readonly isOwn?: boolean;
+  /** What proves it to others, while there is room for that. */
+  statement?: Signed<Statement> | undefined;
+};
 
 export class Receipts {
   /** Each stream's unchecked receipts, by ascending position. */
@@ -47,6 +51,7 @@ export class Receipts {
   }
 
   add(receipt: Held): void {
+    if (this.of(receipt.stream).some(({ id, isOwn }) => isOwn && id === receipt.id && !receipt.isOwn)) return;
     const others = this.of(receipt.stream).filter(({ id }) => id !== receipt.id);
     this.streams.set(
       receipt.stream,
@@ -98,11 +103,9 @@ export class Receipts {
     else this.floors.delete(stream);
   }
 
-  /** Drops the first hidden heads beyond the limit, those of the circles of `group` before its own. */
-  trim(group: Hash): void {
-    const hidden = [...this.floors].flatMap(([stream, floor]) => this.within(stream, 0n, floor));
-    hidden.sort((one, other) => Number(one.stream === group) - Number(other.stream === group));
-    for (const old of hidden.slice(0, -HIDDEN_MAX)) this.remove(old.stream, (receipt) => receipt === old);
+  /** Each stream's hidden heads, in the order in which the streams were first hidden. */
+  hidden(): Held[][] {
+    return [...this.floors].map(([stream, floor]) => this.within(stream, 0n, floor));
   }
 
   /** The receipts of `stream` in `start..end`. */

@@ -61,6 +61,10 @@ export class Requester {
     return new Requester(this.user, this.directory, this.router);
   }
 
+  get userKey(): Key {
+    return this.user.key.public;
+  }
+
   get timeLimitMs(): number {
     return this.user.timeLimitMs;
   }
@@ -126,6 +130,7 @@ export class Requester {
       };
     });
     hangUp();
+    this.ledger.receive(value.answer.statement);
     return value.answer.results;
   }
 

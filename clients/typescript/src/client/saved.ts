@@ -3,16 +3,21 @@
 import { base64urlnopad } from "@scure/base";
 import { bool, decode, encode, type Infer, list, pair, struct, u8, u64 } from "../wire/bcs.js";
 import { Head } from "../wire/entries.js";
+import { Statement } from "../wire/frames.js";
 import { ChainPart, Hint } from "../wire/records.js";
-import { Hash } from "../wire/state.js";
+import { Hash, signed } from "../wire/state.js";
 import { Cursor, cursorAt } from "./cursors.js";
 import { Held } from "./receipts.js";
 
-const VERSION = 3;
+const VERSION = 4;
 const common = { group: Hash, chain: ChainPart, hints: list(Hint) };
 const held = { ...common, heads: list(Held), receipts: list(Held), cursors: list(pair(Hash, Cursor)) };
-const Saved = struct({ ...held, isResumed: bool, left: list(pair(Hash, u64)) });
+const resumed = { ...held, isResumed: bool, left: list(pair(Hash, u64)) };
+/** `own` has the ids of the receipts for the user's writes, and `statements` prove heads to others. */
+const Saved = struct({ ...resumed, own: list(Hash), statements: list(signed(Statement)) });
 type Saved = Infer<typeof Saved>;
+export type SavedHeads = Pick<Saved, "heads" | "receipts" | "own" | "statements">;
+const Version3 = struct(resumed);
 /** Written by releases 0.2.0 and 0.3.0. */
 const Version2 = struct(held);
 /** Written by release 0.1.0. */
@@ -26,9 +31,10 @@ export function readSaved(text: string): Saved {
   try {
     const bytes = base64urlnopad.decode(text.trim());
     if (bytes[0] === VERSION) return decode(Saved, bytes.subarray(1));
+    if (bytes[0] === 3) return withoutStatements(decode(Version3, bytes.subarray(1)));
     if (bytes[0] === 2) {
       const old = decode(Version2, bytes.subarray(1));
-      return { ...old, isResumed: old.cursors.length > 0, left: [] };
+      return withoutStatements({ ...old, isResumed: old.cursors.length > 0, left: [] });
     }
     if (bytes[0] === 1) {
       const old = decode(Version1, bytes.subarray(1));
@@ -36,10 +42,14 @@ export function readSaved(text: string): Saved {
       const tenure = old.chain.records.filter(({ kind }) => kind === "Handoff").length;
       const heads = old.heads.map((head) => ({ ...head, tenure }));
       const cursors = old.cursors.map(([stream, next]): [Hash, Cursor] => [stream, cursorAt(next)]);
-      return { ...old, heads, receipts: [], cursors, isResumed: cursors.length > 0, left: [] };
+      return withoutStatements({ ...old, heads, receipts: [], cursors, isResumed: cursors.length > 0, left: [] });
     }
   } catch {
     // Reported below, since no server is to blame.
   }
   throw new RangeError("this is not a saved group, or it is from another version");
+}
+
+function withoutStatements(old: Infer<typeof Version3>): Saved {
+  return { ...old, own: old.receipts.map(({ id }) => id), statements: [] };
 }

@@ -5,16 +5,25 @@
 // head would let a former authority stop its readers for good. A failed proof of descent cannot show this, since anyone
 // can spoil one.
 
-import { Lie } from "../lie.js";
+import { type Failure, Lie } from "../lie.js";
 import { nextTenure } from "../rules/tip.js";
 import type { Seal } from "../verify/seal.js";
 import type { StreamView } from "../verify/snapshot.js";
 import { causes, Forked, Unreachable } from "./errors.js";
 import type { Held } from "./receipts.js";
 
+/** Whether `cause` is an answer's failure to continue the heads that are held. */
+export function isBreak(cause: unknown): boolean {
+  return cause instanceof Lie && ["Rollback", "Fork"].includes(cause.failure);
+}
+
+/** Whether some server's answer failed the check `failure`. */
+export function failedAs(error: unknown, failure: Failure): boolean {
+  return error instanceof Unreachable && causes(error.errors).some((it) => it instanceof Lie && it.failure === failure);
+}
+
 /** Whether `error` says that an answer did not continue the heads that are held. */
 export function isAboutHeads(error: unknown): boolean {
-  const isBreak = (cause: unknown) => cause instanceof Lie && ["Rollback", "Fork"].includes(cause.failure);
   return error instanceof Forked || (error instanceof Unreachable && causes(error.errors).some(isBreak));
 }
 

@@ -391,7 +391,7 @@ export class Follower {
       const from = (this.followed.get(stream) ?? state).head;
       const start = from.position + 1n;
       this.followed.set(stream, state);
-      reader.hold({ ...state.head, tenure: statement.value.tenure }, from, commits);
+      reader.hold({ ...state.head, tenure: statement.value.tenure, statement }, from, commits);
       // A removal in the tail ends the stream, so nothing is left to a later session.
       const removal = commits.find((commit) => removes(commit, user.key.public));
       if (this.wouldSkip(stream, start)) return;

@@ -1,11 +1,14 @@
 import { check } from "../lie.js";
 import { entryDigest } from "../rules/entry.js";
 import { signatureHolds } from "../rules/keys.js";
+import { headNamedBy, sameHead } from "../rules/tip.js";
 import { decode } from "../wire/bcs.js";
-import { Evidence } from "../wire/frames.js";
+import type { Head } from "../wire/entries.js";
+import { Evidence, type Past } from "../wire/frames.js";
 import type { Hash } from "../wire/state.js";
 import { Chain } from "./chain.js";
-import { verifySigned, vouched } from "./statement.js";
+import { contradicts, pastHolds } from "./past.js";
+import { type VerifiedStatement, verifySigned, vouched } from "./statement.js";
 import { type Verified, verified } from "./verified.js";
 
 /** Where two histories were signed, and by which tenures. For two branches of the chain, `position` is the index
@@ -31,12 +34,9 @@ export function verifyEvidence(encoded: Uint8Array): Finding {
       tenures: [current.number, current.number] as const,
     });
   }
-  if (evidence.kind === "Fork") {
+  if (evidence.kind === "Fork" || evidence.kind === "OtherPast") {
     const [first, second] = [verifySigned(chain, evidence.first), verifySigned(chain, evidence.second)];
-    const rivals = vouched(second);
-    const head = vouched(first).find(({ stream, position, id }) =>
-      rivals.some((rival) => rival.stream === stream && rival.position === position && rival.id !== id),
-    );
+    const head = evidence.kind === "Fork" ? rivalled(first, second) : leftOut(first, second, evidence.past);
     check(head, "NoConflict");
     return verified({
       stream: head.stream,
@@ -57,4 +57,17 @@ export function verifyEvidence(encoded: Uint8Array): Finding {
   const head = vouched(statement).find((beyond) => beyond.stream === stream && beyond.position > seal.position);
   check(head, "NoConflict");
   return verified({ stream, position: head.position, tenures: [tenure, tenure] as const });
+}
+
+function rivalled(first: VerifiedStatement, second: VerifiedStatement): Head | undefined {
+  const rivals = vouched(second);
+  return vouched(first).find(({ stream, position, id }) =>
+    rivals.some((rival) => rival.stream === stream && rival.position === position && rival.id !== id),
+  );
+}
+
+function leftOut(first: VerifiedStatement, second: VerifiedStatement, past: Past): Head | undefined {
+  const named = headNamedBy(past.header);
+  const isProven = second.value.heads.some((head) => sameHead(head, named)) && pastHolds(past);
+  return vouched(first).find((head) => isProven && contradicts(past, head));
 }

@@ -9,7 +9,7 @@ import { append, headOf, openTip, type Tip } from "../rules/tip.js";
 import { decode, Reader } from "../wire/bcs.js";
 import { type Entry, type Head, type Header, Slot } from "../wire/entries.js";
 import type { Page, Span } from "../wire/frames.js";
-import { FORMAT_1, FORMAT_VERSION } from "../wire/state.js";
+import { FORMAT_1, FORMAT_VERSION, type Key } from "../wire/state.js";
 import type { Chain } from "./chain.js";
 import { type Verified, verified } from "./verified.js";
 
@@ -119,6 +119,12 @@ export function applyPurges(commits: readonly Linked[]): Linked[] {
     const purge = commit.entry && purges.find((purge) => withholds(purge, commit));
     return purge ? { ...commit, entry: null, purge: purge.position } : commit;
   });
+}
+
+/** Who signed `commit`, if it admits `user`. That is the user, but for a circle's `Add` of format 1. */
+export function admitterOf({ entry }: Linked, user: Key): Key | null {
+  if (entry?.content.kind === "Add") return entry.content.user === user ? entry.author : null;
+  return entry?.author === user && ["Create", "Join", "Accept"].includes(entry.content.kind) ? user : null;
 }
 
 /** Whether `purge` takes the message `target` away. An application uses it to drop text that it already shows. */

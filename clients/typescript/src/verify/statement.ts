@@ -80,7 +80,7 @@ export function verifyHeads(chain: Chain, ask: Ask, frame: Frame): Verified<Answ
 }
 
 /** The heads that a statement vouches for. */
-export function vouched({ value }: VerifiedStatement): Head[] {
+export function vouched({ value }: Signed<Statement>): Head[] {
   const receipts = value.verdicts.flatMap((verdict) =>
     verdict.kind === "Committed" ? [headNamedBy(verdict.value)] : [],
   );

@@ -152,10 +152,22 @@ export const Frame = variants({
 });
 export type Frame = Infer<typeof Frame>;
 
+/** Consecutive ids in the tree that ends with the header's own. */
+export const Past = struct({
+  header: Header,
+  peaks: list(Hash),
+  start: u64,
+  before: list(Hash),
+  ids: list(Hash, 4096),
+  closing: list(Hash),
+});
+export type Past = Infer<typeof Past>;
+
 export const Evidence = variants({
   Fork: { group: Hash, records: list(ChainRecord), first: statement, second: statement },
   BeyondSeal: { group: Hash, records: list(ChainRecord), statement, seal: Addressed },
   Branches: { group: Hash, records: list(ChainRecord), first: ChainRecord, second: ChainRecord },
+  OtherPast: { group: Hash, records: list(ChainRecord), first: statement, second: statement, past: Past },
 });
 export type Evidence = Infer<typeof Evidence>;
 

@@ -27,6 +27,14 @@ fn fork_by_first(world: &Federation) -> Option<Error> {
     Some(Error::Lied { server: world.first.server, lie: Lie::Fork })
 }
 
+/// The tenures that `error` proves to have signed two histories.
+pub fn forkers(error: Option<Error>) -> [u32; 2] {
+    match error {
+        Some(Error::Forked(evidence)) => evidence.check().unwrap().tenures,
+        other => panic!("no evidence of a fork: {other:?}"),
+    }
+}
+
 #[test]
 fn a_listing_from_another_history_is_refused() {
     run(async {
@@ -42,7 +50,7 @@ fn a_listing_from_another_history_is_refused() {
         forget(&mut world);
         world.post(3).await;
         let listing = group.list(world.stream, MapName::Bans, 1).next().await;
-        assert_eq!(listing.err(), fork_by_first(&world));
+        assert_eq!(forkers(listing.err()), [0, 0]);
     });
 }
 
@@ -63,7 +71,7 @@ fn heads_that_two_processes_stored_must_be_of_one_history() {
             let (this, that) = if is_later_first { (other, one) } else { (one, other) };
             let mut state = this.state();
             state.merge(that.state());
-            assert_eq!(user.client.restore(state).snapshot().await.err(), fork_by_first(&world));
+            assert_eq!(forkers(user.client.restore(state).snapshot().await.err()), [0, 0]);
         });
     }
 }
@@ -101,7 +109,7 @@ fn the_heads_of_two_calls_at_once_must_be_of_one_history() {
         world.post(3).await;
         group.read(world.stream, Window::NONE).await.unwrap();
         assert_eq!(early.await.unwrap().stream.head().position, lost);
-        assert_eq!(group.snapshot().await.err(), fork_by_first(&world));
+        assert_eq!(forkers(group.snapshot().await.err()), [0, 0]);
     });
 }
 

@@ -9,6 +9,7 @@ use guildhall_testhost::{Image, Node, run};
 use tokio::time::sleep;
 
 use crate::federation::*;
+use crate::forks::forkers;
 
 pub fn back_up(world: &Federation) -> Vec<Image> {
     world.first.addresses.iter().map(|address| world.world.node(address).disk().image()).collect()
@@ -71,8 +72,7 @@ fn a_lost_receipt_is_caught_after_others_write_past_it() {
                     error
                 }
             };
-            let lied = Error::Lied { server: world.first.server, lie: Lie::Fork };
-            assert_eq!(error, Some(lied), "{call}");
+            assert_eq!(forkers(error), [0, 0], "{call}");
         });
     }
 }

@@ -4,8 +4,8 @@ use super::{Lie, Verifier, ensure};
 use crate::fold::ascending;
 use crate::limits::PAGE_SLOTS_MAX;
 use crate::{
-    Claim, Class, CommitId, Content, Entry, FORMAT_1, FORMAT_VERSION, Header, Page, Slot, Slots,
-    Span, StreamId, Tenure, Tip, decode,
+    Claim, Class, CommitId, Content, Entry, FORMAT_1, FORMAT_VERSION, Header, Page, PublicKey,
+    Slot, Slots, Span, StreamId, Tenure, Tip, decode,
 };
 
 /// Checks the signatures of entries' authors.
@@ -55,6 +55,11 @@ impl Commit {
     /// Its entry, unless it is withheld.
     pub fn entry(&self) -> Option<&Entry> {
         self.slot.entry()
+    }
+
+    /// Who signed it, if it admits `user`. That is the user, but for a circle's `Add` of format 1.
+    pub fn admitter_of(&self, user: PublicKey) -> Option<PublicKey> {
+        self.entry().filter(|entry| entry.admits() == Some(user)).map(|entry| entry.author)
     }
 
     /// Whether `purge` is a good reason for this commit to be withheld.

@@ -41,7 +41,33 @@ pub fn exhibits() -> Vec<(&'static str, Evidence, Result<u64, EvidenceError>)> {
     let [one, other] = ["live", "dead"].map(|name| release(name, &tenure_key(0)));
     let branches =
         |other| Evidence::Branches { chain: early().chain, records: [one.clone(), other] };
+    let mut longer = right.clone();
+    (0..3).for_each(|_| _ = longer.post("ada", message("on top")));
+    let shown = |known, window| {
+        let want = Want { stream: longer.main(), known, window };
+        let part = longer.wide().part(&id("ada"), Some(&want), true);
+        Past::shown_in(longer.group(), longer.main(), &part).pop().unwrap()
+    };
+    let descent = shown(Some(EARLY), Window::NONE);
+    let page = shown(None, Window::From { start: EARLY - 1, count: 3 });
+    let newest = shown(None, Window::newest(5));
+    let other_past = |first: &Authority, second: &Authority, past: &Past| Evidence::OtherPast {
+        chain: moved.chain.clone(),
+        statements: [current(first), current(second)],
+        past: past.clone(),
+    };
+    let invented = Past { ids: vec![CommitId::ZERO], ..descent.clone() };
+    let moved_back = Past { start: EARLY - 2, ..descent.clone() };
+    let of_left = Past { header: left.wide().header(), ..descent.clone() };
     vec![
+        ("another past", other_past(&left, &longer, &descent), Ok(EARLY)),
+        ("another past in a page", other_past(&left, &longer, &page), Ok(EARLY)),
+        ("another past up to the head", other_past(&left, &longer, &newest), Ok(EARLY)),
+        ("the same past", other_past(&right, &longer, &page), Err(NoConflict)),
+        ("an invented past", other_past(&right, &longer, &invented), Err(NoConflict)),
+        ("a past moved earlier", other_past(&early(), &longer, &moved_back), Err(NoConflict)),
+        ("the past of an unsigned head", other_past(&left, &left, &descent), Err(NoConflict)),
+        ("a past under another header", other_past(&left, &left, &of_left), Err(NoConflict)),
         ("two releases", branches(other), Ok(1)),
         ("one release", branches(one.clone()), Err(NoConflict)),
         ("a forged release", branches(release("dead", &key("mallory"))), Err(Signature)),

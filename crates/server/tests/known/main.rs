@@ -16,7 +16,6 @@ mod double_faults;
 mod false_histories;
 mod former_authorities;
 mod greedy_users;
-mod held_heads;
 mod hidden_load;
 mod lagging_replicas;
 mod leaving;

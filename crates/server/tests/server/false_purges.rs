@@ -1,10 +1,10 @@
 //! A purge that excuses a withheld message must stay in the stream's history.
 
-use guildhall_client::{Error, Event, Options, View};
+use guildhall_client::{Event, Options, View};
 use guildhall_protocol::Policy;
-use guildhall_protocol::verify::Lie;
 
 use crate::harness::*;
+use crate::held_heads::forkers;
 
 #[test]
 fn a_purge_that_only_a_page_of_a_gap_has_shown_cannot_be_taken_back() {
@@ -39,7 +39,6 @@ fn a_purge_that_only_a_page_of_a_gap_has_shown_cannot_be_taken_back() {
         for _ in 0..3 {
             owner.group.send_text(id, "no purge").await.unwrap();
         }
-        let lied = Error::Lied { server: scene.first.key(), lie: Lie::Fork };
-        assert_eq!(stored.snapshot().await.err(), Some(lied));
+        assert_eq!(forkers(stored.snapshot().await.err()), [0, 0]);
     });
 }

@@ -5,10 +5,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::StreamExt;
 use guildhall_client::{Error, Options, View};
-use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{Frame, Operation, Policy, Refusal, Statement, Window, decode};
 
 use crate::harness::*;
+use crate::held_heads::forkers;
 
 #[test]
 fn another_history_is_refused_after_a_removal_or_a_raised_floor() {
@@ -36,8 +36,7 @@ fn another_history_is_refused_after_a_removal_or_a_raised_floor() {
                 owner.group.send_text(id, "other").await.unwrap();
             }
             let shown = stored.read(id, Window::From { start: saved, count: 1 }).await;
-            let lied = Error::Lied { server: scene.first.key(), lie: Lie::Fork };
-            assert_eq!(shown.err(), Some(lied), "back: {is_back}, read: {is_read}");
+            assert_eq!(forkers(shown.err()), [0, 0], "back: {is_back}, read: {is_read}");
         });
     }
 }

@@ -4,15 +4,15 @@ use std::sync::Arc;
 
 use futures::channel::mpsc;
 use futures::{StreamExt, stream};
-use guildhall_client::{Error, Options, View};
+use guildhall_client::{Options, View};
 use guildhall_host::Response;
-use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{Operation, Policy, TailMode};
 use guildhall_trunk::{Down, Section, Up};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::harness::*;
+use crate::held_heads::forkers;
 
 const NO_TAIL: View = View { first_screen: 0, streams: None, tail: None };
 
@@ -150,7 +150,6 @@ fn a_session_that_would_never_be_shown_a_lost_commit_does_not_begin() {
         scene.first.restore(&before).await;
         scene.chatter(3).await;
         let heads = View { tail: Some(TailMode::Heads), ..View::default() };
-        let lied = Error::Lied { server: scene.first.key(), lie: Lie::Fork };
-        assert_eq!(member.group.resume(&heads).await.err(), Some(lied));
+        assert_eq!(forkers(member.group.resume(&heads).await.err()), [0, 0]);
     });
 }

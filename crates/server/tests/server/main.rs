@@ -24,6 +24,7 @@ mod guards;
 mod handoff_times;
 mod handoffs;
 mod harness;
+mod held_heads;
 mod homes;
 mod joining;
 mod late_answers;

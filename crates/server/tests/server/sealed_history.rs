@@ -13,6 +13,7 @@ use guildhall_protocol::{
 };
 
 use crate::harness::*;
+use crate::held_heads::forkers;
 
 /// Has `second`, the authority of tenure 1, serve the group-wide stream with the slots that
 /// `change` gives, under a tree rebuilt for them. The seal's entry stays the source's own.
@@ -158,10 +159,9 @@ fn a_receipt_of_the_present_authority_outlives_a_former_ones_false_head() {
         for _ in 0..3 {
             other.group.send_text(scene.stream, "other").await.unwrap();
         }
-        for guilty in [&scene.first, &second] {
-            let lied = Error::Lied { server: guilty.key(), lie: Lie::Fork };
-            assert_eq!(member.group.snapshot().await.err(), Some(lied));
-        }
+        let lied = Error::Lied { server: scene.first.key(), lie: Lie::Fork };
+        assert_eq!(member.group.snapshot().await.err(), Some(lied));
+        assert_eq!(forkers(member.group.snapshot().await.err()), [1, 1]);
         // It has been shown its own receipt.
         let stopped = Error::Stopped { server: second.key() };
         assert_eq!(member.group.snapshot().await.err(), Some(stopped));

@@ -9,24 +9,19 @@
 //! a head is *hidden*: it cannot be checked, and nothing up to it is shown. It stays here, and is
 //! checked before any answer is believed that shows its position again.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
-use std::sync::Arc;
+mod limits;
 
-use guildhall_protocol::limits::{ENTRIES_MAX, SNAPSHOT_STREAMS_MAX};
+use std::collections::{BTreeMap, VecDeque};
+
+use guildhall_protocol::limits::ENTRIES_MAX;
 use guildhall_protocol::tree::Frontier;
 use guildhall_protocol::verify::Commit;
 use guildhall_protocol::{CommitId, Head, Header, Positions, StreamId, Window};
 
-use crate::signed_head::{SignedHead, abridged};
+use crate::signed_head::SignedHead;
 
 /// Receipts within this many positions share one read.
 const WINDOW_SLOTS: u64 = 256;
-/// Hidden heads kept of one group. Those of any one snapshot fit, with as many receipts.
-const HIDDEN_MAX: usize = 2 * SNAPSHOT_STREAMS_MAX;
-/// Heads in all the snapshots' statements that are kept whole for the heads here. Each names every
-/// stream, so with no limit a user who leaves circles one by one would keep the square of them.
-const STATED_HEADS_MAX: usize = 2 * SNAPSHOT_STREAMS_MAX;
 /// The floor in a stream that the user has left.
 pub(crate) const LEFT: u64 = u64::MAX;
 
@@ -85,45 +80,6 @@ impl Receipts {
         };
     }
 
-    /// Keeps to the limits.
-    pub fn trim(&mut self) {
-        self.drop_oldest_hidden();
-        self.abridge_oldest_statements();
-    }
-
-    /// The heads go on binding the authority. Only the proof for others is given up.
-    fn abridge_oldest_statements(&mut self) {
-        let statements = self.all().map(|kept| &kept.statement);
-        let mut statements = Vec::from_iter(statements.filter(|it| it.value.heads.len() > 1));
-        let mut seen = HashSet::new();
-        statements.retain(|statement| seen.insert(Arc::as_ptr(statement)));
-        statements.sort_by_key(|statement| Reverse(statement.value.time));
-        let mut heads = 0;
-        let excess = statements.into_iter().skip_while(|statement| {
-            heads += statement.value.heads.len();
-            heads <= STATED_HEADS_MAX
-        });
-        let excess: HashMap<_, _> = excess.map(|it| (Arc::as_ptr(it), abridged(it))).collect();
-        for kept in self.streams.values_mut().flatten() {
-            if let Some(short) = excess.get(&Arc::as_ptr(&kept.statement)) {
-                kept.statement = short.clone();
-            }
-        }
-    }
-
-    /// Those of circles go first.
-    fn drop_oldest_hidden(&mut self) {
-        let hidden = || self.floors.iter().flat_map(|(&id, &floor)| self.within(id, 0..floor));
-        let Some(excess @ 1..) = hidden().count().checked_sub(HIDDEN_MAX) else { return };
-        let mut hidden = Vec::from_iter(hidden().cloned());
-        hidden.sort_by_key(|SignedHead { head, statement }| {
-            (head.stream == statement.value.group.stream(), statement.value.time)
-        });
-        for SignedHead { head, .. } in &hidden[..excess] {
-            self.remove(head.stream, |old| old == head);
-        }
-    }
-
     /// The receipts of `stream` at `positions`.
     pub fn within(&self, stream: StreamId, Positions { start, end }: Positions) -> &[SignedHead] {
         let kept = self.of(stream);
@@ -178,6 +134,8 @@ pub(crate) fn is_among(head: &Head, commits: &[Commit]) -> Option<bool> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use guildhall_protocol::{Class, GroupId, Hash, Signature, Signed, Statement};
 
     use super::*;

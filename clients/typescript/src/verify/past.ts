@@ -1,0 +1,54 @@
+// Some ids of a head's history, proven with none of their content.
+
+import { Lie } from "../lie.js";
+import { headNamedBy, openTip } from "../rules/tip.js";
+import { Tree } from "../rules/tree.js";
+import type { Head } from "../wire/entries.js";
+import type { Past, Span, StreamSnapshot } from "../wire/frames.js";
+import type { Hash } from "../wire/state.js";
+import type { Chain } from "./chain.js";
+import { Linker } from "./slots.js";
+
+/** What an unverified part of a snapshot says of its stream's past: by its proof of descent, and by its page. */
+export function pastsShownIn(chain: Chain, stream: Hash, { head, known, page }: StreamSnapshot): Past[] {
+  const paged = page && pastOfSpan(chain, stream, page.span);
+  const top = head ?? paged;
+  if (!top) return [];
+  const descent = known && {
+    start: known.header.position,
+    before: known.peaks,
+    ids: [headNamedBy(known.header).id],
+    closing: known.closing,
+  };
+  return [descent, paged].flatMap((past) => (past ? [{ ...past, header: top.header, peaks: top.peaks }] : []));
+}
+
+/** As if `span` ended with the head. */
+function pastOfSpan(chain: Chain, stream: Hash, { opening, slots, closing }: Span): Past | null {
+  try {
+    const tip = openTip(chain.group, stream, opening);
+    const { commits } = new Linker(chain).link(tip, slots);
+    const [ids, header] = [commits.map(({ id }) => id), commits.at(-1)?.header];
+    const peaks = grown(tip.tree, ids.slice(0, -1)).peaks.map(({ hash }) => hash);
+    return header ? { header, peaks, start: opening.position, before: opening.peaks, ids, closing } : null;
+  } catch (error) {
+    if (error instanceof Lie) return null;
+    throw error;
+  }
+}
+
+function grown(tree: Tree, ids: readonly Hash[]): Tree {
+  return ids.reduce((before, id) => before.push(id), tree);
+}
+
+/** Whether the header's tree has the ids there. */
+export function pastHolds({ header, peaks, start, before, ids, closing }: Past): boolean {
+  const [tree, prefix] = [Tree.EMPTY.fill(header.position, peaks), Tree.EMPTY.fill(start, before)];
+  if (!prefix || tree?.root() !== header.tree) return false;
+  return tree.push(headNamedBy(header).id).descendsFrom(grown(prefix, ids), closing);
+}
+
+/** Whether `past` has another id at the head's position. */
+export function contradicts({ header, start, ids }: Past, { stream, position, id }: Head): boolean {
+  return stream === header.stream && (ids[Number(position - start)] ?? id) !== id;
+}

@@ -1,0 +1,62 @@
+//! Reading the commit that admitted the user, where their row alone would be the authority's word.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use guildhall_protocol::limits::READS_MAX;
+use guildhall_protocol::verify::{Commit, Lie, VerifiedSnapshot, VerifiedStream};
+use guildhall_protocol::{PublicKey, Refusal, StreamId, Window};
+
+use crate::heads::SignedHead;
+use crate::{Error, Group};
+
+impl Group {
+    /// Keeps the heads of the circles that there was no [room](crate::heads::Heads::has_room_for)
+    /// for, each once the user is proven to have entered it. A failure names its circle.
+    pub(crate) async fn admit_circles(
+        &self,
+        snapshot: &VerifiedSnapshot,
+    ) -> Result<(), (StreamId, Error)> {
+        let new = {
+            let heads = &self.knowledge().heads;
+            Vec::from_iter(snapshot.streams().iter().filter(|it| !heads.has(it.id())))
+        };
+        let Some(chain) = self.chain().filter(|_| !new.is_empty()) else { return Ok(()) };
+        let statement = Arc::new(snapshot.statement().clone());
+        let admit = async |circle: &VerifiedStream| {
+            let head = SignedHead { head: circle.head(), statement: statement.clone() };
+            let signer = self.admitter(circle, circle.page(), head.clone()).await?;
+            let heads = &mut self.knowledge().heads;
+            heads.unasked.extend((signer != self.client().user()).then_some(circle.id()));
+            heads.prove(&chain, head, None, circle.page())
+        };
+        let mut checks = Vec::new();
+        for circle in new {
+            checks.push(async { admit(circle).await.map_err(|error| (circle.id(), error)) });
+        }
+        let mut checks = stream::iter(checks).buffered(READS_MAX / 2);
+        while checks.next().await.transpose()?.is_some() {}
+        Ok(())
+    }
+
+    /// Who signed the entry that admitted the user to `shown`, whose head is `head`. It is read
+    /// unless it is in `page`.
+    async fn admitter(
+        &self,
+        shown: &VerifiedStream,
+        page: &[Commit],
+        head: SignedHead,
+    ) -> Result<PublicKey, Error> {
+        let joined = shown.member().joined;
+        let find = |page: &[Commit]| page.iter().find(|it| it.position() == joined).cloned();
+        let commit = match find(page) {
+            Some(commit) => commit,
+            None => {
+                let page = self.read_under(head, Window::From { start: joined, count: 1 }).await?;
+                // Only leaving and coming back meanwhile moves a floor past it.
+                find(&page).ok_or(Refusal::NoAccess)?
+            }
+        };
+        commit.admitter_of(self.client().user()).ok_or_else(|| self.authority_lied(Lie::Membership))
+    }
+}

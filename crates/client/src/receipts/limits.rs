@@ -1,0 +1,141 @@
+//! What goes when too many heads are hidden.
+//!
+//! An authority can sign any number of heads, so nothing that it does alone may make a client forget
+//! one. Receipts make way only for other receipts. Other heads make way only for other *circles*,
+//! and it takes the user's own signature to [bring in](crate::admissions) that many.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
+
+use guildhall_protocol::limits::SNAPSHOT_STREAMS_MAX;
+use guildhall_protocol::{CommitId, Head, StreamId};
+
+use super::Receipts;
+use crate::signed_head::{SignedHead, abridged};
+
+/// Hidden receipts kept of one group, and streams whose other hidden heads are kept.
+const HIDDEN_MAX: usize = 2 * SNAPSHOT_STREAMS_MAX;
+/// Those other heads, in all.
+const SHOWN_HEADS_MAX: usize = 3 * HIDDEN_MAX;
+/// Heads in all the snapshots' statements that are kept whole for the heads here. Each names every
+/// stream, so with no limit a user who leaves circles one by one would keep the square of them.
+const STATED_HEADS_MAX: usize = 2 * SNAPSHOT_STREAMS_MAX;
+
+impl Receipts {
+    /// Keeps to the limits.
+    pub fn trim(&mut self) {
+        let hidden = || self.floors.iter().flat_map(|(&id, &floor)| self.within(id, 0..floor));
+        if hidden().count() > HIDDEN_MAX {
+            let (mut receipts, mut shown) = (Vec::new(), BTreeMap::<StreamId, Vec<_>>::new());
+            for kept in hidden().cloned() {
+                match kept.is_receipt() {
+                    true => receipts.push(vec![kept]),
+                    false => shown.entry(kept.head.stream).or_default().push(kept),
+                }
+            }
+            self.drop_oldest(receipts);
+            let shown = self.drop_oldest(shown.into_values().collect());
+            self.bar_fullest(shown);
+        }
+        self.abridge_oldest_statements();
+    }
+
+    /// Each of `lots` goes or stays as a whole, and those of circles go first. Returns what stays.
+    fn drop_oldest(&mut self, mut lots: Vec<Vec<SignedHead>>) -> Vec<Vec<SignedHead>> {
+        let rank = |SignedHead { head, statement }: &SignedHead| {
+            (head.stream == statement.value.group.stream(), statement.value.time)
+        };
+        lots.sort_by_cached_key(|lot| lot.iter().map(rank).max());
+        lots.drain(..lots.len().saturating_sub(HIDDEN_MAX)).for_each(|lot| self.drop_all(&lot));
+        lots
+    }
+
+    /// Replaces all but the last hidden head of the fullest `streams` with one that no commit
+    /// matches, so that their positions are never shown again. No true floor comes down.
+    fn bar_fullest(&mut self, mut streams: Vec<Vec<SignedHead>>) {
+        let mut count: usize = streams.iter().map(Vec::len).sum();
+        streams.sort_by_key(Vec::len);
+        while count > SHOWN_HEADS_MAX
+            && let Some(mut barred) = streams.pop()
+        {
+            barred.pop();
+            let head = Head { id: CommitId::ZERO, ..barred[barred.len() - 1].head };
+            let latest = barred.iter().max_by_key(|it| it.tenure()).expect("it has several");
+            let statement = abridged(&latest.statement);
+            self.drop_all(&barred);
+            self.insert(SignedHead { head, statement });
+            count -= barred.len() - 1;
+        }
+    }
+
+    /// They are of one stream.
+    fn drop_all(&mut self, lot: &[SignedHead]) {
+        let heads = HashSet::<Head>::from_iter(lot.iter().map(|it| it.head));
+        self.remove(lot[0].head.stream, |old| heads.contains(old));
+    }
+
+    /// The heads go on binding the authority. Only the proof for others is given up.
+    fn abridge_oldest_statements(&mut self) {
+        let statements = self.all().map(|kept| &kept.statement);
+        let mut statements = Vec::from_iter(statements.filter(|it| it.value.heads.len() > 1));
+        let mut seen = HashSet::new();
+        statements.retain(|statement| seen.insert(Arc::as_ptr(statement)));
+        statements.sort_by_key(|statement| Reverse(statement.value.time));
+        let mut heads = 0;
+        let excess = statements.into_iter().skip_while(|statement| {
+            heads += statement.value.heads.len();
+            heads <= STATED_HEADS_MAX
+        });
+        let excess: HashMap<_, _> = excess.map(|it| (Arc::as_ptr(it), abridged(it))).collect();
+        for kept in self.streams.values_mut().flatten() {
+            if let Some(short) = excess.get(&Arc::as_ptr(&kept.statement)) {
+                kept.statement = short.clone();
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use guildhall_protocol::{GroupId, Signature, Signed, Statement};
+
+    use super::*;
+    use crate::receipts::LEFT;
+
+    fn shown(circle: u16, position: u64, time: u32) -> SignedHead {
+        let mut stream = StreamId([1; 32]);
+        stream.0[..2].copy_from_slice(&circle.to_le_bytes());
+        let head = Head { stream, position, id: CommitId([1; 32]) };
+        let value = Statement::of_tail(GroupId::ZERO, 0, time, head);
+        SignedHead { head, statement: Arc::new(Signed { value, signature: Signature([0; 64]) }) }
+    }
+
+    fn trimmed(heads: impl Iterator<Item = SignedHead>) -> Receipts {
+        let mut receipts = Receipts::default();
+        for kept in heads {
+            receipts.floors.insert(kept.head.stream, LEFT);
+            receipts.insert(kept);
+        }
+        receipts.trim();
+        receipts
+    }
+
+    #[test]
+    fn many_heads_of_one_stream_push_out_no_other_and_leave_their_positions_barred() {
+        let (saved, last) = (shown(0, 5, 0), SHOWN_HEADS_MAX as u64);
+        let flood = (0..=last).map(|position| shown(1, position, 1));
+        let receipts = trimmed(flood.chain([saved.clone()]));
+        let bar = Head { id: CommitId::ZERO, ..shown(1, last - 1, 1).head };
+        let kept = Vec::from_iter(receipts.all().map(|it| it.head));
+        assert_eq!(kept, [saved.head, bar, shown(1, last, 1).head]);
+    }
+
+    #[test]
+    fn the_circles_that_were_left_first_are_forgotten_first() {
+        let circles = 0..HIDDEN_MAX as u16 + 10;
+        let receipts = trimmed(circles.map(|circle| shown(circle, 0, circle.into())));
+        let times = || receipts.all().map(|it| it.statement.value.time);
+        assert_eq!((times().count(), times().min()), (HIDDEN_MAX, Some(10)));
+    }
+}
