@@ -17,7 +17,7 @@ import { verifyEvidence } from "../src/verify/evidence.js";
 import { Linker } from "../src/verify/slots.js";
 import { type Codec, encode, list, u64 } from "../src/wire/bcs.js";
 import { Content, Entry, Header, Slot } from "../src/wire/entries.js";
-import { Frame, Statement, Verdict } from "../src/wire/frames.js";
+import { ClockFault, Frame, Statement, Verdict } from "../src/wire/frames.js";
 import { Card, ChainRecord } from "../src/wire/records.js";
 import { Ask, Request } from "../src/wire/requests.js";
 import { Invite, Member, Roots, Settings, signed, type Token, token, ZERO } from "../src/wire/state.js";
@@ -37,6 +37,7 @@ const CODECS: Json = {
   Record: ChainRecord,
   Ask,
   Statement,
+  ClockFault,
 };
 
 test("no file of vectors is left out", () => {

@@ -44,7 +44,7 @@ export type Refusal = Infer<typeof Refusal>;
 export const Offer = struct({ circle: Hash, name: string, maker: Key, expires: u32 });
 export type Offer = Infer<typeof Offer>;
 
-const ClockFault = variants({
+export const ClockFault = variants({
   SourceUnconfirmed: {},
   TargetUnconfirmed: {},
   TargetAhead: { value: u32 },

@@ -201,6 +201,15 @@ pub fn all() -> Value {
                 Verdict::Pages(Hash([5; 32])),
             ]),
         ),
+        valid(
+            "ClockFault",
+            [
+                ClockFault::SourceUnconfirmed,
+                ClockFault::TargetUnconfirmed,
+                ClockFault::TargetAhead(61),
+                ClockFault::TargetBehind(86_400),
+            ],
+        ),
         valid("Request", requests()),
         valid("Frame", frames()),
     ];
