@@ -1,22 +1,41 @@
-# K63: Readers take a history that no fold would make
+# K63: Readers took a history that no fold would make
 
-**Open. No fix has been tried.** Found by a model that read the journal and the manual.
+**Partly fixed, in both libraries.** Found by a model that read the journal and the manual.
 
-## How it shows
+The authority withheld a message behind a `Purge` that a stranger had signed, showed one entry twice, or raised a floor to a commit that was not the member's join. Readers checked each slot's link and
+signature, and nothing that takes two commits, or a commit and the state, to see. All that is new uses calls and data that release 0.3.0 gives.
 
-The authority withholds a message behind a `Purge` that a stranger to the group has signed, and the reader accepts the page. It also accepts
-one entry twice in a row, in the same page. And it accepts a floor that was raised to a commit which is not the member's join, and so hides
-what came between.
+| The lie | Now refused |
+|---|---|
+| A raised floor | A page's commit at `joined` must admit the reader, and one at a lower floor must turn full history on. If a floor cuts a read, a walk, an export or a resume short and no page has the admission, it is read. |
+| An entry twice | In one page or frame, and among the last 4,096 that a `Group` has seen, in any order |
+| A purge, an expiry, or any other entry without the right | By whoever has read the stream from position 0 with no gap, in pages and then in the tail. `Hindsight` folds the roles and the retention as it goes. |
+| A circle's `settings.seal` | If any commit of a page is of the wrong tenure for it |
 
-## Cause
+A first idea was to refuse every repeat. But a target takes a copy without looking for them, so a dishonest source could have made an honest server's pages unreadable for good. Only the last tenure's commits are compared.
 
-A reader checks each slot's link and signature. It has no proof of the signer's role or of the join behind a floor, and does not compare
-entries. Only an audit from position 0 folds them.
+## What remains
 
-## Expected failures
+**A purge, for a reader with a floor.** In one world the owner made M a moderator before the reader joined, and M purges a message and leaves. In the other M is the authority's puppet and was never
+promoted. The two differ only in commits below the floor, and in hashes of rosters that nobody is shown. The reader gets the same entries and the same roster in both, and must accept the first. An `Expire` is the same: the
+retention was set below the floor, or was not. A new call for the owner's signed `SetRole` would not help, since a liar poses as a server of 0.3.0, which has none. It takes a new wire version, in which a purge carries its signer's right.
 
-- `a_purge_that_a_stranger_signed_withholds_nothing`, in `crates/server/tests/known/false_histories.rs`
-- `an_entry_that_stands_twice_in_a_page_is_a_lie`, in `crates/server/tests/known/false_histories.rs`
-- `a_floor_at_a_commit_that_is_not_the_members_join_is_a_lie`, in `crates/server/tests/known/false_histories.rs`
+So the signer's row is not looked up either. That would catch a puppet who is not listed and has not left, at the price of two requests from every open tail at each moderator's first purge, and of a search through all later history
+for an honest moderator's departure. The liar then adds one `Leave`.
 
-No test shows a circle's seal that is only the authority's word.
+**A purge, for a reader without a floor who reads only a part.** The lie can be told, but only by reading everything back to the signer's promotion, which may be millions of commits before a first screen. That is what `audit` does.
+
+**A repeat** that is over 4,096 commits from the first, in another run, or in an ended tenure. Catching all means keeping five minutes of a stream's entries, 600,000 at 2,000 a second, and reading as many before any page.
+
+**A floor** at the member's true join, where the policy was `Full` then and is not now: only a hash of the settings of that time is shown. In a circle, a floor at a puppet's `Add`, which looks like a return by a moderator of release 0.1.0.
+A row's `floor` is also still the authority's word as long as it cuts nothing short.
+
+**A circle's seal, for a newcomer.** A circle that was sealed and one that began after the handoff look the same to someone who holds none of its heads, once the authority has built its commits anew in its own tenure. The `Create` names no tenure, and the
+authority chooses the times. So sending 250 seals with each join would prove only what a liar need not claim.
+
+## Tests
+
+`crates/server/tests/server/false_histories.rs`, `false-histories.test.ts`, and 25 shared cases in `vectors/answers.json`, of which 7 are honest histories near the line. The three expected failures failed before the fix, and the tests of the checks across
+answers were seen to fail with those taken out. The expected failures are now `a_purge_that_a_stranger_signed_withholds_nothing_from_a_reader_with_a_floor` and `..._from_one_screen`, the latter also in TypeScript.
+
+**Cost.** One more read for a stream in each run, when a floor first cuts a request short and the join is not in its page. Up to 4,096 remembered entries for each `Group`, about 1 MB.

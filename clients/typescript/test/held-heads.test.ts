@@ -35,18 +35,19 @@ for (const isAdded of [false, true]) {
     await group.snapshot();
     // Release 0.1.0 let anyone add a member to a circle, so that is no lie.
     const add = { kind: "Add", user: (isAdded ? reader : puppet).public } as const;
-    const outcomes: boolean[] = [];
+    const invented = () => new Stream().write(puppet, text("filler")).admit(puppet, add);
+    const outcomes: string[] = [];
     for (const count of [2000, 100, 2000]) {
-      forger.streams = [wide, ...Array.from({ length: count }, () => new Stream().admit(puppet, add))];
-      const outcome = await group.snapshot().catch((error: unknown) => error);
-      outcomes.push(failedAs(outcome, "Membership"));
+      forger.streams = [wide, ...Array.from({ length: count }, invented)];
+      const failed = (error: unknown) => (failedAs(error, "Membership") ? "a lie" : `${error}`);
+      outcomes.push(await group.snapshot().then(() => "taken", failed));
     }
     forger.streams = [wide];
     await group.snapshot();
 
     forger.streams = [wide, circle.write(puppet, text("other")).write(puppet, text("on top"))];
     await assert.rejects(forger.client.restore(group.save()).snapshot(), Forked);
-    assert.deepEqual(outcomes, [false, !isAdded, !isAdded]);
+    assert.deepEqual(outcomes, isAdded ? ["taken", "taken", "taken"] : ["taken", "a lie", "a lie"]);
   });
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use guildhall_protocol::limits::READS_MAX;
 use guildhall_protocol::verify::{Commit, Lie, VerifiedSnapshot, VerifiedStream};
-use guildhall_protocol::{PublicKey, Refusal, StreamId, Window};
+use guildhall_protocol::{Member, PublicKey, Refusal, StreamId, Window};
 
 use crate::heads::SignedHead;
 use crate::{Error, Group};
@@ -39,7 +39,29 @@ impl Group {
         Ok(())
     }
 
-    /// Who signed the entry that admitted the user to `shown`, whose head is `head`. It is read
+    /// Fails if the floor of `shown` keeps the user from `start`, and the commit that it goes by is
+    /// not their admission. `page` came with it.
+    pub(crate) async fn check_floor(
+        &self,
+        shown: &VerifiedStream,
+        page: &[Commit],
+        start: u64,
+    ) -> Result<(), Error> {
+        let (stream, &Member { floor, joined, .. }) = (shown.id(), shown.member());
+        let head = {
+            let heads = &self.knowledge().heads;
+            if floor <= start || heads.admitted.get(&stream) == Some(&joined) {
+                return Ok(());
+            }
+            let mut kept = heads.of(stream).filter(|it| it.head.position >= joined);
+            kept.next().ok_or(Refusal::NoAccess)?.clone()
+        };
+        self.admitter(shown, page, head).await?;
+        self.knowledge().heads.admitted.insert(stream, joined);
+        Ok(())
+    }
+
+    /// Who signed the entry that admitted the user to `shown`. It is read under `head`,
     /// unless it is in `page`.
     async fn admitter(
         &self,
@@ -52,7 +74,9 @@ impl Group {
         let commit = match find(page) {
             Some(commit) => commit,
             None => {
-                let page = self.read_under(head, Window::From { start: joined, count: 1 }).await?;
+                let window = Window::From { start: joined, count: 1 };
+                // Boxed, because few calls get this far.
+                let page = Box::pin(self.read_under(head, window)).await?;
                 // Only leaving and coming back meanwhile moves a floor past it.
                 find(&page).ok_or(Refusal::NoAccess)?
             }

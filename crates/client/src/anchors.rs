@@ -97,6 +97,8 @@ impl Anchors {
                 heads.agree(verifier.chain, &new)?;
                 hold_to_heads(heads, stream)?;
             }
+            let mut pages = snapshot.streams().iter().map(VerifiedStream::page);
+            pages.try_for_each(|page| heads.hindsight.check(verifier.chain, page))?;
             Ok(snapshot)
         });
         if let Err(Setback::Disowned(..)) = snapshot {

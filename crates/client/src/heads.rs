@@ -7,7 +7,7 @@ use std::sync::Arc;
 use guildhall_protocol::limits::SNAPSHOT_STREAMS_MAX;
 #[cfg(feature = "planted")]
 use guildhall_protocol::verify::planted;
-use guildhall_protocol::verify::{Commit, Lie};
+use guildhall_protocol::verify::{Commit, Hindsight, Lie};
 use guildhall_protocol::{Chain, Evidence, Head, Header, Signed, Statement, StreamId};
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,10 @@ pub(crate) struct Heads {
     pub unasked: BTreeSet<StreamId>,
     /// That a signed head has a past without one of these.
     pub proof: Option<Evidence>,
+    /// Of the commits under them.
+    pub hindsight: Hindsight,
+    /// For each stream whose floor has been [checked](crate::Group::check_floor), the user's admission.
+    pub admitted: BTreeMap<StreamId, u64>,
 }
 
 /// [`Heads`] with each statement written once.
@@ -138,6 +142,8 @@ impl Heads {
         self.receipts.remove(stream, |old| passing.contains(old));
         if floor == LEFT {
             self.unasked.remove(&stream);
+            self.admitted.remove(&stream);
+            self.hindsight.leave(stream);
         }
         #[cfg(feature = "planted")]
         if planted::has(planted::Fault::ForgetStreamsLeft) {
@@ -150,6 +156,7 @@ impl Heads {
     pub fn forget_tenure(&mut self, stream: StreamId, tenure: u32) {
         let signed = self.of(stream).filter(|old| old.tenure() == tenure);
         let signed = Vec::from_iter(signed.map(|old| old.head));
+        self.hindsight = Hindsight::default();
         self.receipts.remove(stream, |head| signed.contains(head));
         self.proven.retain(|id, old| *id != stream || old.tenure() != tenure);
     }

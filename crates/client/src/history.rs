@@ -59,6 +59,7 @@ impl Pages {
             Direction::Backwards => Window::Before { end, count },
         };
         let Reading { stream, mut page } = self.group.read(self.stream, window).await?;
+        self.group.check_floor(&stream, &page, start).await?;
         let readable = stream.readable();
         self.left = start.max(readable.start)..end.min(readable.end);
         page.retain(|commit| self.left.contains(&commit.position()));
@@ -187,7 +188,9 @@ impl Group {
         authors: &dyn AuthorCheck,
     ) -> Result<Reading, Error> {
         let reading = self.read_page(stream, window, authors).await?;
-        self.check_receipts(&reading.stream).await.map(|()| reading)
+        self.check_receipts(&reading.stream).await?;
+        let start = window.within(0..reading.stream.readable().end).start;
+        self.check_floor(&reading.stream, &reading.page, start).await.map(|()| reading)
     }
 
     /// One request. Receipts outside the page are not checked.
@@ -265,7 +268,9 @@ impl Group {
         T: Send + 'static,
         F: Fn(Vec<Commit>) -> T + Clone + Send + 'static,
     {
-        let readable = self.read(stream, Window::NONE).await?.stream.readable();
+        let shown = self.read(stream, Window::NONE).await?.stream;
+        self.check_floor(&shown, &[], positions.start).await?;
+        let readable = shown.readable();
         let (start, end) = (positions.start.max(readable.start), positions.end.min(readable.end));
         let (source, tasks) = (Export { stream, convert }, tasks.clamp(1, READS_MAX));
         Ok(read_ahead::pages(self.clone(), source, start..end, tasks))

@@ -161,6 +161,7 @@ impl Tail {
             knowledge.heads.agree(&chain, &signed).map_err(End::Final)?;
             return Err(Lie::Fork.into());
         }
+        knowledge.heads.hindsight.check(&chain, update.commits())?;
         knowledge.heads.prove(&chain, signed, Some(from), update.commits()).map_err(End::Final)?;
         Ok(Some(News::Advanced(head, update.into_commits())))
     }

@@ -34,6 +34,20 @@ pub(crate) fn require(condition: bool, refusal: Refusal) -> Result<(), Refusal> 
     if condition { Ok(()) } else { Err(refusal) }
 }
 
+impl Content {
+    /// The least role that its author needs, if it is of a kind that only members write.
+    pub(crate) fn role_needed(&self, keys_open: bool) -> Role {
+        match self {
+            Self::Message { .. } | Self::Leave | Self::SetProfile(_) | Self::Retract { .. } => {
+                Role::Member
+            }
+            Self::Set(Setting::Key { .. }) if keys_open => Role::Member,
+            Self::SetRole { .. } | Self::PassOwnership { .. } => Role::Owner,
+            _ => Role::Moderator,
+        }
+    }
+}
+
 impl State {
     /// Applies `entry`, whose signatures hold. A refusal leaves the state as it was.
     pub(crate) fn fold(&mut self, entry: &Entry, place: &Place<'_>) -> Result<(), Refusal> {
@@ -132,21 +146,12 @@ impl State {
             }
             _ => {
                 let role = self.role(&entry.author).ok_or(Refusal::NoAccess)?;
-                require(role >= self.role_needed(&entry.content), Refusal::NotAllowed)?;
+                require(
+                    role >= entry.content.role_needed(self.settings.keys_open),
+                    Refusal::NotAllowed,
+                )?;
                 self.authorize_member(entry, role, place)
             }
-        }
-    }
-
-    fn role_needed(&self, content: &Content) -> Role {
-        match content {
-            Content::Message { .. }
-            | Content::Leave
-            | Content::SetProfile(_)
-            | Content::Retract { .. } => Role::Member,
-            Content::Set(Setting::Key { .. }) if self.settings.keys_open => Role::Member,
-            Content::SetRole { .. } | Content::PassOwnership { .. } => Role::Owner,
-            _ => Role::Moderator,
         }
     }
 

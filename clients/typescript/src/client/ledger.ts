@@ -4,6 +4,7 @@ import { Lie } from "../lie.js";
 import { headNamedBy } from "../rules/tip.js";
 import type { Chain } from "../verify/chain.js";
 import { verifyEvidence } from "../verify/evidence.js";
+import { Hindsight } from "../verify/hindsight.js";
 import { contradicts, pastsShownIn } from "../verify/past.js";
 import type { Seal } from "../verify/seal.js";
 import type { Commit } from "../verify/slots.js";
@@ -20,6 +21,7 @@ const HEADS_MAX = 4096;
 /** Receipts, pages and the tail are each verified alone. This is where they meet. */
 export class Ledger {
   readonly receipts = new Receipts();
+  hindsight = new Hindsight();
   /** That a signed head has a past without a head that is held, and who signed the two. */
   proof: { readonly evidence: Uint8Array; readonly tenures: readonly number[] } | null = null;
   private readonly heads = new Map<string, { id: Hash; signer: number; statement: VerifiedStatement | null }>();
@@ -77,6 +79,7 @@ export class Ledger {
 
   /** Drops what `tenure` signed of `stream`. */
   forget(stream: Hash, tenure: number): void {
+    this.hindsight = new Hindsight();
     this.receipts.remove(stream, (receipt) => receipt.tenure === tenure);
     for (const [name, { signer }] of this.heads)
       if (name.startsWith(stream) && signer === tenure) this.heads.delete(name);

@@ -1,6 +1,6 @@
 // Snapshots, pages and listings, each checked against the heads that the user already holds.
 
-import { check } from "../lie.js";
+import { check, Lie } from "../lie.js";
 import { LIMITS } from "../rules/limits.js";
 import type { Row } from "../rules/map.js";
 import type { Chain } from "../verify/chain.js";
@@ -8,7 +8,7 @@ import { type Listing, type MapValues, verifyListing } from "../verify/listing.j
 import { type Offers, verifyOffers } from "../verify/offers.js";
 import { verifySeal } from "../verify/seal.js";
 import type { Commit } from "../verify/slots.js";
-import { type Snapshot, type StreamView, verifySnapshot } from "../verify/snapshot.js";
+import { type Snapshot, type StreamView, verifySnapshot, windowRange } from "../verify/snapshot.js";
 import { type VerifiedStatement, vouched } from "../verify/statement.js";
 import type { Head } from "../wire/entries.js";
 import { type Frame, type Offer, SNAPSHOT_STREAMS_MAX } from "../wire/frames.js";
@@ -16,7 +16,7 @@ import type { Ask, MapName, Operation, Window } from "../wire/requests.js";
 import { type Hash, ZERO } from "../wire/state.js";
 import { admitterTo } from "./admissions.js";
 import { Cursors, smaller } from "./cursors.js";
-import { Forked, Refused, Unreachable } from "./errors.js";
+import { CallFailed, Forked, Refused, Unreachable } from "./errors.js";
 import type { Terms, Won } from "./exchange.js";
 import { type Held, LEFT, RECEIPTS_MAX } from "./receipts.js";
 import type { Reply, Requester } from "./requester.js";
@@ -29,7 +29,7 @@ import { Turns } from "./turns.js";
 const PAGE_SLOTS = 1000;
 const LISTING_ROWS = 1000;
 
-export const NO_SLOTS: Window = { kind: "From", start: 0n, count: 0 };
+const NO_SLOTS = newest(0);
 
 export function newest(count: number): Window {
   return { kind: "Before", end: 2n ** 64n - 1n, count };
@@ -51,6 +51,8 @@ export class GroupReader {
    * their heads are neither saved nor kept once hidden.
    */
   private readonly unasked = new Set<Hash>();
+  /** For each stream whose floor has been checked, the user's admission. */
+  private readonly admitted = new Map<Hash, bigint>();
   /** Whether a session is open. */
   tailing = false;
   /** So that concurrent calls do not all ask for the same page of receipts. */
@@ -111,7 +113,10 @@ export class GroupReader {
       receipts.add(old);
     }
     receipts.remove(stream, (kept) => kept.position < floor && !this.lasts(kept));
-    if (floor === LEFT) this.unasked.delete(stream);
+    if (floor === LEFT) {
+      for (const kept of [this.unasked, this.admitted]) kept.delete(stream);
+      this.requester.ledger.hindsight.leave(stream);
+    }
     receipts.setFloor(stream, floor);
   }
 
@@ -131,6 +136,9 @@ export class GroupReader {
       try {
         if (!this.has(stream)) await this.admit(view, statement, terms.signal);
         await this.checkReceipts(view, terms.signal);
+        // A screen that reaches the floor has the commit there.
+        const window = opening.windowOf(stream);
+        if (window.kind === "From") await this.checkFloor(view, window, terms.signal);
       } catch (error) {
         won.hangUp();
         if (!isNoAccess(error) || refused.includes(stream)) throw error;
@@ -158,7 +166,16 @@ export class GroupReader {
   async read(stream: Hash, window: Window, signal: AbortSignal, isGap = false): Promise<StreamView> {
     const view = await this.readPage(stream, window, signal, isGap);
     await this.checkReceipts(view, signal);
+    await this.checkFloor(view, window, signal);
     return view;
+  }
+
+  /** Throws if the view's floor keeps the user from some of `window`, and the commit that it goes by is not their admission. */
+  private async checkFloor(view: StreamView, window: Window, signal: AbortSignal): Promise<void> {
+    const [{ stream, position }, { floor, joined }] = [view.state.head, view.member];
+    if (floor <= windowRange(window, 0n, position + 1n).start || this.admitted.get(stream) === joined) return;
+    await admitterTo(view, this.requester, signal);
+    this.admitted.set(stream, joined);
   }
 
   /** Checks receipts of `stream` until there is room for another, and says whether that took any. */
@@ -407,15 +424,15 @@ export class GroupReader {
     const { answer, chain } = won.value;
     const { statement } = answer;
     try {
-      ledger.record(
-        chain,
-        statement,
-        answer.streams.flatMap(({ page }) => page),
-      );
-    } catch (forked) {
+      const commits = answer.streams.flatMap(({ page }) => page);
+      ledger.record(chain, statement, commits);
+      // Only now, since another history may well have an entry in another place.
+      ledger.hindsight.check(chain, commits);
+    } catch (error) {
       won.hangUp();
+      if (error instanceof Lie) throw new Unreachable([new CallFailed("the group's authority", error)]);
       ledger.keepProof(chain, held, frames.get(answer) as Frame);
-      throw forked;
+      throw error;
     }
     const hasRoom = operation.kind !== "Open" || this.hasRoomFor(statement.value.heads);
     for (const { state, member, page } of answer.streams) {

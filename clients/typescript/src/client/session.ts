@@ -1,6 +1,7 @@
 // Following a group: one sequence of events across reconnects, renewals and handoffs.
 
 import type { Kind } from "../routing/step.js";
+import { removedBy } from "../rules/entry.js";
 import { LIMITS } from "../rules/limits.js";
 import type { Chain } from "../verify/chain.js";
 import type { Commit } from "../verify/slots.js";
@@ -9,12 +10,12 @@ import { verifyTail } from "../verify/tail.js";
 import type { Addressed, Head } from "../wire/entries.js";
 import type { Frame } from "../wire/frames.js";
 import type { TailMode, Window } from "../wire/requests.js";
-import type { Hash, Key } from "../wire/state.js";
+import type { Hash } from "../wire/state.js";
 import { type Cursor, type Cursors, cursorAfter, cursorAt, isDue } from "./cursors.js";
 import type { Directory, User } from "./directory.js";
 import { Declined, Forked, Full, Incompatible, Refused, Stopped, Unreachable } from "./errors.js";
 import type { Terms, Won } from "./exchange.js";
-import { type GroupReader, NO_SLOTS, newest } from "./reader.js";
+import { type GroupReader, newest } from "./reader.js";
 import type { Reply, Requester } from "./requester.js";
 import { SpotChecks } from "./spot-check.js";
 import { type Start, startOf } from "./start.js";
@@ -140,7 +141,7 @@ export class Follower {
     const opened = await ask((stream) => this.windowOf(stream)).catch((error: unknown) => {
       if (!(error instanceof Unreachable) || heardBytes < LIMITS.bodyBytes) throw error;
       // Time ran out while it was arriving, so its pages are read apart.
-      return ask(() => NO_SLOTS);
+      return ask((stream) => ({ ...this.windowOf(stream), count: 0 }));
     });
     this.opened = opened;
     this.announcedTenure ??= opened.value.chain.current.number;
@@ -163,9 +164,9 @@ export class Follower {
   }
 
   private windowOf(stream: Hash): Window {
-    if (this.mode === "Heads") return NO_SLOTS;
     const cursor = this.parts.cursors.get(stream);
-    return cursor ? { kind: "From", start: this.nextOf(cursor), count: GAP_SLOTS } : this.screen;
+    const window: Window = cursor ? { kind: "From", start: this.nextOf(cursor), count: GAP_SLOTS } : this.screen;
+    return this.mode === "Heads" ? { ...window, count: 0 } : window;
   }
 
   private nextOf({ commits, messages }: Cursor): bigint {
@@ -388,12 +389,13 @@ export class Follower {
       const { statement, commits, state } = await verifyTail(chain, this.mode, this.followed, frame);
       const { stream } = state.head;
       requester.ledger.record(chain, statement, commits);
+      requester.ledger.hindsight.check(chain, commits);
       const from = (this.followed.get(stream) ?? state).head;
       const start = from.position + 1n;
       this.followed.set(stream, state);
       reader.hold({ ...state.head, tenure: statement.value.tenure, statement }, from, commits);
       // A removal in the tail ends the stream, so nothing is left to a later session.
-      const removal = commits.find((commit) => removes(commit, user.key.public));
+      const removal = commits.find(({ entry }) => entry && removedBy(entry) === user.key.public);
       if (this.wouldSkip(stream, start)) return;
       if (removal) {
         const last = commits.slice(0, commits.indexOf(removal) + 1);
@@ -410,10 +412,4 @@ function isFinal(cause: unknown): boolean {
   // `NoAccess` comes from a gap in a stream that the user has just left, and the next snapshot says so.
   if (cause instanceof Refused) return cause.refusal !== "NoAccess";
   return [Stopped, Incompatible, Full, Forked].some((kind) => cause instanceof kind);
-}
-
-function removes({ entry }: Commit, user: Key): boolean {
-  const content = entry?.content;
-  if (content?.kind === "Leave") return entry?.author === user;
-  return (content?.kind === "Kick" || content?.kind === "Ban" || content?.kind === "Removal") && content.user === user;
 }

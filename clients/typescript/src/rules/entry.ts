@@ -1,5 +1,5 @@
 import type { Addressed, Class, Content, Entry } from "../wire/entries.js";
-import { FORMAT_1, FORMAT_VERSION, type Hash, ZERO } from "../wire/state.js";
+import { FORMAT_1, FORMAT_VERSION, type Hash, type Key, ZERO } from "../wire/state.js";
 import { hash } from "./hashes.js";
 import { randomHex, type SecretKey } from "./keys.js";
 import { contentFits, LIMITS } from "./limits.js";
@@ -32,6 +32,12 @@ export function isByAuthority({ kind }: Content): boolean {
   return ["Removal", "Expire", "Seal", "HandoffAborted", "Upgrade", "Close"].includes(kind);
 }
 
+/** Whom the entry takes out of its stream. */
+export function removedBy({ author, content }: Entry): Key | null {
+  if (content.kind === "Leave") return author;
+  return content.kind === "Kick" || content.kind === "Ban" || content.kind === "Removal" ? content.user : null;
+}
+
 function isInFormat({ version, content: { kind } }: Entry): boolean {
   return !(version === FORMAT_1 ? ["Upgrade", "Offer", "Accept", "Decline", "Close"] : ["Add"]).includes(kind);
 }
@@ -53,5 +59,5 @@ export function isWellFormed(group: Hash, entry: Entry, at: { stream: Hash; posi
       at.position === 0n && (at.stream === group || at.stream === hash.circle(entryDigest(group, at.stream, entry)))
     );
   }
-  return true;
+  return content.kind !== "Add" || at.stream !== group;
 }

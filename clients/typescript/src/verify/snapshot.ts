@@ -9,7 +9,8 @@ import { type Frame, type Page, type Refusal, SNAPSHOT_STREAMS_MAX, type StreamS
 import type { Ask, Window } from "../wire/requests.js";
 import { type Hash, type Key, Member, type Settings } from "../wire/state.js";
 import type { Chain } from "./chain.js";
-import { type Commit, type Linked, Linker } from "./slots.js";
+import { Hindsight } from "./hindsight.js";
+import { admitterOf, type Commit, type Linked, Linker } from "./slots.js";
 import { type Answer, verifyAnswers } from "./statement.js";
 import { type Verified, verified } from "./verified.js";
 
@@ -85,6 +86,8 @@ export async function verifySnapshot(
     const seal = needsSeal ? checkSeal(chain, linker, tip, claimed) : null;
     checkDescent(tip, member, claimed, held.get(tip.stream));
     const page = claimed.page ? linker.justify(tip, claimed.page, commits ?? linker.span(tip, claimed.page.span)) : [];
+    new Hindsight().check(chain, page);
+    for (const commit of page) checkAgainstState(chain, commit, ask.user, member, claimed.settings);
     if (claimed.page || weight < LIMITS.pagesWeight) checkWindow(page, want?.window, member.floor, tip.tree.size);
     if (claimed.page) weight += weightOf(claimed.page);
     return { tip, settings: claimed.settings, member, seal, page };
@@ -142,6 +145,19 @@ function checkMembership(user: Key, { roots, tree }: Tip, { settings, membership
   const fullSince = settings.full_since;
   check(fullSince === null || fullSince > member.joined || member.floor === fullSince, "Membership");
   return member;
+}
+
+/** The row and the settings name some commits, which must be what they are said to be. */
+function checkAgainstState(chain: Chain, commit: Linked, user: Key, member: Member, { seal }: Settings): void {
+  const [{ position, header }, content, tenure] = [commit, commit.entry?.content, chain.current.number];
+  if (position === member.joined) check(admitterOf(commit, user), "Membership");
+  else if (position === member.floor) {
+    const set = content?.kind === "Set" && content.value.kind === "History" && content.value.value;
+    check((content?.kind === "Create" ? content.history : set) === "Full", "Membership");
+  }
+  // The last tenure begins just after the seal.
+  const [isPast, isReached] = [seal === null || position > seal, seal === null || position >= seal];
+  check(isPast === header.tenure >= tenure && isReached === nextTenure(header) >= tenure, "Seal");
 }
 
 function checkSeal(chain: Chain, linker: Linker, tip: Tip, { seal, settings }: StreamSnapshot): Linked | null {

@@ -7,6 +7,7 @@ import type { Frame, Step } from "../wire/frames.js";
 import type { TailMode } from "../wire/requests.js";
 import type { Hash } from "../wire/state.js";
 import type { Chain } from "./chain.js";
+import { Hindsight } from "./hindsight.js";
 import { applyPurges, type Commit, checkWithheld, type Linked, Linker } from "./slots.js";
 import { type StreamState, streamState } from "./snapshot.js";
 import { type Answer, verifySigned } from "./statement.js";
@@ -51,6 +52,7 @@ export async function verifyTail(
   check(heads.length === 1 && sameHead(headOf(tip), heads[0]), "Head");
   check(tenure >= lastTenure, "Tenure");
   checkWithheld(commits);
+  new Hindsight().check(chain, commits);
   const pass = await linker.finish();
   // A relay may join frames, and in mode `Heads` it could deliver a message and skip its purge.
   const delivered = applyPurges(commits).filter(({ header }) => mode !== "Heads" || header.class !== "Message");

@@ -158,6 +158,7 @@ impl Verifier<'_> {
                     && (header.stream == group.stream() || header.stream == entry.circle(group))
             }
             Content::Purge { ranges } => ascending(ranges),
+            Content::Add { .. } => header.stream != group.stream(),
             _ => true,
         };
         ensure(possible && entry.check_form(header.time).is_ok(), Lie::Entry)?;

@@ -56,7 +56,7 @@ pub enum Lie {
     /// A page has been lengthened or cut, or purged text has been put back in it.
     #[error("the pages do not hold and withhold the slots that the authority signed for")]
     Pages,
-    /// An entry is one that any fold refuses: replayed past its deadline, too large or misplaced.
+    /// An entry is one that any fold refuses: repeated, too large, misplaced or by someone without the right.
     #[error("an entry was committed that should have been refused")]
     Entry,
     /// An entry is forged.

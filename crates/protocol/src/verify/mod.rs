@@ -2,6 +2,7 @@
 //! that the checks were passed.
 
 mod commits;
+mod hindsight;
 mod homes;
 mod lie;
 mod listing;
@@ -14,6 +15,7 @@ mod statement;
 mod tail;
 
 pub use commits::{AuthorCheck, CheckAll, Commit};
+pub use hindsight::Hindsight;
 pub use lie::Lie;
 pub use listing::{Rows, VerifiedListing};
 pub use offers::VerifiedOffers;

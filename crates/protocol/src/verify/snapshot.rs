@@ -1,15 +1,16 @@
 //! Snapshots: heads, state, floors, seals and pages under one statement.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use super::{Commit, Lie, Verifier, ensure};
+use super::{Commit, Hindsight, Lie, Verifier, ensure};
 use crate::limits::{SNAPSHOT_PAGES_WEIGHT, SNAPSHOT_STREAMS_MAX};
 use crate::tree::Frontier;
 use crate::{
-    Ask, Claim, Class, Head, HeadProof, Header, Inclusion, LinkFault, Member, Operation, Positions,
-    Refusal, Settings, Signed, Statement, StreamId, StreamSnapshot, Tagged, Time, Tip, Verdict,
-    Want, Window,
+    Ask, Claim, Class, Content, Head, HeadProof, Header, Inclusion, LinkFault, Member, Operation,
+    Policy, Positions, Refusal, Setting, Settings, Signed, Statement, StreamId, StreamSnapshot,
+    Tagged, Time, Tip, Verdict, Want, Window,
 };
 
 /// One stream's state at a signed head, as one member may see it.
@@ -178,6 +179,8 @@ impl Verifier<'_> {
                     stream.page = self.span(&stream.tip, &page.span, &mut claims)?;
                 }
                 self.justify(&stream.tip, (page, &stream.page), &mut claims)?;
+                Hindsight::default().check(self.chain, &stream.page)?;
+                self.check_page_against_state(ask, &stream)?;
                 weight += page.weight();
             }
             if part.page.is_some() || weight < SNAPSHOT_PAGES_WEIGHT {
@@ -235,6 +238,32 @@ impl Verifier<'_> {
         let member = member.filter(placed).ok_or(Lie::Membership)?;
         let settings = part.settings.clone();
         Ok(VerifiedStream { header, tip, settings, member, seal: None, page })
+    }
+
+    /// The row and the settings name some commits. Those in the page must be what they are said to be.
+    fn check_page_against_state(&self, ask: &Ask, stream: &VerifiedStream) -> Result<(), Lie> {
+        let (Member { floor, joined, .. }, tenure) = (&stream.member, self.chain.current().number);
+        for commit in &stream.page {
+            let (header, content) = (commit.header(), commit.entry().map(|entry| &entry.content));
+            if header.position == *joined {
+                ensure(commit.admitter_of(ask.user).is_some(), Lie::Membership)?;
+            } else if header.position == *floor {
+                let opens_history = matches!(
+                    content,
+                    Some(
+                        Content::Create { history: Policy::Full, .. }
+                            | Content::Set(Setting::History(Policy::Full))
+                    )
+                );
+                ensure(opens_history, Lie::Membership)?;
+            }
+            let side =
+                stream.settings.seal.map_or(Ordering::Greater, |it| header.position.cmp(&it));
+            // The last tenure begins just after the seal.
+            let tenures = [header.tenure, header.next_tenure()].map(|it| it >= tenure);
+            ensure(tenures == [side.is_gt(), side.is_ge()], Lie::Seal)?;
+        }
+        Ok(())
     }
 
     /// A stream that has a seal must continue from the previous tenure's. The group-wide stream

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::commits::{Linked, apply_purges, check_withheld};
 use super::statement::statement_claim;
-use super::{Commit, Lie, VerifiedStream, Verifier, check_statement, ensure};
+use super::{Commit, Hindsight, Lie, VerifiedStream, Verifier, check_statement, ensure};
 use crate::{
     Chain, Claim, Class, Head, LinkFault, Settings, Step, Tagged, TailFrame, TailMode, Time, Tip,
 };
@@ -117,6 +117,7 @@ impl Follower {
         // A tenure signs nothing beyond its seal, and no empty frame once it has sealed.
         ensure(statement.tenure >= last_tenure, Lie::Tenure)?;
         check_withheld(&linked.commits, &[])?;
+        Hindsight::default().check(verifier.chain, &linked.commits)?;
         ensure(verifier.authors.check(&linked.claims), Lie::Author)?;
         // A relay may join frames, so what a frame withholds is made to follow from its head.
         apply_purges(&mut linked.commits);

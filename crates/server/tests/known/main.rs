@@ -13,7 +13,6 @@ mod dishonest_homes;
 mod dishonest_sources;
 mod disputes;
 mod double_faults;
-mod false_histories;
 mod former_authorities;
 mod greedy_users;
 mod hidden_load;

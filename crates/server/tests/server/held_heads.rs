@@ -7,7 +7,7 @@ use futures::{StreamExt, stream};
 use guildhall_client::{Error, Fault, Group, Options};
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
-    Content, Entry, FORMAT_1, Frame, HeadProof, Member, Operation, Page, Policy, PublicKey,
+    Content, Entry, FORMAT_1, Frame, Hash, HeadProof, Member, Operation, Page, Policy, PublicKey,
     Request, Role, Slot, Slots, Span, State, Statement, StreamId, StreamSnapshot, Tag, Tip,
     Verdict, Window, decode, encode, hash,
 };
@@ -74,19 +74,21 @@ fn circles_that_another_device_enters_stop_nobody_and_push_no_receipt_out() {
     });
 }
 
-/// A circle of one commit, by a puppet, under a roster that has `user`. Its page is that commit.
+/// A circle whose roster has `user` since its second commit, which a puppet signed. That is its page.
 fn invented(scene: &Scene, user: PublicKey, number: u64, content: Content) -> StreamSnapshot {
     let (group, stream) = (scene.owner.id(), StreamId(hash(Tag::Server, &number).0));
     let (mut tip, mut state) = (Tip::start(group, stream, 0), State::default());
+    tip.append(&Slot::Withheld { time: 0, author: Hash::ZERO, entry: Hash::ZERO, purge: 0 })
+        .unwrap();
     let (role, profile) = (Role::Member, <_>::default());
-    let row = Member { role, joined: 0, joined_at: 0, floor: 0, profile, demoted: None };
+    let row = Member { role, joined: 1, joined_at: 0, floor: 1, profile, demoted: None };
     state.roster.insert(user, row);
     let entry = Entry::sign_in(FORMAT_1, &key_of("puppet"), group, stream, [0; 16], 0, content);
     let slot = Slot::Full { time: 0, entry, changes: state.roots().changes_from(tip.roots()) };
     let span = Span { opening: tip.opening(), slots: Slots::from_iter([&slot]), closing: vec![] };
     let header = tip.append(&slot).unwrap().0;
     StreamSnapshot {
-        head: Some(HeadProof { header, peaks: vec![], roots: state.roots() }),
+        head: Some(HeadProof { header, peaks: span.opening.peaks.clone(), roots: state.roots() }),
         membership: state.roster.prove(&user),
         settings: state.settings,
         seal: None,

@@ -12,6 +12,7 @@ mod divergence;
 mod erasure;
 mod failed_checks;
 mod failover;
+mod false_histories;
 mod false_peers;
 mod false_purges;
 mod false_removals;

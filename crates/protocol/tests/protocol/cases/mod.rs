@@ -2,6 +2,7 @@
 
 mod chains;
 mod formats;
+mod hindsight;
 mod honest;
 mod pages;
 mod snapshots;
@@ -28,6 +29,7 @@ pub static CASES: LazyLock<Vec<Case>> = LazyLock::new(|| {
     pages::add(&mut cases);
     tails::add(&mut cases);
     formats::add(&mut cases);
+    hindsight::add(&mut cases);
     cases.0
 });
 

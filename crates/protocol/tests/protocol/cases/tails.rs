@@ -13,7 +13,7 @@ pub(super) fn add(cases: &mut Cases) {
 }
 
 /// Ada follows from [`early`], and gets the rest of `later`.
-fn following(later: &Authority, mode: TailMode) -> Exchange {
+pub(super) fn following(later: &Authority, mode: TailMode) -> Exchange {
     early().open(Some(mode)).then(later.tail(later.main(), EARLY, mode))
 }
 

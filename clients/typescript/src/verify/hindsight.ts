@@ -1,0 +1,92 @@
+// What commits that a reader has seen show about further ones, without the stream's whole state.
+
+import { check } from "../lie.js";
+import { isByAuthority, removedBy } from "../rules/entry.js";
+import { LIMITS } from "../rules/limits.js";
+import type { Content, Entry } from "../wire/entries.js";
+import type { Hash, Key, Role } from "../wire/state.js";
+import type { Chain } from "./chain.js";
+import type { Linked } from "./slots.js";
+
+/** Entries remembered, and moderators of one stream. */
+const REMEMBERED_MAX = LIMITS.slots;
+
+/** Who may do what in a stream that has been seen from its start, with no gap. */
+interface Rights {
+  /** The last commit seen. */
+  last: Hash;
+  /** The owner and the moderators. */
+  readonly roles: Map<Key, Role>;
+  retentionS: number | null;
+}
+
+/** Each page and tail frame is held to a new one. A reader who keeps one holds them to each other too. */
+export class Hindsight {
+  /** The positions of the last entries seen, oldest first. */
+  private readonly entries = new Map<string, bigint>();
+  private readonly rights = new Map<Hash, Rights>();
+
+  /** Checks ascending `commits`, and remembers them. */
+  check(chain: Chain, commits: readonly Linked[]): void {
+    for (const commit of commits) {
+      this.checkOnce(chain, commit);
+      this.checkRight(chain, commit);
+    }
+  }
+
+  /** For a stream that the reader has left. */
+  leave(stream: Hash): void {
+    this.rights.delete(stream);
+  }
+
+  /**
+   * A server takes a copy without looking for repeats, so it answers only for its own. Nor are its own entries retried:
+   * two may be equal.
+   */
+  private checkOnce(chain: Chain, { header, entry, position }: Linked): void {
+    if (header.tenure !== chain.current.number || (entry && isByAuthority(entry.content))) return;
+    // A withheld slot stands only for the entry that has both hashes.
+    const seen = `${header.tenure} ${header.entry} ${header.author}`;
+    check((this.entries.get(seen) ?? position) === position, "Entry");
+    this.entries.set(seen, position);
+    if (this.entries.size > REMEMBERED_MAX) this.entries.delete(this.entries.keys().next().value as string);
+  }
+
+  private checkRight(chain: Chain, { header, entry, stream, id }: Linked): void {
+    if (header.position === 0n && !this.rights.has(stream))
+      this.rights.set(stream, { last: header.previous, roles: new Map(), retentionS: null });
+    const rights = this.rights.get(stream);
+    if (rights?.last !== header.previous) return;
+    if (entry) {
+      const [genesis] = chain.records;
+      const founder = stream === chain.group && genesis?.kind === "Genesis" ? genesis.charter.value.owner : undefined;
+      check(allows(rights, entry, founder), "Entry");
+      apply(rights, entry);
+    }
+    rights.last = id;
+    if (rights.roles.size > REMEMBERED_MAX) this.leave(stream);
+  }
+}
+
+/** Only `founder` may create the stream, if there is one. */
+function allows({ roles, retentionS }: Rights, { author, content }: Entry, founder: Key = author): boolean {
+  if (content.kind === "Create") return author === founder;
+  if (content.kind === "Expire") return content.retention_s === retentionS;
+  if (content.kind === "SetRole" || content.kind === "PassOwnership") return roles.get(author) === "Owner";
+  return !needsModerator(content) || roles.has(author);
+}
+
+function needsModerator(content: Content): boolean {
+  if (content.kind === "Set") return content.value.kind !== "Key";
+  return ["Add", "Offer", "Kick", "Ban", "Unban", "Invite", "Revoke", "Purge"].includes(content.kind);
+}
+
+function apply(rights: Rights, entry: Entry): void {
+  const [{ roles }, { author, content }, removed] = [rights, entry, removedBy(entry)];
+  if (removed) roles.delete(removed);
+  if (content.kind === "Create") roles.set(author, "Owner");
+  if (content.kind === "SetRole" && content.role === "Member") roles.delete(content.user);
+  else if (content.kind === "SetRole") roles.set(content.user, content.role);
+  if (content.kind === "PassOwnership") roles.set(author, "Moderator").set(content.user, "Owner");
+  if (content.kind === "Set" && content.value.kind === "RetentionS") rights.retentionS = content.value.value;
+}

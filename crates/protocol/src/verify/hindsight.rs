@@ -1,0 +1,117 @@
+//! What commits that a reader has seen show about further ones, without the stream's whole state.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+
+use super::{Commit, Lie, ensure};
+use crate::limits::PAGE_SLOTS_MAX;
+use crate::{Chain, CommitId, Content, Entry, Hash, PublicKey, Role, Setting, StreamId, Tenure};
+
+/// Entries remembered, and moderators of one stream.
+const REMEMBERED_MAX: usize = PAGE_SLOTS_MAX as usize;
+
+/// The verifier holds each page and tail frame to a new one. A reader who keeps one holds them to
+/// each other too.
+#[derive(Default)]
+pub struct Hindsight {
+    /// The last entries seen, with their positions, and the order in which they go.
+    entries: HashMap<Seen, u64>,
+    order: VecDeque<Seen>,
+    rights: BTreeMap<StreamId, Rights>,
+}
+
+/// A tenure, an entry hash and an author hash. A withheld slot stands only for the entry that has both.
+type Seen = (u32, Hash, Hash);
+
+/// Who may do what in a stream that has been seen from its start, with no gap.
+struct Rights {
+    /// The last commit seen.
+    last: CommitId,
+    /// The owner and the moderators.
+    roles: BTreeMap<PublicKey, Role>,
+    retention_s: Option<u32>,
+}
+
+impl Hindsight {
+    /// Checks ascending `commits` of one stream, and remembers them.
+    pub fn check(&mut self, chain: &Chain, commits: &[Commit]) -> Result<(), Lie> {
+        for commit in commits {
+            self.check_once(chain, commit)?;
+            self.check_right(chain, commit)?;
+        }
+        Ok(())
+    }
+
+    /// For a stream that the reader has left.
+    pub fn leave(&mut self, stream: StreamId) {
+        self.rights.remove(&stream);
+    }
+
+    /// A server takes a copy without looking for repeats, so it answers only for its own. Nor are
+    /// its own entries retried: two may be equal.
+    fn check_once(&mut self, chain: &Chain, commit: &Commit) -> Result<(), Lie> {
+        let header = commit.header();
+        let is_by_authority = commit.entry().is_some_and(|it| it.content.is_by_authority());
+        if header.tenure != chain.current().number || is_by_authority {
+            return Ok(());
+        }
+        let seen = (header.tenure, header.entry, header.author);
+        if let Some(&position) = self.entries.get(&seen) {
+            return ensure(position == header.position, Lie::Entry);
+        }
+        if self.order.len() == REMEMBERED_MAX {
+            self.order.pop_front().map(|oldest| self.entries.remove(&oldest));
+        }
+        self.entries.insert(seen, header.position);
+        self.order.push_back(seen);
+        Ok(())
+    }
+
+    fn check_right(&mut self, chain: &Chain, commit: &Commit) -> Result<(), Lie> {
+        let header = commit.header();
+        if header.position == 0 {
+            let start = Rights { last: header.previous, roles: BTreeMap::new(), retention_s: None };
+            self.rights.entry(header.stream).or_insert(start);
+        }
+        let rights = self.rights.get_mut(&header.stream);
+        let Some(rights) = rights.filter(|it| it.last == header.previous) else { return Ok(()) };
+        if let Some(entry) = commit.entry() {
+            let founder = chain.tenure(0).filter(|_| header.stream == chain.group().stream());
+            ensure(rights.allow(entry, founder), Lie::Entry)?;
+            rights.apply(entry);
+        }
+        rights.last = commit.id();
+        if rights.roles.len() > REMEMBERED_MAX {
+            self.leave(header.stream);
+        }
+        Ok(())
+    }
+}
+
+impl Rights {
+    /// Only the owner of `founder` may create the stream, if there is one.
+    fn allow(&self, entry: &Entry, founder: Option<&Tenure>) -> bool {
+        match &entry.content {
+            Content::Create { .. } => founder.is_none_or(|tenure| tenure.owner == entry.author),
+            Content::Expire { retention_s, .. } => self.retention_s == Some(*retention_s),
+            Content::Join { .. } | Content::Accept | Content::Decline => true,
+            content if content.is_by_authority() => true,
+            content => {
+                let role = self.roles.get(&entry.author).copied().unwrap_or(Role::Member);
+                role >= content.role_needed(true)
+            }
+        }
+    }
+
+    fn apply(&mut self, entry: &Entry) {
+        match entry.content {
+            Content::Create { .. } => self.roles.extend([(entry.author, Role::Owner)]),
+            Content::SetRole { user, role: Role::Member } => drop(self.roles.remove(&user)),
+            Content::SetRole { user, role } => self.roles.extend([(user, role)]),
+            Content::PassOwnership { user, .. } => {
+                self.roles.extend([(entry.author, Role::Moderator), (user, Role::Owner)])
+            }
+            Content::Set(Setting::RetentionS(seconds)) => self.retention_s = seconds,
+            _ => drop(entry.removes().and_then(|user| self.roles.remove(&user))),
+        }
+    }
+}

@@ -1,0 +1,246 @@
+//! An authority that signs a history which no fold would make.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use guildhall_client::{Direction, Error, Group, Options, View};
+use guildhall_protocol::verify::{Commit, Lie};
+use guildhall_protocol::{
+    Content, Entry, Frame, Hash, HeadProof, Inclusion, Member, MerkleMap, Operation, Page, Policy,
+    Positions, Role, RootChange, SecretKey, Setting, Slot, Slots, Span, Statement, Step, TailFrame,
+    TailMode, Tip, Verdict, Want, Window, decode, tree,
+};
+
+use crate::harness::*;
+
+const ALL: Window = Window::From { start: 0, count: 4096 };
+
+/// A new device of `reader`, once the authority has put the group-wide stream's last two slots
+/// through `change`. If that changes the roster, `roster` is the new one.
+async fn changed(
+    scene: &Scene,
+    (reader, roster): (&SecretKey, Option<MerkleMap<Member>>),
+    change: impl FnOnce(&mut [Slot; 2]),
+) -> Group {
+    let (group, stream, key) = (scene.owner.id(), scene.stream, scene.tenure_key(&scene.first, 0));
+    let roster = roster.unwrap_or(scene.owner.audit(stream, 1, |_| {}).await.unwrap().state.roster);
+    let commits = history(&scene.owner, stream).await;
+    let mut slots = Vec::from_iter(commits.iter().map(|commit| commit.slot().clone()));
+    change(slots.last_chunk_mut().unwrap());
+    let (mut tip, mut openings, mut headers) = (Tip::start(group, stream, 0), vec![], vec![]);
+    for slot in &slots {
+        openings.push(tip.opening());
+        headers.push(tip.append(slot).unwrap().0);
+    }
+    let ids = Vec::from_iter(headers.iter().map(|header| Hash::from(header.id())));
+    let readable = roster.get(&reader.public()).unwrap().floor..tip.size();
+    let (membership, size) = (roster.prove(&reader.public()), tip.size());
+    let rewrite = Arc::new(move |frame: Bytes, want: Option<Want>| {
+        let Ok(Frame::Snapshot { statement, mut streams }) = decode(&frame[4..]) else {
+            return frame;
+        };
+        let subtree = |it: tree::Node| tree::subtree(&ids[it.start as usize..it.end() as usize]);
+        let span = |Positions { start, end }| Span {
+            opening: openings[start as usize].clone(),
+            slots: Slots::from_iter(&slots[start as usize..end as usize]),
+            closing: tree::closing(end, size).map(subtree).collect(),
+        };
+        let inclusion = |at: u64| {
+            let Span { opening, closing, .. } = span(at..at + 1);
+            Inclusion { header: headers[at as usize], peaks: opening.peaks, closing }
+        };
+        let window = want.map_or(Window::NONE, |want| want.window).within(readable.clone());
+        let (part, Inclusion { header, peaks, .. }) = (&mut streams[0], inclusion(size - 1));
+        part.head = Some(HeadProof { header, peaks, roots: *tip.roots() });
+        part.membership = membership.clone();
+        part.known = want.and_then(|want| want.known).map(inclusion);
+        part.page = (!window.is_empty()).then(|| span(window)).map(|page| {
+            let purges = page.slots.encoded().filter_map(Slot::purge_of).map(|at| span(at..at + 1));
+            Page { purges: purges.collect(), span: page }
+        });
+        let (heads, verdicts) = (vec![header.head()], Vec::from_iter(Verdict::on_pages(&streams)));
+        let statement = key.sign(Statement { heads, verdicts, ..statement.value });
+        Frame::Snapshot { statement, streams }.to_bytes()
+    });
+    scene.first.alter(move |called, response| {
+        let want = match called.operation() {
+            Some(Operation::Read(want)) => Some(want),
+            Some(Operation::Open(open)) => open.wants.first().copied(),
+            _ => None,
+        };
+        let rewrite = rewrite.clone();
+        response.map(move |frame| rewrite(frame, want)).boxed()
+    });
+    scene.device(reader, Options::default()).group
+}
+
+/// The messages that pages of so many slots have.
+async fn walk(group: &Group, direction: Direction, slots: u32) -> Result<Vec<String>, Error> {
+    let mut pages = group.pages(group.id().stream(), 0..u64::MAX, direction, slots);
+    let mut commits = Vec::<Commit>::new();
+    while let Some(page) = pages.next().await? {
+        commits.extend(page);
+    }
+    Ok(texts(&commits))
+}
+
+fn lied<T>(scene: &Scene, lie: Lie) -> Result<T, Error> {
+    Err(Error::Lied { server: scene.first.key(), lie })
+}
+
+/// The authority hides a message from `reader`, behind a purge that a stranger has signed.
+async fn censored(scene: &Scene, reader: &SecretKey) -> (Group, u64) {
+    let (group, stream) = (scene.owner.id(), scene.stream);
+    let (censored, purge) = (scene.say("unwelcome").await, scene.say("replaced").await);
+    let device = changed(scene, (reader, None), |[message, last]| {
+        let (time, ranges) = (last.time(), Vec::from_iter(Some(censored..purge)));
+        let content = Content::Purge { ranges };
+        let entry = Entry::sign(&key_of("stranger"), group, stream, [0; 16], time, content);
+        *message = message.withheld(group, stream, purge).unwrap();
+        *last = Slot::Full { time, entry, changes: vec![] };
+    });
+    (device.await, censored)
+}
+
+#[test]
+fn a_purge_that_a_stranger_signed_is_a_lie_to_whoever_reads_from_the_start() {
+    for slots in [4096, 1] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let (device, _) = censored(&scene, &key_of("owner")).await;
+            assert_eq!(walk(&device, Direction::Forwards, slots).await, lied(&scene, Lie::Entry));
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "K63: the reader took the history with the messages []")]
+fn a_purge_that_a_stranger_signed_withholds_nothing_from_a_reader_with_a_floor() {
+    run(async {
+        let scene = Scene::new(Policy::SinceJoin).await;
+        let (device, _) = censored(&scene, &scene.member().await.key).await;
+        match walk(&device, Direction::Forwards, 4096).await {
+            Ok(texts) => panic!("K63: the reader took the history with the messages {texts:?}"),
+            Err(error) => assert!(matches!(error, Error::Lied { .. }), "{error:?}"),
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "K63: the reader took a screen with the messages []")]
+fn a_purge_that_a_stranger_signed_withholds_nothing_from_one_screen() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (device, start) = censored(&scene, &key_of("owner")).await;
+        match device.read(scene.stream, Window::From { start, count: 2 }).await {
+            Ok(it) => {
+                panic!("K63: the reader took a screen with the messages {:?}", texts(&it.page))
+            }
+            Err(error) => assert!(matches!(error, Error::Lied { .. }), "{error:?}"),
+        }
+    });
+}
+
+#[test]
+fn purges_by_those_who_have_since_lost_the_right_are_no_lie() {
+    for policy in [Policy::Full, Policy::SinceJoin] {
+        run(async {
+            let (scene, mut moderators) = (Scene::new(policy).await, Vec::new());
+            let (owner, id) = (&scene.owner, scene.stream);
+            for _ in 0..3 {
+                moderators.push(scene.member().await);
+                owner.set_role(id, moderators.last().unwrap().id, Role::Moderator).await.unwrap();
+            }
+            let member = scene.member().await;
+            for moderator in &moderators {
+                let spam = scene.say("spam").await;
+                moderator.group.purge(id, Vec::from_iter(Some(spam..spam + 1))).await.unwrap();
+            }
+            owner.set_role(id, moderators[0].id, Role::Member).await.unwrap();
+            moderators[1].group.leave(id).await.unwrap();
+            owner.ban(id, moderators[2].id).await.unwrap();
+            scene.say("kept").await;
+            for (key, slots) in [(&key_of("owner"), 1), (&member.key, 1), (&member.key, 4096)] {
+                let device = scene.device(key, Options::default()).group;
+                for direction in [Direction::Forwards, Direction::Backwards] {
+                    assert_eq!(walk(&device, direction, slots).await.unwrap(), ["kept"]);
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn an_entry_that_stands_twice_in_a_page_or_in_two_is_a_lie() {
+    for (direction, slots) in
+        [(Direction::Forwards, 4096), (Direction::Forwards, 1), (Direction::Backwards, 1)]
+    {
+        run(async {
+            let (scene, owner) = (Scene::new(Policy::Full).await, key_of("owner"));
+            scene.say("once").await;
+            scene.say("replaced").await;
+            let device = changed(&scene, (&owner, None), |[message, last]| *last = message.clone());
+            assert_eq!(walk(&device.await, direction, slots).await, lied(&scene, Lie::Entry));
+        });
+    }
+}
+
+#[test]
+fn a_tail_that_repeats_an_entry_of_the_first_screen_is_a_lie() {
+    run(async {
+        let scene = Scene::new(Policy::SinceJoin).await;
+        let (member, key) = (scene.member().await, scene.tenure_key(&scene.first, 0));
+        scene.say("once").await;
+        let read = scene.owner.read(scene.stream, Window::newest(1)).await.unwrap();
+        let (mut tip, slot) = (read.stream.tip().clone(), read.page[0].slot());
+        let head = tip.append(slot).unwrap().0.head();
+        let statement = key.sign(Statement::of_tail(tip.group(), 0, slot.time(), head));
+        let steps = vec![Step::Slots(Slots::from_iter([slot]))];
+        let again = Frame::Tail(TailFrame { statement, steps }).to_bytes();
+        scene.first.alter(move |_, response| {
+            let again = again.clone();
+            let is_snapshot = |frame: &Bytes| Frame::snapshot_heads(frame).is_some();
+            let then = move |frame| [is_snapshot(&frame).then(|| again.clone()), Some(frame)];
+            response.flat_map(move |it| stream::iter(then(it).into_iter().rev().flatten())).boxed()
+        });
+        let device = scene.device(&member.key, Options::default()).group;
+        let mut session = device.resume(&View::default()).await.unwrap();
+        assert_eq!(texts(&delivered(&catch_up(&mut session).await, scene.stream)), ["once"]);
+        assert_eq!(session.next().await.map(drop), lied(&scene, Lie::Entry));
+    });
+}
+
+#[test]
+fn a_floor_at_a_commit_that_is_not_the_members_join_is_a_lie() {
+    for call in ["read", "read below", "page back", "export", "follow heads"] {
+        run(async {
+            let scene = Scene::new(Policy::SinceJoin).await;
+            let (member, id) = (scene.member().await, scene.stream);
+            let hidden = scene.say("theirs to read").await;
+            let topic = scene.owner.set(id, Setting::Topic("new".into())).await.unwrap().position();
+            let mut roster = scene.owner.audit(id, 1, |_| {}).await.unwrap().state.roster;
+            roster.update(&member.id, |row| (row.joined, row.floor) = (topic, topic));
+            let raised = RootChange::Roster { root: roster.root(), members: roster.len() };
+            let device = changed(&scene, (&member.key, Some(roster)), |[_, last]| {
+                let Slot::Full { changes, .. } = last else { unreachable!() };
+                changes.push(raised);
+            });
+            let (device, below) = (device.await, Window::Before { end: topic, count: 9 });
+            let outcome = match call {
+                "read" => device.read(id, ALL).await.map(drop),
+                "read below" => device.read(id, below).await.map(drop),
+                "page back" => {
+                    device.pages(id, 0..topic, Direction::Backwards, 9).next().await.map(drop)
+                }
+                "export" => device.export(id, 0..topic, 1, drop).await.map(drop),
+                _ => {
+                    device.set_cursor(id, Some(hidden));
+                    let heads = View { tail: Some(TailMode::Heads), ..View::default() };
+                    device.resume(&heads).await.map(drop)
+                }
+            };
+            assert_eq!(outcome, lied(&scene, Lie::Membership), "{call}");
+        });
+    }
+}
