@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
+import { readSaved } from "../src/client/saved.js";
 import { Client, type Group, type Options, SecretKey, type Transport, Unreachable } from "../src/index.js";
 import { PinnedTransport } from "../src/net/pinned.js";
 import { decode } from "../src/wire/bcs.js";
@@ -72,9 +73,9 @@ test("a burst of writes checks its receipts as it goes", limit, async () => {
   const [other, group] = [await member(), await member()];
   await other.sendText(group.id, "a hole in the run");
   await Promise.all(Array.from({ length: 1500 }, () => group.sendText(group.id, "burst")));
-  const [before, after] = [group.save().length, await group.snapshot().then(() => group.save().length)];
-  // A kept receipt takes about 100 characters.
-  assert.ok(before - after < 300 * 160, `${before - after} characters of receipts`);
+  const { receipts } = readSaved(group.save());
+  assert.ok(receipts.length < 473, `${receipts.length} receipts`);
+  await group.snapshot();
 });
 
 test("a write that has waited for the link is signed anew before it leaves", limit, async (context) => {
