@@ -13,13 +13,20 @@ shows that its target has handed the group on, and at the activation of a renewa
 The tests are `a_group_that_has_come_back_from_a_retired_server_leaves_no_old_copy` and `a_renewal_leaves_no_old_copy_while_a_replica_is_down`, in
 `crates/server/tests/server/retiring.rs`. Both were seen to fail without the fix. `handoff/02` passes in both stories, and so does its control.
 
-A source that never hears of the later handoff, and whose target is gone, still keeps its copy. It cannot tell that from a target that will come back and need the seals.
-The expected failure is `a_source_whose_target_has_handed_the_group_on_and_gone_keeps_no_purged_text`, in `crates/server/tests/known/leftovers.rs`: an hour after the purge, all three replicas have the text.
-It takes a source that is out of everyone's reach meanwhile. Where the owner's client could reach it and went on running, the copy was erased within the hour.
-
 That fix could erase the only copy, as [the one for held tenures](K87-a-stopped-tenure-was-kept-for-good.md) did, which the tester of the handoffs' fixes, a model, found. The target may have handed the group to a server
 that was then lost. So may one that says `Settled`, which the last release believed too. Now the chain's last tenure must be on all three replicas of its server, or in this log, and that server's chain must end there.
 It costs one more call for each handoff. The test is `a_released_copy_is_kept_if_its_target_has_passed_the_group_to_a_server_that_is_lost`, in `retiring.rs`, seen to fail without the change.
+
+## A source whose target has gone: fixed if a member has a home
+
+A source that was out of everyone's reach while its target handed the group on and retired never heard of that, and kept its copy. It cannot tell such a target from one that will come back and need the seals.
+
+Now, once a minute for as long as a released or superseded copy lingers, it asks the group's four largest homes for the chain. Each new authority has told them. The rule for erasing is unchanged.
+The test is `a_source_whose_target_has_handed_the_group_on_and_gone_keeps_no_purged_text`, in `crates/server/tests/server/superseded.rs`, seen to fail without the fix.
+
+**Open:** if none of those homes answers or knows, the source has nobody to ask, and the chain holds no address at which the last authority could call it. The target could pass the source's address on with the group.
+But no later authority can tell a source that is cut off from one that has retired, so each would call every former one for good. That was not built.
+The expected failure is `a_source_whose_target_has_gone_keeps_no_purged_text_of_a_group_with_no_homes`, in `crates/server/tests/known/leftovers.rs`. The copy goes as soon as any client shows the source the chain.
 
 ## A long copy: open, and no fix has been tried
 

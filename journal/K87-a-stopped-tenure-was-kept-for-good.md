@@ -1,6 +1,6 @@
 # K87: A stopped tenure was kept for good
 
-**Partly open.** Found by the tester of the record, a model.
+Found by the tester of the record, a model.
 
 A server was restored from a backup of a group that it had since handed away, and was then handed the group back. Purged text stayed in the held tenure, beside the live one.
 
@@ -24,16 +24,35 @@ b called its tenure settled, as it also does once it has handed the group on and
 
 After that word, the leader now asks the same server for the chain, and erases only if it ends at that tenure. Servers of the last release answer both questions.
 
-The same tester suspected that a source which was rolled back, and gave receipts, lost those commits once it learned the chain. It did. A tenure that stopped while it served
-is no longer erased, only one that was held.
+The same tester suspected that a source which was rolled back, and gave receipts, lost those commits once it learned the chain. It did. The second fix erased only tenures
+that were held, and kept all that had stopped while they served.
 
 The tests are `a_held_group_is_kept_while_the_last_server_that_is_known_has_only_passed_it_on`, in `backups.rs`, and `commits_that_only_a_server_which_has_stood_down_has_are_kept`,
 in `lost_handoffs.rs`. Both were seen to fail without the change. The tester's script passes in both stories, and so does its control.
 
-## Left
+## The second fix was wrong both ways
 
-A tenure that stood down keeps its text, even if it signed nothing new: no request lets it compare its heads with the successor's history. The expected failure is
-`a_server_that_was_rolled_back_and_has_signed_nothing_since_keeps_no_purged_text`, in `crates/server/tests/known/leftovers.rs`. For the same reason, a server that was rolled back, gave receipts,
-and then lost two replicas before it learned the chain, is taken for any held one, and those commits go.
+A tenure that stood down kept its text for good, even if it had signed nothing new. And a server that was rolled back, gave receipts, and then lost two replicas
+was taken for any held one. That was a lead from reading, and a test confirmed it: the commits were erased, and no other server had them.
 
-A server that nobody shows the longer chain keeps what it holds.
+The phase cannot say whether a tenure holds anything of its own, so now the commits are compared (`authority/src/handoff/descent.rs`). Once the group is safe further on, the leader asks the last
+authority whether each stream's head is in its history (`HasCommits`, 256 at a time). Only then does it erase, whatever stopped the tenure.
+
+A circle that the authority lacks was either erased there when it emptied, or made here after the rollback. It counts as erased if the authority lacks its first commit too, and its last is older
+than this tenure's seal. That alone rests on a clock: a circle that was made while the rolled-back server's time was still before the seal, with no other new commit in the group, would be erased.
+
+| Option | Why not |
+|---|---|
+| Compare only dates with the seal's | Every stream would rest on the clock of a machine that was rolled back |
+| Keep the tenure if any circle is missing | Every group that has lost a circle since the backup would keep its text |
+| Answer "no such circle" | A former authority could test any id for a hidden circle. Now it needs a commit of it. |
+
+The tests are in `crates/server/tests/server/superseded.rs`. `a_server_that_was_rolled_back_and_has_signed_nothing_since_keeps_no_purged_text` and
+`receipts_that_a_rolled_back_server_gave_are_kept_also_if_it_then_loses_two_replicas` were seen to fail without the change.
+
+## Cost, and what is kept on purpose
+
+- An authority of 0.3.0 does not know the question, so the stopped tenure stays until that is upgraded.
+- A former authority can find out whether a circle that it held has since been erased.
+- A tenure with a commit that the authority lacks is kept whole, with any text that is purged elsewhere, and the log says so. It is the only copy of that branch. An expiry that it signed after the rollback counts too.
+- A server that nobody shows the longer chain keeps what it holds.

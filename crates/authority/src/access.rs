@@ -182,18 +182,8 @@ impl Grant {
     /// The entry that ended `tenure`. Its commit, with the state of that time, may be below the floor.
     pub fn seal(&self, archive: &Archive, tenure: u32) -> Result<Option<Entry>, ReadError> {
         let reader = Reader::new(&self.stream, archive, Reach::Bulk);
-        if !(reader.born(0)?..self.stream.tip().tenure()).contains(&tenure) {
-            return Ok(None);
-        }
-        let (mut within, mut after) = (0, self.stream.size());
-        while within + 1 < after {
-            let middle = within.midpoint(after);
-            match reader.opening(middle)?.tenure > tenure {
-                true => after = middle,
-                false => within = middle,
-            }
-        }
-        Ok(reader.slot(within)?.entry().cloned())
+        let Some(seal) = reader.seal_of(tenure)? else { return Ok(None) };
+        Ok(reader.slot(seal)?.entry().cloned())
     }
 
     pub fn listing(

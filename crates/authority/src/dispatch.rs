@@ -136,6 +136,9 @@ impl Authority {
             PeerRequest::Cards { tenure, attempt, cards } => {
                 handoff::cards(&self.tenure(tenure), caller, attempt, cards).await?
             }
+            PeerRequest::HasCommits { tenure, earlier, commits } => {
+                handoff::has_commits(&self.tenure(tenure), caller, earlier, commits).await?
+            }
             PeerRequest::Settled { tenure } => handoff::settled(&self.tenure(tenure)).await?,
             PeerRequest::Fate { tenure, attempt } => {
                 handoff::fate(&self, caller, tenure, attempt).await?

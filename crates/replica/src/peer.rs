@@ -15,9 +15,9 @@ use guildhall_machine::history::{Block, ReadError, Reader};
 use guildhall_machine::{Hashed, Misdated, NextStep, Refused, Run, TenureId};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
-    Card, ClockFault, DecodeError, Frame, Hash, Hint, Opening, Order, Positions, PublicKey, Record,
-    Signature, Signed, StreamId, Succession, Time, WIRE_VERSION, decode_message, decode_versioned,
-    encode, encode_versioned,
+    Card, ClockFault, DecodeError, Frame, Hash, Head, Hint, Opening, Order, Positions, PublicKey,
+    Record, Signature, Signed, StreamId, Succession, Time, WIRE_VERSION, decode_message,
+    decode_versioned, encode, encode_versioned,
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -56,6 +56,8 @@ pub enum PeerRequest {
     Ping { tenure: TenureId, attempt: u64 },
     /// By a handoff's source, before the freeze: the commits that are younger than their dates say.
     Misdated { tenure: TenureId, attempt: u64, misdated: Vec<Misdated> },
+    /// By the server of the tenure `earlier`, which has stopped: are these commits in the history?
+    HasCommits { tenure: TenureId, earlier: u32, commits: Vec<Head> },
 }
 
 #[doc(hidden)]
@@ -155,6 +157,11 @@ pub enum PeerFrame {
     },
     /// The target will not take the group at its present time.
     Clocks(ClockFault),
+    /// Which of the commits are in the history, and the time of the seal of the asker's tenure.
+    Commits {
+        held: Vec<bool>,
+        sealed: Time,
+    },
 }
 
 #[doc(hidden)]

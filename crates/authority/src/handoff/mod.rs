@@ -3,6 +3,7 @@
 mod clocks;
 mod copy;
 mod courier;
+mod descent;
 mod fate;
 mod fragments;
 mod import;
@@ -26,10 +27,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use guildhall_host::Task;
-use guildhall_machine::{Halt, Phase};
+use guildhall_machine::Phase;
 use guildhall_replica::Shard;
 
 use crate::Authority;
+pub use descent::has_commits;
 pub use fragments::fragment;
 pub use order::{fate, order};
 pub use shares::send as send_share;
@@ -40,7 +42,7 @@ pub use target::{
 pub use tell::tell_homes;
 pub use witnesses::inquire;
 
-/// On the leader, keeps one task running for each handoff that the log is part of, and each held tenure.
+/// On the leader, keeps one task running for each handoff that the log is part of, and each stopped tenure.
 pub async fn supervise(authority: Arc<Authority>, shard: Shard) {
     let (mut leads, mut phases) = (shard.log.leads(), shard.state.phases.subscribe());
     let mut tasks = BTreeMap::new();
@@ -49,15 +51,19 @@ pub async fn supervise(authority: Arc<Authority>, shard: Shard) {
         let leading = *leads.borrow_and_update();
         for tenure in shard.view().groups.values().map(|group| &group.tenure).filter(|_| leading) {
             let local = || authority.tenure(tenure.id);
-            let is_held = matches!(tenure.phase, Phase::Halted(Halt::Held(_)));
-            let key = (tenure.id, tenure.arrival, tenure.attempt, is_held);
+            let is_stopped = matches!(tenure.phase, Phase::Halted(_));
+            let key = (tenure.id, tenure.arrival, tenure.attempt, is_stopped);
             let task = match (running.remove(&key), tenure.outgoing(), tenure.incoming()) {
-                (_, None, None) if !is_held => continue,
+                (_, None, None) if !is_stopped => continue,
                 (Some(task), ..) => task,
                 (_, None, None) => {
-                    Task::spawn(superseded::await_successor(local(), tenure.attempt))
+                    let erase = superseded::await_successor(local(), tenure.attempt);
+                    Task::spawn(superseded::with_news(local(), erase))
                 }
-                (_, Some(_), _) => Task::spawn(stand_in::lead(local(), tenure.attempt)),
+                (_, Some(_), _) => Task::spawn(superseded::with_news(
+                    local(),
+                    stand_in::lead(local(), tenure.attempt),
+                )),
                 (.., Some(incoming)) => {
                     Task::spawn(fate::await_fate(local(), tenure.arrival, incoming.source.clone()))
                 }

@@ -1,11 +1,12 @@
-//! A tenure that is held or released is kept because it may be all that is left of its group. Once the
+//! A tenure that has stopped or is released is kept because it may be all that is left of its group. Once the
 //! group is safe with a later authority, it only keeps text that has been purged there, and a key.
 //!
-//! One that stopped while it served is never erased. It may have signed commits that no other has.
+//! One that has commits which the later authority lacks is never erased.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use guildhall_flow::{CALL_LIMIT, backoff};
 use guildhall_host::{Lane, Route};
 use guildhall_link::Link;
@@ -14,19 +15,56 @@ use guildhall_protocol::Hint;
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
 use tokio::time::{sleep, timeout};
 
+use super::witnesses;
 use crate::LocalTenure;
 
 /// The longest wait between two looks.
 const LOOK_PAUSE_MAX: Duration = Duration::from_secs(10);
+/// Between two questions to the homes, while a copy lingers.
+const NEWS_PAUSE: Duration = Duration::from_secs(60);
 
-/// Runs on the leader, and erases a held tenure when it can.
+/// Runs on the leader, and erases a stopped tenure when it can.
 pub async fn await_successor(local: LocalTenure, attempt: u64) {
     for looks in 1.. {
         sleep(backoff(looks, LOOK_PAUSE_MAX, local.replica().host.random.below(u64::MAX))).await;
-        if local.is_safe_further_on().await {
-            let erase = Command::Source { tenure: local.id, attempt, step: SourceStep::Erase };
-            let _ = local.shard().propose(&erase).await;
+        let Some((cut, known)) = local.glance().zip(local.later_chain()) else { continue };
+        if !local.is_safe_further_on().await {
+            continue;
         }
+        // A copy that never began has signed nothing.
+        let is_spare = match cut.group.tenure.is_copy() {
+            true => Some(true),
+            false => local.is_continued_by(&known).await,
+        };
+        match is_spare {
+            Some(true) => {
+                let erase = Command::Source { tenure: local.id, attempt, step: SourceStep::Erase };
+                let _ = local.shard().propose(&erase).await;
+            }
+            Some(false) => {
+                tracing::error!(group = %local.id.group, "keeping a stopped group: it has commits that its present authority lacks");
+                return;
+            }
+            None => {}
+        }
+    }
+}
+
+/// Does `work`. While the group is known to have left, it also asks the homes where that is now: the
+/// last server that is known here may have handed it on, and gone for good.
+pub async fn with_news(local: LocalTenure, work: impl Future<Output = ()>) {
+    let ask = async {
+        loop {
+            sleep(NEWS_PAUSE).await;
+            let cut = local.glance().filter(|_| local.later_chain().is_some());
+            let homes = cut.map(|cut| witnesses::homes(&cut.group).cloned().collect::<Vec<_>>());
+            join_all(homes.iter().flatten().map(|home| local.ask_for_chain(home))).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = work => {}
+        () = ask => {}
     }
 }
 

@@ -14,7 +14,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use guildhall_host::{Lane, Route};
 use guildhall_link::Link;
-use guildhall_machine::{Phase, TenureState};
+use guildhall_machine::{Group, Phase, TenureState};
 use guildhall_protocol::{ChainPart, Frame, Hint, Problem, Request};
 use guildhall_replica::Shard;
 use guildhall_replica::peer::{Heard, ReplicaRequest, all_replicas_say};
@@ -30,6 +30,11 @@ const HOMES_ASKED: usize = 4;
 const ASK_PAUSE_MAX: Duration = Duration::from_secs(60);
 /// Groups of one log that are asked about at once, beside those that a request waits for.
 const GROUPS_AT_ONCE: usize = 32;
+
+/// The homes that are asked what has become of `group`.
+pub(super) fn homes(group: &Group) -> impl Iterator<Item = &Hint> {
+    group.homes.largest(|_| true).into_iter().take(HOMES_ASKED)
+}
 
 /// Asks about each of the log's groups, unless both fellows have run since they did so.
 pub async fn inquire(authority: Arc<Authority>, shard: Shard) {
@@ -83,11 +88,14 @@ impl LocalTenure {
         let Some(cut) = self.glance().filter(|_| self.may_be_behind()) else { return };
         let ask = async || {
             let target = cut.group.tenure.outgoing().map(|attempt| &attempt.target);
-            let homes = cut.group.homes.largest(|_| true).into_iter().take(HOMES_ASKED);
             let ask =
                 |hint| async move { self.ask_for_chain(hint).await.is_none().then_some(hint) };
             Vec::from_iter(
-                join_all(homes.chain(target).map(ask)).await.into_iter().flatten().cloned(),
+                join_all(homes(&cut.group).chain(target).map(ask))
+                    .await
+                    .into_iter()
+                    .flatten()
+                    .cloned(),
             )
         };
         let asked = inquiry.asked.lock().entry(self.id).or_default().clone();

@@ -215,6 +215,22 @@ impl<'a> Reader<'a> {
         Ok(if start == 0 { self.opening(0)?.tenure } else { 0 })
     }
 
+    /// The position of the seal that ended `tenure`, if the stream has one.
+    pub fn seal_of(&self, tenure: u32) -> Result<Option<u64>, ReadError> {
+        if !(self.born(0)?..self.stream.tip().tenure()).contains(&tenure) {
+            return Ok(None);
+        }
+        let (mut within, mut after) = (0, self.stream.size());
+        while within + 1 < after {
+            let middle = within.midpoint(after);
+            match self.opening(middle)?.tenure > tenure {
+                true => after = middle,
+                false => within = middle,
+            }
+        }
+        Ok(Some(within))
+    }
+
     /// `position` may be the stream's size.
     pub fn opening(&self, position: u64) -> Result<Opening, ReadError> {
         if position == self.stream.size() {

@@ -1,6 +1,6 @@
 //! Purged text must leave every file of a running replica within 35 s, plus the rewrite.
 
-use guildhall_protocol::{Policy, Request};
+use guildhall_protocol::Policy;
 
 use crate::harness::*;
 use crate::stage::*;
@@ -33,10 +33,10 @@ fn text_that_is_purged_during_a_long_copy_does_not_stay_at_the_target() {
 }
 
 /// With a replica down, the second server cannot yet tell the first that it may erase its copy. It
-/// is retired before the two can talk again.
+/// is retired before the two can talk again, and no member has a home that could be asked.
 #[test]
 #[should_panic(expected = "K49: an hour after its purge, the text is on the first server's disks")]
-fn a_source_whose_target_has_handed_the_group_on_and_gone_keeps_no_purged_text() {
+fn a_source_whose_target_has_gone_keeps_no_purged_text_of_a_group_with_no_homes() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let (position, second) = (scene.say(REGRET).await, scene.site("second").await);
@@ -58,33 +58,6 @@ fn a_source_whose_target_has_handed_the_group_on_and_gone_keeps_no_purged_text()
         assert!(
             files.is_empty(),
             "K49: an hour after its purge, the text is on the first server's disks: {files:?}"
-        );
-    });
-}
-
-#[test]
-#[should_panic(
-    expected = "K87: ten minutes after its purge, the text is with a server that stood down"
-)]
-fn a_server_that_was_rolled_back_and_has_signed_nothing_since_keeps_no_purged_text() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let (site, position) = (&scene.first, scene.say(REGRET).await);
-        site.settle().await;
-        let before = site.back_up();
-        let second = scene.hand_off("second").await;
-        site.restore(&before).await;
-        let card = second.config.key.sign(scene.owner.card().unwrap());
-        let chain = scene.owner.chain().unwrap().part(0, Some(card));
-        let shown = Request::Witness { group: scene.owner.id(), chain, statement: None };
-        scene.wire(None).call((site, 0), &shown).await;
-        within(seconds(5), "it stands down", || site.is_in_phase("stood down")).await;
-        purge(&scene, position).await;
-        sleep(seconds(600)).await;
-        let files = site.files_with(REGRET.as_bytes());
-        assert!(
-            files.is_empty(),
-            "K87: ten minutes after its purge, the text is with a server that stood down: {files:?}"
         );
     });
 }

@@ -71,6 +71,7 @@ mod spot_checks;
 #[path = "../known/stage.rs"]
 mod stage;
 mod statuses;
+mod superseded;
 mod switch_faults;
 mod thin_answers;
 mod timing;

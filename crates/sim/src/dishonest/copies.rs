@@ -59,6 +59,7 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         | PeerRequest::Settled { tenure }
         | PeerRequest::Fits { tenure, .. }
         | PeerRequest::Misdated { tenure, .. }
+        | PeerRequest::HasCommits { tenure, .. }
         | PeerRequest::Fate { tenure, .. } => Some(tenure.group),
     }
 }
