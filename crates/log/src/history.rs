@@ -2,8 +2,9 @@
 //!
 //! Raft takes entries at equal positions for equal, so logs that began apart, or that parted at a
 //! restore, must never meet. A log gets a random name before its first entry, and a new one whenever
-//! it goes on from data that may be old. Every message bears the name, and only a replica that has
-//! none takes another's.
+//! it goes on from data that may be old. Seeds and the data of earlier releases all have one name,
+//! which a log leaves before it adds anything. Every message bears the name, and only a replica that
+//! has none takes another's.
 //!
 //! A new name needs all three replicas, so that none is left behind under the old one. Each first
 //! notes it durably as an offer. A replica takes the greatest offer once both peers have said that
@@ -22,8 +23,15 @@ use serde::{Deserialize, Serialize};
 pub struct History {
     /// Drawn when the log is new, and kept for good.
     pub root: u64,
-    /// Drawn again at each restore.
+    /// Drawn again at each restore, and on leaving the default.
     pub branch: u64,
+}
+
+impl History {
+    /// Whether logs that have nothing to do with each other may bear this name.
+    pub(crate) fn is_common(self) -> bool {
+        self == Self::default()
+    }
 }
 
 impl fmt::Display for History {

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::entry::{Ballot, Mark, Position};
 use crate::gate::{Finding, Gate, Stage, Standing};
-use crate::history::Offer;
+use crate::history::{History, Offer};
 use crate::orders::Order;
 use crate::replica::{Raft, Replica};
 use crate::wire::{Answer, Request};
@@ -68,15 +68,19 @@ async fn pass_gate(replica: &Replica) -> bool {
             _ => true,
         };
         ask_both(replica, None, suffices).await;
-        let found = find(replica);
+        let (from, found) = (replica.wal.progress().history, find(replica));
         match &found {
+            // Not before it is sound, or a start on the wrong disks would part the right ones.
+            Finding::Sound if from.is_some_and(History::is_common) => {
+                rename(replica, from).await;
+            }
             Finding::Sound => break false,
             Finding::Apart => sleep(RETRY_MAX).await,
             Finding::Joinable(history) => _ = replica.enter(*history, |own| own.history.is_none()),
-            Finding::Unnamed => _ = rename(replica).await,
+            Finding::Unnamed => _ = rename(replica, None).await,
             Finding::New => replica.wal.claim().await,
             // Asked twice, because one answer may be from before a refill and one from after.
-            Finding::Loss(replicas) if found == finding && rename(replica).await => {
+            Finding::Loss(replicas) if found == finding && rename(replica, from).await => {
                 let log = replica.config.number;
                 tracing::error!(
                     log,
@@ -88,7 +92,7 @@ async fn pass_gate(replica: &Replica) -> bool {
             Finding::Loss(_) | Finding::Refilling => {}
             // If the operator is wrong, the true files may turn up, and must not meet these.
             Finding::Copies(_) if replica.state.lock().are_copies_confirmed => {
-                rename(replica).await;
+                rename(replica, from).await;
             }
             Finding::Copies(_) => sleep(RETRY_MAX).await,
         }
@@ -125,11 +129,13 @@ fn find(replica: &Replica) -> Finding {
     found
 }
 
-/// Tries once to agree on a new name with both peers. Returns whether the history has one.
-async fn rename(replica: &Replica) -> bool {
+/// Tries once to agree with both peers on a name to go on to `from` that. Returns whether it has gone.
+async fn rename(replica: &Replica, from: Option<History>) -> bool {
     let draw = || u64::from_le_bytes(replica.host.random.bytes());
     let lineage = replica.wal.lineage();
-    let from = lineage.history;
+    if lineage.history != from {
+        return true;
+    }
     let of_this_history = |standing: Standing| standing.offer.filter(|_| standing.history == from);
     let heard = replica.state.lock().gate.standings().filter_map(of_this_history).max();
     let to = heard.max(lineage.best_offer());
@@ -268,7 +274,7 @@ fn close_gate(replica: &Replica) -> u64 {
     #[cfg(feature = "planted")]
     let peers = {
         let is_planted = crate::planted::has(crate::planted::Fault::SkipStartRule);
-        replica.enter(<_>::default(), |own| is_planted && own.history.is_none());
+        replica.enter(History { root: 1, branch: 1 }, |own| is_planted && own.history.is_none());
         peers.filter(move |_| !is_planted)
     };
     replica.update(|state| (state.gate, state.raft) = (Gate::new(nonce, peers), None));

@@ -258,8 +258,10 @@ impl Wal {
         self.change(|state| {
             let is_allowed = allows(&state.lineage);
             if is_allowed {
-                // Whatever they were copied from, these are the first files of this history.
-                (state.lineage, state.is_copy) = (Lineage::of(history), false);
+                // Whatever they were copied from, these are the first files of this history. But a
+                // log leaves the common name unasked, which vouches for nothing.
+                state.is_copy &= state.lineage.history.is_some_and(History::is_common);
+                state.lineage = Lineage::of(history);
                 state.save_lineage();
             }
             is_allowed

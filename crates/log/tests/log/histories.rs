@@ -7,7 +7,7 @@ use guildhall_testhost::{Image, run};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, ms, seconds, until};
-use crate::ledger::CHECKPOINT;
+use crate::ledger::{self, CHECKPOINT};
 
 /// A log with some commands, and a checkpoint if the seed is odd.
 async fn used(seed: u64) -> Arc<Cluster> {
@@ -118,6 +118,49 @@ fn a_disk_from_the_other_side_of_a_restore_changes_nothing() {
             assert_kept_out(&cluster, 0, &stray).await;
             cluster.write(1, 3).await;
             assert!(matches!(cluster.status(1).differences[..], [Difference::Histories(_)]));
+            start_on(&cluster, 0, &Image::default()).await;
+            cluster.check().await;
+        });
+    }
+}
+
+/// A log that has not run yet, on data with the name that all earlier releases' has.
+fn upgraded(seed: u64) -> Arc<Cluster> {
+    let cluster = Cluster::new(seed, 3, 0);
+    for replica in cluster.replicas() {
+        let disk = cluster.node(replica).disk().mount();
+        let mark = guildhall_log::seed(&*disk, "/log".as_ref(), 3, 500).unwrap();
+        ledger::save(&*disk, &mark, &[(900, 400)]).unwrap();
+    }
+    cluster
+}
+
+#[test]
+fn two_logs_that_go_on_from_the_same_earlier_data_never_meet() {
+    for seed in 0..60 {
+        run(async {
+            let (cluster, trial) = (upgraded(seed), upgraded(seed + 100));
+            let backup = image(&cluster, 0);
+            pass_terms(&trial, 3).await;
+            trial.check().await;
+
+            let below = |bound| cluster.world.random().below(bound);
+            cluster.replicas().for_each(|it| cluster.node(it).set_disk_delay(ms(0), ms(4)));
+            cluster.start_all().await;
+            for _ in 0..seed % 6 {
+                sleep(ms(below(30))).await;
+                let replica = below(3) as usize;
+                cluster.node(replica).power_loss();
+                if replica == 1 && below(2) == 0 {
+                    cluster.node(replica).disk().wipe();
+                }
+                cluster.start(replica).await;
+            }
+            cluster.check().await;
+            assert_kept_out(&cluster, 0, &take(&trial, 0)).await;
+            start_on(&cluster, 0, &backup).await;
+            sleep(seconds(5)).await;
+            assert!(matches!(cluster.status(0).differences[..], [Difference::Histories(_)]));
             start_on(&cluster, 0, &Image::default()).await;
             cluster.check().await;
         });
