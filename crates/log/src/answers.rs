@@ -126,11 +126,11 @@ pub fn own_standing(replica: &Replica) -> Standing {
         (gate.stage(), gate.awaited())
     };
     // The term is read last, so that it is no older than the last entry.
-    let Progress { last, is_own, is_copy, .. } = replica.wal.progress();
+    let Progress { last, is_own, is_copy, watermark, .. } = replica.wal.progress();
     let lineage = replica.wal.lineage();
     let (history, offer) = (lineage.history, lineage.best_offer());
     let term = replica.wal.ballot().term;
-    Standing { last, is_own, is_copy, stage, awaited, history, offer, term }
+    Standing { last, is_own, is_copy, watermark, stage, awaited, history, offer, term }
 }
 
 async fn append(replica: &Replica, leader: usize, append: Append) -> Option<Answer> {

@@ -17,6 +17,7 @@
 //! That is enough while two replicas have data of their own. So each stamps its directory, before
 //! the first entry or else once it has caught up, and the gate counts the stamps: see `loss`.
 //! A copy bears the stamp too, but may be of any age, so it counts only on the operator's word.
+//! So does a disk that its peers know to have gone back: see `watermarks`.
 //! All of this is among replicas of one history: see `history`.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::entry::Position;
 use crate::history::History;
+use crate::watermarks::{Watermark, Watermarks};
 
 /// A replica's answer to a starting peer. All that it describes is synced.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,8 +35,10 @@ pub struct Standing {
     pub last: Option<Position>,
     /// Its data is whole and its own: not empty, still being filled, or a copy of another's.
     pub is_own: bool,
-    /// Its files were copied, and have not caught up since.
+    /// Its files were copied or have gone back, and have not caught up since.
     pub is_copy: bool,
+    /// The highest that its files can have announced.
+    pub watermark: Watermark,
     pub stage: Stage,
     /// See [`Gate::awaited`].
     pub awaited: Option<Position>,
@@ -152,6 +156,15 @@ impl Gate {
             (_, 2..) => Finding::Copies(doubted),
             _ => Finding::Sound,
         }
+    }
+
+    /// Whether a starting peer may have answered before it had heard that its disk has gone back.
+    /// One that has passed its gate has heard all that anyone knew.
+    pub fn has_hasty_answer(&self, known: Watermarks) -> bool {
+        self.answers.iter().any(|(peer, answer)| {
+            let is_starting = |it: &Standing| it.stage == Stage::Asking && it.is_original();
+            answer.filter(is_starting).is_some_and(|it| it.watermark < known.0[*peer])
+        })
     }
 
     /// The answers that have come.

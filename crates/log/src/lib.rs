@@ -7,6 +7,7 @@
 //! | The start rule | `gate` decides, `start` carries it out |
 //! | Keeping two histories apart | `history`, `strangers` |
 //! | Fewer than two replicas with data of their own | `loss` |
+//! | A disk that has gone back | `watermarks` |
 //! | Durable entries and votes | `wal` |
 //! | Callers' writes and reads | `proposals`, `reads` |
 //! | A follower's own view of what is committed | `follower_commit`, over the call of `leader_watch` |
@@ -51,6 +52,7 @@ mod timing;
 mod trims;
 mod votes;
 mod wal;
+mod watermarks;
 mod wire;
 
 pub use config::{Config, OpenError};

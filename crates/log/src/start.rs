@@ -60,7 +60,7 @@ pub async fn run(replica: Arc<Replica>) {
 
 /// Returns whether it found a loss.
 async fn pass_gate(replica: &Replica) -> bool {
-    let mut finding = Finding::Sound;
+    let (mut finding, mut has_renewed) = (Finding::Sound, false);
     let is_loss = loop {
         let suffices = |standing: Standing| match finding {
             Finding::New => standing.is_own || standing.last.is_some(),
@@ -73,6 +73,12 @@ async fn pass_gate(replica: &Replica) -> bool {
             // Not before it is sound, or a start on the wrong disks would part the right ones.
             Finding::Sound if from.is_some_and(History::is_common) => {
                 rename(replica, from).await;
+            }
+            // Both peers note this before they answer again, so the files that these replace can
+            // never pass for the latest.
+            Finding::Sound if !has_renewed && !replica.wal.progress().is_original() => {
+                replica.wal.renew();
+                has_renewed = true;
             }
             Finding::Sound => break false,
             Finding::Apart => sleep(RETRY_MAX).await,
@@ -165,9 +171,7 @@ async fn until_two_are_whole(replica: &Replica) {
 
 /// Closes the gate, and asks each peer until it gives an answer that `suffices`.
 async fn ask_both(replica: &Replica, offer: Option<Offer>, suffices: impl Fn(Standing) -> bool) {
-    let nonce = close_gate(replica);
-    let peers = replica.state.lock().gate.waiting_for();
-    let ask = async |peer| {
+    let ask = async |peer, nonce| {
         for failures in 1.. {
             if let Ok(Answer::Standing(standing)) =
                 replica.call(peer, Request::Standing { offer }, WAIT_LIMIT).await
@@ -180,7 +184,15 @@ async fn ask_both(replica: &Replica, offer: Option<Offer>, suffices: impl Fn(Sta
                     .await;
         }
     };
-    join_all(peers.into_iter().map(ask)).await;
+    loop {
+        let nonce = close_gate(replica);
+        let peers = replica.state.lock().gate.waiting_for();
+        join_all(peers.into_iter().map(|peer| ask(peer, nonce))).await;
+        // The next question tells each peer what the other knows.
+        if !replica.state.lock().gate.has_hasty_answer(replica.wal.watermarks()) {
+            return;
+        }
+    }
 }
 
 /// Runs Raft until the rule must begin again. An error is one that no new start would mend.

@@ -16,6 +16,7 @@ use crate::gate::Standing;
 use crate::history::Offer;
 use crate::strangers::Sender;
 use crate::time::Reading;
+use crate::watermarks::Watermarks;
 
 /// The protocol's wire version, which a server checks before it passes a request to a log.
 const WIRE_VERSION: u8 = 3;
@@ -36,6 +37,7 @@ pub struct Letter<T> {
     pub clock: Reading,
     /// The latest loss that the sender knows of, or 0.
     pub loss_term: u64,
+    pub watermarks: Watermarks,
     pub body: T,
 }
 

@@ -38,6 +38,8 @@ pub enum CallError {
 impl Replica {
     pub fn letter<T>(&self, to: usize, nonce: u64, body: T) -> Letter<T> {
         let clock = self.time.lock().reading(self.host.clock.wall());
+        let applied = *self.applied.borrow();
+        let watermarks = self.wal.announce(applied);
         let (sender, loss_term) = (self.as_sender(), self.losses.latest());
         Letter {
             from: self.config.replica as u8,
@@ -46,6 +48,7 @@ impl Replica {
             nonce,
             clock,
             loss_term,
+            watermarks,
             body,
         }
     }
@@ -63,6 +66,7 @@ impl Replica {
         }
         self.time.lock().hear(letter.from.into(), letter.clock);
         self.losses.find(letter.loss_term);
+        self.wal.hear(letter.watermarks);
         Ok(letter.body)
     }
 

@@ -12,6 +12,7 @@ use crate::Config;
 use crate::entry::{Ballot, Position, count_through};
 use crate::history::Lineage;
 use crate::time::SavedTime;
+use crate::watermarks::Watermarks;
 
 /// Bounds what a trim has to copy, and what a start reads at once.
 const SEGMENT_BYTES: u64 = 32 << 20;
@@ -26,6 +27,8 @@ pub struct Files {
     pub lineage: Lineage,
     /// They are not the files that the last replica to catch up in them wrote.
     pub is_copy: bool,
+    pub generation: u64,
+    pub watermarks: Watermarks,
     pub time: Option<SavedTime>,
     pub ballot: Ballot,
     pub trimmed: Option<Position>,
@@ -63,6 +66,8 @@ impl Files {
             stamp: config.is_alone().then_some(0),
             lineage: Lineage::default(),
             is_copy: false,
+            generation: 0,
+            watermarks: Watermarks::default(),
             time: None,
             ballot: Ballot::spent(0),
             trimmed: None,
@@ -114,8 +119,10 @@ impl Files {
         }
         let places = self.segments.last_mut().expect("a segment was just made").append(records)?;
         for record in records {
-            if let Record::Ballot(ballot) = record {
-                self.ballot = *ballot;
+            match record {
+                Record::Ballot(ballot) => self.ballot = *ballot,
+                Record::Watermarks(watermarks) => self.watermarks = *watermarks,
+                Record::Entry(_) | Record::Truncate(_) => {}
             }
         }
         Ok(places)
@@ -226,6 +233,8 @@ impl Files {
             time: self.time.clone(),
             lineage: self.lineage.clone(),
             original: if self.is_copy { Original::Elsewhere } else { original },
+            generation: self.generation,
+            watermarks: self.watermarks,
         };
         file.append(&format::index_file(&index))?;
         file.sync()?;

@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use crate::entry::{Ballot, Entry, Position};
 use crate::history::{History, Lineage};
 use crate::time::SavedTime;
+use crate::watermarks::Watermarks;
 
 pub const VERSION: u32 = 3;
 pub const HEADER_BYTES: usize = 16;
@@ -42,6 +43,7 @@ pub enum Record {
     Entry(Entry),
     /// The entries from this index on are void.
     Truncate(u64),
+    Watermarks(Watermarks),
 }
 
 /// The one frame of the index file, which says what else should be there.
@@ -58,6 +60,10 @@ pub struct Index {
     pub time: Option<SavedTime>,
     pub lineage: Lineage,
     pub original: Original,
+    /// That of this replica's own watermark.
+    pub generation: u64,
+    /// A segment may hold higher ones.
+    pub watermarks: Watermarks,
 }
 
 /// How to tell the files that a replica wrote from a copy of them, which may be old.
@@ -127,7 +133,19 @@ pub fn read_index(file: &[u8]) -> Option<Index> {
         _ => return Some(read_frame(&file[HEADER_BYTES..], 0)?.body),
     };
     let (lineage, original) = (Lineage::of(History::default()), Original::Unknown);
-    Some(Index { owner, ballot, trimmed, segments, stamp, time, lineage, original })
+    let (generation, watermarks) = Default::default();
+    Some(Index {
+        owner,
+        ballot,
+        trimmed,
+        segments,
+        stamp,
+        time,
+        lineage,
+        original,
+        generation,
+        watermarks,
+    })
 }
 
 pub fn empty_segment(salt: u64, history: Option<History>) -> Vec<u8> {

@@ -36,6 +36,7 @@ use crate::entry::{Ballot, Entry, Position, count_through};
 use crate::history::{History, Lineage, Offer};
 use crate::time::SavedTime;
 use crate::timing::DISK_STALL;
+use crate::watermarks::{Watermark, Watermarks};
 use crate::{Config, OpenError};
 
 pub struct Wal {
@@ -54,8 +55,10 @@ pub struct Progress {
     pub damaged: bool,
     /// The files bear this replica's stamp: they are not empty, being filled, or another's copy.
     pub is_own: bool,
-    /// The files are a copy, of any age, and have not caught up since.
+    /// The files are a copy, of any age, or have gone back. They have not caught up since.
     pub is_copy: bool,
+    /// The highest that these files can have announced.
+    pub watermark: Watermark,
     /// It may not be synced yet, but will be before any later change.
     pub history: Option<History>,
     /// A stranger keeps the replica's gate shut, so the files are left as they are.
@@ -77,6 +80,9 @@ struct State {
     is_copy: bool,
     lineage: Lineage,
     is_kept_out: bool,
+    replica: usize,
+    generation: u64,
+    watermarks: Watermarks,
 }
 
 enum Change {
@@ -90,6 +96,11 @@ enum Change {
     Lineage {
         lineage: Lineage,
         is_copy: bool,
+    },
+    /// Reaches the disk with the next index.
+    Generation {
+        generation: u64,
+        is_outdated: bool,
     },
     Claim,
     SetAside,
@@ -126,6 +137,9 @@ impl Wal {
             is_copy: files.is_copy,
             lineage: files.lineage.clone(),
             is_kept_out: false,
+            replica: config.replica,
+            generation: files.generation,
+            watermarks: files.watermarks,
         };
         let wal = Arc::new(Self {
             threads: host.threads.clone(),
@@ -258,6 +272,9 @@ impl Wal {
         self.change(|state| {
             let is_allowed = allows(&state.lineage);
             if is_allowed {
+                if state.lineage.history.is_some() {
+                    state.renew();
+                }
                 // Whatever they were copied from, these are the first files of this history. But a
                 // log leaves the common name unasked, which vouches for nothing.
                 state.is_copy &= state.lineage.history.is_some_and(History::is_common);
@@ -266,6 +283,39 @@ impl Wal {
             }
             is_allowed
         })
+    }
+
+    pub fn watermarks(&self) -> Watermarks {
+        self.state.lock().watermarks
+    }
+
+    /// The watermarks for a message, given how many entries are known to be `committed`.
+    pub fn announce(&self, committed: u64) -> Watermarks {
+        let state = &mut *self.state.lock();
+        if state.is_own && !state.is_copy {
+            let entries = committed.min(count_through(state.slots.synced()));
+            let own = Watermark { generation: state.generation, entries };
+            state.watermarks.raise(state.replica, own);
+        }
+        state.watermarks
+    }
+
+    /// Takes in a message's watermarks. A new generation is saved at once, and the rest with the
+    /// next write.
+    pub fn hear(&self, watermarks: Watermarks) {
+        self.change(|state| {
+            let before = state.watermarks.generations();
+            state.watermarks.merge(watermarks);
+            state.queue.extend((state.watermarks.generations() != before).then_some(Change::Pin));
+        });
+    }
+
+    /// Begins a generation after all that this replica is known to have had.
+    pub fn renew(&self) {
+        self.change(|state| {
+            state.renew();
+            state.queue.push_back(Change::Pin);
+        });
     }
 
     /// Notes the agreed time for the next start. It reaches the disk before any later entry.
@@ -367,7 +417,8 @@ impl Wal {
             last: slots.last(),
             damaged,
             is_own: state.is_own,
-            is_copy: state.is_copy,
+            is_copy: state.is_copy || state.is_outdated(),
+            watermark: state.watermark(),
             history: state.lineage.history,
             is_kept_out: state.is_kept_out,
         };
@@ -387,6 +438,23 @@ impl Progress {
 }
 
 impl State {
+    fn watermark(&self) -> Watermark {
+        Watermark { generation: self.generation, entries: count_through(self.slots.last()) }
+    }
+
+    fn is_outdated(&self) -> bool {
+        self.watermark() < self.watermarks.0[self.replica]
+    }
+
+    /// Files that had gone back count as a copy from here on, since nothing else would show it.
+    fn renew(&mut self) {
+        let (is_outdated, known) = (self.is_outdated(), self.watermarks.0[self.replica]);
+        let generation = self.generation.max(known.generation).saturating_add(1);
+        (self.generation, self.is_copy) = (generation, self.is_copy || is_outdated);
+        self.watermarks.raise(self.replica, Watermark { generation, entries: 0 });
+        self.queue.push_back(Change::Generation { generation, is_outdated });
+    }
+
     fn save_lineage(&mut self) {
         let (lineage, is_copy) = (self.lineage.clone(), self.is_copy);
         self.queue.push_back(Change::Lineage { lineage, is_copy });

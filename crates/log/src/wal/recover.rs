@@ -105,6 +105,7 @@ impl Files {
     fn read_all(&mut self) -> Result<Slots, OpenError> {
         let Some(index) = self.read_heads()? else { return Ok(Slots::new(None)) };
         (self.ballot, self.trimmed, self.time) = (index.ballot, index.trimmed, index.time);
+        (self.generation, self.watermarks) = (index.generation, index.watermarks);
         let mut entries = BTreeMap::new();
         for (rank, (number, size)) in index.segments.iter().enumerate() {
             self.read_segment(*number, *size, rank + 1 == index.segments.len(), &mut entries)?;
@@ -175,6 +176,7 @@ impl Files {
             match record {
                 Record::Ballot(ballot) => self.ballot = ballot,
                 Record::Truncate(index) => drop(entries.split_off(&index)),
+                Record::Watermarks(watermarks) => self.watermarks.merge(watermarks),
                 Record::Entry(entry) => {
                     if let (Some(saved), Some(content)) = (&mut self.time, &entry.content) {
                         saved.reach(content.time);
@@ -203,6 +205,7 @@ impl Files {
         let is_torn = tail.len() < 8 || format::body_length(tail).is_some();
         if !is_torn {
             (self.segments, self.trimmed, self.index) = (Vec::new(), None, IndexState::Unwritten);
+            self.watermarks = <_>::default();
         }
         Ok(!is_torn)
     }

@@ -8,6 +8,7 @@ use guildhall_host::Disk;
 use super::format::{self, INDEX_NAME, Index, Original, Owner};
 use crate::entry::{Ballot, Mark, Position};
 use crate::history::{History, Lineage};
+use crate::watermarks::Watermarks;
 
 /// Writes a new log, the same for each of 1 or 3 `replicas`, and returns the mark with which to
 /// checkpoint the machine. The state counts as trimmed entries, so a replica with an empty disk
@@ -26,6 +27,8 @@ pub fn seed(disk: &dyn Disk, directory: &Path, replicas: usize, time: u32) -> io
         time: None,
         lineage: Lineage::of(History::default()),
         original: Original::Unknown,
+        generation: 0,
+        watermarks: Watermarks::default(),
     };
     disk.create_dir(directory)?;
     let file = disk.create(&directory.join(INDEX_NAME))?;

@@ -91,7 +91,7 @@ impl Segment {
 
     /// Writes `records` with one sync, and says where each went.
     pub fn append(&mut self, records: &[Record]) -> io::Result<Vec<Place>> {
-        let weight = |record: &Record| if let Record::Entry(e) = record { e.weight() } else { 32 };
+        let weight = |record: &Record| if let Record::Entry(e) = record { e.weight() } else { 64 };
         let mut buffer = Vec::with_capacity(records.iter().map(weight).sum());
         let mut next = self.with_tail()?;
         let places = records.iter().map(|record| next.push(&mut buffer, record)).collect();

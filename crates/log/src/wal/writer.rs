@@ -34,10 +34,10 @@ pub async fn run(wal: Arc<Wal>, files: Files, alone: bool) {
             Some(Change::Then(callback)) => callback(),
             Some(Change::Roll) => writer.persist(Files::roll).await,
             Some(Change::Trim) => writer.trim(alone).await,
-            Some(Change::Pin) => writer.persist(Files::pin).await,
+            Some(Change::Pin) => writer.pin().await,
             Some(Change::Time(time)) => {
                 writer.files.lock().time = Some(time);
-                writer.persist(Files::pin).await;
+                writer.pin().await;
             }
             Some(Change::Lineage { lineage, is_copy }) => {
                 {
@@ -45,7 +45,12 @@ pub async fn run(wal: Arc<Wal>, files: Files, alone: bool) {
                     files.lineage = lineage;
                     files.is_copy &= is_copy;
                 }
-                writer.persist(Files::pin).await;
+                writer.pin().await;
+            }
+            Some(Change::Generation { generation, is_outdated }) => {
+                let mut files = writer.files.lock();
+                files.generation = generation;
+                files.is_copy |= is_outdated;
             }
             Some(Change::Claim) => writer.persist(Files::claim).await,
             Some(Change::SetAside) => writer.persist(Files::set_aside).await,
@@ -83,6 +88,10 @@ impl Writer {
                 }
             }
         }
+        let watermarks = self.wal.watermarks();
+        if watermarks != self.files.lock().watermarks {
+            records.push(Record::Watermarks(watermarks));
+        }
         let places = self.persist(move |files| files.append(&records)).await;
         self.wal.change(|state| {
             for (ticket, place) in tickets.into_iter().zip(places) {
@@ -90,6 +99,12 @@ impl Writer {
             }
         });
         callbacks.into_iter().for_each(|callback| callback());
+    }
+
+    async fn pin(&self) {
+        let watermarks = self.wal.watermarks();
+        self.files.lock().watermarks = watermarks;
+        self.persist(Files::pin).await;
     }
 
     async fn trim(&self, alone: bool) {

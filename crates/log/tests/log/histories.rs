@@ -10,7 +10,7 @@ use crate::cluster::{Cluster, ms, seconds, until};
 use crate::ledger::{self, CHECKPOINT};
 
 /// A log with some commands, and a checkpoint if the seed is odd.
-async fn used(seed: u64) -> Arc<Cluster> {
+pub async fn used(seed: u64) -> Arc<Cluster> {
     let cluster = Cluster::running(seed).await;
     cluster.set_checkpoint_every([1000, 3][seed as usize % 2]);
     cluster.write(0, 5).await;
@@ -18,19 +18,19 @@ async fn used(seed: u64) -> Arc<Cluster> {
     cluster
 }
 
-fn image(cluster: &Cluster, replica: usize) -> Image {
+pub fn image(cluster: &Cluster, replica: usize) -> Image {
     cluster.node(replica).disk().image()
 }
 
 /// Stops a replica, and takes its disk.
-fn take(cluster: &Cluster, replica: usize) -> Image {
+pub fn take(cluster: &Cluster, replica: usize) -> Image {
     cluster.kill(replica);
     let image = image(cluster, replica);
     cluster.node(replica).disk().wipe();
     image
 }
 
-async fn start_on(cluster: &Cluster, replica: usize, image: &Image) {
+pub async fn start_on(cluster: &Cluster, replica: usize, image: &Image) {
     cluster.kill(replica);
     cluster.node(replica).disk().restore(image);
     cluster.start(replica).await;
@@ -285,7 +285,7 @@ fn a_name_is_agreed_through_power_cuts_and_a_lost_disk_at_any_moment() {
     }
 }
 
-async fn assert_shut_on_copies(cluster: &Cluster, replicas: &[usize]) {
+pub async fn assert_shut_on_copies(cluster: &Cluster, replicas: &[usize]) {
     sleep(seconds(20)).await;
     for replica in cluster.replicas() {
         assert_eq!(cluster.status(replica).phase, Phase::Copies { replicas: replicas.into() });

@@ -15,6 +15,7 @@ mod losses;
 mod power_cuts;
 mod read_errors;
 mod refills;
+mod rollbacks;
 mod service;
 mod starts;
 mod time;
