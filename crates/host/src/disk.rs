@@ -75,6 +75,17 @@ pub trait File: Send + Sync + 'static {
     fn sync(&self) -> io::Result<()>;
     /// Which file this is.
     fn id(&self) -> io::Result<FileId>;
+    /// What else may show that it is a copy, or has one.
+    fn stat(&self) -> io::Result<FileStat>;
+}
+
+/// What the file system says of a file just now.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FileStat {
+    /// Whether it has more than one name.
+    pub is_linked: bool,
+    /// When its contents last changed, since the Unix epoch. A copy may bear its original's time.
+    pub modified: Option<Duration>,
 }
 
 /// Tells a file from its copies. It outlasts a rename, a power cut and a move of the disk to another
@@ -191,6 +202,12 @@ impl File for fs::File {
         let metadata = self.metadata()?;
         let born = metadata.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok());
         Ok(FileId { inode: metadata.ino(), born })
+    }
+
+    fn stat(&self) -> io::Result<FileStat> {
+        let metadata = self.metadata()?;
+        let modified = metadata.modified()?.duration_since(UNIX_EPOCH).ok();
+        Ok(FileStat { is_linked: metadata.nlink() > 1, modified })
     }
 }
 

@@ -17,7 +17,7 @@ mod threads;
 use std::sync::Arc;
 
 pub use aside::{erase_set_aside, set_aside};
-pub use disk::{Disk, File, FileId, FreeSpace, SystemDisk, is_device_error};
+pub use disk::{Disk, File, FileId, FileStat, FreeSpace, SystemDisk, is_device_error};
 pub use frames::Frames;
 pub use locked::LockedDisk;
 pub use memory::system_memory_bytes;

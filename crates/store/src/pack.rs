@@ -275,6 +275,10 @@ mod tests {
             Err(ErrorKind::Unsupported.into())
         }
 
+        fn stat(&self) -> io::Result<guildhall_host::FileStat> {
+            Err(ErrorKind::Unsupported.into())
+        }
+
         fn read_at(&self, _: u64, buffer: &mut [u8]) -> io::Result<()> {
             buffer.copy_from_slice(&self.bytes);
             self.errors.lock().pop().map_or(Ok(()), |code| Err(io::Error::from_raw_os_error(code)))

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use guildhall_host::{Disk, File, FileId, FreeSpace};
+use guildhall_host::{Disk, File, FileId, FileStat, FreeSpace};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::SeededRandom;
@@ -378,5 +378,9 @@ impl File for Handle {
 
     fn id(&self) -> io::Result<FileId> {
         self.mount.state().map(|_| FileId { inode: self.inode.lock().inode, born: None })
+    }
+
+    fn stat(&self) -> io::Result<FileStat> {
+        self.mount.state().map(|_| FileStat::default())
     }
 }

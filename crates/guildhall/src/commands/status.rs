@@ -190,8 +190,8 @@ fn describe_differences(logs: &[guildhall_log::Status]) -> Vec<String> {
 
 fn describe_copies(log: &guildhall_log::Status) -> Option<String> {
     matches!(log.phase, Phase::Copies { .. }).then(|| {
-        "  COPIES NOT CONFIRMED: a copy may lack later commits. If the originals exist, start on those. \
-         If none of those replicas has run since it was copied, run `guildhall server confirm-copies`. \
+        "  COPIES NOT CONFIRMED: a copy or an earlier state of a disk may lack later commits. If the latest \
+         files exist, start on those. If none of those replicas has run since, run `guildhall server confirm-copies`. \
          Otherwise keep the newest directory and move the other two aside, which holds the groups."
             .into()
     })

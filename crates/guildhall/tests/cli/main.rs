@@ -8,6 +8,7 @@ mod governance;
 mod members;
 mod moves;
 mod offline;
+mod old_files;
 mod open_files;
 mod operating;
 mod operator_port;

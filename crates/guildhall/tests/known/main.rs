@@ -3,10 +3,10 @@
 #[allow(dead_code)]
 #[path = "../cli/fixture.rs"]
 mod fixture;
+#[allow(dead_code)]
 #[path = "../cli/released/servers.rs"]
 mod servers;
 
 mod dead_connections;
-mod old_files;
 mod stale_lines;
 mod unread_logs;

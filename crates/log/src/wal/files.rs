@@ -1,13 +1,14 @@
 //! Changes to the log's files. Every call blocks, and after a failure is repeated until it works.
 
 use std::io::{self, ErrorKind};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use guildhall_host::{Disk, File, Host, Random, erase_set_aside, set_aside};
 
 use super::format::{self, INDEX_NAME, Index, Original, Owner, Record};
 use super::segment::{Copied, Place, Segment};
+use super::tally::{self, Tally};
 use crate::Config;
 use crate::entry::{Ballot, Position, count_through};
 use crate::history::Lineage;
@@ -27,6 +28,7 @@ pub struct Files {
     pub lineage: Lineage,
     /// They are not the files that the last replica to catch up in them wrote.
     pub is_copy: bool,
+    pub tally: Option<Tally>,
     pub generation: u64,
     pub watermarks: Watermarks,
     pub time: Option<SavedTime>,
@@ -39,6 +41,8 @@ pub struct Files {
     pub index: IndexState,
     /// A finished segment that a failed call has yet to enter in the index, with its records.
     prepared: Option<(Segment, Vec<Place>)>,
+    /// An index with a second name, which is to be marked once it has been replaced.
+    linked: Option<Arc<dyn File>>,
 }
 
 /// The new places of the entries that a trim had to move, or why it could not read them.
@@ -66,6 +70,7 @@ impl Files {
             stamp: config.is_alone().then_some(0),
             lineage: Lineage::default(),
             is_copy: false,
+            tally: None,
             generation: 0,
             watermarks: Watermarks::default(),
             time: None,
@@ -75,6 +80,7 @@ impl Files {
             next_number: 0,
             index: IndexState::Unwritten,
             prepared: None,
+            linked: None,
         }
     }
 
@@ -118,6 +124,9 @@ impl Files {
             self.roll()?;
         }
         let places = self.segments.last_mut().expect("a segment was just made").append(records)?;
+        if let Some(tally) = &mut self.tally {
+            tally.advance(&*self.disk, &self.directory);
+        }
         for record in records {
             match record {
                 Record::Ballot(ballot) => self.ballot = *ballot,
@@ -182,7 +191,9 @@ impl Files {
 
     /// Renames every file of the log, and begins again with none. A crash leaves it damaged or empty.
     pub fn set_aside(&mut self) -> io::Result<()> {
-        let is_ours = |name: &str| name == INDEX_NAME || format::segment_number(name).is_some();
+        let is_ours = |name: &str| {
+            name == INDEX_NAME || format::segment_number(name).or(tally::count_in(name)).is_some()
+        };
         set_aside(&*self.disk, &self.directory, is_ours)?;
         (self.segments, self.stamp, self.index) = (Vec::new(), None, IndexState::Unwritten);
         Ok(())
@@ -222,6 +233,10 @@ impl Files {
     fn adopt(&mut self, segments: Vec<Segment>, trimmed: Option<Position>) -> io::Result<()> {
         let draft = format!("{INDEX_NAME}.new");
         let file = self.create(&draft)?;
+        // Another tally is the sign of a copy, and must stay for as long as the files are one.
+        if self.owner.replicas > 1 && !self.is_copy {
+            self.tally = Some(Tally::keep_one(&*self.disk, &self.directory, self.tally)?);
+        }
         let last_segment = segments.last().map(|last| last.file.id()).transpose()?;
         let original = Original::Is { index: file.id()?, last_segment };
         let index = Index {
@@ -233,15 +248,31 @@ impl Files {
             time: self.time.clone(),
             lineage: self.lineage.clone(),
             original: if self.is_copy { Original::Elsewhere } else { original },
+            tally: self.tally.map(|tally| tally.id),
             generation: self.generation,
             watermarks: self.watermarks,
         };
         file.append(&format::index_file(&index))?;
         file.sync()?;
-        self.disk.rename(&self.directory.join(draft), &self.directory.join(INDEX_NAME))?;
-        self.disk.sync_dir(&self.directory)?;
+        self.replace_index(&self.directory.join(draft))?;
         (self.segments, self.trimmed, self.prepared) = (segments, trimmed, None);
         self.index = IndexState::Current;
+        Ok(())
+    }
+
+    /// Hard links to the log's files keep up with it only until the index is replaced, so the one
+    /// that they are left with is marked. To mark it first would make a copy of a crash.
+    fn replace_index(&mut self, draft: &Path) -> io::Result<()> {
+        let path = self.directory.join(INDEX_NAME);
+        let is_linked = |old: &Arc<dyn File>| old.stat().is_ok_and(|stat| stat.is_linked);
+        self.linked = self.linked.take().or_else(|| self.disk.open(&path).ok().filter(is_linked));
+        self.disk.rename(draft, &path)?;
+        self.disk.sync_dir(&self.directory)?;
+        if let Some(old) = self.linked.take()
+            && let Err(error) = old.append(format::REPLACED).and_then(|()| old.sync())
+        {
+            tracing::warn!(%error, "cannot mark a hard link to the log's index as outdated");
+        }
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! header  = "guildwal" version:u32 crc:u32
-//! index   = header frame(Index)
+//! index   = header frame(Index) "replaced"?
 //! segment = header frame(salt:u64 history) (frame(Record) | sync_mark)*
 //! frame   = length:u32 crc(length):u32 body crc(body):u32 0xA5
 //! sync_mark = salt:u64 offset:u64
@@ -33,6 +33,8 @@ pub const HEADER_BYTES: usize = 16;
 pub const SEGMENT_START_BYTES_MAX: usize = 64;
 pub const SYNC_MARK_BYTES: usize = 16;
 pub const INDEX_NAME: &str = "wal.index";
+/// Appended to an index that has been replaced, and lives on as a hard link.
+pub const REPLACED: &[u8] = b"replaced";
 const MAGIC: &[u8; 8] = b"guildwal";
 const FRAME_END: u8 = 0xA5;
 
@@ -60,6 +62,8 @@ pub struct Index {
     pub time: Option<SavedTime>,
     pub lineage: Lineage,
     pub original: Original,
+    /// The only one that there should be.
+    pub tally: Option<FileId>,
     /// That of this replica's own watermark.
     pub generation: u64,
     /// A segment may hold higher ones.
@@ -74,7 +78,7 @@ pub enum Original {
     /// Each index is a new file, and so is each copy of one. A tool that copies only what differs may
     /// leave the index in place, and put back a shorter last segment.
     Is { index: FileId, last_segment: Option<FileId> },
-    /// They were found to be a copy, and have not caught up since.
+    /// They were found to be a copy and have not caught up since, or a later index replaced this one.
     Elsewhere,
 }
 
@@ -92,6 +96,8 @@ pub struct SegmentStart {
 type IndexFormat1 = (Owner, Ballot, Option<Position>, Vec<(u64, u64)>);
 /// Those that format 2 has.
 type IndexFormat2 = (IndexFormat1, Option<u8>, Option<SavedTime>);
+/// Those that format 3 must have.
+type IndexStart = (IndexFormat2, Lineage, Original);
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Owner {
@@ -127,25 +133,39 @@ pub fn index_file(index: &Index) -> Vec<u8> {
 }
 
 pub fn read_index(file: &[u8]) -> Option<Index> {
-    let ((owner, ballot, trimmed, segments), stamp, time): IndexFormat2 = match version(file)? {
-        1 => (read_frame(&file[HEADER_BYTES..], 0)?.body, None, None),
-        2 => read_frame(&file[HEADER_BYTES..], 0)?.body,
-        _ => return Some(read_frame(&file[HEADER_BYTES..], 0)?.body),
+    let (version, rest) = (version(file)?, &file[HEADER_BYTES..]);
+    let unnamed = |old| Index::of((old, Lineage::of(History::default()), Original::Unknown));
+    let mut index = match version {
+        1 => unnamed((read_frame(rest, 0)?.body, None, None)),
+        2 => unnamed(read_frame(rest, 0)?.body),
+        _ => match read_frame(rest, 0) {
+            Some(frame) => frame.body,
+            None => Index::of(read_frame(rest, 0)?.body),
+        },
     };
-    let (lineage, original) = (Lineage::of(History::default()), Original::Unknown);
-    let (generation, watermarks) = Default::default();
-    Some(Index {
-        owner,
-        ballot,
-        trimmed,
-        segments,
-        stamp,
-        time,
-        lineage,
-        original,
-        generation,
-        watermarks,
-    })
+    if file.ends_with(REPLACED) {
+        index.original = Original::Elsewhere;
+    }
+    Some(index)
+}
+
+impl Index {
+    fn of((old, lineage, original): IndexStart) -> Self {
+        let ((owner, ballot, trimmed, segments), stamp, time) = old;
+        Self {
+            owner,
+            ballot,
+            trimmed,
+            segments,
+            stamp,
+            time,
+            lineage,
+            original,
+            tally: None,
+            generation: 0,
+            watermarks: Watermarks::default(),
+        }
+    }
 }
 
 pub fn empty_segment(salt: u64, history: Option<History>) -> Vec<u8> {

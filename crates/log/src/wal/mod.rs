@@ -4,12 +4,14 @@
 //! writer takes the changes to disk in order. It repeats a failed write until it works, so Raft
 //! sees a full disk only as a slow one, and nothing behind that write is reported as synced.
 
+mod copies;
 mod files;
 mod format;
 mod recover;
 mod seed;
 mod segment;
 mod slots;
+mod tally;
 mod unopened;
 mod writer;
 

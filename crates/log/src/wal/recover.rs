@@ -1,15 +1,13 @@
 //! Reads the log's files at a start, and changes nothing.
 
 use std::collections::BTreeMap;
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::sync::Arc;
 
 use guildhall_host::File;
 
 use super::files::{Files, IndexState};
-use super::format::{
-    self, HEADER_BYTES, INDEX_NAME, Index, Original, Record, SEGMENT_START_BYTES_MAX,
-};
+use super::format::{self, HEADER_BYTES, INDEX_NAME, Index, Record, SEGMENT_START_BYTES_MAX};
 use super::segment::Segment;
 use super::slots::{Slot, Slots};
 use crate::OpenError;
@@ -104,16 +102,18 @@ impl Files {
 
     fn read_all(&mut self) -> Result<Slots, OpenError> {
         let Some(index) = self.read_heads()? else { return Ok(Slots::new(None)) };
-        (self.ballot, self.trimmed, self.time) = (index.ballot, index.trimmed, index.time);
+        (self.ballot, self.trimmed, self.time) = (index.ballot, index.trimmed, index.time.clone());
         (self.generation, self.watermarks) = (index.generation, index.watermarks);
         let mut entries = BTreeMap::new();
         for (rank, (number, size)) in index.segments.iter().enumerate() {
             self.read_segment(*number, *size, rank + 1 == index.segments.len(), &mut entries)?;
         }
-        let unreadable = |source| OpenError::Unreadable { path: self.directory.clone(), source };
+        let path = self.directory.clone();
+        let unreadable = |source| OpenError::Unreadable { path, source };
         // A log that is alone has no other way to be restored.
-        self.is_copy =
-            self.owner.replicas > 1 && self.are_copies(index.original).map_err(unreadable)?;
+        if self.owner.replicas > 1 {
+            self.examine(&index).map_err(unreadable)?;
+        }
         #[cfg(feature = "planted")]
         if self.is_dropped_at_hole()? {
             return Ok(Slots::new(None));
@@ -147,16 +147,6 @@ impl Files {
             };
         self.lineage = index.lineage.clone();
         Ok(index)
-    }
-
-    /// Whether the files that were read are other than those that `original` names.
-    fn are_copies(&self, original: Original) -> io::Result<bool> {
-        let Original::Is { index, last_segment } = original else {
-            return Ok(original == Original::Elsewhere);
-        };
-        let found = self.segments.last().map(|last| last.file.id()).transpose()?;
-        Ok(!index.is_same(self.disk.open(&self.directory.join(INDEX_NAME))?.id()?)
-            || last_segment.zip(found).is_some_and(|(named, found)| !named.is_same(found)))
     }
 
     fn read_segment(

@@ -27,6 +27,7 @@ pub fn seed(disk: &dyn Disk, directory: &Path, replicas: usize, time: u32) -> io
         time: None,
         lineage: Lineage::of(History::default()),
         original: Original::Unknown,
+        tally: None,
         generation: 0,
         watermarks: Watermarks::default(),
     };

@@ -25,7 +25,7 @@ async fn used(replicas: usize) -> (std::sync::Arc<Cluster>, Image) {
 }
 
 fn log_files(image: &Image) -> Vec<PathBuf> {
-    image.files.keys().filter(|path| path.starts_with("/log")).cloned().collect()
+    image.contents().map(|(path, _)| path.clone()).filter(|path| path.starts_with("/log")).collect()
 }
 
 /// Each way to damage `image`, at every `step`th bit.

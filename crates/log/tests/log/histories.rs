@@ -346,7 +346,7 @@ fn segments_that_are_put_back_beside_an_unchanged_index_are_copies_too() {
         for (replica, copy) in copies.iter().enumerate() {
             cluster.kill(replica);
             let (now, disk) = (image(&cluster, replica), cluster.node(replica).disk().mount());
-            for (path, bytes) in copy.files.iter().filter(|(path, it)| now.files[*path] != **it) {
+            for (path, bytes) in copy.contents().filter(|(path, it)| now.files[*path] != **it) {
                 assert!(!path.ends_with("wal.index"));
                 disk.remove(path).and_then(|()| disk.create(path)?.append(bytes)).unwrap();
             }

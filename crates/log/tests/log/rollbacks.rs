@@ -75,6 +75,40 @@ fn volumes_that_return_after_their_replicas_were_refilled_are_no_originals() {
 }
 
 #[test]
+fn files_that_are_overwritten_in_place_with_a_snapshot_are_copies() {
+    for (seed, deletes) in (0..4).flat_map(|seed| [(seed, false), (seed, true)]) {
+        run(async {
+            let cluster = used(2 * seed).await;
+            let snapshots = [0, 1, 2].map(|replica| image(&cluster, replica));
+            cluster.write(0, 1).await;
+            sleep(ms(20)).await;
+            cluster.replicas().for_each(|replica| cluster.kill(replica));
+            for (replica, snapshot) in snapshots.iter().enumerate() {
+                let disk = cluster.node(replica).disk().mount();
+                for path in image(&cluster, replica).files.keys().filter(|_| deletes) {
+                    if !snapshot.files.contains_key(path) {
+                        disk.remove(path).unwrap();
+                    }
+                }
+                for (path, bytes) in &snapshot.files {
+                    let file = disk.open(path).or_else(|_| disk.create(path)).unwrap();
+                    file.truncate(0).and_then(|()| file.append(bytes)).unwrap();
+                }
+            }
+            for _ in 0..2 {
+                cluster.start_all().await;
+                assert_shut_on_copies(&cluster, &[0, 1, 2]).await;
+            }
+            cluster.log(0).confirm_copies();
+            cluster.record.lock().forget_after(5);
+            cluster.check().await;
+            restart_on(&cluster, &[]).await;
+            cluster.check().await;
+        });
+    }
+}
+
+#[test]
 fn snapshots_need_no_word_one_at_a_time_and_are_served_together_on_one() {
     for seed in 0..12 {
         run(async {

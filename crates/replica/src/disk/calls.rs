@@ -5,7 +5,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use guildhall_host::{Disk, File, FileId, FreeSpace};
+use guildhall_host::{Disk, File, FileId, FileStat, FreeSpace};
 use parking_lot::Mutex;
 
 /// The calls that a store has under way at its disk, and the number of the next.
@@ -103,5 +103,9 @@ impl File for Watched<dyn File> {
 
     fn id(&self) -> io::Result<FileId> {
         self.1.during(|| self.0.id())
+    }
+
+    fn stat(&self) -> io::Result<FileStat> {
+        self.1.during(|| self.0.stat())
     }
 }

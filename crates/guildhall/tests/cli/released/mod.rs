@@ -1,6 +1,6 @@
 //! What each release wrote opens whole. `fixtures/README.md` says what it holds.
 
-mod servers;
+pub mod servers;
 
 use std::fs;
 use std::time::SystemTime;

@@ -14,15 +14,20 @@ const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
 const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Unpacks the fixture into `directory`, and returns once ember, frost and hearth serve their old
-/// data on free ports.
+/// data on free ports. The files are copies, so that takes the operator's word.
 pub fn start(program: &Path, format: &str, directory: &Path) -> [LocalServer; 3] {
     unpack(format, directory);
     let mut servers = ["ember", "frost", "hearth"].map(|name| adopt(program, directory, name));
     servers.iter_mut().for_each(|server| server.start_all().unwrap());
     let began = Instant::now();
-    while !servers.iter_mut().all(|server| server.is_ready().unwrap()) {
-        assert!(began.elapsed() < PATIENCE, "the fixture's servers never served");
-        std::thread::sleep(Duration::from_millis(20));
+    for server in &mut servers {
+        let mut confirm = Command::new(program);
+        confirm.args(["server", "confirm-copies", "--config"]).arg(server.config_file());
+        while !server.is_ready().unwrap() {
+            assert!(began.elapsed() < PATIENCE, "the fixture's servers never served");
+            confirm.output().unwrap();
+            std::thread::sleep(Duration::from_millis(20));
+        }
     }
     servers
 }
@@ -33,7 +38,7 @@ pub fn unpack(format: &str, directory: &Path) {
 }
 
 /// A server with the fixture's key, data and config file, in which only the addresses are new.
-fn adopt(program: &Path, directory: &Path, name: &str) -> LocalServer {
+pub fn adopt(program: &Path, directory: &Path, name: &str) -> LocalServer {
     let (old, new) = (directory.join("servers").join(name), directory.join(name));
     let config = Config::load(&old.join(FILE_NAME)).unwrap();
     let mut server = LocalServer::create(program, directory, name, config.replicas.len()).unwrap();
