@@ -2,7 +2,8 @@
 //!
 //! It moves up to the second that two clocks have reached, unless that is a leap far beyond the
 //! time that has really passed. Then it runs on as it was, until the clocks come back or the
-//! operator confirms them. It never falls: when it is a little ahead of the clocks, it runs slower.
+//! operator confirms them. After all replicas were stopped it goes no further than the third clock,
+//! unless that is known to be wrong. It never falls: when it is a little ahead of the clocks, it runs slower.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -142,7 +143,7 @@ impl AgreedTime {
         self.raise(Duration::ZERO);
         self.excess = Duration::ZERO;
         if let Some(bounds) = self.bounds(wall) {
-            self.correct(bounds);
+            self.correct(self.with_dissent(wall, bounds));
         }
         seconds(self.time)
     }
@@ -185,6 +186,16 @@ impl AgreedTime {
 
     fn bounds(&self, wall: Duration) -> Option<Bounds> {
         self.clocks.bounds(wall).filter(|_| self.has_heard_both || self.basis == Basis::Running)
+    }
+
+    /// After a stop, two clocks that are ahead look just like an outage and one that is behind. Only
+    /// a clock that is before the time already reached is surely wrong, and a purge cannot be undone.
+    fn with_dissent(&self, wall: Duration, bounds: Bounds) -> Bounds {
+        let dissent = self.clocks.earliest_from(wall, self.time.saturating_sub(LEAP_MAX));
+        match dissent.filter(|clock| *clock + LEAP_MAX < bounds.earliest) {
+            Some(earliest) if self.basis == Basis::Saved => Bounds { earliest, ..bounds },
+            _ => bounds,
+        }
     }
 
     /// Lets the time that has really passed pass, and makes the time at least `floor`.

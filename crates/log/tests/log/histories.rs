@@ -211,7 +211,7 @@ fn a_damaged_log_is_not_given_up_on_the_word_of_another_history() {
         run(async {
             let cluster = used(seed).await;
             let [_, _, mut only] = [0, 1, 2].map(|replica| take(&cluster, replica));
-            for (path, bytes) in &mut only.files {
+            for (path, bytes) in only.files.iter_mut().filter(|(_, bytes)| !bytes.is_empty()) {
                 bytes[20] ^= u8::from(path.to_string_lossy().ends_with(ending));
             }
             pass_terms(&cluster, 1).await;

@@ -142,6 +142,62 @@ fn a_leap_is_not_believed_after_restarts_either() {
 }
 
 #[test]
+fn two_clocks_that_start_ahead_of_the_third_are_not_believed() {
+    for (third, is_third_right) in (0..3).flat_map(|it| [(it, true), (it, false)]) {
+        run(async {
+            let (log, others) = (Timed::new(3).await, [(third + 1) % 3, (third + 2) % 3]);
+            for _ in 0..2 {
+                for replica in log.cluster.replicas() {
+                    log.cluster.node(replica).power_loss();
+                    let offset = if replica == third { DAY } else { 6 * DAY };
+                    log.cluster.node(replica).set_clock_offset(offset);
+                }
+                log.cluster.start_all().await;
+                sleep(seconds(5)).await;
+                log.assert_time(DAY - 1..=DAY, Some(6 * DAY)).await;
+            }
+            // Its word stands while it is down.
+            log.cluster.kill(third);
+            sleep(seconds(30)).await;
+            log.cluster.start(third).await;
+            log.cluster.check().await;
+            log.assert_time(DAY - 1..=DAY, Some(6 * DAY)).await;
+
+            let (wrong, truth) =
+                if is_third_right { (&others[..], DAY) } else { (&[third][..], 6 * DAY) };
+            log.set_clocks(wrong, truth).await;
+            log.assert_time(truth - 1..=truth, None).await;
+        });
+    }
+}
+
+#[test]
+fn after_an_outage_one_clock_that_is_behind_needs_a_word_only_if_it_could_be_right() {
+    for (wrong, offset) in (0..3).flat_map(|it| [-YEAR, -HOUR, 0].map(|offset| (it, offset))) {
+        run(async {
+            let log = Timed::new(3).await;
+            for replica in log.cluster.replicas() {
+                log.cluster.node(replica).power_loss();
+                log.cluster.node(replica).set_clock_offset(if replica == wrong {
+                    offset
+                } else {
+                    DAY
+                });
+            }
+            log.cluster.start_all().await;
+            sleep(seconds(5)).await;
+            let told = log.cluster.log(1);
+            assert_eq!(told.unconfirmed_time().is_some(), offset == 0);
+            if let Some(claimed) = told.unconfirmed_time() {
+                assert!(told.confirm_time(claimed));
+                sleep(seconds(3)).await;
+            }
+            log.assert_time(DAY - 1..=DAY, None).await;
+        });
+    }
+}
+
+#[test]
 fn ordinary_outages_and_corrections_need_no_operator_even_on_an_idle_log() {
     run(async {
         let log = Timed::new(1).await;

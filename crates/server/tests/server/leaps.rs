@@ -103,3 +103,19 @@ fn a_confirmation_outlasts_a_power_cut_at_once() {
         });
     }
 }
+
+#[test]
+fn two_clocks_that_start_days_ahead_of_the_third_purge_nothing() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let site = &scene.first;
+        scene.owner.set(scene.stream, Setting::RetentionS(Some(3 * DAY_S as u32))).await.unwrap();
+        scene.say("fresh").await;
+        site.crash_all();
+        (0..2).for_each(|replica| site.node(replica).set_clock_offset(6 * DAY_S));
+        site.start_all().await;
+        sleep(seconds(60)).await;
+        assert_eq!(said(&scene).await, ["fresh"]);
+        assert!(site.statuses().iter().all(|it| it.logs[0].unconfirmed_time.is_some()));
+    });
+}
