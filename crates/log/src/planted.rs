@@ -11,6 +11,12 @@ pub enum Fault {
     SkipStartRule,
     /// A log with anything but zeros or half a record past its synced end is dropped whole.
     DropLogAtHole,
+    /// Every new log gets the same name.
+    OneName,
+    /// A copy of the files passes for them.
+    TrustCopies,
+    /// A replica does not listen to how far its disk had come.
+    IgnoreWatermarks,
     /// Raft's storage reports an error, which Raft cannot survive.
     FailStorage,
 }

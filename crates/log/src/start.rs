@@ -138,6 +138,8 @@ fn find(replica: &Replica) -> Finding {
 /// Tries once to agree with both peers on a name to go on to `from` that. Returns whether it has gone.
 async fn rename(replica: &Replica, from: Option<History>) -> bool {
     let draw = || u64::from_le_bytes(replica.host.random.bytes());
+    #[cfg(feature = "planted")]
+    let draw = || if crate::planted::has(crate::planted::Fault::OneName) { 1 } else { draw() };
     let lineage = replica.wal.lineage();
     if lineage.history != from {
         return true;

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use crate::dice::ms;
 use crate::operator::Operator;
-use crate::{Cast, Stage};
+use crate::{Cast, Stage, slips};
 
 const HOUR_S: i64 = 3600;
 const YEAR_S: i64 = 365 * 24 * HOUR_S;
@@ -41,6 +41,14 @@ pub enum Fault {
     Replace,
     FlippedBit,
     CutOffFile,
+    /// Two replicas are on disks that began empty, as when their volumes are not mounted.
+    Unmounted,
+    /// One is on a disk from a trial of its backup.
+    TrialDisk,
+    /// Two or three are on copies of their files, which lack commits.
+    OldCopies,
+    /// One is on the disk that it had before a refill, and another is empty.
+    OldVolume,
 }
 
 pub const FAULTS: &[(Fault, u64)] = {
@@ -82,6 +90,22 @@ pub struct Harm {
     damaged: Option<usize>,
     wrong_clock: Option<usize>,
     replaced: bool,
+    /// No disk is lost during one of the `slips`.
+    is_slipping: bool,
+    /// The disks that a slip has put away.
+    pub right_disks: Vec<(usize, Image)>,
+}
+
+impl Harm {
+    /// For a server whose replicas all serve. Returns whether its disks are sound.
+    pub fn begin_slip(&mut self) -> bool {
+        (self.amnesiac, self.is_slipping) = (None, self.damaged.is_none());
+        self.is_slipping
+    }
+
+    pub fn end_slip(&mut self, amnesiac: Option<usize>) {
+        (self.amnesiac, self.is_slipping) = (self.amnesiac.or(amnesiac), false);
+    }
 }
 
 pub async fn run(cast: Arc<Cast>) {
@@ -105,6 +129,9 @@ pub async fn run(cast: Arc<Cast>) {
             }
             Fault::Amnesia => amnesia(&cast, operator).await,
             Fault::Flicker => flicker(&cast, operator).await,
+            Fault::Unmounted | Fault::TrialDisk | Fault::OldCopies | Fault::OldVolume => {
+                slips::make(&cast, operator, replica, fault).await;
+            }
             _ => inflict(&cast, operator, replica, fault),
         }
     }
@@ -149,7 +176,7 @@ pub fn inflict(cast: &Cast, operator: &Arc<Operator>, mut replica: usize, fault:
         _ if !fault.loses_data() => {}
         // With two addresses gone, one more fault would leave an old invite with none.
         Fault::Replace if harm.replaced => return,
-        _ if operator.replicas().len() == 1 => return,
+        _ if operator.replicas().len() == 1 || harm.is_slipping => return,
         _ => replica = *harm.amnesiac.get_or_insert(harm.damaged.unwrap_or(replica)),
     }
     tracing::info!("{fault:?} at {}", operator.node(replica).address());

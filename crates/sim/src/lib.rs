@@ -28,6 +28,7 @@ mod regressions;
 mod report;
 mod run;
 mod settle;
+mod slips;
 mod sockets;
 mod stage;
 mod stampede;

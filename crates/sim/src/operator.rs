@@ -115,7 +115,7 @@ impl Operator {
         (!status.serving).then(|| format!("{address} does not serve: {:?}", status.logs))
     }
 
-    fn config(&self, replica: usize) -> Config {
+    pub fn config(&self, replica: usize) -> Config {
         let addresses = self.hint().addresses;
         Config {
             key: self.key.clone(),

@@ -11,6 +11,7 @@ use crate::actions::{ACTIONS, Action};
 use crate::dice::{Dice, ms};
 use crate::dishonest::{Dishonesty, MOVES};
 use crate::faults::{FAULTS, Fault};
+use crate::slips::SLIPS;
 
 #[derive(Debug)]
 pub struct Plan {
@@ -91,6 +92,13 @@ impl Plan {
         });
     }
 
+    /// In one run of four, lets operators start replicas on the wrong disks.
+    pub fn draw_slips(&mut self, dice: &Dice) {
+        if dice.one_in(4) {
+            self.faults.extend(SLIPS);
+        }
+    }
+
     /// Makes the action, fault or lie of this name common. A lie has the run to itself.
     pub fn focus_on(&mut self, name: &str) {
         let is_it = |choice: &dyn Debug| format!("{choice:?}") == name;
@@ -102,7 +110,7 @@ impl Plan {
                 // Two writes in turn must fit between a snapshot's first stream and its last.
                 self.circles = 24;
             }
-        } else if let Some(&(fault, _)) = FAULTS.iter().find(|(fault, _)| is_it(fault)) {
+        } else if let Some(&(fault, _)) = FAULTS.iter().chain(SLIPS).find(|it| is_it(&it.0)) {
             self.faults.push((fault, 20));
         } else {
             let lie = MOVES.iter().find(|lie| is_it(lie)).expect("something has this name");

@@ -13,7 +13,7 @@ use crate::plan::Plan;
 use crate::tails::Progress;
 use crate::{
     Cast, Report, Rule, Stage, Violation, actions, check, dishonest, faults, handoffs, settle,
-    tails, tally, wire,
+    slips, tails, tally, wire,
 };
 
 // A runtime swallows the panics of its tasks, and a log even restarts a Raft that panicked.
@@ -53,6 +53,7 @@ async fn simulate(seed: u64, focus: Option<&str>) -> Report {
     let dice = Dice::new(seed);
     let mut plan = Plan::draw(&dice);
     plan.draw_uplink(&Dice::new(!seed));
+    plan.draw_slips(&Dice::new(seed.rotate_left(32)));
     focus.inspect(|name| plan.focus_on(name));
     let stage = Stage::new(dice, plan);
     // Founding and registering meet lost answers and repeated requests too.
@@ -101,6 +102,7 @@ async fn play(cast: &Arc<Cast>) -> Result<(), (Rule, String)> {
     cast.stage.set_stormy(false);
     cast.stage.set_lying(false);
     drop(storm);
+    cast.operators.iter().for_each(slips::undo);
     faults::mend(cast);
     sleep(ms(wire::ECHO_MS_MAX)).await;
     // A broken promise says more than the outage that it leads to, so the checks go on.

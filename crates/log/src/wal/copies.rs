@@ -27,6 +27,10 @@ impl Files {
             // A seed is made to be copied.
             Original::Unknown => index.owner.log.is_some() && is_born_late(&*file, index)?,
         };
+        #[cfg(feature = "planted")]
+        if crate::planted::has(crate::planted::Fault::TrustCopies) {
+            self.is_copy = false;
+        }
         Ok(())
     }
 }

@@ -305,6 +305,10 @@ impl Wal {
     /// Takes in a message's watermarks. A new generation is saved at once, and the rest with the
     /// next write.
     pub fn hear(&self, watermarks: Watermarks) {
+        #[cfg(feature = "planted")]
+        if crate::planted::has(crate::planted::Fault::IgnoreWatermarks) {
+            return;
+        }
         self.change(|state| {
             let before = state.watermarks.generations();
             state.watermarks.merge(watermarks);

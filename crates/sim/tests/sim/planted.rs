@@ -33,6 +33,24 @@ fn starting_without_the_start_rule_loses_a_saved_commit() {
 }
 
 #[test]
+fn logs_with_one_name_lose_a_saved_commit_to_disks_that_began_empty() {
+    log::planted::set(Some(log::planted::Fault::OneName));
+    assert_breaks("Unmounted", Rule::Saved, "");
+}
+
+#[test]
+fn copies_that_pass_for_the_disks_lose_a_saved_commit() {
+    log::planted::set(Some(log::planted::Fault::TrustCopies));
+    assert_breaks("OldCopies", Rule::Saved, "");
+}
+
+#[test]
+fn a_volume_that_passes_for_its_replacement_loses_a_saved_commit() {
+    log::planted::set(Some(log::planted::Fault::IgnoreWatermarks));
+    assert_breaks("OldVolume", Rule::Saved, "");
+}
+
+#[test]
 fn heads_read_stream_by_stream_are_not_atomic() {
     server::planted::set(Some(server::planted::Fault::HeadsStreamByStream));
     assert_breaks("Zigzag", Rule::Atomic, "");
