@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// An older reading may come from a clock that has been set right since.
-const READING_LIFETIME: Duration = Duration::from_secs(3);
+pub const READING_LIFETIME: Duration = Duration::from_secs(3);
 
 pub struct Clocks {
     alone: bool,

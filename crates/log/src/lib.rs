@@ -15,7 +15,7 @@
 //! | What these share, calls to peers, and resting | `replica` |
 //! | When to campaign, hand over, trim or refuse | `election_timer`, with the figures in `timing` |
 //! | Longer waits under overload | `delays`, `rtt_probe` |
-//! | Agreed time | `time`, `clocks`, `time_saver` |
+//! | Agreed time | `time`, `clocks`, `pace`, `time_saver` |
 //! | Messages between replicas | `wire`, `answers`, `votes`, `echoes` |
 //! | openraft's view of all that | `raft` |
 
@@ -35,6 +35,7 @@ mod log;
 mod loss;
 mod machine;
 mod orders;
+mod pace;
 #[cfg(feature = "planted")]
 pub mod planted;
 mod proposals;

@@ -165,7 +165,8 @@ pub async fn commit_as_leader(replica: &Replica, batch: Arc<CommandBatch>) -> Op
 }
 
 pub async fn commit_stamped(replica: &Replica, batch: Arc<CommandBatch>) -> Option<()> {
-    let (raft, stamped) = (replica.raft()?, Stamped { time: replica.now(), batch });
+    let time = replica.time.lock().stamp(replica.host.clock.wall())?;
+    let (raft, stamped) = (replica.raft()?, Stamped { time, batch });
     let is_answered = *replica.leads.borrow();
     if !is_answered || raft.client_write(stamped.clone()).await.is_err() {
         // A leader that is new, has rested or hears nobody takes no write until a follower has

@@ -4,6 +4,9 @@
 //! time that has really passed. Then it runs on as it was, until the clocks come back or the
 //! operator confirms them. After all replicas were stopped it goes no further than the third clock,
 //! unless that is known to be wrong. It never falls: when it is a little ahead of the clocks, it runs slower.
+//!
+//! A monotonic clock can leap too. The time is read every second, so a long step between two readings
+//! is either that or a stall. It is not counted, and if it was real the clocks make up for it.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -12,7 +15,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::clocks::{Bounds, Clocks};
+use crate::clocks::{Bounds, Clocks, READING_LIFETIME};
+use crate::pace::Paces;
 
 /// The longest leap that is believed while any replica has kept running.
 const LEAP_MAX: Duration = Duration::from_secs(600);
@@ -72,12 +76,17 @@ pub struct Reading {
     wall_ms: u64,
     median_ms: Option<u64>,
     time_ms: u64,
+    uptime_ms: u64,
     basis: Basis,
     doubts: Doubts,
 }
 
 pub struct AgreedTime {
     pub clocks: Clocks,
+    paces: Paces,
+    began: Instant,
+    /// A step was not counted, and no other clock has been heard since.
+    has_skipped: bool,
     /// The time as of `at`, or zero until anything is known.
     time: Duration,
     at: Instant,
@@ -88,7 +97,7 @@ pub struct AgreedTime {
     has_heard_both: bool,
     doubts: Doubts,
     /// The doubts that are on disk or on their way there, and the time of this run's last save.
-    saved_doubts: Doubts,
+    saved_doubts: Option<Doubts>,
     saved_at: Option<u32>,
 }
 
@@ -103,12 +112,15 @@ impl AgreedTime {
         let doubts = saved.as_ref().map(|saved| saved.doubts.clone()).unwrap_or_default();
         Self {
             clocks: Clocks::new(alone),
+            paces: Paces::default(),
+            began: Instant::now(),
+            has_skipped: false,
             time: Duration::from_secs(time.into()),
             at: Instant::now(),
             excess: Duration::ZERO,
             basis: if saved.is_some() { Basis::Saved } else { Basis::Nothing },
             has_heard_both: alone,
-            saved_doubts: doubts.clone(),
+            saved_doubts: saved.is_some().then(|| doubts.clone()),
             saved_at: None,
             doubts,
         }
@@ -119,7 +131,8 @@ impl AgreedTime {
     }
 
     pub fn hear(&mut self, peer: usize, reading: Reading) {
-        let Reading { wall_ms, median_ms, time_ms, basis, doubts } = reading;
+        let Reading { wall_ms, median_ms, time_ms, uptime_ms, basis, doubts } = reading;
+        self.paces.hear(peer, Duration::from_millis(uptime_ms));
         self.clocks.hear(
             peer,
             Duration::from_millis(wall_ms),
@@ -144,8 +157,14 @@ impl AgreedTime {
         self.excess = Duration::ZERO;
         if let Some(bounds) = self.bounds(wall) {
             self.correct(self.with_dissent(wall, bounds));
+            self.has_skipped = false;
         }
         seconds(self.time)
+    }
+
+    /// The time for a command, unless it may be far behind and will be set right in a moment.
+    pub fn stamp(&mut self, wall: Duration) -> Option<u32> {
+        Some(self.now(wall)).filter(|_| !self.has_skipped)
     }
 
     pub fn reading(&mut self, wall: Duration) -> Reading {
@@ -155,6 +174,7 @@ impl AgreedTime {
             wall_ms: ms(wall),
             median_ms: self.clocks.median(wall).map(ms),
             time_ms: ms(self.time),
+            uptime_ms: ms(self.began.elapsed()),
             basis: self.basis,
             doubts: self.doubts.clone(),
         }
@@ -165,7 +185,11 @@ impl AgreedTime {
         self.now(wall);
         let Some(Bounds { earliest, latest }) = self.bounds(wall) else {
             // No peer has been heard yet, but a command that is proposed now may still commit.
-            let is_leap = self.basis == Basis::Saved && wall > self.time + OUTAGE_MAX;
+            let is_leap = match self.basis {
+                Basis::Nothing => false,
+                Basis::Saved => wall > self.time + OUTAGE_MAX,
+                Basis::Running => self.has_skipped && wall > self.time + LEAP_MAX,
+            };
             return is_leap.then(|| seconds(wall));
         };
         // After an outage, nothing speaks against the later of two clocks that differ.
@@ -201,7 +225,10 @@ impl AgreedTime {
     /// Lets the time that has really passed pass, and makes the time at least `floor`.
     fn raise(&mut self, floor: Duration) {
         let now = Instant::now();
-        let elapsed = now - std::mem::replace(&mut self.at, now);
+        let step = now - std::mem::replace(&mut self.at, now);
+        let is_seen = step < READING_LIFETIME;
+        self.has_skipped |= !is_seen;
+        let elapsed = if is_seen { self.paces.scale(step) } else { Duration::ZERO };
         let lost = self.excess.min(elapsed / SLEW);
         self.excess -= lost;
         if !self.time.is_zero() {
@@ -248,8 +275,9 @@ impl AgreedTime {
     }
 
     /// Whether it knows more of which commands bear too early a time than a restart would.
+    /// A log that has never saved its time would believe any.
     pub fn has_unsaved_doubts(&self) -> bool {
-        self.doubts != self.saved_doubts
+        Some(&self.doubts) != self.saved_doubts.as_ref()
     }
 
     /// What is worth saving, if anything is. It counts as saved from here on.
@@ -257,8 +285,45 @@ impl AgreedTime {
         let time = self.now(wall);
         let is_old = self.saved_at.is_none_or(|saved_at| time - saved_at >= SAVE_PAUSE_S);
         (self.basis > Basis::Nothing && (is_old || self.has_unsaved_doubts())).then(|| {
-            (self.saved_doubts, self.saved_at) = (self.doubts.clone(), Some(time));
+            (self.saved_doubts, self.saved_at) = (Some(self.doubts.clone()), Some(time));
             SavedTime { time, doubts: self.doubts.clone() }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    const START: Duration = Duration::from_secs(1_800_000_000);
+
+    /// What a peer with right clocks says, once so much has really `passed`.
+    fn right(passed: Duration) -> Reading {
+        let (ms, doubts) = ((START + passed).as_millis() as u64, Doubts::default());
+        let (uptime_ms, basis) = (passed.as_millis() as u64, Basis::Running);
+        Reading { wall_ms: ms, median_ms: None, time_ms: ms, uptime_ms, basis, doubts }
+    }
+
+    #[test]
+    fn a_host_whose_clocks_begin_to_run_fast_gains_only_seconds() {
+        for (rate, peers) in [2, 10, 100].into_iter().flat_map(|rate| [(rate, 1..2), (rate, 1..3)])
+        {
+            guildhall_testhost::run(async {
+                let (mut time, began) = (AgreedTime::new(false, 0, None), Instant::now());
+                for second in 0..600 {
+                    let (passed, is_fast) = (Duration::from_secs(second), second >= 60);
+                    let heard = if is_fast { peers.clone() } else { 1..3 };
+                    heard.for_each(|peer| time.hear(peer, right(passed)));
+                    let now = time.now(START + began.elapsed());
+                    assert!(now.abs_diff(seconds(START + passed)) < 120, "{rate}, at {second}");
+                    for _ in 0..if is_fast { rate } else { 1 } {
+                        sleep(Duration::from_secs(1)).await;
+                        time.now(START + began.elapsed());
+                    }
+                }
+            });
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use guildhall_testhost::{START_UNIX_SECONDS, run};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, advance, sleep};
 
 use crate::cluster::{Cluster, ms, seconds};
 
@@ -193,6 +193,52 @@ fn after_an_outage_one_clock_that_is_behind_needs_a_word_only_if_it_could_be_rig
                 sleep(seconds(3)).await;
             }
             log.assert_time(DAY - 1..=DAY, None).await;
+        });
+    }
+}
+
+/// The monotonic clocks leap on all three, since they are one here.
+#[test]
+fn a_host_whose_monotonic_clock_leaps_with_its_wall_clock_does_not_advance_time() {
+    for (wrong, leap) in (0..3).flat_map(|it| [60, HOUR, 40 * DAY].map(|leap| (it, leap))) {
+        run(async {
+            let mut log = Timed::new(3).await;
+            let _load = log.cluster.load(ms(100));
+            let right = log.cluster.replicas().filter(|replica| *replica != wrong);
+            right.for_each(|replica| log.cluster.node(replica).set_clock_offset(-leap));
+            advance(seconds(leap as u64)).await;
+            log.began += seconds(leap as u64);
+            sleep(seconds(15)).await;
+            log.assert_time(-1..=0, None).await;
+            log.cluster.check().await;
+        });
+    }
+}
+
+#[test]
+fn after_all_replicas_have_stalled_no_command_is_dated_early_unless_it_is_known() {
+    for (replicas, stall) in [1, 3].into_iter().flat_map(|it| [(it, 500), (it, HOUR)]) {
+        run(async {
+            let log = Timed::new(replicas).await;
+            log.cluster.write(0, 1).await;
+            sleep(ms(10)).await;
+            advance(seconds(stall as u64)).await;
+            let leader = log.cluster.log(0);
+            assert_eq!(leader.unconfirmed_time().is_some(), stall == HOUR);
+            let (_, dated) = loop {
+                match log.cluster.propose(0, b"").await {
+                    Ok(line) => break line,
+                    Err(_) => sleep(ms(1)).await,
+                }
+            };
+            if let Some(claimed) = leader.unconfirmed_time() {
+                assert!(leader.confirm_time(claimed));
+            }
+            sleep(seconds(3)).await;
+            log.assert_time(-1..=0, None).await;
+            assert!(
+                leader.now() - dated < 10 || leader.leaps().iter().any(|it| it.contains(&dated))
+            );
         });
     }
 }
