@@ -11,7 +11,7 @@ pub enum Fault {
     SkipStartRule,
     /// A log with anything but zeros or half a record past its synced end is dropped whole.
     DropLogAtHole,
-    /// Every new log gets the same name.
+    /// Every new log gets the same name, and watermarks, which would also tell them apart, are ignored.
     OneName,
     /// A copy of the files passes for them.
     TrustCopies,

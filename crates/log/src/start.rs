@@ -82,7 +82,7 @@ async fn pass_gate(replica: &Replica) -> bool {
             }
             Finding::Sound => break false,
             Finding::Apart => sleep(RETRY_MAX).await,
-            Finding::Joinable(history) => _ = replica.enter(*history, |own| own.history.is_none()),
+            Finding::Joinable(history) => replica.join(*history),
             Finding::Unnamed => _ = rename(replica, None).await,
             Finding::New => replica.wal.claim().await,
             // Asked twice, because one answer may be from before a refill and one from after.

@@ -1,5 +1,6 @@
 //! Requests to peers.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -7,7 +8,7 @@ use guildhall_host::{Call, Frames, Lane, NetError, Route};
 use tokio::time::{Instant, timeout};
 
 use crate::entry::Mark;
-use crate::gate::Stage;
+use crate::gate::{Stage, Standing};
 use crate::history::{History, Lineage};
 use crate::replica::Replica;
 use crate::strangers::{Difference, Sender, Strangers};
@@ -84,7 +85,24 @@ impl Replica {
 
     /// Goes on to `history`, if the lineage `allows` that. Returns whether it did.
     pub fn enter(&self, history: History, allows: impl FnOnce(&Lineage) -> bool) -> bool {
-        let has_entered = self.wal.enter(history, allows);
+        self.enter_with(history, BTreeSet::new(), allows)
+    }
+
+    /// Takes the peers' `history`, if this replica has none. They may be about to leave it on the
+    /// word of the disk that this one replaces, so it agrees to their offers too.
+    pub fn join(&self, history: History) {
+        let offer = |peer: Standing| peer.offer.filter(|_| peer.history == Some(history));
+        let offers = self.state.lock().gate.standings().filter_map(offer).collect();
+        self.enter_with(history, offers, |own| own.history.is_none());
+    }
+
+    fn enter_with(
+        &self,
+        history: History,
+        offers: BTreeSet<History>,
+        allows: impl FnOnce(&Lineage) -> bool,
+    ) -> bool {
+        let has_entered = self.wal.enter(Lineage { history: Some(history), offers }, allows);
         if has_entered {
             *self.strangers.lock() = Strangers::default();
             self.review_strangers();

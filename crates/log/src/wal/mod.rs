@@ -269,8 +269,8 @@ impl Wal {
         });
     }
 
-    /// Goes on to `history`, if the lineage `allows` that. Returns whether it did.
-    pub fn enter(&self, history: History, allows: impl FnOnce(&Lineage) -> bool) -> bool {
+    /// Goes on to `lineage`, if the present one `allows` that. Returns whether it did.
+    pub fn enter(&self, lineage: Lineage, allows: impl FnOnce(&Lineage) -> bool) -> bool {
         self.change(|state| {
             let is_allowed = allows(&state.lineage);
             if is_allowed {
@@ -280,7 +280,7 @@ impl Wal {
                 // Whatever they were copied from, these are the first files of this history. But a
                 // log leaves the common name unasked, which vouches for nothing.
                 state.is_copy &= state.lineage.history.is_some_and(History::is_common);
-                state.lineage = Lineage::of(history);
+                state.lineage = lineage;
                 state.save_lineage();
             }
             is_allowed
@@ -306,8 +306,11 @@ impl Wal {
     /// next write.
     pub fn hear(&self, watermarks: Watermarks) {
         #[cfg(feature = "planted")]
-        if crate::planted::has(crate::planted::Fault::IgnoreWatermarks) {
-            return;
+        {
+            use crate::planted::{Fault, has};
+            if has(Fault::IgnoreWatermarks) || has(Fault::OneName) {
+                return;
+            }
         }
         self.change(|state| {
             let before = state.watermarks.generations();
