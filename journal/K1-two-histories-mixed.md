@@ -26,12 +26,6 @@ agree. `Intact` and the damaged log's question need the same history. `status` l
 Two of my mistakes were caught by the existing test of a survivor, as a log that never came back. An offer was read from an answer of the history before,
 and a request was repeated after its sender had gone on. Both made a history's own name its best offer. An offer now says what it is from.
 
-Data from earlier releases, and seeds, have the name zero until their next loss. Giving them a new one would have refused every backup from before
-the upgrade. So two histories that **both** date from an earlier release are still not told apart.
-That holds for an upgraded server until its first restore or `confirm-copies`, also for what it has written since the upgrade. The expected failure is
-`a_disk_from_a_trial_of_data_from_before_the_upgrade_is_kept_out`, in `crates/guildhall/tests/known/old_files.rs`. The trial's disk is let in. In a debug build, one of the two healthy replicas
-then aborted on an assertion of the Raft library in five runs of six.
-
 A letter has its own version, in the place where earlier ones had the recipient's index. Each side drops the other's, and the newer one says so in `status`.
 
 ## Tests
@@ -49,7 +43,7 @@ The testers' scripts `operator/01`, `operator/02`, `log/2`, `log/3`, `disks/1` a
 - An upgrade from 0.3.0 needs all three stopped.
 
 Three empty directories are still a new server, which says that it knows no group until the volumes are back.
-The simulation has no fault of this kind yet. The log's own test names a history through random power cuts and a lost disk, on 200 seeds.
+The simulation has the faults `Unmounted` and `TrialDisk`. With one name for all logs, and no watermarks, it reports a lost commit. The log's own test names a history through random power cuts and a lost disk, on 200 seeds.
 
 ## A test that depended on luck
 
@@ -71,3 +65,30 @@ That would have missed a crash in between, and a log whose files were removed.
 **Test.** `wrong_directories::a_log_that_is_gone_refills_although_its_checkpoint_is_from_before_a_restore`, which failed without the fix. It costs nothing.
 
 The tester's script `r-identity/2` passes both ways, and so does its control.
+
+## Upgraded data had no name of its own
+
+**How it showed.** Data from earlier releases, and seeds, kept the name zero until their next loss, so that backups from before the upgrade could still replace a replica.
+A disk from a trial of such a backup was then let in. In a debug build a healthy replica aborted on an assertion of the Raft library in five runs of six.
+
+**Fix.** A log leaves the name zero at its gate, before it adds anything. It does so only once the gate finds it sound: to name two copies beside one original
+would shut out the two real disks. Unlike other new names, this one does not turn a copy into an original. The root stays zero, since checkpoints and the store's stamps bear it.
+
+**Tests.** `histories::two_logs_that_go_on_from_the_same_earlier_data_never_meet`, through power cuts and a lost disk, and on real processes
+`old_files::an_upgrade_in_place_needs_no_word_and_keeps_out_a_disk_from_a_trial_of_the_same_data`, which was the expected failure. The first also passed on 1,500 seeds.
+The programs of 0.2.0 and 0.3.0 were upgraded in place, and 0.3.0 also with one replica empty, with one on a backup, and from one backup alone.
+
+**Cost.** A backup from before the upgrade no longer replaces a replica, which must start empty. It still restores a whole server. The first start takes two more syncs.
+
+**What remains.** The first start takes the three disks for one history, as the earlier release did. Let a trial have run under 0.3.0, and its disk be put in during the upgrade's own stop.
+It has entries of a higher term than the other two, after a common start. So has a replica that won an election and wrote entries just before the stop.
+In the second world the gate must open. A checkpoint past the point of parting would tell the two apart, and is not looked at. The expected failure is
+`histories::a_disk_of_other_earlier_data_is_kept_out_of_the_first_start`.
+
+## A replacement was left under the old name
+
+**Found by** the test of naming through power cuts, when another change had moved its timing.
+
+**Cause.** A replica agreed to an offer and lost its disk. Its replacement took the peers' history, and then they went on to the new name on the old disk's word. It had no such offer, and differed until it was emptied again.
+
+**Fix.** An empty replica takes its peers' offers with their history, in one write. The test is unchanged, and then passed on 5,000 seeds.

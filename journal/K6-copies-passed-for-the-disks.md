@@ -15,19 +15,7 @@ the latest, as after a move. The operator goes back to the originals, or restore
 The inode number alone is not enough: ext4 gives a copy the number that the removed original has just freed. The device number is left out, because it changes when a disk is moved.
 The time of birth counts only where both readings have one. The index also names its last segment's file, since `rsync` from a recent snapshot replaces only that.
 
-## What is not closed
-
-| Case | Why |
-|---|---|
-| Two or three disks are rolled back block by block, or whole machines are | Every bit that the replicas can read is one that a power cut at that moment would have left. Whatever they do after a power cut, they do here, and after a power cut they must serve. Only a party outside can know better. To wait for one would let a dead home stop the group. |
-| The same is done with hard links, or by overwriting a segment in place beside an index that has not changed since | The files are the very ones, with what they held then. The index changes at each start, stop and checkpoint, and hourly. |
-| The originals come back after the server has moved on to copies | The same: they are the very files, as they were when the replicas stopped. Mixing them with the copies is refused only if the copies were confirmed together. |
-| One disk is lost and one is rolled back so, or has a flipped bit in a last write whose mark a power cut took | The third may know that it lacks entries only if it was up. The promise is for one fault at a time. |
-| Backups that 0.3.0 or earlier wrote | They do not say which file they were. Taking them all for copies would stop every upgrade at a command. |
-
-The first and fourth are expected failures in `crates/server/tests/known/snapshots.rs`, and the last in `crates/guildhall/tests/known/old_files.rs`. Such a server still stops a group once it is shown a head or a chain that it has lost.
-
-**Tests.** The last four of `crates/log/tests/log/histories.rs`, and `slips::three_copies_are_served_only_on_the_operators_word` on real processes. Each failed without its check.
+**Tests.** The tests of copies in `crates/log/tests/log/histories.rs`, and `slips::three_copies_are_served_only_on_the_operators_word` on real processes. Each failed without its check.
 
 The tester's script `disks/2` passes, with and without its trigger.
 
@@ -51,14 +39,30 @@ Both failed without the fix. The tester's script `r-identity/1` passes both ways
 
 **Cost.** Damage beside a copy that has not caught up needs the operator.
 
-## Still open, though they could be closed
+## Hard links, overwriting, volumes that return, and earlier releases' backups
 
-The same tester showed that three ways in the table above leave a trace. Each loses a confirmed commit and uses its position again, as in the last release. There was no time to try these fixes.
+**Found by** the same tester, who refuted an argument that the first three could not be seen. Each lost a confirmed commit, and used its position again.
 
-| Steps | What would show it |
+| Way | Fix | Not taken |
+|---|---|---|
+| Hard links are put back | Links keep up with the log until its index is replaced. An index that has a second name then gets a mark. | To name the directory too misses links that are put back into the same one. |
+| A snapshot is copied over the files | An empty file is renamed after each write, and the index names it. The snapshot's arrives as a second file. | A file's time of change also moves at `chown`, a relabelling or a new link. Some platforms do that to every file at each start, which would shut the server. |
+| Volumes return after a refill | A replica that is not on its latest files takes a new generation, which both peers save before it takes part. See [watermarks](K67-two-faults-lose-commits-silently.md). | Counts of entries alone miss it in an idle log. |
+| Backups of 0.3.0 or earlier | Those releases also wrote each index as a new file. One that was born after its time of modification, or over 70 minutes after the time that it holds, is a copy. | Taking them all for copies would stop every upgrade at a command. |
+
+**Tests.** `crates/guildhall/tests/cli/old_files.rs` on real processes, whose cases were the expected failures, and `crates/log/tests/log/rollbacks.rs`. The simulation has the faults
+`OldCopies` and `OldVolume`, and reports a lost commit with either check switched off. The tester's script `r-identity/3` passes in all three ways, with and without its control.
+
+**Cost.** A rename after each write of a log, which is not synced. An upgrade on copies of two or three replicas' files needs `confirm-copies`, and so do the tests that unpack `fixtures/`.
+It can also be asked for in error, if two replicas of the earlier release were last stopped at their gate after an outage of over 70 minutes.
+
+## What is not closed
+
+| Case | The other world |
 |---|---|
-| Stop all three, `cp -al` their directories, start, purge, commit, stop, and put the copies in their place | A directory cannot be linked, so the index could name its directory too. |
-| `cp -a` a snapshot of all three over their running directories' files, after a commit and a power cut | The segment's time of change then differs from its time of modification. Plain `cp` would still be missed. |
-| Replicas 0 and 1 each start once without their volume, and refill. A commit is made while 2 is down. All stop, and both volumes come back | Replica 2 answered both replacements. Each directory could draw a name when it has caught up, for its peers to note durably. |
+| All three disks, or whole machines, go back to one moment | The power was cut at that moment. Every bit that the replicas can read is the same, and then they must serve. Only a party outside can know better, and to wait for one would let a dead home stop the group. |
+| Two go back to when the third went down, or later | The power was cut on those two then. The third has the same disk in both. |
+| Files are overwritten with a snapshot that lacks only writes whose rename a power cut took | Only times of change differ from a power cut before those writes, followed by `chown -R`. A second sync for each write would close it. |
+| An earlier release's backup is copied without its times within 70 minutes, or is of 0.1.0, or there is no time of birth | That release was started and stopped at the time of the copy. |
 
-Each has an expected failure on real processes, in `crates/guildhall/tests/known/old_files.rs`.
+The expected failures are in `crates/server/tests/known/snapshots.rs` and `crates/guildhall/tests/known/old_files.rs`. Such a server still stops a group once it is shown a head or a chain that it has lost.
