@@ -43,7 +43,7 @@ The testers' scripts `operator/01`, `operator/02`, `log/2`, `log/3`, `disks/1` a
 - An upgrade from 0.3.0 needs all three stopped.
 
 Three empty directories are still a new server, which says that it knows no group until the volumes are back.
-The simulation has the faults `Unmounted` and `TrialDisk`. With one name for all logs, and no watermarks, it reports a lost commit. The log's own test names a history through random power cuts and a lost disk, on 200 seeds.
+The simulation has the faults `Unmounted` and `TrialDisk`. With one name for all logs, and no watermarks, the first trips assertions of the Raft library and leaves the server down. The log's own test names a history through random power cuts and a lost disk, on 200 seeds.
 
 ## A test that depended on luck
 

@@ -23,7 +23,7 @@ My first version synced the new generation before it announced it. A replacement
 
 **Tests.** `crates/log/tests/log/rollbacks.rs`, seen to fail with the watermarks ignored. The simulation's fault `OldVolume` then loses a commit too.
 
-**Cost.** 48 bytes in each letter, and up to 62 in each write of a log. A replica that starts on anything but its latest files makes one more round trip, and each peer writes its index.
+**Cost.** 36 bytes in each letter, and up to 50 in each write of a log. A replica that starts on anything but its latest files makes one more round trip, and each peer writes its index.
 Two snapshots beside a current third now need the operator's word, as two copies do.
 
 **What remains.** A snapshot from when the third replica went down, or later. In the other world all three lost power at that moment, and one disk died. The three disks are the same in both,
@@ -37,7 +37,7 @@ and in the second the server must go on. The third stores news about two entries
 **Cause.** After a stop of all three, a leap of up to 7 days was believed on the word of two clocks. A log that stopped in its first second had saved no time, and believed any.
 
 **Fix.** After such a stop, time goes no further than the earliest clock that could be right, and `status` says `TIME NOT CONFIRMED`. A clock that is over 10 minutes before the saved time
-cannot be right, so one that was reset to 1970 costs nothing. A new log saves its time before its first entry.
+cannot be right, so one that was reset to 1970 costs nothing. A log with no saved time goes by its entries'.
 
 **Tests.** `leaps::two_clocks_that_start_days_ahead_of_the_third_purge_nothing`, which was the expected failure, and two in `crates/log/tests/log/time.rs`.
 

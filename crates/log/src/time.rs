@@ -51,7 +51,7 @@ struct Doubts {
 }
 
 /// What a start knows of the time before it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SavedTime {
     pub time: u32,
     doubts: Doubts,
@@ -76,7 +76,8 @@ pub struct Reading {
     wall_ms: u64,
     median_ms: Option<u64>,
     time_ms: u64,
-    uptime_ms: u64,
+    /// It wraps.
+    uptime_ms: u32,
     basis: Basis,
     doubts: Doubts,
 }
@@ -97,7 +98,7 @@ pub struct AgreedTime {
     has_heard_both: bool,
     doubts: Doubts,
     /// The doubts that are on disk or on their way there, and the time of this run's last save.
-    saved_doubts: Option<Doubts>,
+    saved_doubts: Doubts,
     saved_at: Option<u32>,
 }
 
@@ -120,7 +121,7 @@ impl AgreedTime {
             excess: Duration::ZERO,
             basis: if saved.is_some() { Basis::Saved } else { Basis::Nothing },
             has_heard_both: alone,
-            saved_doubts: saved.is_some().then(|| doubts.clone()),
+            saved_doubts: doubts.clone(),
             saved_at: None,
             doubts,
         }
@@ -132,7 +133,7 @@ impl AgreedTime {
 
     pub fn hear(&mut self, peer: usize, reading: Reading) {
         let Reading { wall_ms, median_ms, time_ms, uptime_ms, basis, doubts } = reading;
-        self.paces.hear(peer, Duration::from_millis(uptime_ms));
+        self.paces.hear(peer, Duration::from_millis(uptime_ms.into()));
         self.clocks.hear(
             peer,
             Duration::from_millis(wall_ms),
@@ -174,7 +175,7 @@ impl AgreedTime {
             wall_ms: ms(wall),
             median_ms: self.clocks.median(wall).map(ms),
             time_ms: ms(self.time),
-            uptime_ms: ms(self.began.elapsed()),
+            uptime_ms: ms(self.began.elapsed()) as u32,
             basis: self.basis,
             doubts: self.doubts.clone(),
         }
@@ -275,9 +276,8 @@ impl AgreedTime {
     }
 
     /// Whether it knows more of which commands bear too early a time than a restart would.
-    /// A log that has never saved its time would believe any.
     pub fn has_unsaved_doubts(&self) -> bool {
-        Some(&self.doubts) != self.saved_doubts.as_ref()
+        self.doubts != self.saved_doubts
     }
 
     /// What is worth saving, if anything is. It counts as saved from here on.
@@ -285,7 +285,7 @@ impl AgreedTime {
         let time = self.now(wall);
         let is_old = self.saved_at.is_none_or(|saved_at| time - saved_at >= SAVE_PAUSE_S);
         (self.basis > Basis::Nothing && (is_old || self.has_unsaved_doubts())).then(|| {
-            (self.saved_doubts, self.saved_at) = (Some(self.doubts.clone()), Some(time));
+            (self.saved_doubts, self.saved_at) = (self.doubts.clone(), Some(time));
             SavedTime { time, doubts: self.doubts.clone() }
         })
     }
@@ -302,7 +302,7 @@ mod tests {
     /// What a peer with right clocks says, once so much has really `passed`.
     fn right(passed: Duration) -> Reading {
         let (ms, doubts) = ((START + passed).as_millis() as u64, Doubts::default());
-        let (uptime_ms, basis) = (passed.as_millis() as u64, Basis::Running);
+        let (uptime_ms, basis) = (passed.as_millis() as u32, Basis::Running);
         Reading { wall_ms: ms, median_ms: None, time_ms: ms, uptime_ms, basis, doubts }
     }
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Watermark {
     /// Rises whenever the replica goes on from files that are not its latest, and at each new name.
-    pub generation: u64,
+    pub generation: u32,
     /// How many committed entries the disk has.
     pub entries: u64,
 }
@@ -29,7 +29,7 @@ impl Watermarks {
         other.0.into_iter().enumerate().for_each(|(replica, to)| self.raise(replica, to));
     }
 
-    pub fn generations(self) -> [u64; 3] {
+    pub fn generations(self) -> [u32; 3] {
         self.0.map(|watermark| watermark.generation)
     }
 }

@@ -8,5 +8,6 @@ mod fixture;
 mod servers;
 
 mod dead_connections;
+mod old_files;
 mod stale_lines;
 mod unread_logs;

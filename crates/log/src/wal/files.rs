@@ -29,7 +29,7 @@ pub struct Files {
     /// They are not the files that the last replica to catch up in them wrote.
     pub is_copy: bool,
     pub tally: Option<Tally>,
-    pub generation: u64,
+    pub generation: u32,
     pub watermarks: Watermarks,
     pub time: Option<SavedTime>,
     pub ballot: Ballot,

@@ -65,7 +65,7 @@ pub struct Index {
     /// The only one that there should be.
     pub tally: Option<FileId>,
     /// That of this replica's own watermark.
-    pub generation: u64,
+    pub generation: u32,
     /// A segment may hold higher ones.
     pub watermarks: Watermarks,
 }

@@ -83,7 +83,7 @@ struct State {
     lineage: Lineage,
     is_kept_out: bool,
     replica: usize,
-    generation: u64,
+    generation: u32,
     watermarks: Watermarks,
 }
 
@@ -101,7 +101,7 @@ enum Change {
     },
     /// Reaches the disk with the next index.
     Generation {
-        generation: u64,
+        generation: u32,
         is_outdated: bool,
     },
     Claim,

@@ -161,6 +161,7 @@ impl Files {
             self.read_file(&name, if is_last { usize::MAX } else { synced_size as usize })?;
         let start = format::read_segment_start(&bytes)
             .ok_or_else(|| self.damaged(format!("{name} has no valid header")))?;
+        let is_current_format = start.body.is_current_format;
         let mut segment = Segment::new(number, file, start);
         while let Some((record, place)) = segment.read_next(&bytes) {
             match record {
@@ -168,8 +169,10 @@ impl Files {
                 Record::Truncate(index) => drop(entries.split_off(&index)),
                 Record::Watermarks(watermarks) => self.watermarks.merge(watermarks),
                 Record::Entry(entry) => {
-                    if let (Some(saved), Some(content)) = (&mut self.time, &entry.content) {
-                        saved.reach(content.time);
+                    // A log may stop before its first save. Data of 0.1.0 has had none at all.
+                    let is_dated = self.time.is_some() || is_current_format;
+                    if let Some(content) = entry.content.as_ref().filter(|_| is_dated) {
+                        self.time.get_or_insert_default().reach(content.time);
                     }
                     entries.insert(entry.position.index, Slot::on_disk(&entry, place));
                 }

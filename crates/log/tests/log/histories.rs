@@ -168,6 +168,21 @@ fn two_logs_that_go_on_from_the_same_earlier_data_never_meet() {
 }
 
 #[test]
+#[should_panic(expected = "K1: other data is let in at the first start")]
+fn a_disk_of_other_earlier_data_is_kept_out_of_the_first_start() {
+    run(async {
+        let cluster = upgraded(0);
+        cluster.node(0).disk().wipe();
+        let disk = cluster.node(0).disk().mount();
+        let mark = guildhall_log::seed(&*disk, "/log".as_ref(), 3, 500).unwrap();
+        ledger::save(&*disk, &mark, &[(901, 400)]).unwrap();
+        cluster.start_all().await;
+        sleep(seconds(5)).await;
+        assert!(!cluster.status(0).available, "K1: other data is let in at the first start");
+    });
+}
+
+#[test]
 fn two_disks_that_return_after_a_loss_was_found_undo_it() {
     run(async {
         let cluster = used(1).await;

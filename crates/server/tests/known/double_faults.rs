@@ -1,8 +1,10 @@
 //! Two faults at once may cost service, but nothing may go missing without a sign.
 
-use guildhall_protocol::Policy;
+use guildhall_protocol::{Policy, Setting};
 
 use crate::harness::*;
+
+const DAY_S: u32 = 24 * 3600;
 
 #[test]
 #[should_panic(expected = r#"K67: the server says that all is well, and serves ["old"]"#)]
@@ -31,5 +33,22 @@ fn an_empty_disk_beside_an_old_one_loses_no_commit_unnoticed() {
                 "K67: the server says that all is well, and serves {said:?}"
             );
         }
+    });
+}
+
+#[test]
+#[should_panic(expected = "K67: of a message that is a minute old, [] is left")]
+fn three_clocks_that_start_days_ahead_purge_nothing() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let site = &scene.first;
+        scene.owner.set(scene.stream, Setting::RetentionS(Some(3 * DAY_S))).await.unwrap();
+        scene.say("fresh").await;
+        site.crash_all();
+        site.replicas().for_each(|it| site.node(it).set_clock_offset((6 * DAY_S).into()));
+        site.start_all().await;
+        sleep(seconds(60)).await;
+        let said = texts(&history(&scene.owner, scene.stream).await);
+        assert!(said == ["fresh"], "K67: of a message that is a minute old, {said:?} is left");
     });
 }

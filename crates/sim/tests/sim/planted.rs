@@ -33,9 +33,9 @@ fn starting_without_the_start_rule_loses_a_saved_commit() {
 }
 
 #[test]
-fn logs_with_one_name_lose_a_saved_commit_to_disks_that_began_empty() {
+fn logs_with_one_name_mix_with_disks_that_began_empty_and_stop_their_server() {
     log::planted::set(Some(log::planted::Fault::OneName));
-    assert_breaks("Unmounted", Rule::Saved, "");
+    assert_breaks("Unmounted", Rule::Live, "does not serve");
 }
 
 #[test]
