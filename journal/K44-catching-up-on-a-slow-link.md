@@ -27,6 +27,11 @@ see, so it goes by `Net::progress` for that peer, as copies and trunks do. Heart
 **Tests.** `log/full_links.rs`, `a_replica_catches_up_on_a_link_that_takes_long_over_each_request`, and `server/refills.rs`,
 `a_refill_of_many_streams_ends_on_a_link_that_takes_long_over_each_part`. Both failed before.
 
+## A round was given up while its manifest arrived
+
+When letters grew by 40 bytes, the test below no longer caught up even once the purges paused. The manifest filled the link, no whole letter came in time, and each round ended
+after 25 s with "the peer fell silent". Bytes from the peer now count as its being there. The test is unchanged.
+
 ## Still open
 
 A refill in which even an empty round takes over 20 s cannot end while purges never pause, since each purge trims the log within that time. No fix has been tried.

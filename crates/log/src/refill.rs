@@ -72,14 +72,24 @@ async fn fetch(replica: &Replica, source: usize) -> io::Result<(Mark, Staged)> {
 }
 
 async fn until_gone(replica: &Replica, source: usize) {
-    let patience = || {
+    let is_heard = |span| replica.time.lock().clocks.heard_within(source, span);
+    let is_there = |moved_at: Instant| {
         let is_replaced = replica.lacking.borrow().is_some_and(|(leader, _)| leader != source);
-        // Without this replica a new leader has no quorum for a write, so one missed ping is enough.
-        if is_replaced { UPKEEP_PERIOD * 3 / 2 } else { CALL_LIMIT }
+        match is_replaced {
+            // Without this replica a new leader has no quorum for a write, so one missed ping is enough.
+            true => is_heard(UPKEEP_PERIOD * 3 / 2),
+            // On a link that the refill itself fills, no whole message may get through in time.
+            false => is_heard(CALL_LIMIT) || moved_at.elapsed() < CALL_LIMIT,
+        }
     };
-    while replica.time.lock().clocks.heard_within(source, patience()) {
+    let progress = || replica.host.net.progress(&replica.config.addresses[source]);
+    let (mut moved, mut moved_at) = (progress(), Instant::now());
+    while is_there(moved_at) {
         sleep(UPKEEP_PERIOD).await;
         let _ = replica.call(source, Request::Ping, UPKEEP_PERIOD).await;
+        if std::mem::replace(&mut moved, progress()) != moved {
+            moved_at = Instant::now();
+        }
     }
 }
 
