@@ -19,5 +19,6 @@ A TypeScript `write` that never left now throws its cause, and not `OutcomeUnkno
 **Wrong turns.** Giving waiters the error of the check ahead would fail a write that was made a second before that check ran out of time.
 In Rust, counting all calls towards a connection's room opened more connections for a mere crowd of short calls, so only open replies count.
 
-**What remains.** Tails that Rust opens all at once can so still overfill one connection, and those move only when they are asked again. Of 300, the transport opens 256. The expected failure is
-`a_user_who_opens_more_tails_at_once_than_a_connection_holds_gets_them_all`, in `crates/net/tests/loopback/limits.rs`. How long the library takes to ask again was not measured.
+**Tails that are opened all at once** could still overfill one connection: of 300, the transport opened 256, and the rest waited in HTTP/2's queue for one to end.
+A user's call now waits in its link while the connection has 256, and moves to a further connection once 192 of those have turned out to be lasting. So a crowd of short calls
+still uses one. The test, seen to fail without it, is `a_user_who_opens_more_tails_at_once_than_a_connection_holds_gets_them_all`. Past 16 connections to one replica, some 3,000 tails, calls wait as before.

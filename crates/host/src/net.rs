@@ -140,6 +140,11 @@ pub trait Net: Send + Sync + 'static {
         None
     }
 
+    /// How many addresses can be called at once.
+    fn links_max(&self) -> usize {
+        8192
+    }
+
     /// Readies a link to `address` for traffic that is about to begin: the live one, unless it says.
     fn warm(&self, _server: ServerKey, _address: &str, _expected: Expected) {}
 }

@@ -134,6 +134,10 @@ impl Net for HttpNet {
         self.0.paths.lock().get(address)?.round_trip()
     }
 
+    fn links_max(&self) -> usize {
+        self.0.dialler.options.connections_max
+    }
+
     fn warm(&self, server: ServerKey, address: &str, expected: Expected) {
         let (lane, load) = match expected {
             Expected::Like(other) => (Lane::Live, self.0.load_of(other)),
@@ -173,7 +177,7 @@ impl Links {
             let (mut open, was_queued) = match (is_pooled, is_server) {
                 (true, _) => link.least_busy(body.len()),
                 (false, true) => (link.first(), false),
-                (false, false) => (link.first_with_room(), false),
+                (false, false) => (link.place_for_user().await, false),
             };
             let early =
                 (is_pooled && is_wide).then(|| EarlyStripes::beside(&link, &open)).flatten();

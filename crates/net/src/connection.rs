@@ -15,7 +15,8 @@ use h2::RecvStream;
 use h2::client::{ResponseFuture, SendRequest};
 use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{HeaderName, HeaderValue, Request, Uri, header};
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::futures::Notified;
+use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
 use tokio::time::sleep;
 
 use crate::connect::connect;
@@ -43,6 +44,7 @@ struct Counts {
     open: AtomicUsize,
     /// Calls whose replies have not begun.
     awaiting: AtomicUsize,
+    changed: Notify,
 }
 
 impl Connection {
@@ -91,6 +93,15 @@ impl Connection {
 
     pub fn is_unused(&self) -> bool {
         self.counts.open.load(Relaxed) == 0
+    }
+
+    pub fn calls(&self) -> usize {
+        self.counts.open.load(Relaxed)
+    }
+
+    /// Ends when a reply has begun or a call has ended.
+    pub fn changed(&self) -> Notified<'_> {
+        self.counts.changed.notified()
     }
 
     pub fn awaiting(&self) -> usize {
@@ -221,6 +232,7 @@ impl Drop for Open {
     fn drop(&mut self) {
         self.stop_awaiting();
         self.connection.counts.open.fetch_sub(1, Relaxed);
+        self.connection.counts.changed.notify_waiters();
     }
 }
 
@@ -230,6 +242,7 @@ pub(crate) struct Body(Option<(RecvStream, Open)>);
 impl Body {
     pub fn new(stream: RecvStream, mut call: Open) -> Self {
         call.stop_awaiting();
+        call.connection.counts.changed.notify_waiters();
         Self(Some((stream, call)))
     }
 }

@@ -23,7 +23,9 @@ use crate::growth::{Backlog, Growth, crowded_below};
 use crate::path::Path;
 use crate::pieces::CONNECTIONS_MAX;
 
-/// Servers allow a user 256 calls on one connection. The rest are left to calls that end soon.
+/// What servers allow a user on one connection.
+const USER_CALLS_MAX: usize = 256;
+/// The rest of those are left to calls that end soon.
 const USER_REPLIES_MAX: usize = 192;
 
 /// What all links of a process share.
@@ -57,12 +59,14 @@ pub(crate) struct Link {
     /// By [`Kind`].
     sets: Mutex<[Set; 2]>,
     warmed: watch::Sender<()>,
+    /// Held by the first of a user's calls that wait for a place.
+    queue: tokio::sync::Mutex<()>,
 }
 
 impl Link {
     pub fn new(dialler: Arc<Dialler>, target: Target, path: Path) -> Arc<Self> {
-        let (sets, warmed) = Default::default();
-        Arc::new(Self { dialler, target, path, sets, warmed })
+        let (sets, warmed, queue) = Default::default();
+        Arc::new(Self { dialler, target, path, sets, warmed, queue })
     }
 
     /// A place on the first connection.
@@ -74,18 +78,29 @@ impl Link {
         Open::new(connections[0].clone())
     }
 
-    /// A place on the first connection that has room for another of a user's calls. On a full one it
-    /// would wait until a tail had ended.
-    pub fn first_with_room(self: &Arc<Self>) -> Open {
-        let mut sets = self.sets.lock();
-        let connections = &mut sets[Kind::Calls as usize].connections;
+    /// A place for a user's call. It waits here while the connection is full, because the calls
+    /// before it may turn out to be tails, and in HTTP/2's queue it would wait for their end.
+    pub async fn place_for_user(self: &Arc<Self>) -> Open {
+        let _first = self.queue.lock().await;
+        loop {
+            let Some(connection) = self.first_with_room() else { return self.first() };
+            let changed = connection.changed();
+            if connection.calls() < USER_CALLS_MAX {
+                return Open::new(connection.clone());
+            } else if connection.replies() < USER_REPLIES_MAX {
+                changed.await;
+            }
+        }
+    }
+
+    /// The first connection that is not full of tails. If all are, another is opened.
+    fn first_with_room(self: &Arc<Self>) -> Option<Arc<Connection>> {
+        let connections = &mut self.sets.lock()[Kind::Calls as usize].connections;
         let has_room = |it: &Arc<Connection>| it.replies() < USER_REPLIES_MAX;
         if !connections.is_empty() && !connections.iter().any(has_room) {
             self.grow(connections, connections.len() + 1);
         }
-        let place = connections.iter().find(|it| has_room(it)).cloned().map(Open::new);
-        drop(sets);
-        place.unwrap_or_else(|| self.first())
+        connections.iter().find(|it| has_room(it)).cloned()
     }
 
     /// A place on the connection that can send `bytes` soonest, and then has fewest replies to

@@ -64,6 +64,10 @@ impl Net for OwnCalls {
         self.outside.round_trip(address)
     }
 
+    fn links_max(&self) -> usize {
+        self.outside.links_max()
+    }
+
     fn warm(&self, server: ServerKey, address: &str, expected: Expected) {
         if server != self.server {
             self.outside.warm(server, address, expected);

@@ -231,7 +231,6 @@ async fn a_user_whose_connection_is_full_of_tails_opens_another() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "K36: 256 of 300 tails are open, on 1 connection")]
 async fn a_user_who_opens_more_tails_at_once_than_a_connection_holds_gets_them_all() {
     let (server, tap) = (Server::start(Limits::default()), Tap::default());
     let net = tap.net(NetOptions::user());
@@ -240,7 +239,7 @@ async fn a_user_who_opens_more_tails_at_once_than_a_connection_holds_gets_them_a
     let open = || server.script.open_responses();
     until(|| open() >= Limits::default().anonymous_calls_max as usize).await;
     let all = tokio::time::timeout(Duration::from_secs(3), until(|| open() == 300)).await;
-    assert!(all.is_ok(), "K36: {} of 300 tails are open, on {} connection", open(), tap.dialled());
+    assert!(all.is_ok(), "{} of 300 tails are open, on {} connection", open(), tap.dialled());
 }
 
 #[tokio::test]
