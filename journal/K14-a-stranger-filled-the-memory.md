@@ -20,7 +20,7 @@ With 1,500 connections of unread refusals the peak was 553 MiB, and 427 MiB unde
 - The limits on calls and connections were the same for any machine. They now follow its memory.
 
 **Whom to close.** The connection that holds most is an honest home with a backlog, once a stranger spreads theirs thin. The longest silent one is
-nobody, once the stranger reads a byte now and then. So it is the one with most bytes times the time that they have waited.
+nobody, once the stranger reads a byte now and then. So it was the one with most bytes times the time that they have waited, until [that failed](#smaller-answers-still-did).
 
 **Not done.**
 - To stop reading from a connection that cannot write. A home's pings and requests would wait behind its own backlog.
@@ -62,8 +62,31 @@ The second script throws a short page away and asks for the whole again, which n
 
 **Cost.** While 128 MiB of pages are unsent, history takes more round trips and signatures, and a home's users go direct for it.
 
-**What remains**, by reading. Whom to close is chosen as before. So a crowd that fills the transport's limit with what is not counted can still lose its
-answers near their end: on a large machine some 2,200 snapshots just under 256 KiB at once, or 6,000 short pages, and a quarter of that with 512 MiB.
-The expected failure, on the transport alone, is `a_caller_who_keeps_reading_outlasts_later_ones_who_read_nothing`, in `crates/net/tests/loopback/shedding.rs`.
-
 **Tests**, all three seen to fail without the fix: `crates/server/tests/server/unsent_pages.rs`.
+
+## Smaller answers still did
+
+**How it showed.** Whom to close was chosen as before, so a crowd whose answers no other limit counts lost them near their end, and asked again.
+
+**Fix.** The connections that would hold their bytes longest go first: what is left of them, at the pace at which the caller's host has acknowledged the rest.
+That grows without bound for one who reads nothing, and falls as a reader nears the end. An eighth always counts as left, or stopping before the last
+byte would protect a stranger. Age is told by the bytes of responses since, and not by the clock, so a stranger's burst does not make a slow reader look old.
+
+| The tester's second script, changed to snapshots of 240 kB | Before | After |
+|---|---|---|
+| 900 readers, 100 Mbit/s, 512 MiB of memory | 213 done in 75 s, 6,297 cut off, 826 MB read | All in 20 s, 477 cut off, 231 MB read |
+| 450 readers | Not run | All in 10 s, 58 cut off |
+
+One run each, on a busy machine.
+
+| Option | Verdict |
+|---|---|
+| The newest first | Strangers who trickle would keep everyone out. |
+| Progress by what the socket has taken | Its buffers take most of such an answer at once, from those who read nothing too. |
+| A clock that every charge moves | A large answer aged itself, and its reader was closed first in `answers_that_are_not_read_are_held_only_up_to_a_limit`. |
+
+**Test**, seen to fail without it: `crates/net/tests/loopback/shedding.rs`.
+
+**Cost.** One system call whenever a connection comes to hold over 16 KiB, and one for each such connection when some are closed.
+
+**What remains.** Past the limit someone must go, so honest readers with most left to read are still closed, and ask again. Only Linux tells the pace.

@@ -4,18 +4,21 @@
 //! is closed to make room, the longest idle first. Those of replicas and of servers that the handler
 //! knows never are. Nor is a user's with an open call, but users cannot take the last places.
 //!
-//! Any but a replica's is closed if it has done most to fill the memory with what it does not read.
+//! Any but a replica's is closed if the memory is full of unsent bytes, and it would hold its own longest.
 
 use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use guildhall_host::{Handler, ServerKey};
 use parking_lot::Mutex;
+use tokio::net::TcpStream;
 use tokio::sync::watch;
 
 use crate::pieces::CONNECTIONS_MAX;
+use crate::tcp::{self, Descriptor};
 use crate::unsent::{Account, Unsent};
 
 /// Three replicas, each with full pools on three lanes. A known server's further connections count
@@ -45,6 +48,7 @@ struct Holder {
     standing: Standing,
     used: u64,
     close: watch::Sender<()>,
+    socket: Option<Descriptor>,
     account: Account,
 }
 
@@ -110,19 +114,19 @@ impl Connections {
         let (seat, account) = (Seat(self.clone(), table.clock), Account::default());
         table.insert(
             seat.1,
-            Holder { standing: Standing::Connecting, used: seat.1, close, account },
+            Holder { standing: Standing::Connecting, used: seat.1, close, socket: None, account },
         );
         metrics::gauge!("guildhall_connections").increment(1);
         (seat.clone(), Lease(seat, closed))
     }
 
-    /// Whenever more than `limit` bytes are unsent, closes the connections whose bytes have waited
-    /// most, until an eighth of that is free.
+    /// Whenever more than `limit` bytes are unsent, closes the connections that would hold theirs
+    /// longest, until an eighth of that is free.
     pub(crate) async fn shed(&self, limit: usize, refusals: &Refusals) -> Infallible {
         loop {
             self.1.is_over.notified().await;
             let table = &mut *self.0.lock();
-            let backlogs = table.seats.iter().map(|(seat, it)| (it.account.backlog(), *seat));
+            let backlogs = table.seats.iter().map(|(seat, it)| (it.account.outlook(), *seat));
             let mut backlogs = Vec::from_iter(backlogs.filter(|((_, bytes), _)| *bytes > 0));
             // Those that were closed last time may still be letting go, and are not among these.
             let mut held: usize = backlogs.iter().map(|((_, bytes), _)| bytes).sum();
@@ -147,9 +151,17 @@ impl Seat {
         self.table().update(self.1, |_| standing);
     }
 
+    /// Keeps a backlog out of the kernel, and lets the account see how fast the caller takes it.
+    pub fn hold_backlog(&self, socket: &TcpStream) -> io::Result<()> {
+        let descriptor = Some(Descriptor::of(socket));
+        self.table().seats.entry(self.1).and_modify(|holder| holder.socket = descriptor);
+        tcp::hold_backlog(socket)
+    }
+
     /// Begins to count what the connection has not sent, against a `limit` for all together.
     pub fn open_account(&self, limit: usize) -> Account {
-        let account = Account::new(self.0.1.clone(), limit);
+        let socket = self.table().seats.get(&self.1).and_then(|holder| holder.socket);
+        let account = Account::new(self.0.1.clone(), limit, socket);
         self.table().seats.entry(self.1).and_modify(|holder| holder.account = account.clone());
         account
     }

@@ -21,7 +21,7 @@ use crate::listen::accept_all;
 use crate::path::Path;
 use crate::seats::{Connections, Refusals, Seat, Standing};
 use crate::session::{Backlog, Session, SharedSession};
-use crate::tcp::{self, Descriptor};
+use crate::tcp::Descriptor;
 use crate::unsent::{Charge, STREAM_BYTES};
 use crate::watch::{Patience, Usage};
 use crate::{Identity, SERVER_PREFIX, lane_name};
@@ -139,7 +139,7 @@ impl Server {
             }
         });
         if !gate.is_replica(caller) {
-            tcp::hold_backlog(&socket)?;
+            seat.hold_backlog(&socket)?;
         }
         let peer = gate.peer(caller, seat);
         let is_log = claim == Claim::Log && gate.is_replica(caller);

@@ -47,6 +47,7 @@ mod linux {
     const UNSENT_BYTES_MAX: u32 = 16 << 10;
 
     /// Names a socket that something else keeps open.
+    #[derive(Clone, Copy, Debug)]
     pub(crate) struct Descriptor(RawFd);
 
     impl Descriptor {
@@ -109,6 +110,7 @@ pub(crate) use elsewhere::*;
 mod elsewhere {
     use super::*;
 
+    #[derive(Clone, Copy, Debug)]
     pub(crate) struct Descriptor;
 
     impl Descriptor {

@@ -26,9 +26,9 @@ use crate::drive::HEADER_BYTES_MAX;
 use crate::gate::{Admitted, Gate, Limits, Peer};
 use crate::handshakes::{Arrival, Claim, Handshakes, hello};
 use crate::listen::accept_all;
+use crate::path;
 use crate::seats::{Connections, Refusals, Seat, Standing};
 use crate::session::ByteStream;
-use crate::{path, tcp};
 
 /// A page runs only this server's files, and may call any server that a group leads it to.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
@@ -150,7 +150,7 @@ impl Site {
 
     async fn converse(self: Arc<Self>, socket: TcpStream, seat: Seat, arrival: Arrival) {
         let (limits, is_prompt) = (self.options.limits, arrival.is_prompt());
-        let Ok(()) = tcp::hold_backlog(&socket) else { return };
+        let Ok(()) = seat.hold_backlog(&socket) else { return };
         let socket: Box<dyn ByteStream> = match &self.options.certificate {
             None => Box::new(socket),
             Some(tls) => {

@@ -18,7 +18,6 @@ async fn answer(
 }
 
 #[tokio::test]
-#[should_panic(expected = "K14: the only caller who reads was closed")]
 async fn a_caller_who_keeps_reading_outlasts_later_ones_who_read_nothing() {
     const BYTES: usize = 1_000_000;
     let server = Server::start(Limits { unsent_bytes_max: 4 << 20, ..Limits::default() });
@@ -27,7 +26,7 @@ async fn a_caller_who_keeps_reading_outlasts_later_ones_who_read_nothing() {
     let mut read = 0;
     while read < BYTES {
         let Some(Ok(chunk)) = soon(reading.data()).await else {
-            panic!("K14: the only caller who reads was closed, after {read} bytes");
+            panic!("the only caller who reads was closed, after {read} bytes");
         };
         read += chunk.len();
         drop(reading.flow_control().release_capacity(chunk.len()));
