@@ -1,23 +1,22 @@
-# K84: A few users' lookups use up a home's sockets
+# K84: a few users' lookups used up a home's sockets
 
-**Open. No fix has been tried.** Found by the tester of homes, a model, on real processes.
+**Found by** the tester of homes, a model, on real processes.
 
-## How it shows
+**How it showed.** Six registered users each kept 60 lookups going, whose 8 hints of 8 addresses took a connection and stayed silent. Another member's join at
+a healthy authority, to which the home had no trunk yet, then took 11 to 15 s. The limit on open files was 20,000.
 
-Six registered users each kept 60 lookups going, whose 8 hints of 8 addresses took a connection and stayed silent. Another member's join at
-a healthy authority, to which the home had no trunk yet, then took 11 to 15 s. The limit on open files was 20,000. The test has real
-sockets, a home with 64 of them, and one user with 16 lookups. Another user's lookup of a live group gets `UnknownGroup`.
+**Cause.** One lookup dials up to 64 addresses, and the limit on a user counted lookups. Their dials shared one table of links with trunks, and nothing was kept for anyone else.
 
-## Cause
+**Fix.** An inquiry holds a place for each of its hint's addresses, until its call has ended, and not only while its user waits. All inquiries together have half of the
+links, and a user an eighth of that. Users take turns at the rest. A lookup whose hint had no turn in 5 s gets `Busy`, and not `UnknownGroup`.
 
-One lookup dials up to 64 addresses (`home/src/lookup.rs`, `inquiry.rs`), and the limit on a user counts lookups. Their dials share one
-table of links and one pool of sockets with trunks (`net/src/client.rs`, `connect.rs`), and nothing is kept for anyone else.
+**Not done.** To end a connect when its last caller has gone, as the tester suggested. A lookup gives a silent hint one second, so a far authority would then never be reached.
+A link that nobody uses already makes way for a new one.
 
-## Expected failures
+**Test**, seen to fail without the fix: `crates/server/tests/server/sockets.rs`.
 
-- `one_users_lookups_leave_their_home_a_socket_for_a_healthy_authority`, in `crates/server/tests/known/sockets.rs`
+**Script.** With the six users the home had 558 files open, and the other member joined in 0.2 s. The control passes too.
 
-Also run once with the trigger left out. With 2 lookups in place of 16, the group is found in all ten rounds.
+**Cost.** On a home with few open files, a user's hints are asked a few at a time, so dead ones delay the live one by a second or two.
 
-The tester suggests a small share of links and sockets for inquiries, counting a user's dials, and ending a connect when its last caller has
-gone.
+**What remains**, by reading. A name with many addresses counts as one. And nothing but the 1,024 requests that a user may have waiting bounds the trunks that they have their home open to mocks.

@@ -2,6 +2,7 @@
 
 mod backoff;
 mod periods;
+mod quotas;
 mod rota;
 mod rtt;
 mod turns;
@@ -9,6 +10,7 @@ mod window;
 
 pub use backoff::{backoff, backoff_limit};
 pub use periods::{CALL_LIMIT, RETRY_MAX, SWEEP_PERIOD, UPKEEP_PERIOD, WAIT_LIMIT};
+pub use quotas::{Quota, Quotas};
 pub use rtt::{Rtt, TIMEOUT_MIN};
 pub use turns::{Turn, Turns};
 pub use window::{Admitted, Flow, Room, Window};

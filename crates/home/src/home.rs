@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, Shared};
+use guildhall_flow::Quotas;
 use guildhall_machine::TenureId;
 use guildhall_protocol::{Ask, Hash, PublicKey, Signed, Submit};
 use guildhall_replica::{Answer, Replica};
 use parking_lot::Mutex;
 
+use crate::inquiry;
 use crate::upstreams::Upstreams;
 
 /// The authority in the home's own process, to which it needs no trunk.
@@ -29,6 +31,8 @@ pub struct Home {
     pub(crate) local: Box<dyn LocalAuthority>,
     /// Hints that are being asked for a chain, or just were, by the hash of the question.
     pub(crate) asking: Mutex<BTreeMap<Hash, Asking>>,
+    /// The addresses that those questions may be calling, by the user who asked first.
+    pub(crate) dials: Quotas<PublicKey>,
     /// How many groups each user has been the first to look up here, since the start.
     pub(crate) introduced: Mutex<BTreeMap<PublicKey, u32>>,
     pub(crate) upstreams: Arc<Upstreams>,
@@ -39,7 +43,8 @@ impl Home {
     pub fn start(replica: Arc<Replica>, local: impl LocalAuthority) -> Arc<Self> {
         let (upstreams, local) = (Upstreams::new(replica.clone()), Box::new(local));
         let (asking, introduced) = Default::default();
-        let home = Arc::new(Self { replica, local, asking, introduced, upstreams });
+        let dials = inquiry::dials(&replica);
+        let home = Arc::new(Self { replica, local, asking, dials, introduced, upstreams });
         home.replica.spawn(home.upstreams.clone().sweep());
         home.replica.spawn(home.clone().greet_authorities());
         home

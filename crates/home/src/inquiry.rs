@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use guildhall_flow::WAIT_LIMIT;
+use guildhall_flow::{Quota, Quotas, WAIT_LIMIT};
 use guildhall_host::{Lane, Net, Route};
 use guildhall_link::Link;
 use guildhall_protocol::{
-    Frame, GroupId, Hash, Hint, Problem, Request, Tag, encode_versioned, hash,
+    Frame, GroupId, Hash, Hint, Problem, PublicKey, Request, Tag, encode_versioned, hash,
 };
 use guildhall_replica::peer::Heard;
+use guildhall_replica::{Answer, Load, Replica};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -24,6 +25,13 @@ use crate::way::ends_of_trunk;
 
 /// How long a lookup waits for a hint that is silent, and how long an answer stands for others.
 const LOOKUP_WAIT: Duration = Duration::from_secs(1);
+
+/// Inquiries may call half of the addresses that a replica can at once, so that trunks have the rest.
+/// Each of the replicas can pass its own to the same one. A user has an eighth.
+pub(crate) fn dials(replica: &Replica) -> Quotas<PublicKey> {
+    let places = (replica.host.net.links_max() / 2 / replica.config.replicas.len()).max(16);
+    Quotas::new(places, places / 8)
+}
 
 /// A question to a server that may know a group's chain as far as the tenure `least` and the
 /// record `last`.
@@ -38,36 +46,57 @@ pub struct Inquiry {
 impl Inquiry {
     /// The first byte of one that is passed to another replica.
     pub const REPLICA_TAG: u8 = 0xfd;
+
+    /// Names it, as put by way of `sibling`.
+    fn question(&self, sibling: Option<usize>) -> Hash {
+        hash(Tag::Server, &("lookup", self, sibling))
+    }
 }
 
 impl Home {
     /// Learns what the hint has of the chain. If it does not answer, a second replica asks, since
-    /// the first may have lost its link.
-    pub(crate) async fn inquire(self: &Arc<Self>, inquiry: Inquiry) {
+    /// the first may have lost its link. `Busy` if the turn of `user` to call out does not come.
+    pub(crate) async fn inquire(self: &Arc<Self>, user: PublicKey, inquiry: Inquiry) -> Answer<()> {
         let own = &*self.replica.config;
         let (owner, _) = ends_of_trunk(own, &inquiry.hint);
         for asker in (0..own.replicas.len()).cycle().skip(owner).take(own.replicas.len().min(2)) {
             let sibling = Some(asker).filter(|asker| *asker != own.replica);
-            if self.inquire_by(sibling, inquiry.clone()).await.is_ok() {
-                return;
+            let shared = self.asking.lock().get(&inquiry.question(sibling)).cloned();
+            let asking = match shared {
+                Some(asking) => asking,
+                None => {
+                    let dials = self.dials.take(user, inquiry.hint.addresses.len().max(1) as u32);
+                    let refuse = |_| self.replica.admission.refuse(Load::Lookups(user));
+                    let dials = timeout(WAIT_LIMIT, dials).await.map_err(refuse)?;
+                    self.inquire_by(sibling, inquiry.clone(), Some(dials))
+                }
+            };
+            if asking.await.is_ok() {
+                break;
             }
         }
+        Ok(())
     }
 
     /// All that is known of the chain afterwards, or `Renew` if the hint has not answered. The inquiry
     /// is passed to no third replica.
     pub async fn inquire_for_sibling(self: &Arc<Self>, inquiry: Inquiry) -> Frame {
         let group = inquiry.group;
-        if self.inquire_by(None, inquiry).await.is_err() {
+        if self.inquire_by(None, inquiry, None).await.is_err() {
             return Frame::Renew;
         }
         let part = self.replica.known(group).map(|known| self.replica.chain_part(&known, 0));
         part.map_or(Frame::Problem(Problem::UnknownGroup), Frame::Chain)
     }
 
-    /// A crowd that asks the same thing shares one call.
-    fn inquire_by(self: &Arc<Self>, sibling: Option<usize>, inquiry: Inquiry) -> Asking {
-        let question = hash(Tag::Server, &("lookup", &inquiry, sibling));
+    /// A crowd that asks the same thing shares one call. That keeps `dials`, also once its user has gone.
+    fn inquire_by(
+        self: &Arc<Self>,
+        sibling: Option<usize>,
+        inquiry: Inquiry,
+        dials: Option<Quota<PublicKey>>,
+    ) -> Asking {
+        let question = inquiry.question(sibling);
         let ask = || {
             let (group, own) = (inquiry.group, &*self.replica.config);
             let (hint, first, route, body) = match sibling {
@@ -97,6 +126,7 @@ impl Home {
                     Ok(Some(Ok((frame, _)))) => Heard::from_prefixed(&frame),
                     _ => None,
                 };
+                drop(dials);
                 if let Some(Heard::Client(Frame::Chain(part))) = &answer {
                     let _ = home.replica.hear(hint.server, group, part).await;
                 }

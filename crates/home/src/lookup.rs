@@ -70,14 +70,21 @@ impl Home {
         let is_probed =
             |hint: &Hint| Some(hint) == stored.as_ref() && self.outage(hint.server).is_some();
         let hints = hints.iter().chain(&stored).filter(|hint| !is_probed(hint));
-        let mut answers = FuturesUnordered::from_iter(
-            hints.map(|hint| self.inquire(Inquiry { hint: hint.clone(), group, least, last })),
-        );
-        while found().is_none() && answers.next().await.is_some() {}
+        let mut answers =
+            FuturesUnordered::from_iter(hints.map(|hint| {
+                self.inquire(user, Inquiry { hint: hint.clone(), group, least, last })
+            }));
+        let mut asked = Ok(());
+        while found().is_none()
+            && let Some(answer) = answers.next().await
+        {
+            asked = asked.and(answer);
+        }
         if is_new && self.replica.known(group).is_none() {
             self.introduce(user, -1)?;
         }
-        Ok(found())
+        // A hint that was not asked may know the group.
+        found().map_or(asked.map(|()| None), |found| Ok(Some(found)))
     }
 
     /// Files the chain that a user has handed in, if this server would else have to ask for it.

@@ -23,6 +23,5 @@ mod lost_replicas;
 mod missed_handoffs;
 mod renewals;
 mod snapshots;
-mod sockets;
 mod stage;
 mod stranded_groups;

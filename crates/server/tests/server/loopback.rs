@@ -25,7 +25,7 @@ pub fn host(options: NetOptions) -> Host {
     system_host(NetOptions { threads: Some(Arc::new(SystemThreads::with_cores(2))), ..options })
 }
 
-fn listener() -> (TcpListener, String) {
+pub fn listener() -> (TcpListener, String) {
     let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
     let address = listener.local_addr().unwrap().to_string();
     (listener, address)

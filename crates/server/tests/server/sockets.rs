@@ -3,12 +3,11 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use guildhall_client::{Client, Environment, Options};
 use guildhall_host::{Call, Frames, Host, Lane, Route, Task};
-use guildhall_net::{
-    Identity, NetOptions, ServeOptions, SystemThreads, listen, serve, system_host,
-};
+use guildhall_net::{Identity, NetOptions, ServeOptions, serve};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{Frame, GroupId, Hint, Lookup, Policy, Request, decode};
 use guildhall_server::{Config, Server};
@@ -16,19 +15,10 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
 use crate::harness::*;
+use crate::loopback::{host, listener};
 
 /// As with 512 open files.
 const SOCKETS: usize = 64;
-
-fn host(options: NetOptions) -> Host {
-    system_host(NetOptions { threads: Some(Arc::new(SystemThreads::with_cores(2))), ..options })
-}
-
-fn listener() -> (TcpListener, String) {
-    let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    (listener, address)
-}
 
 async fn start(directory: &Path, name: &str, replicas: usize) -> (Hint, Vec<Task>) {
     let (listeners, addresses): (Vec<_>, Vec<_>) = (0..replicas).map(|_| listener()).unzip();
@@ -75,7 +65,6 @@ async fn look_up(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "K84: another user's lookup gets Problem(UnknownGroup)")]
 async fn one_users_lookups_leave_their_home_a_socket_for_a_healthy_authority() {
     let (host, directory) = (host(NetOptions::user()), tempfile::tempdir().unwrap());
     let (authority, _first) = start(directory.path(), "first", 3).await;
@@ -105,10 +94,14 @@ async fn one_users_lookups_leave_their_home_a_socket_for_a_healthy_authority() {
                 (0..8).map(hint).collect(),
             )
         });
-        let (_, answer) = tokio::join!(join_all(lookups), async {
-            sleep(ms(500)).await;
-            look_up(&host, ("ada", &home), group.id(), vec![authority.clone()]).await
-        });
-        assert!(matches!(answer, Frame::Chain(_)), "K84: another user's lookup gets {answer:?}");
+        // The pest's last lookups wait for seconds, which the next round need not.
+        let answer = tokio::select! {
+            () = join_all(lookups).then(|_| std::future::pending()) => unreachable!(),
+            answer = async {
+                sleep(ms(500)).await;
+                look_up(&host, ("ada", &home), group.id(), vec![authority.clone()]).await
+            } => answer,
+        };
+        assert!(matches!(answer, Frame::Chain(_)), "another user's lookup gets {answer:?}");
     }
 }
