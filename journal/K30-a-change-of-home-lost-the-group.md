@@ -25,5 +25,9 @@ has both orders on real processes. TypeScript has one in `homes.test.ts` and one
 **A request that another replica took.** Only the trunk's replica has a home's card, and a busy home spreads its requests. A replica that lacks a wanted card now asks its
 fellows to keep it. The test is `a_home_is_told_of_a_handoff_whichever_replica_took_its_request`, seen to fail without it.
 
-**Still open.** A group keeps the cards of 4,096 homes, and further ones are not told: `every_home_in_the_roster_is_told_of_a_handoff`, in `crates/machine/src/homes.rs`, is an
-expected failure. By reading, a full authority keeps no new card until a later request of that home's finds room.
+**Over 4,096 homes.** A group kept no more cards, so further homes were never told, and one member's keys could take every place. Now that a card
+is [booked against the memory](K52-one-user-filled-the-memory.md), that limit is gone, except in the replay of an earlier format's log. One group's silent homes could then
+hold all of a log's 64 calls for much longer, so a group has 48 of them. The tests, seen to fail without each part, are `every_home_in_the_roster_is_told_of_a_handoff` in `machine`
+and `crates/server/tests/server/many_homes.rs`. Nothing was run with that many real homes.
+
+**What remains**, by reading. A full authority keeps no new card until a later request of that home's finds room. A group's honest homes wait among its own silent ones.

@@ -19,7 +19,7 @@ Its tests, seen to fail with the limits taken out, are `answers_that_an_authorit
 **How it showed.** Only a handoff's copy was booked against the memory. Replicas that were told of 16 MiB took 4,000 circles from four keys, 27 MiB by the
 measure that refuses handoffs. A home with 8 MiB filed 12,288 records of made-up chains (`12`), and loaded them again at each start.
 
-**Fix.** Whatever is stored is booked at the proposer, against the footprint that copies already went by. No command and no rule of the machine changes.
+**Fix.** Whatever is stored is booked at the proposer, against the footprint that copies already went by. No format changes, and old logs replay as they ran.
 [Limits](../docs/limits.md#memory) has the figures.
 
 | Option for groups | Verdict |
@@ -30,7 +30,11 @@ measure that refuses handoffs. A home with 8 MiB filed 12,288 records of made-up
 | **A group must leave free a part of what it holds** | Chosen. It needs no state, refuses the largest first, and gives a lone group most of the room. |
 
 Rows stop before messages, so a full group can still talk. Messages must stop too, since a last block makes a circle five times its size.
-A ban was first let through as a removal, but a member can ban 65,536 made-up keys from their own circles.
+A ban was first let through as a removal, but a member can ban 65,536 made-up keys from their own circles. So were removals that are sent
+only to be refused, of which 1,024 are remembered for each key.
+
+The first version could stop a group for good. Expired retries and refusals are forgotten only as later ones come, and a large last block only at a checkpoint, so a
+group that a burst had filled never got its room back. Each replica now has `Sweep` free them in groups that it refuses. That changes no outcome.
 
 | Option for chains | Verdict |
 |---|---|
@@ -39,7 +43,9 @@ A ban was first let through as a removal, but a member can ban 65,536 made-up ke
 | One budget | One user's long chains would keep every later group out, for good. |
 | **A budget for each of three lengths, and a queue in memory for the rest** | Chosen. The oldest in the queue goes first, so whoever fills it costs others only a lookup. |
 
-**Tests**, each seen to fail without the fix: the five of `crates/server/tests/server/growth.rs`. `the_footprint_covers_chains` in `replica` holds the count against the allocator's.
+**Tests**, each seen to fail without the fix: the seven of `crates/server/tests/server/growth.rs`. `the_footprint_covers_chains` in `replica` holds the count against the allocator's.
+
+**Script.** `12` passes, with and without its control.
 
 **Cost.** A group stops growing at 3/8 of the memory, where it used to grow until the process died. Each write takes two more locks, which was not measured.
 Like a full disk, the refusal shows that the group and its server hold much, hidden circles included. It does not show which, or how much.
@@ -47,6 +53,5 @@ Like a full disk, the refusal shows that the group and its server hold much, hid
 **What remains**, by reading.
 - A group that is larger than the greedy one is refused before it. While one group holds over a quarter of the memory, the server takes no handoffs.
 - Once a user has filled the room for chains of over 64 records, honest ones of that length are kept only in memory there.
-- A refused removal is remembered until its deadline, 1,024 for each member, and no removal is refused for lack of memory.
 - Someone who may found groups can leave a long chain behind with each that they hand away.
 - A handoff's target can answer each of its source's calls with 48 MiB, and a thin answer that waits for its batches is held as decoded.

@@ -1,21 +1,36 @@
-# K57: One member uses up what all groups share
+# K57: one member used up what all groups share
 
-**Open. No fix has been tried.** Found by testers, models, with their scripts `older/15`, `18`, `19`, `21` and `22`.
+**Found by** testers, models, with their scripts `older/15`, `18`, `19`, `21` and `22`.
 
-## How it shows
+**How it showed.** One member wrote until the server was full, and every group got `Full`. With changes of name that was for good: after the ban
+and a purge of everything, another group on disks of 4 MiB could not write 500 kB.
 
-On disks of 4 MiB a member changes their name until the server is full. The owner bans them and purges everything. Ten minutes later another
-group cannot write 500 kB, a sixth of the room that there was.
+**Cause.** The disk was one pool. A purge withholds only messages, since every fold needs the other entries.
 
-## Cause
+**Fix.** The rule that [memory](K52-one-user-filled-the-memory.md) has: a group adds only while it leaves free a part of what it holds. Entries that can never
+be purged stop much sooner than messages, and names before joins, so a flood of names keeps nobody out. [Limits](../docs/limits.md#a-groups-share) has the figures.
 
-Disk, memory and turns are not divided among groups or users. A purge withholds only messages, so the room that other entries take never
-comes back.
+| Option | Verdict |
+|---|---|
+| Let a purge withhold names | Released clients could no longer check a fold. |
+| A quota or a rate for each member | Keys cost nothing. A rate only takes longer to fill the disk. |
+| Count each group's bytes in the machine | A new stored field, which replicas that checkpoint apart would have to agree on. |
+| **Add up the store's index, while the disk is low** | Chosen. Lasting entries need no search: they are the stream's size less its messages. |
 
-## Expected failures
+Only the group-wide stream's entries count as lasting. A circle is erased once its members are banned, and its count must not show.
 
-- `a_member_who_changes_their_name_without_end_leaves_other_groups_room`, in `crates/server/tests/known/greedy_users.rs`
+**Wrong turns.** The first rule went by the tightest volume, which may be a small one that holds only the logs. And removals were first put on their
+allowance as soon as the group was at its share, which would have refused honest ones on a server that is not full.
 
-Also run once with the trigger left out. If the member sends messages in place of names, the room comes back.
+**Tests**, both seen to fail without the fix: `crates/server/tests/server/disk_shares.rs`.
 
-No test shows shared memory, turns or connections.
+**Script.** `22` passes. It has no control.
+
+**Cost.** On a server with several groups, the largest gets `Full` when it holds seven times the room that is left. Then each replica adds up
+its stores' indexes once a second, in the background.
+
+**What remains.** The first two are expected failures in `crates/server/tests/known/greedy_users.rs`.
+- The room that names took still never comes back. It is now at most about a third of what was free.
+- A group that is larger than the greedy one is refused before it. That takes a group with nearly half of the disk.
+- By reading, many keys can still use up the plain members' allowances.
+- Shared turns and connections (`18`, `19`, `21`) were not worked on, and no test shows them.

@@ -140,7 +140,8 @@ impl LocalTenure {
             writes.extend(outcome.is_none().then_some(write));
             known.push(outcome);
         }
-        let _memory = self.replica().memory.book_writes(&recent.group, &writes).await?;
+        let _memory =
+            self.replica().memory.book_writes((&recent.group, recent.time), &writes).await?;
         let _booking = self.replica().space.book_writes(&recent.group, &writes).await?;
         // A cut that waits for the log keeps all that changes meanwhile from being freed and reused.
         drop(recent);

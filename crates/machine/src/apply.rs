@@ -12,6 +12,9 @@ use crate::{
 /// Groups in one log's directory. Beyond this, new ones are looked up each time.
 const DIRECTORY_GROUPS_MAX: usize = 200_000;
 
+/// Cards that earlier formats kept for one group.
+const FORMER_CARDS_MAX: usize = 4096;
+
 impl View {
     pub fn apply(&mut self, time: Time, command: Command, changes: &mut Changes) -> Outcome {
         self.time = time;
@@ -123,11 +126,14 @@ impl View {
         step: HomeStep,
         changes: &mut Changes,
     ) -> Option<Outcome> {
+        let cards_max = if self.format() < 3 { FORMER_CARDS_MAX } else { usize::MAX };
         let homes = &mut self.group_mut(id)?.homes;
         match step {
             HomeStep::Keep(cards) => {
                 for card in cards {
-                    if homes.keep(HomeCard { card, is_told: false }) {
+                    let is_first = homes.card(&card.value.hint.server).is_none();
+                    let has_room = !is_first || homes.cards.len() < cards_max;
+                    if has_room && homes.keep(HomeCard { card, is_told: false }) {
                         changes.homes.insert(id);
                     }
                 }

@@ -49,7 +49,8 @@ pub enum Command {
         attempt: u64,
         step: TargetStep,
     },
-    /// Erases those of `circles` that have been empty for long enough.
+    /// Erases those of `circles` that have been empty for long enough, and frees what the others
+    /// no longer need.
     Sweep {
         tenure: TenureId,
         circles: Vec<StreamId>,

@@ -9,9 +9,6 @@ use guildhall_protocol::{Card, Hint, Member, MerkleMap, PublicKey, Signed};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-/// Cards kept for one group. Further homes find it only through their users' hints.
-const CARDS_MAX: usize = 4096;
-
 /// A home's verified card.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HomeCard {
@@ -95,9 +92,7 @@ impl Homes {
 
     /// Whether a first card of `home` is wanted.
     pub fn lacks(&self, home: &PublicKey) -> bool {
-        self.cards.len() < CARDS_MAX
-            && self.members.contains_key(home)
-            && !self.cards.contains_key(home)
+        self.members.contains_key(home) && !self.cards.contains_key(home)
     }
 
     /// Keeps the card if it is wanted, and returns whether it was.
@@ -134,6 +129,8 @@ mod tests {
     use guildhall_protocol::SecretKey;
 
     use super::*;
+    use crate::fixture::{TENURE, chain, key};
+    use crate::{Changes, Command, FORMAT, Group, Phase, TenureId, TenureState, View};
 
     fn card(number: usize, address: &str, serial: u64) -> HomeCard {
         let server = PublicKey(std::array::from_fn(|at| number.to_le_bytes()[at % 2]));
@@ -143,34 +140,41 @@ mod tests {
     }
 
     #[test]
-    fn cards_are_kept_for_a_bounded_number_of_the_rosters_homes() {
-        let (mut homes, kept) = (Homes::default(), card(0, "old:1", 5));
+    fn only_the_latest_cards_of_the_rosters_homes_are_kept() {
         let key = |number| card(number, "old:1", 5).card.value.hint.server;
-        let wants = |homes: &Homes, number, address, serial| {
-            homes.wants(&card(number, address, serial).card.value)
-        };
-        assert!(!wants(&homes, CARDS_MAX, "old:1", 5));
-        homes.moved(None, Some(key(CARDS_MAX)));
-        for home in (0..CARDS_MAX).map(key) {
-            assert!(wants(&homes, CARDS_MAX, "old:1", 5));
-            homes.moved(None, Some(home));
-            homes.cards.insert(home, kept.clone());
-        }
-        assert!(!wants(&homes, CARDS_MAX, "old:1", 5));
+        let mut homes = Homes::default();
+        assert!(!homes.keep(card(0, "old:1", 5)));
+        homes.moved(None, Some(key(0)));
+        assert!(homes.keep(card(0, "old:1", 5)));
         let later = [("old:1", 6), ("new:1", 4), ("new:1", 6)];
-        assert_eq!(later.map(|(at, serial)| wants(&homes, 0, at, serial)), [false, false, true]);
+        let wants = |(address, serial)| homes.wants(&card(0, address, serial).card.value);
+        assert_eq!(later.map(wants), [false, false, true]);
         homes.moved(Some(key(0)), Some(key(1)));
-        assert!(homes.card(&key(0)).is_none() && wants(&homes, CARDS_MAX, "old:1", 5));
+        assert!(homes.card(&key(0)).is_none() && !homes.lacks(&key(0)) && homes.lacks(&key(1)));
+    }
+
+    /// How many cards a group of 4,097 homes keeps, by commands of `format`.
+    fn cards_kept(format: u8) -> usize {
+        let tenure = TenureId::current(&chain());
+        let mut group =
+            Group::new(TenureState::new(tenure, 0, chain(), key(TENURE), Phase::Serving));
+        let cards = Vec::from_iter((0..=4096).map(|number| card(number, "home:1", 1).card));
+        cards.iter().for_each(|card| group.homes.moved(None, Some(card.value.hint.server)));
+        let mut view = View::default();
+        view.groups.insert(tenure, Arc::new(group));
+        view.replay_as(format);
+        let keep = Command::Homes { tenure, step: HomeStep::Keep(cards) };
+        view.apply(0, keep, &mut Changes::default());
+        view.groups[&tenure].homes.cards().count()
     }
 
     #[test]
-    #[should_panic(expected = "K30: home 4096 is never told of a handoff")]
     fn every_home_in_the_roster_is_told_of_a_handoff() {
-        let mut homes = Homes::default();
-        for number in 0..=CARDS_MAX {
-            let home = card(number, "home:1", 1);
-            homes.moved(None, Some(home.card.value.hint.server));
-            assert!(homes.keep(home), "K30: home {number} is never told of a handoff");
-        }
+        assert_eq!(cards_kept(FORMAT), 4097);
+    }
+
+    #[test]
+    fn an_earlier_formats_log_keeps_as_many_cards_as_it_did() {
+        assert_eq!(cards_kept(2), 4096);
     }
 }

@@ -61,7 +61,11 @@ impl Refusals {
         refused.refusal
     }
 
-    fn forget_before(&mut self, now: Time) {
+    pub(super) fn has_expired(&self, now: Time) -> bool {
+        self.rows.get_min().is_some_and(|((deadline, _), _)| *deadline < now)
+    }
+
+    pub(super) fn forget_before(&mut self, now: Time) {
         while let Some(&(key, (_, account))) = self.rows.get_min().filter(|(key, _)| key.0 < now) {
             self.rows.remove(&key);
             if let Some(count) = self.counts.remove(&account).filter(|count| *count > 1) {

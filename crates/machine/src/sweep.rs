@@ -1,8 +1,10 @@
-//! Erases empty circles.
+//! Erases empty circles, and frees what idle streams no longer need.
 //!
 //! Nothing can enter an empty circle: its invites died with their makers. It is kept until every
 //! deadline in it has passed, so that a retry still gets its first receipt, its creation cannot land
 //! a second time, and the last member's tail gets their removal.
+
+use std::sync::Arc;
 
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{Head, Statement, StreamId, Time, Verdict};
@@ -55,6 +57,21 @@ impl Group {
         }
         lists
     }
+
+    /// The same, of the streams in use whose memory a sweep and its checkpoint would free. The
+    /// group-wide one stands for the refusals too.
+    pub fn lapsed_streams(&self, now: Time) -> Vec<Vec<StreamId>> {
+        let now = self.time(now);
+        let has_lapsed = |stream: &Stream| {
+            self.may_sweep()
+                && !stream.state().roster.is_empty()
+                && (stream.holds_more_than_needed(now)
+                    || stream.tip().is_group_wide() && self.tenure.refusals.has_expired(now))
+        };
+        let streams = self.streams.iter().filter(|(_, stream)| has_lapsed(stream));
+        let streams = Vec::from_iter(streams.map(|(id, _)| *id));
+        streams.chunks(ROWS_MAX as usize).map(Vec::from).collect()
+    }
 }
 
 impl View {
@@ -66,7 +83,13 @@ impl View {
                 && let Some(circle) = group.streams.remove(name)
             {
                 group.circles.remove(*name, circle.state());
+            } else if let Some(stream) = group.streams.get_mut(name) {
+                Arc::make_mut(stream).forget_retries(now);
             }
+        }
+        // No outcome depends on these, so an earlier format's log replays as it ran.
+        if group.tenure.refusals.has_expired(now) {
+            Arc::make_mut(&mut group.tenure).refusals.forget_before(now);
         }
         self.erasures += 1;
         Some(Outcome::Done)

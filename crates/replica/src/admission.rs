@@ -86,6 +86,8 @@ pub enum Load {
     ChainMemory,
     /// Registered users.
     AccountMemory,
+    /// One group's history, which the replica's `space` counts and refuses likewise.
+    GroupDisk,
 }
 
 impl Load {
@@ -130,6 +132,7 @@ impl Load {
             Self::GroupMemory => ("group_memory", usize::MAX, 0),
             Self::ChainMemory => ("chain_memory", usize::MAX, 0),
             Self::AccountMemory => ("account_memory", usize::MAX, 0),
+            Self::GroupDisk => ("group_disk", usize::MAX, 0),
         }
     }
 }
@@ -190,6 +193,7 @@ impl Admission {
             Load::GroupMemory,
             Load::ChainMemory,
             Load::AccountMemory,
+            Load::GroupDisk,
         ];
         for load in by_stream.into_iter().chain(by_key).chain(by_reader).chain(queues).chain(shared)
         {

@@ -111,10 +111,10 @@ impl Replica {
         let fanout = Arc::new(Fanout::new(live.metrics().num_workers()));
         let open = |survey| open_shard(&host, &config, &volumes, survey, &fanout, &report);
         let shards = try_join_all(surveys.into_iter().map(open)).await?;
-        let measured = shards.clone();
-        let space = host.threads.blocking(move || Space::new(volumes, measured)).await;
-        let space = space.map_err(OpenError::Space)?;
         let admission = Admission::new(host.memory_bytes);
+        let (measured, noting) = (shards.clone(), admission.clone());
+        let space = host.threads.blocking(move || Space::new(volumes, measured, noting)).await;
+        let space = space.map_err(OpenError::Space)?;
         let states = shards.iter().map(|shard| shard.state.clone()).collect();
         let replica = Arc::new(Self {
             space,
@@ -143,6 +143,12 @@ impl Replica {
         replica.spawn(replica.clone().watch_fitness());
         let shared = replica.clone();
         replica.spawn(async move { shared.space.keep_measuring().await });
+        let shared = replica.clone();
+        replica.spawn(async move { shared.space.keep_weighing().await });
+        for shard in replica.shards.clone() {
+            let shared = replica.clone();
+            replica.spawn(async move { shared.memory.keep_freeing(&shard).await });
+        }
         for (index, peer) in replica.config.peers().enumerate() {
             let shared = replica.clone();
             replica.spawn(async move { shared.space.keep_exchanging(index, peer).await });

@@ -8,14 +8,14 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use guildhall_flow::{CALL_LIMIT, backoff};
+use guildhall_flow::{CALL_LIMIT, Quotas, backoff};
 use guildhall_host::{Lane, Route, Task};
 use guildhall_link::Link;
 use guildhall_machine::{Command, HomeStep, TenureId};
 use guildhall_protocol::{Frame, Hint, Problem, Request};
 use guildhall_replica::Shard;
 use guildhall_replica::peer::Heard;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::{Authority, LocalTenure};
@@ -23,6 +23,8 @@ use crate::{Authority, LocalTenure};
 /// Homes that one log calls at once, and groups that one home is told of at once.
 const HOMES_AT_ONCE: usize = 64;
 const GROUPS_AT_ONCE: usize = 16;
+/// Of those homes, one group's. It may have any number that never answer.
+const GROUPS_HOMES_AT_ONCE: usize = 48;
 /// The operator is told of a home that has failed this often in a row.
 const UNREACHED_FAILURES: u32 = 2;
 /// The longest wait between two calls to a home that does not answer.
@@ -45,7 +47,7 @@ async fn lead(authority: Arc<Authority>, shard: Shard) {
     let (stir, mut stirred) = mpsc::unbounded_channel();
     *shard.state.untold.lock() = Some(stir);
     let mut tenures = Vec::from_iter(shard.view().groups.keys().copied());
-    let permits = Semaphore::new(HOMES_AT_ONCE);
+    let places = Quotas::new(HOMES_AT_ONCE, GROUPS_HOMES_AT_ONCE);
     // One queue and one backoff for each home, however many groups owe it a call. Each queue has
     // one round in `rounds`.
     let mut queues: BTreeMap<Hint, BTreeSet<TenureId>> = BTreeMap::new();
@@ -55,7 +57,7 @@ async fn lead(authority: Arc<Authority>, shard: Shard) {
             sleep(backoff(failures, BACKOFF_MAX, authority.replica.host.random.below(u64::MAX)))
                 .await;
         }
-        let _permit = permits.acquire().await;
+        let _place = places.take(tenures[0], 1).await;
         let link = Link::new(
             &hint,
             authority.replica.host.net.clone(),

@@ -78,6 +78,10 @@ impl Retries {
         }
     }
 
+    pub fn has_expired(&self, now: Time) -> bool {
+        self.buckets.get_min().is_some_and(|(deadline, _)| *deadline < now)
+    }
+
     /// How many entries are remembered, and under how many deadlines.
     pub fn counts(&self) -> (usize, usize) {
         (self.count, self.buckets.len())

@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use super::volumes::LOW_RESERVES;
 
+/// A group leaves this part of its own size free for other groups.
+pub const SHARE_DIVISOR: i64 = 7;
+
 /// One replica's tightest volume.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[doc(hidden)]
@@ -54,8 +57,12 @@ impl Reading {
         Self { slack_bytes, reserve_bytes, sealed: None, ..self }
     }
 
+    /// Whether the server, or a group's share of it, may soon be full.
     pub(crate) fn is_low(self) -> bool {
-        [self, self.for_history()].iter().any(|it| it.slack_bytes < LOW_RESERVES * it.reserve_bytes)
+        let history = self.for_history();
+        self.slack_bytes < LOW_RESERVES * self.reserve_bytes
+            || history.slack_bytes
+                < LOW_RESERVES * history.reserve_bytes + self.held_bytes / SHARE_DIVISOR
     }
 
     /// After more commands, each of which is written twice: to the log, and to the store.

@@ -3,8 +3,8 @@
 //! A group grows only while what is still free is a fair part of what it holds. So the largest is
 //! refused first, and leaves room to all smaller ones, however many keys its members have.
 
-use guildhall_machine::{Group, Write, footprint};
-use guildhall_protocol::{Addressed, Content, Problem, Setting};
+use guildhall_machine::{Group, TenureId, Write, footprint};
+use guildhall_protocol::{Addressed, Content, Problem, Refusal, Role, Setting, Time};
 
 use super::{Memory, MemoryBooking};
 use crate::Load;
@@ -14,6 +14,8 @@ use crate::space::removes;
 const GROUPS_DIVISOR: u64 = 2;
 /// A group is founded only while this part of that is free, which keeps it for those that are here.
 const FOUNDING_DIVISOR: u64 = 16;
+/// One group's refusals take this part of the memory only in a flood.
+const REFUSALS_DIVISOR: u64 = 64;
 /// What one replica has let in may take this part of the room.
 const BOOKED_DIVISOR: u64 = 16;
 
@@ -45,15 +47,33 @@ impl Growth {
     }
 }
 
+/// Whether a removal could be one of a flood that is sent only to be refused, and so remembered.
+fn may_be_idle(group: &Group, Addressed { stream, entry }: &Addressed) -> bool {
+    let is_moderator = group.member(&entry.author).is_some_and(|it| it.role >= Role::Moderator);
+    let leaves_group = entry.content == Content::Leave && *stream == group.id().group.stream();
+    !is_moderator && !leaves_group
+}
+
 impl Memory {
-    /// Lets in a request's entries, whose signatures hold.
+    /// Lets in a request's entries, whose signatures hold. `time` is the group's.
     pub async fn book_writes(
         &self,
-        group: &Group,
+        (group, time): (&Group, Time),
         writes: &[Write],
     ) -> Result<Option<MemoryBooking<'_>>, Problem> {
         let entries = writes.iter().map(|write| &write.addressed);
-        let Some(growth) = entries.clone().filter_map(|it| Growth::of(group, it)).min() else {
+        let refusals = footprint::of_refusals(group.tenure.refusals.rows().len());
+        let is_flooded = refusals > self.least_bytes() / REFUSALS_DIVISOR;
+        // Such an entry cannot commit, and its refusal would be kept for as long as its author likes.
+        let is_far = |it: &Addressed| it.entry.check_form(time) == Err(Refusal::DeadlineTooFar);
+        if is_flooded && entries.clone().any(is_far) {
+            return Err(self.refuse(Load::GroupMemory));
+        }
+        let growth = |entry| {
+            let is_suspect = || is_flooded && may_be_idle(group, entry);
+            Growth::of(group, entry).or_else(|| is_suspect().then_some(Growth::Passing))
+        };
+        let Some(growth) = entries.clone().filter_map(growth).min() else {
             return Ok(None);
         };
         let bytes = entries.map(|it| footprint::of_entry(&it.entry.content)).sum();
@@ -78,9 +98,7 @@ impl Memory {
         growth: Growth,
         bytes: u64,
     ) -> Result<MemoryBooking<'_>, Problem> {
-        let (id, config) = (group.id(), &self.logs[0].config);
-        let log = &self.logs[config.log_of(id.group)];
-        self.book_leaving(|| log.footprint().of_group(id) / growth as u64, bytes).await
+        self.book_leaving(|| self.kept_by(group.id(), growth), bytes).await
     }
 
     async fn book_leaving(
@@ -88,10 +106,26 @@ impl Memory {
         kept: impl Fn() -> u64,
         bytes: u64,
     ) -> Result<MemoryBooking<'_>, Problem> {
-        let most = || match (self.least_bytes() / GROUPS_DIVISOR).checked_sub(self.held_bytes()) {
-            Some(room) if room >= kept() => Ok(room / BOOKED_DIVISOR),
-            _ => Err(self.refuse(Load::GroupMemory)),
+        let most = || {
+            let room = self.room_leaving(kept()).ok_or_else(|| self.refuse(Load::GroupMemory))?;
+            Ok(room / BOOKED_DIVISOR)
         };
         self.groups.book(bytes, most).await
+    }
+
+    /// Whether any of the group's entries are refused.
+    pub(super) fn is_stopped(&self, id: TenureId) -> bool {
+        self.room_leaving(self.kept_by(id, Growth::Lasting)).is_none()
+    }
+
+    fn kept_by(&self, id: TenureId, growth: Growth) -> u64 {
+        let log = &self.logs[self.logs[0].config.log_of(id.group)];
+        log.footprint().of_group(id) / growth as u64
+    }
+
+    /// The room for groups, unless that is less than `kept`.
+    fn room_leaving(&self, kept: u64) -> Option<u64> {
+        let room = (self.least_bytes() / GROUPS_DIVISOR).checked_sub(self.held_bytes());
+        room.filter(|room| *room >= kept)
     }
 }

@@ -6,6 +6,7 @@
 mod bookings;
 mod directory;
 mod groups;
+mod lapsed;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -3,7 +3,9 @@
 //! Room is judged before a command is proposed, never in the machine, and by the second roomiest
 //! replica. Whatever only adds stops at the reserve. What removes may enter it, within an allowance
 //! for its author and down to a floor for their role. The server's own commands always pass.
+//! A group's additions also stop at [its share](shares).
 
+mod shares;
 mod watch;
 
 use std::collections::HashMap;
@@ -20,9 +22,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use crate::Config;
 use crate::disk::{Floor, Peer, Reading, Volumes};
 use crate::shard::Shard;
+use crate::{Admission, Config, Load};
 
 /// What a command takes besides its text or its entries, and what any small one takes.
 pub const COMMAND_BYTES: usize = 512;
@@ -45,6 +47,7 @@ pub struct Space {
     host: Host,
     config: Arc<Config>,
     shards: Vec<Shard>,
+    admission: Admission,
     state: Mutex<State>,
     measured: tokio::sync::watch::Sender<()>,
     landed: Notify,
@@ -60,6 +63,8 @@ struct State {
     in_flight_bytes: i64,
     /// What each author has put in the reserve through this replica, since the server filled.
     spent: HashMap<(GroupId, PublicKey), i64>,
+    /// What each group must leave free for the others.
+    kept: HashMap<GroupId, i64>,
     was_full: bool,
 }
 
@@ -78,13 +83,17 @@ impl Drop for Booking<'_> {
 
 impl Space {
     /// Blocks.
-    pub fn new(volumes: Arc<Volumes>, shards: Vec<Shard>) -> io::Result<Self> {
+    pub fn new(
+        volumes: Arc<Volumes>,
+        shards: Vec<Shard>,
+        admission: Admission,
+    ) -> io::Result<Self> {
         let (host, config) = (shards[0].state.host.clone(), shards[0].state.config.clone());
         let (own, peers) =
             (watch::measure(&volumes, &shards)?, vec![Default::default(); config.peers().count()]);
         let state = Mutex::new(State { own, peers, ..State::default() });
         let (measured, landed, refusals) = Default::default();
-        Ok(Self { volumes, host, config, shards, state, measured, landed, refusals })
+        Ok(Self { volumes, host, config, shards, admission, state, measured, landed, refusals })
     }
 
     fn applied_bytes(&self) -> u64 {
@@ -112,12 +121,24 @@ impl Space {
         (own.quorum_room(&peers, floor), own.reserve_bytes)
     }
 
-    /// As [`Self::room`], on the volumes that a copy's history ends up on.
-    fn room_for_copies(&self) -> (i64, i64) {
+    /// As [`Self::room`], on the volumes that history ends up on.
+    fn room_for_history(&self, floor: Floor) -> (i64, i64) {
         let (own, peers) = self.readings();
         let (own, peers) =
             (own.for_history(), Vec::from_iter(peers.into_iter().map(Peer::for_history)));
-        (own.quorum_room(&peers, Floor::Copies), own.reserve_bytes)
+        (own.quorum_room(&peers, floor), own.reserve_bytes)
+    }
+
+    /// As [`Self::room`], for a group that must leave `kept` bytes free for others' history.
+    fn room_leaving(&self, floor: Floor, kept: Option<i64>) -> (i64, i64) {
+        let (room, reserve) = self.room(floor);
+        (kept.map_or(room, |kept| room.min(self.room_for_history(floor).0 - kept)), reserve)
+    }
+
+    /// Whether the server is full, or `group` is halfway through what it should leave free. Honest
+    /// removals never take it so far, but a member can repeat one without end.
+    fn is_full_for(&self, group: GroupId) -> bool {
+        self.room_leaving(Floor::Additions, self.kept_by(group).map(|kept| kept / 2)).0 < 0
     }
 
     pub fn has_room(&self, floor: Floor) -> bool {
@@ -132,7 +153,7 @@ impl Space {
     /// Whether a copy of this size would fit. The room is rounded down to quarters of the reserve,
     /// or a source could follow this server's growth by asking about one size after another.
     pub fn fits(&self, bytes: u64) -> bool {
-        let (room, reserve) = self.room_for_copies();
+        let (room, reserve) = self.room_for_history(Floor::Copies);
         let step = (reserve / 4).max(1);
         self.has_room(Floor::Copies)
             && u64::try_from(room - room.rem_euclid(step)).is_ok_and(|room| bytes <= room)
@@ -141,14 +162,30 @@ impl Space {
     /// Lets in `bytes` that only add. A refusal does not depend on their number, which would
     /// measure the room, and with it the circles that the caller cannot see.
     pub async fn book(&self, floor: Floor, bytes: usize) -> Result<Booking<'_>, Problem> {
+        self.book_leaving(floor, None, bytes).await
+    }
+
+    async fn book_leaving(
+        &self,
+        floor: Floor,
+        kept: Option<i64>,
+        bytes: usize,
+    ) -> Result<Booking<'_>, Problem> {
         let turn = async {
             loop {
-                let (landed, (room, reserve)) = (self.landed.notified(), self.room(floor));
+                let (landed, (room, reserve)) =
+                    (self.landed.notified(), self.room_leaving(floor, kept));
                 // A copy can fill the logs' volume faster than checkpoints move it to the sealed one.
-                if room < 0 && matches!(floor, Floor::Copies) && self.room_for_copies().0 >= 0 {
+                if room < 0
+                    && matches!(floor, Floor::Copies)
+                    && self.room_for_history(Floor::Copies).0 >= 0
+                {
                     let _ = self.measured.subscribe().changed().await;
                     continue;
                 } else if room < 0 {
+                    if kept.is_some() && self.has_room(floor) {
+                        self.admission.note_refusal(Load::GroupDisk);
+                    }
                     return Err(self.refuse());
                 }
                 {
@@ -177,11 +214,15 @@ impl Space {
             Content::Message { body, .. } => COMMAND_BYTES + body.len(),
             content => COMMAND_BYTES + encode(content).len(),
         };
+        let bytes = || writes.iter().map(size).sum();
         let only_removes = writes.iter().all(|write| removes(&write.addressed.entry.content));
         if writes.is_empty() {
             return Ok(None);
-        } else if !only_removes || self.has_room(Floor::Additions) {
-            return self.book(Floor::Additions, writes.iter().map(size).sum()).await.map(Some);
+        } else if !only_removes {
+            let kept = self.kept_by(group.id().group).max(shares::kept_for_state(group, writes));
+            return self.book_leaving(Floor::Additions, kept, bytes()).await.map(Some);
+        } else if !self.is_full_for(group.id().group) {
+            return self.book(Floor::Additions, bytes()).await.map(Some);
         }
         for write in writes {
             self.admit_member(group, write.addressed.entry.author, size(write))?;
@@ -206,14 +247,14 @@ impl Space {
         self.admit((group.id().group, user), bytes, allowance)
     }
 
-    /// Counts `bytes` against an author's allowance, if the server is full.
+    /// Counts `bytes` against an author's allowance, if the server is full for their group.
     pub fn admit(
         &self,
         author: (GroupId, PublicKey),
         bytes: usize,
         allowance: i64,
     ) -> Result<(), Problem> {
-        if self.has_room(Floor::Additions) {
+        if !self.is_full_for(author.0) {
             return Ok(());
         }
         let mut state = self.state.lock();

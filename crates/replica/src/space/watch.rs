@@ -90,6 +90,7 @@ impl Space {
         let (own, peers) = self.readings();
         let (is_full, sits_out) =
             (own.quorum_room(&peers, Floor::Additions) < 0, own.should_sit_out(&peers));
+        let (history_room, _) = self.room_for_history(Floor::Additions);
         let state = &mut *self.state.lock();
         match (std::mem::replace(&mut state.was_full, is_full), is_full) {
             (false, true) => tracing::error!("the disks are full; refusing all that only adds"),
@@ -97,7 +98,8 @@ impl Space {
             _ => {}
         }
         if !is_full {
-            state.spent.clear();
+            let is_past_share = |group| state.kept.get(&group).is_some_and(|it| *it > history_room);
+            state.spent.retain(|(group, _), _| is_past_share(*group));
         }
         for shard in &self.shards {
             if shard.state.usage.sits_out.swap(sits_out, Ordering::Relaxed) != sits_out {

@@ -1,47 +1,59 @@
 //! What one user does in their group must not be paid for by other groups.
 
 use futures::future::join_all;
-use guildhall_client::{Error, Group, Options};
+use guildhall_client::Options;
 use guildhall_protocol::{Content, Operation, Policy, Profile};
 use guildhall_testhost::Uplink;
 
 use crate::harness::*;
 use crate::stage::*;
 
-/// Another owner's group on the same server, and where that owner is.
-async fn other_group(scene: &Scene) -> (Group, String) {
-    let founder = scene.device(&key_of("another owner"), Options::default());
-    let group = founder.group.client().found(&scene.first.hint(), "Other", Policy::Full).await;
-    (group.unwrap(), founder.node.address().into())
+/// A purge brings a checkpoint, so that what counts is history and not the log.
+async fn checkpoint(scene: &Scene) {
+    scene.owner.purge(scene.stream, Vec::from_iter(Some(0..1))).await.unwrap();
+    sleep(seconds(30)).await;
 }
 
 #[test]
-#[should_panic(
-    expected = "K57: after the ban and the purge, another group's write fails with Full"
-)]
-fn a_member_who_changes_their_name_without_end_leaves_other_groups_room() {
+#[should_panic(expected = "K57: the room that names took has not come back")]
+fn a_ban_and_a_purge_give_back_the_room_that_a_members_names_took() {
     run(async {
         let scene = scene_on_disks_of(4).await;
-        let (pest, (other, _)) = (scene.member().await, other_group(&scene).await);
-        let rename = Content::SetProfile(Profile { name: "x".repeat(64), home: None });
-        for _ in 0..16 {
+        let (pest, room) = (scene.member().await, || scene.first.status(0).disk.room_bytes);
+        let (rename, before) =
+            (Content::SetProfile(Profile { name: "x".repeat(64), home: None }), room());
+        for _ in 0..8 {
             join_all((0..1024).map(|_| pest.group.write(scene.stream, rename.clone()))).await;
-            // A purge brings a checkpoint, so that what counts is history and not the log.
-            scene.owner.purge(scene.stream, Vec::from_iter(Some(0..1))).await.unwrap();
-            sleep(seconds(30)).await;
+            checkpoint(&scene).await;
         }
         let end = scene.owner.ban(scene.stream, pest.id).await.unwrap().position();
         scene.owner.purge(scene.stream, Vec::from_iter(Some(0..end))).await.unwrap();
         sleep(seconds(600)).await;
-        // A sixth of the room that there was.
-        for _ in 0..10 {
-            match other.send_text(other.id().stream(), &"x".repeat(50_000)).await {
-                Ok(_) => sleep(seconds(2)).await,
-                Err(Error::OutcomeUnknown { cause, .. }) => panic!(
-                    "K57: after the ban and the purge, another group's write fails with {cause:?}"
-                ),
-                Err(error) => panic!("{error}"),
-            }
+        let after = room();
+        assert!(
+            after > before - before / 8,
+            "K57: the room that names took has not come back: {after} of {before}"
+        );
+    });
+}
+
+#[test]
+#[should_panic(expected = "K57: the largest group is refused for a smaller one's writes")]
+fn a_group_with_half_of_the_disk_outlasts_a_smaller_ones_flood() {
+    run(async {
+        let (scene, long) = (scene_on_disks_of(32).await, "x".repeat(60_000));
+        for _ in 0..5 {
+            scene.repeat(scene.stream, &long, 50).await;
+            checkpoint(&scene).await;
+        }
+        let pest = scene.device(&key_of("pest"), Options::default());
+        let hint = scene.first.hint();
+        let other = pest.group.client().found(&hint, "Other", Policy::Full).await.unwrap();
+        while other.send_text(other.id().stream(), &long).await.is_ok() {}
+        sleep(seconds(2)).await;
+        if let Err(error) = scene.owner.send_text(scene.stream, "short").await {
+            assert!(error.to_string().contains("is full"), "{error}");
+            panic!("K57: the largest group is refused for a smaller one's writes");
         }
     });
 }

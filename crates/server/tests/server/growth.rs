@@ -119,6 +119,49 @@ fn bans_of_nobody_and_last_blocks_count_but_a_removal_is_never_refused() {
 }
 
 #[test]
+fn refused_removals_count_but_members_can_still_leave_or_be_banned() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        shrink(&scene.first, 2 * MIB).await;
+        let (wire, mut pests) = (scene.wire(None), Vec::new());
+        for _ in 0..8 {
+            pests.push(scene.member().await);
+        }
+        let kept_bytes = async |deadline| {
+            let (absent, mut bytes) = (StreamId([7; 32]), 0);
+            for pest in pests.iter().cycle().take(8 * 7) {
+                let leave = |_| wire.entry_until(&pest.key, absent, Content::Leave, deadline);
+                let request = wire.submit((0..128).map(leave).collect());
+                let answer = wire.call((&scene.first, 0), &request).await;
+                bytes += if answer == Frame::Problem(Problem::Full) { 0 } else { 128 * 256 };
+            }
+            bytes
+        };
+        assert_eq!(kept_bytes(u32::MAX).await, 64 << 10);
+        assert!((MIB / 2..MIB).contains(&kept_bytes(wire.now() + 120).await));
+        pests[0].group.write(scene.stream, Content::Leave).await.unwrap();
+        scene.owner.ban(scene.stream, pests[1].id).await.unwrap();
+        sleep(seconds(200)).await;
+        scene.say("the room is back").await;
+    });
+}
+
+#[test]
+fn a_group_that_a_burst_has_filled_takes_messages_again_by_itself() {
+    for (bytes, count, wait_s) in [(1, 256, 140), (60_000, 1, 30)] {
+        run(async move {
+            let scene = Scene::new(Policy::Full).await;
+            shrink(&scene.first, MIB).await;
+            let (wire, owner, said) = (scene.wire(None), key_of("owner"), text(&"x".repeat(bytes)));
+            let burst = || (0..count).map(|_| wire.entry(&owner, scene.stream, said.clone()));
+            while are_taken(&scene, burst().collect()).await {}
+            sleep(seconds(wait_s)).await;
+            assert!(are_taken(&scene, burst().collect()).await);
+        });
+    }
+}
+
+#[test]
 fn foundings_and_accounts_stop_before_the_groups_that_are_here_do() {
     run(async {
         let scene = Scene::new(Policy::Full).await;

@@ -289,6 +289,11 @@ impl Stream {
         })
     }
 
+    /// Whether it has retries that have expired, or a last block that a checkpoint would store.
+    pub(crate) fn holds_more_than_needed(&self, now: Time) -> bool {
+        self.retries.has_expired(now) || self.open.is_large()
+    }
+
     /// Forgets the retries that have expired by `now`. A stream that is written does so by itself.
     pub fn forget_retries(&mut self, now: Time) {
         self.retries.forget(now);

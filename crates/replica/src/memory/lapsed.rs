@@ -1,0 +1,29 @@
+//! Retries and refusals are forgotten as later ones come, and large last blocks at a checkpoint. A
+//! group that is refused brings about neither, and would stay full of what it no longer needs.
+
+use guildhall_flow::SWEEP_PERIOD;
+use guildhall_machine::{Command, View};
+
+use super::Memory;
+use crate::shard::Shard;
+
+impl Memory {
+    /// Has the log free those. Every replica does, since each refuses by what it holds itself.
+    pub(crate) async fn keep_freeing(&self, shard: &Shard) {
+        loop {
+            tokio::time::sleep(SWEEP_PERIOD).await;
+            let stopped = |view: &View| {
+                Vec::from_iter(view.groups.values().filter(|it| self.is_stopped(it.id())).cloned())
+            };
+            let (groups, now) = (stopped(&shard.view()), shard.log.now());
+            for group in groups {
+                let (tenure, search) = (group.id(), move || group.lapsed_streams(now));
+                for circles in shard.state.host.threads.background(search).await {
+                    if shard.propose(&Command::Sweep { tenure, circles }).await.is_err() {
+                        break;
+                    }
+                }
+            }
+        }
+    }
+}

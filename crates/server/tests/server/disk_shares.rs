@@ -1,0 +1,88 @@
+//! What one member stores leaves room on the disk for other groups.
+
+use futures::future::join_all;
+use guildhall_protocol::{Content, Policy, Profile, StreamId};
+use guildhall_testhost::World;
+
+use crate::full_disks::is_full;
+use crate::growth::other_group;
+use crate::harness::*;
+
+const MIB: u64 = 1 << 20;
+
+async fn scene_on_disks_of(mib: u64) -> Scene {
+    let (world, config) = (World::new(1), config("first", 3));
+    world.set_delay(ms(1), ms(2));
+    config.replicas.iter().for_each(|it| world.node(it).disk().set_capacity("/", mib * MIB));
+    let first = Site::new(&world, config, false).await;
+    Scene::on(world, first, Policy::Full).await
+}
+
+fn purge(range: std::ops::Range<u64>) -> Content {
+    Content::Purge { ranges: Vec::from([range]) }
+}
+
+#[test]
+fn a_member_who_writes_without_end_fills_only_their_groups_share() {
+    run(async {
+        let scene = scene_on_disks_of(32).await;
+        let (site, stream) = (&scene.first, scene.stream);
+        let (pest, other) = (scene.member().await, other_group(&scene).await);
+        let circle = pest.group.create_circle("mine", Policy::Full).await.unwrap();
+        let (long, mut last) = ("x".repeat(60_000), 0);
+        for _ in 0..8 {
+            // A purge brings a checkpoint, so that what counts is history and not the log.
+            scene.owner.write(stream, purge(0..1)).await.unwrap();
+            sleep(seconds(30)).await;
+            while let Ok(receipt) = pest.group.send_text(stream, &long).await {
+                last = receipt.position();
+            }
+        }
+        assert!(last * 60_000 > 16 * MIB, "a large group has most of the disk: {last}");
+        assert!(site.statuses().iter().all(|status| !status.disk.is_full));
+        assert!(site.statuses().iter().any(|it| it.limits_fired.contains_key("group_disk")));
+        for named in [circle, StreamId([7; 32])] {
+            assert!(is_full(&scene.owner.send_text(named, "more").await));
+        }
+        // Removals go on, and yet cannot be used to take the rest.
+        for round in 0.. {
+            let purges = join_all((0..100).map(|_| pest.group.write(circle, purge(0..1)))).await;
+            if purges.iter().any(is_full) {
+                assert!(round > 5 && site.statuses().iter().all(|status| !status.disk.is_full));
+                break;
+            }
+        }
+        for _ in 0..8 {
+            other.send_text(other.id().stream(), &long).await.unwrap();
+        }
+        scene.owner.ban(stream, pest.id).await.unwrap();
+        scene.owner.write(stream, purge(0..last)).await.unwrap();
+        sleep(seconds(60)).await;
+        scene.say("after").await;
+    });
+}
+
+#[test]
+fn a_member_who_changes_their_name_without_end_leaves_other_groups_room() {
+    run(async {
+        let scene = scene_on_disks_of(4).await;
+        let (pest, other) = (scene.member().await, other_group(&scene).await);
+        let rename = Content::SetProfile(Profile { name: "x".repeat(64), home: None });
+        for _ in 0..16 {
+            join_all((0..1024).map(|_| pest.group.write(scene.stream, rename.clone()))).await;
+            // A purge brings a checkpoint, so that what counts is history and not the log.
+            scene.owner.purge(scene.stream, Vec::from_iter(Some(0..1))).await.unwrap();
+            sleep(seconds(30)).await;
+        }
+        let end = scene.owner.ban(scene.stream, pest.id).await.unwrap().position();
+        scene.owner.purge(scene.stream, Vec::from_iter(Some(0..end))).await.unwrap();
+        sleep(seconds(600)).await;
+        scene.join(&scene.user()).await;
+        // A sixth of the room that there was.
+        for _ in 0..10 {
+            let sent = other.send_text(other.id().stream(), &"x".repeat(50_000)).await;
+            assert!(sent.is_ok(), "{}", sent.unwrap_err());
+            sleep(seconds(2)).await;
+        }
+    });
+}
