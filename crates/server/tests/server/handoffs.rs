@@ -216,6 +216,8 @@ fn no_request_of_an_order_that_has_ended_begins_another_attempt_by_any_clock() {
             assert_eq!(owner.group.hand_off(&second).await, stalled);
 
             scene.world.heal();
+            let serves = |site: &&Site| site.statuses().iter().all(|status| status.serving);
+            within(seconds(2), "the targets serve again", || sites.iter().all(serves)).await;
             let wire = scene.wire(None);
             for wait_s in [0, 300] {
                 sleep(seconds(wait_s)).await;
