@@ -11,7 +11,6 @@ use guildhall_protocol::{Ask, Hash, PublicKey, Signed, Submit};
 use guildhall_replica::{Answer, Replica};
 use parking_lot::Mutex;
 
-use crate::inquiry;
 use crate::upstreams::Upstreams;
 
 /// The authority in the home's own process, to which it needs no trunk.
@@ -38,12 +37,19 @@ pub struct Home {
     pub(crate) upstreams: Arc<Upstreams>,
 }
 
+/// Inquiries may call half of the addresses that a replica can at once, so that trunks have the rest.
+/// Each of the replicas can pass its own to the same one. A user has an eighth.
+fn dials(replica: &Replica) -> Quotas<PublicKey> {
+    let places = (replica.host.net.links_max() / 2 / replica.config.replicas.len()).max(16);
+    Quotas::new(places, places / 8)
+}
+
 impl Home {
     /// Its tasks end with the replica.
     pub fn start(replica: Arc<Replica>, local: impl LocalAuthority) -> Arc<Self> {
         let (upstreams, local) = (Upstreams::new(replica.clone()), Box::new(local));
         let (asking, introduced) = Default::default();
-        let dials = inquiry::dials(&replica);
+        let dials = dials(&replica);
         let home = Arc::new(Self { replica, local, asking, dials, introduced, upstreams });
         home.replica.spawn(home.upstreams.clone().sweep());
         home.replica.spawn(home.clone().greet_authorities());

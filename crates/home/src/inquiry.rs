@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use guildhall_flow::{Quota, Quotas, WAIT_LIMIT};
+use guildhall_flow::{Quota, WAIT_LIMIT};
 use guildhall_host::{Lane, Net, Route};
 use guildhall_link::Link;
 use guildhall_protocol::{
     Frame, GroupId, Hash, Hint, Problem, PublicKey, Request, Tag, encode_versioned, hash,
 };
 use guildhall_replica::peer::Heard;
-use guildhall_replica::{Answer, Load, Replica};
+use guildhall_replica::{Answer, Load};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -25,13 +25,6 @@ use crate::way::ends_of_trunk;
 
 /// How long a lookup waits for a hint that is silent, and how long an answer stands for others.
 const LOOKUP_WAIT: Duration = Duration::from_secs(1);
-
-/// Inquiries may call half of the addresses that a replica can at once, so that trunks have the rest.
-/// Each of the replicas can pass its own to the same one. A user has an eighth.
-pub(crate) fn dials(replica: &Replica) -> Quotas<PublicKey> {
-    let places = (replica.host.net.links_max() / 2 / replica.config.replicas.len()).max(16);
-    Quotas::new(places, places / 8)
-}
 
 /// A question to a server that may know a group's chain as far as the tenure `least` and the
 /// record `last`.

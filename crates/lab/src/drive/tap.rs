@@ -121,6 +121,10 @@ impl Net for Tap {
         self.net.round_trip(address)
     }
 
+    fn links_max(&self) -> usize {
+        self.net.links_max()
+    }
+
     fn warm(&self, server: ServerKey, address: &str, expected: Expected) {
         self.net.warm(server, address, expected);
     }
