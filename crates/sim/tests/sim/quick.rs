@@ -1,5 +1,7 @@
 //! The seeds that every test run takes.
 
+use std::ops::Range;
+
 use guildhall_sim::{Coverage, sweep};
 
 /// If one of these stops happening, the simulation has gone blind to it.
@@ -26,7 +28,6 @@ const MUST_HAPPEN: &[&str] = &[
     "history: messages purged",
     "history: retention purges",
     "lie: AlterField",
-    "lie: OfferTwice",
     "lies as: Authority",
     "lies as: FormerAuthority",
     "lies as: Home",
@@ -39,15 +40,25 @@ const MUST_HAPPEN: &[&str] = &[
     "session: resume, via a home",
 ];
 
-#[test]
-fn the_promises_hold_under_faults() {
+fn assert_holds(seeds: Range<u64>, focus: Option<&str>, must_happen: &[&str]) {
     let (mut violations, mut coverage) = (Vec::new(), Coverage::new());
-    sweep(0..32, None, 2, |seed, report| {
+    sweep(seeds, focus, 2, |seed, report| {
         violations.extend(report.violations.iter().map(|found| format!("seed {seed}: {found}")));
         coverage.extend(report.coverage.into_iter().filter(|(_, times)| *times > 0));
     });
     assert!(violations.is_empty(), "{}", violations.join("\n"));
-    for what in MUST_HAPPEN {
+    for what in must_happen {
         assert!(coverage.keys().any(|name| name.starts_with(what)), "never happened: {what}");
     }
+}
+
+#[test]
+fn the_promises_hold_under_faults() {
+    assert_holds(0..32, None, MUST_HAPPEN);
+}
+
+/// It needs a mandate that its owner could not withdraw, which about one plain seed in thirty has.
+#[test]
+fn the_promises_hold_when_a_source_has_one_order_accepted_twice() {
+    assert_holds(0..16, Some("OfferTwice"), &["lie: OfferTwice"]);
 }
