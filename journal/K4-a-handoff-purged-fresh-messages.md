@@ -44,17 +44,25 @@ Within the 60 s, invites end that much sooner. Each handoff takes one more round
 
 Both were found by the tester of the handoffs' fixes, a model.
 
-**A target of the last release** does not know `Misdated`, and the handoff ended as "declined": on a skew of a second, or for good after any leap. Now it goes on, unless a stream with a retention
-has a message among the dates, or the target is ahead and any stream has a retention. It then ends with `Incompatible`, whose text names the cause. A retention that is set later, at that target, goes by the dates.
+**A target of the last release** does not know `Misdated`, and the handoff ended as "declined": on a skew of a second, or for good after any leap. At first it then went on unless a stream would lose by it.
+That [showed hidden circles](K100-a-verdict-showed-a-hidden-circle.md), so now it always ends with `Incompatible`, whose text names the cause.
 
 **A source of the last release** compares no times, so a target that was days ahead purged fresh messages. A source now always sends `Misdated`, if only with no rows. A target that was sent none
-takes all of the gap between the seals and its own time for its lead. Seals that were only late then keep text that much longer. Such a source's own leaps cannot be seen from the target.
+takes all of the gap between the seals and its own time for its lead. Seals that were only late then keep text that much longer.
 
-The tests are in `handoff_times.rs`, each seen to fail without the change:
+Such a source says nothing of its own leaps either. But it keeps what they protect, so a copy that still has a message 130 s past its retention at the seals shows one. The target then counts
+the retention of all that came from the handoff. That covers every leap that is longer than a retention, which are those that made it purge fresh messages at once.
 
-- `an_earlier_release_that_is_ahead_is_given_the_group_unless_it_would_purge_early`
-- `a_leap_keeps_a_group_from_an_earlier_release_only_while_it_protects_a_message`
+The tests are in `handoff_times.rs`. The first two were seen to fail without their changes:
+
 - `a_target_that_is_ahead_purges_nothing_early_although_its_source_says_nothing_of_dates`
+- `a_target_keeps_what_an_earlier_release_dated_before_a_confirmation`
+- `a_target_keeps_nothing_late_from_an_earlier_release_that_has_not_leapt`
 
-With the program of `2f16cb8`, the tester's scripts pass for a skew, a leap and a target that is ahead, and so do their controls. The story of an old source's outage still fails: upgrade the source first.
-Its expected failure is `a_target_keeps_what_an_earlier_release_dated_before_a_confirmation`, in the same file.
+## What remains
+
+A source of the last release whose leap was shorter than the retention. Messages from between the leap and its confirmation are purged early by the leap's length. The expected failure is
+`a_target_keeps_what_an_earlier_release_dated_before_a_leap_within_the_retention`, in the same file. Upgrade the source first.
+
+In one world a message was written on the 1st, and the group was silent until the 11th. In the other it was written on the 11th, and dated the 1st. The target is sent the same bytes, so it purges
+early in the second or late in the first. It could only refuse every group from such a source, or each with a retention anywhere. The first would keep groups at a server whose operator never upgrades, and the second would show hidden circles.

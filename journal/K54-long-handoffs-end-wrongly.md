@@ -28,7 +28,7 @@ In `crates/server/tests/server/long_handoffs.rs`. The first two were expected fa
 - `a_handoff_on_a_link_that_is_slower_than_the_writes_is_given_up`
 - `a_handoff_outlasts_a_burst_that_makes_one_pass_grow`
 
-`handoff/09` passes: the handoff is given up after 104 s. So does its control, in which it ends after 46 s.
+`handoff/07` passes, and so does its control: the group moves after 13 minutes. `handoff/09` passes: the handoff is given up after 104 s. So does its control, in which it ends after 46 s.
 
 ## Cost
 

@@ -48,7 +48,7 @@ If it refuses, the first group is never served again, since its source cannot ta
 That argument needs the owner to be silent. An owner who stopped waiting and later orders another handoff could withdraw the first mandate then, if the client stored it. That was not built, for lack of time.
 Nor does a target wait for the homes before it activates, which would put their round trip into the pause.
 
-**A target that lies too**, or runs 0.3.0 (`a_member_takes_no_branch_that_a_source_and_a_target_sign_from_a_failed_order`). A member has been away since before the order, and reaches only those two.
+**A target that lies too**, or runs 0.3.0 as its source does (`a_member_takes_no_branch_that_a_source_and_a_target_sign_from_a_failed_order`). A member has been away since before the order, and reaches only those two.
 In one world the handoff succeeded and the owner has been away since. In the other it failed, and the two sign the record later. Every signature of the owner's that the member can be shown exists in both.
 A word of the owner after the activation would tell them apart, but the group would then be unserved until the owner came back, and no stored chain has one. The source needs no order for this harm: it can as well go on
 with its own tenure ([K61](K61-a-former-authority-gives-receipts.md)).

@@ -127,7 +127,8 @@ impl Group {
     /// as long as copying the history does. The homes that this client knows of are then told.
     ///
     /// The client must reach `target`, which takes no copy that lacks a commit that this client has
-    /// verified. The handoff then fails with [`HandoffOutcome::CopyFailed`].
+    /// verified. The handoff then fails with [`HandoffOutcome::CopyFailed`]. If the group has gone
+    /// to `target`, which then does not answer, the error is [`Error::PartlyDone`].
     ///
     /// If `target` governs already, this renews its tenure key. So to wait again for a handoff that
     /// may have ended, use [`Self::move_to`].
@@ -162,9 +163,14 @@ impl Group {
             false => self.await_order(&chain, target, terms).await?,
         };
         self.add_hint(target.clone());
-        self.probe().await.map_err(|error| if is_there { error } else { error.after_change() })?;
+        let served = self.probe().await;
+        // The record cannot be taken back, whether or not its server has answered.
         self.endorse(homes).await;
-        Ok(tenure)
+        served.map(|_| tenure).map_err(|error| match error {
+            Error::Lied { .. } | Error::Forked(_) | Error::Disputed { .. } => error,
+            _ if is_there => error,
+            _ => Error::PartlyDone { cause: error.into() },
+        })
     }
 
     /// The present tenure, once its server, `target`, has said that it is handing the group to no other.

@@ -312,7 +312,7 @@ pub enum HandoffOutcome {
     #[error("the target server's copy did not verify")]
     CopyFailed,
     /// The target speaks this wire version, and the authority another. With the authority's own, the
-    /// target runs an earlier release, which cannot be told the true age of some messages.
+    /// target runs an earlier release, which cannot be told the true age of messages.
     #[error("{}", incompatibility(*.0))]
     Incompatible(u8),
     /// The group does not fit on the target's disks, or in its memory.
@@ -354,8 +354,8 @@ impl HandoffOutcome {
 
 fn incompatibility(version: u8) -> String {
     match version {
-        crate::WIRE_VERSION => "the target server runs an earlier release, which would purge \
-            messages early, since the servers' clocks differ or have leapt"
+        crate::WIRE_VERSION => "the target server runs an earlier release, which could purge \
+            messages early"
             .into(),
         _ => format!(
             "the target server speaks wire version {version}, and the group's authority another"

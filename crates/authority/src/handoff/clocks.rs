@@ -1,10 +1,10 @@
 //! Whether two servers' times let a group pass from one to the other.
 
+use guildhall_machine::Group;
 use guildhall_machine::history::{Archive, Reach, ReadError, Reader};
-use guildhall_machine::{Group, Misdated};
 use guildhall_protocol::{ClockFault, Time};
 use guildhall_replica::peer::FOREIGN_LEAD_S_MAX;
-use guildhall_replica::upkeep::has_message_dated;
+use guildhall_replica::upkeep::first_message;
 
 /// How far a target's time may be ahead of the group's. Retention makes up for it, but invites and
 /// the deadlines of entries come so much sooner.
@@ -14,6 +14,9 @@ const TARGET_LEAD_S_MAX: u32 = 60;
 const RELEASE_WAIT_S: u32 = 300;
 /// The seals stay this far short of the target's limit, since its replicas' times differ a little.
 const MARGIN_S: u32 = 60;
+
+/// Twice as long as a server takes to purge what has expired.
+const OVERDUE_S: u32 = 130;
 
 /// What follows from a target's promise.
 pub struct Terms {
@@ -39,19 +42,17 @@ pub fn terms(now: Time, time_limit: Option<Time>) -> Result<Terms, ClockFault> {
     Ok(Terms { release_by, target_lead_s })
 }
 
-/// Whether a target that knew nothing of `misdated` would end a message's retention early. Blocks.
-pub fn would_purge_early(
-    group: &Group,
-    archive: &Archive,
-    misdated: &[Misdated],
-) -> Result<bool, ReadError> {
-    for stream in group.streams.values().filter(|it| it.state().settings.retention_s.is_some()) {
+/// Whether the source of a copy, whose seals are of the time `sealed`, still keeps a message that by
+/// its date is long overdue. Its clocks have then leapt, and any of its dates may be too early. Blocks.
+pub fn shows_leap(copy: &Group, archive: &Archive, sealed: Time) -> Result<bool, ReadError> {
+    for stream in copy.streams.values() {
+        let Some(retention_s) = stream.state().settings.retention_s else { continue };
         let reader = Reader::new(stream, archive, Reach::Bulk);
-        for &Misdated { start, end, .. } in misdated {
-            // A span with no end also covers what is written from now until the freeze.
-            if end == Time::MAX || has_message_dated(&reader, stream.size(), start..end)? {
-                return Ok(true);
-            }
+        let oldest = first_message(&reader, stream.expired()..stream.size())?.time;
+        if oldest
+            .is_some_and(|date| date < sealed.saturating_sub(retention_s).saturating_sub(OVERDUE_S))
+        {
+            return Ok(true);
         }
     }
     Ok(false)

@@ -83,7 +83,9 @@ async fn ask_homes(local: &LocalTenure, attempt: u64) {
             let link = Link::new(home, host.net.clone(), host.random.clone());
             let request = Request::Chain { group: local.id.group, known, last }.to_bytes();
             let call = link.errand(Route::Client, Lane::History, request);
-            let (frame, _) = timeout(WAIT_LIMIT, call).await.ok()?.ok()?;
+            let answer = timeout(WAIT_LIMIT, call).await;
+            link.close(None);
+            let (frame, _) = answer.ok()?.ok()?;
             let Heard::Client(Frame::Chain(part)) = Heard::from_prefixed(&frame)? else {
                 return None;
             };

@@ -194,7 +194,13 @@ impl Driver {
                 self.send_cards(&group).await?;
                 self.propose(SourceStep::Erase).await?;
             }
-            (_, sender @ None) => *sender = self.offer(&group).await?,
+            (phase, sender @ None) => {
+                // No attempt has the number 0, so this only shows the release, before anything is copied.
+                if matches!(phase, Phase::Copying(Attempt { accepted: None, .. })) && !is_renewal {
+                    self.send_dates(0, Vec::new()).await?;
+                }
+                *sender = self.offer(&group).await?;
+            }
             (Phase::Copying(_), Some(sender)) => self.copy(group, sender).await?,
             (Phase::Frozen(attempt), Some(sender)) => {
                 self.trace("frozen");
@@ -387,23 +393,26 @@ impl Driver {
         misdated
             .extend((terms.target_lead_s > 0).then(|| Misdated::everything(terms.target_lead_s)));
         // Also with none, or the target would take a delay of the seals for a lead of its own.
-        let (tenure, attempt) = (self.local.id.next(), self.number);
-        let request = PeerRequest::Misdated { tenure, attempt, misdated: misdated.clone() };
-        match self.call(request).await {
-            Ok(PeerFrame::Yes) => {}
-            Ok(_) => return Err(Failure::Final(HandoffOutcome::CopyFailed)),
-            // An earlier release does not know the request, and takes every date at its word.
-            Err(Failure::Final(HandoffOutcome::Declined)) => {
-                let group = self.group().ok_or_else(|| again("the attempt is over"))?;
-                let look =
-                    move |archive: &_, _| clocks::would_purge_early(&group, archive, &misdated);
-                if self.local.shard().state.read_for_copy(look).await.map_err(again)? {
-                    return Err(Failure::Final(HandoffOutcome::Incompatible(WIRE_VERSION)));
-                }
-            }
-            Err(failure) => return Err(failure),
+        match self.send_dates(self.number, misdated).await? {
+            PeerFrame::Yes => Ok(terms.release_by),
+            _ => Err(Failure::Final(HandoffOutcome::CopyFailed)),
         }
-        Ok(terms.release_by)
+    }
+
+    /// An earlier release does not know the request, and would take every date at its word. It gets no
+    /// group at all: whether one would lose by that depends on circles that the owner cannot see.
+    async fn send_dates(
+        &self,
+        attempt: u64,
+        misdated: Vec<Misdated>,
+    ) -> Result<PeerFrame, Failure> {
+        let request = PeerRequest::Misdated { tenure: self.local.id.next(), attempt, misdated };
+        self.call(request).await.map_err(|failure| match failure {
+            Failure::Final(HandoffOutcome::Declined) => {
+                Failure::Final(HandoffOutcome::Incompatible(WIRE_VERSION))
+            }
+            failure => failure,
+        })
     }
 
     /// Sets off a pass, and returns its bytes. One that is shared with fellow replicas has also ended.

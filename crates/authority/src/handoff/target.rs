@@ -16,6 +16,7 @@ use guildhall_replica::peer::{
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, HeldRequest, Load, Ticket, bad_request};
 use tokio::time::Instant;
 
+use super::clocks;
 use super::copy::{CHUNK_BYTES, weight};
 use super::import::{Import, book_memory, incoming, lack_of_memory};
 use super::mandate::{await_mandate, check_admission};
@@ -179,6 +180,9 @@ pub async fn copy(
             return Ok(PeerFrame::No);
         }
     };
+    if matches!(then, NextStep::Activate(_)) {
+        guard_dates(local, caller, attempt, &runs).await?;
+    }
     let checked = came.elapsed();
     let import =
         Import { local, source: caller, attempt, runs: runs.into(), then, bytes, is_remainder };
@@ -207,6 +211,28 @@ pub async fn copy(
         (_, None) => return gone(local),
         _ => PeerFrame::No,
     })
+}
+
+/// A source of an earlier release says nothing of its leaps. If its copy shows one, all retention
+/// counts from the handoff.
+async fn guard_dates(
+    local: &LocalTenure,
+    caller: PublicKey,
+    attempt: u64,
+    seals: &[Hashed],
+) -> Answer<()> {
+    let (shard, tenure) = (local.shard(), local.id);
+    let copy = incoming(&shard.view(), tenure, attempt, caller).map(|(copy, _)| copy.clone());
+    let copy = copy.filter(|copy| copy.tenure.dating.is_untold());
+    let seal = seals.iter().find_map(|it| it.run().slots.iter().next()?.ok());
+    let Some((copy, sealed)) = copy.zip(seal.map(|seal| seal.time())) else { return Ok(()) };
+    let look = move |archive: &_, _| clocks::shows_leap(&copy, archive, sealed);
+    // The group is released, so a block that cannot be read must not hold it up.
+    if shard.state.read_for_copy(look).await.unwrap_or(true) {
+        let step = TargetStep::Misdated(vec![Misdated::everything(u32::MAX)]);
+        shard.propose(&Command::Target { tenure, attempt, step }).await?;
+    }
+    Ok(())
 }
 
 /// Takes runs that a fellow replica has checked, and whose turn had not come there.

@@ -80,6 +80,11 @@ async fn hand_off(
         (false, true) => group.move_despite_loss(&target).await,
     };
     let tenure = handed.map_err(|error| match error {
+        Error::PartlyDone { .. } => {
+            let failure = Failure::from(error);
+            let cause = format!("the group is handed off, but its new server has not served you: {}", failure.cause);
+            Failure { cause, ..failure }
+        }
         Error::HandoffFailed(HandoffOutcome::Stalled) => {
             Failure { kind: Kind::Unreachable, ..error.into() }
         }

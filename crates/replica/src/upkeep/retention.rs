@@ -7,7 +7,7 @@ use futures::future::join_all;
 use guildhall_flow::UPKEEP_PERIOD;
 
 use self::schedule::Schedule;
-pub use self::search::has_message_dated;
+pub use self::search::first_message;
 use crate::shard::Shard;
 
 /// Only the leader keeps a schedule. Its rounds run at the live priority, so no load starves them.

@@ -279,36 +279,17 @@ fn a_target_that_is_ahead_purges_nothing_early_although_its_source_says_nothing_
 }
 
 #[test]
-fn an_earlier_release_that_is_ahead_is_given_the_group_unless_it_would_purge_early() {
-    run(async {
-        let scene = retaining(200).await;
-        let second = earlier_site_at(&scene, 5).await;
-        scene.say("fresh").await;
-        assert_eq!(scene.owner.hand_off(&second.hint()).await, Err(INCOMPATIBLE));
-        scene.owner.set(scene.stream, Setting::RetentionS(None)).await.unwrap();
-        scene.owner.hand_off(&second.hint()).await.unwrap();
-    });
-}
-
-#[test]
-fn a_leap_keeps_a_group_from_an_earlier_release_only_while_it_protects_a_message() {
-    for is_misdated in [false, true] {
+fn an_earlier_release_is_given_no_group_whatever_its_hidden_circles_hold() {
+    for (retention_s, offset_s) in [(None, 0), (None, 5), (Some(200), 0), (Some(200), 5)] {
         run(async {
-            let scene = retaining(200).await;
-            boot(&scene.first, 30 * DAY_S).await;
-            sleep(seconds(30)).await;
-            if is_misdated {
-                scene.say("dated a month early").await;
-            }
-            confirm(&scene.first).await;
-            let second = earlier_site_at(&scene, 30 * DAY_S - 5).await;
-            said(&scene).await;
-            if is_misdated {
-                assert_eq!(scene.owner.hand_off(&second.hint()).await, Err(INCOMPATIBLE));
-                sleep(seconds(240)).await;
-            }
-            scene.say("dated rightly").await;
-            scene.owner.hand_off(&second.hint()).await.unwrap();
+            let scene = Scene::new(Policy::Full).await;
+            let (member, second) = (scene.member().await, earlier_site_at(&scene, offset_s).await);
+            let hidden = member.group.create_circle("hidden", Policy::Full).await.unwrap();
+            member.group.set(hidden, Setting::RetentionS(retention_s)).await.unwrap();
+            member.group.send_text(hidden, "UNSEEN").await.unwrap();
+            assert_eq!(scene.owner.hand_off(&second.hint()).await, Err(INCOMPATIBLE));
+            assert_eq!(second.files_with(b"UNSEEN"), []);
+            scene.say("served").await;
         });
     }
 }
@@ -347,23 +328,48 @@ fn a_home_passes_a_fault_of_clocks_on() {
     });
 }
 
+/// The scene's server leaps `leap_s`, dates a message by its earlier time, and hands the group on as
+/// the last release does.
+async fn leap_and_hand_off_untold(scene: &Scene, leap_s: i64) -> Site {
+    boot(&scene.first, leap_s).await;
+    scene.say("dated early").await;
+    let second = untold_site_at(scene, leap_s, PeerFrame::Yes.to_bytes()).await;
+    confirm(&scene.first).await;
+    scene.owner.hand_off(&second.hint()).await.unwrap();
+    second
+}
+
 #[test]
-#[should_panic(
-    expected = "K4: a fresh message from a source that says nothing of its leap is purged"
-)]
 fn a_target_keeps_what_an_earlier_release_dated_before_a_confirmation() {
     run(async {
         let scene = retaining(200).await;
-        boot(&scene.first, 30 * DAY_S).await;
-        scene.say("dated a month early").await;
-        let second = untold_site_at(&scene, 30 * DAY_S, PeerFrame::Yes.to_bytes()).await;
-        confirm(&scene.first).await;
+        let _second = leap_and_hand_off_untold(&scene, 30 * DAY_S).await;
+        assert_purged_after(&scene, 195, 35).await;
+    });
+}
+
+#[test]
+fn a_target_keeps_nothing_late_from_an_earlier_release_that_has_not_leapt() {
+    run(async {
+        let scene = retaining(400).await;
+        scene.say("expired").await;
+        sleep(seconds(300)).await;
+        scene.say("half gone").await;
+        sleep(seconds(200)).await;
+        let second = untold_site_at(&scene, 0, PeerFrame::Yes.to_bytes()).await;
         scene.owner.hand_off(&second.hint()).await.unwrap();
-        sleep(seconds(30)).await;
+        assert_purged_after(&scene, 190, 60).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "K4: a message is purged as early as an untold leap was long")]
+fn a_target_keeps_what_an_earlier_release_dated_before_a_leap_within_the_retention() {
+    run(async {
+        let scene = retaining(30 * DAY_S + 100).await;
+        let _second = leap_and_hand_off_untold(&scene, 30 * DAY_S).await;
+        sleep(seconds(300)).await;
         let is_kept = said(&scene).await.len() == 1;
-        assert!(
-            is_kept,
-            "K4: a fresh message from a source that says nothing of its leap is purged"
-        );
+        assert!(is_kept, "K4: a message is purged as early as an untold leap was long");
     });
 }

@@ -260,6 +260,27 @@ fn an_order_gets_its_own_outcome_and_never_that_of_another() {
 }
 
 #[test]
+fn an_owner_who_loses_the_target_during_a_handoff_is_told_that_it_has_happened() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (second, home) = (scene.site("second").await, scene.home("home").await);
+        scene.join(&scene.resident(&home).await).await;
+        sleep(seconds(60)).await;
+        let (hint, calls) = (second.hint(), home.meter());
+        let (ended, ()) = tokio::join!(scene.owner.hand_off(&hint), async {
+            within(seconds(5), "a copy", || second.is_in_phase("receiving")).await;
+            second.each(|node| scene.world.cut("owner:0", node.address()));
+        });
+        let Err(Error::PartlyDone { cause }) = ended else { panic!("{ended:?}") };
+        assert!(matches!(*cause, Error::Unreachable { .. }), "{cause}");
+        assert_eq!(second.status(0).groups, 1);
+        let is_word =
+            |it: &Called| matches!(it.request(), Some(guildhall_protocol::Request::Endorse(_)));
+        assert_eq!(calls.calls(is_word).len(), 1);
+    });
+}
+
+#[test]
 fn a_move_to_the_present_server_is_refused_while_the_group_is_leaving() {
     run(async {
         let scene = Scene::new(Policy::Full).await;

@@ -29,23 +29,6 @@ pub fn first_message(reader: &Reader<'_>, positions: Positions) -> Result<Oldest
     Ok(Oldest { position, time: None })
 }
 
-/// Whether a stream of `size` commits has a message, not yet purged, that bears one of `dates`.
-pub fn has_message_dated(
-    reader: &Reader<'_>,
-    size: u64,
-    dates: std::ops::Range<Time>,
-) -> Result<bool, ReadError> {
-    // A stream's first commit is no message.
-    let mut position = last_before(reader, 0..size, dates.start.saturating_sub(1))?.0 + 1;
-    while position < size && reader.slot(position)?.time() < dates.end {
-        match first_message(reader, position..size)? {
-            Oldest { time: Some(time), .. } => return Ok(time < dates.end),
-            Oldest { position: next, .. } => position = next,
-        }
-    }
-    Ok(false)
-}
-
 /// The last of `positions` whose time is at most `cutoff`, given that the first one's is.
 pub fn last_before(
     reader: &Reader<'_>,
