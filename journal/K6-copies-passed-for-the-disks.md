@@ -50,10 +50,11 @@ Both failed without the fix. The tester's script `r-identity/1` passes both ways
 | Volumes return after a refill | A replica that is not on its latest files takes a new generation, which both peers save before it takes part. See [watermarks](K67-two-faults-lose-commits-silently.md). | Counts of entries alone miss it in an idle log. |
 | Backups of 0.3.0 or earlier | Those releases also wrote each index as a new file. One that was born after its time of modification, or over 70 minutes after the time that it holds, is a copy. | Taking them all for copies would stop every upgrade at a command. |
 
-**Tests.** `crates/guildhall/tests/cli/old_files.rs` on real processes, whose cases were the expected failures, and `crates/log/tests/log/rollbacks.rs`. The simulation has the faults
+**Tests.** `crates/guildhall/tests/cli/old_files.rs` on real processes, whose cases were the expected failures, and `crates/log/tests/log/rollbacks.rs`. All were seen to fail with the checks taken out. The simulation has the faults
 `OldCopies` and `OldVolume`, and reports a lost commit with either check switched off. The tester's script `r-identity/3` passes in all three ways, with and without its control.
 
-**Cost.** A rename after each write of a log, which is not synced. An upgrade on copies of two or three replicas' files needs `confirm-copies`, and so do the tests that unpack `fixtures/`.
+**Cost.** A rename after each write of a log, which is not synced. In a loop of 1,000 synced writes each way, on a busy ext4 disk, the median was 4.0 ms with and without it. A fast disk was not measured.
+An upgrade on copies of two or three replicas' files needs `confirm-copies`, and so do the tests that unpack `fixtures/`.
 It can also be asked for in error, if two replicas of the earlier release were last stopped at their gate after an outage of over 70 minutes.
 
 ## What is not closed

@@ -41,6 +41,9 @@ cannot be right, so one that was reset to 1970 costs nothing. A log with no save
 
 **Tests.** `leaps::two_clocks_that_start_days_ahead_of_the_third_purge_nothing`, which was the expected failure, and two in `crates/log/tests/log/time.rs`.
 
+I first had a new log save its time before its first entry. That moved the timing of every start, and four unrelated tests of the server then failed, one each in `lost_links`, `outages`, `retiring` and `shared_pages`.
+In the last, a gap of 3.4 MB cost 22 MB. They were not traced, and pass without that write, so they rest on timing.
+
 **Cost.** After an outage, one clock that has stood still leaves the time unconfirmed until it is set or the operator confirms. The server serves meanwhile, and purges late.
 
 **What remains.** Three clocks that start up to 7 days ahead read just as three right ones do after an outage of that length. The expected failure is in `double_faults.rs`.

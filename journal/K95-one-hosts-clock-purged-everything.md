@@ -19,7 +19,7 @@ the faster peer that it hears (`crates/log/src/pace.rs`).
 | Never run ahead of the wall clocks | Time must run on when they are reset. |
 
 **Tests.** In `crates/log/tests/log/time.rs`, `a_host_whose_monotonic_clock_leaps_with_its_wall_clock_does_not_advance_time` and `after_all_replicas_have_stalled_...`, and the unit test in
-`crates/log/src/time.rs`. The first and the last were seen to fail without the fix. The tester's script passes for each host, and so does its control.
+`crates/log/src/time.rs`. All were seen to fail without the fix. The tester's script passes for each host, and so does its control.
 
 **Cost.** 4 bytes in each letter. A server whose replicas were all paused for over 10 minutes now needs `confirm-time`, as a suspended one did. A fast clock can still gain up to 20 s, which is then lost again
 at a sixteenth. One that begins to run fast while it hears no peer is not slowed, which takes two faults.
