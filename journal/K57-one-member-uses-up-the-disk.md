@@ -29,8 +29,9 @@ allowance as soon as the group was at its share, which would have refused honest
 **Cost.** On a server with several groups, the largest gets `Full` when it holds seven times the room that is left. Then each replica adds up
 its stores' indexes once a second, in the background.
 
-**What remains.** The first two are expected failures in `crates/server/tests/known/greedy_users.rs`.
+**What remains.** The first three are expected failures in `crates/server/tests/known/greedy_users.rs`.
 - The room that names took still never comes back. It is now at most about a third of what was free.
 - A group that is larger than the greedy one is refused before it. That takes a group with nearly half of the disk.
+- One user's large writes that wait at their home for a dead authority fill `request_bytes`, and others get `Busy`. `18` still fails. No fix was tried.
 - By reading, many keys can still use up the plain members' allowances.
-- Shared turns and connections (`18`, `19`, `21`) were not worked on, and no test shows them.
+- One user's large writes make other groups on their log wait: `19` still fails, with 5.4 s on a busy machine. No fix was tried, and no test shows it. `21` passed in one run.
