@@ -124,15 +124,16 @@ impl Question for TimeProbe {
 impl Group {
     /// The authority's time. It is asked unless it signed one lately.
     pub async fn time(&self) -> Result<Time, Error> {
-        let fresh = || self.knowledge().time.fresh();
-        if let Some(time) = fresh() {
+        let fresh = |group: &Self| group.knowledge().time.fresh();
+        if let Some(time) = fresh(self) {
             return Ok(time);
         }
-        let probe = async {
-            match fresh() {
+        let group = self.clone();
+        let probe = async move {
+            match fresh(&group) {
                 Some(time) => Ok(time),
                 // Boxed, because few calls of a burst get this far.
-                None => Box::pin(self.probe()).await,
+                None => Box::pin(group.probe()).await,
             }
         };
         self.probes().take(self.client().options().time_limit, probe).await

@@ -250,10 +250,14 @@ impl Group {
         stream: StreamId,
         user: PublicKey,
     ) -> Result<Receipt, Error> {
-        let content = async {
-            let record = match stream == self.id().stream() {
+        let group = self.clone();
+        let content = async move {
+            let record = match stream == group.id().stream() {
                 true => Some(
-                    self.client().key().sign(with_room(&*self.locate().await?)?.owner_change(user)),
+                    group
+                        .client()
+                        .key()
+                        .sign(with_room(&*group.locate().await?)?.owner_change(user)),
                 ),
                 false => None,
             };

@@ -35,8 +35,8 @@ struct Shared {
     client: Client,
     id: GroupId,
     knowledge: Mutex<Knowledge>,
-    probes: Turns,
-    receipt_checks: Turns,
+    probes: Arc<Turns>,
+    receipt_checks: Arc<Turns>,
     /// Its name with the router.
     route: Id,
 }
@@ -230,11 +230,11 @@ impl Group {
         self.0.knowledge.lock()
     }
 
-    pub(crate) fn probes(&self) -> &Turns {
+    pub(crate) fn probes(&self) -> &Arc<Turns> {
         &self.0.probes
     }
 
-    pub(crate) fn receipt_checks(&self) -> &Turns {
+    pub(crate) fn receipt_checks(&self) -> &Arc<Turns> {
         &self.0.receipt_checks
     }
 

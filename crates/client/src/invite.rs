@@ -23,10 +23,11 @@ impl Group {
         valid_for: Duration,
         uses: Option<u32>,
     ) -> Result<InviteLink, Error> {
-        let preparing = async {
-            let homes = self.prepare_link().await?;
+        let group = self.clone();
+        let preparing = async move {
+            let homes = group.prepare_link().await?;
             let valid_s = valid_for.as_secs().try_into().unwrap_or(Time::MAX);
-            let terms = InviteTerms { expires: self.time().await?.saturating_add(valid_s), uses };
+            let terms = InviteTerms { expires: group.time().await?.saturating_add(valid_s), uses };
             Ok::<_, Error>((homes, terms))
         };
         let preparing = preparing.shared();

@@ -22,7 +22,7 @@ impl Group {
         stream: StreamId,
         Positions { start, end }: Positions,
     ) -> Result<(), Error> {
-        let next = |receipts: &Receipts| {
+        let next = move |receipts: &Receipts| {
             receipts.oldest_window(stream, receipts.floor(stream).min(start)..end)
         };
         self.read_receipts(stream, start, next).await
@@ -30,7 +30,7 @@ impl Group {
 
     /// Checks receipts of `stream` until there is room for another.
     pub(crate) async fn make_room_for_receipt(&self, stream: StreamId) -> Result<(), Error> {
-        let next = |receipts: &Receipts| {
+        let next = move |receipts: &Receipts| {
             let readable = receipts.floor(stream)..LEFT;
             let is_full = receipts.within(stream, readable.clone()).len() >= RECEIPTS_MAX;
             is_full.then(|| receipts.oldest_window(stream, readable))?
@@ -51,14 +51,15 @@ impl Group {
         &self,
         stream: StreamId,
         due: u64,
-        next: impl Fn(&Receipts) -> Option<Window>,
+        next: impl Fn(&Receipts) -> Option<Window> + Copy + Send + Sync + 'static,
     ) -> Result<(), Error> {
-        let next = || next(&self.knowledge().heads.receipts);
+        let next = move |group: &Self| next(&group.knowledge().heads.receipts);
         let options = self.client().options();
-        while next().is_some() {
-            let check = async {
-                let Some(window) = next() else { return Ok(due) };
-                Ok(self.read_page(stream, window, &*options.authors).await?.stream.member().floor)
+        while next(self).is_some() {
+            let (group, authors) = (self.clone(), options.authors.clone());
+            let check = async move {
+                let Some(window) = next(&group) else { return Ok(due) };
+                Ok(group.read_page(stream, window, &*authors).await?.stream.member().floor)
             };
             let floor = self.receipt_checks().take(options.time_limit, check).await?;
             if floor > due && !self.knowledge().heads.receipts.within(stream, due..floor).is_empty()

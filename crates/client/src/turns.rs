@@ -1,11 +1,13 @@
 //! Requests that many calls need at once, and that one makes for all.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::Error;
+use crate::parallel::spawn;
 
 /// Lets calls do a job one at a time, so that each can see whether it is still needed.
 #[derive(Default)]
@@ -18,7 +20,18 @@ pub(crate) struct Turns {
 impl Turns {
     /// Waiting behind jobs that succeed is no failure. Behind those that fail, a call gives up
     /// after `limit`, or once one has had its whole try since the call was made.
-    pub async fn take<T>(
+    ///
+    /// It has a task of its own, so a caller that is not being polled holds up nobody.
+    pub async fn take<T: Send + 'static>(
+        self: &Arc<Self>,
+        limit: Duration,
+        job: impl Future<Output = Result<T, Error>> + Send + 'static,
+    ) -> Result<T, Error> {
+        let turns = self.clone();
+        spawn(async move { turns.wait_and_run(limit, job).await }).await
+    }
+
+    async fn wait_and_run<T>(
         &self,
         limit: Duration,
         job: impl Future<Output = Result<T, Error>>,

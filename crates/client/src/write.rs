@@ -58,9 +58,10 @@ impl Group {
     pub(crate) async fn write_once_known(
         &self,
         stream: StreamId,
-        content: impl Future<Output = Result<Content, Error>>,
+        content: impl Future<Output = Result<Content, Error>> + Send + 'static,
     ) -> Result<Receipt, Error> {
-        let signing = async { self.sign(stream, content.await?).await };
+        let group = self.clone();
+        let signing = async move { group.sign(stream, content.await?).await };
         Writer::ordered(self, stream).commit_once_signed(signing, Signer::Library).await
     }
 
@@ -94,8 +95,9 @@ impl Group {
 
     /// Leaves a circle, or by the group-wide stream the whole group.
     pub async fn leave(&self, stream: StreamId) -> Result<Receipt, Error> {
-        let leave = async {
-            match self.settle_joins(|joined| joined == stream).await {
+        let group = self.clone();
+        let leave = async move {
+            match group.settle_joins(|joined| joined == stream).await {
                 // A full server takes no join, and must still let its members leave.
                 Ok(()) | Err(Error::Full { .. }) => Ok(Content::Leave),
                 Err(error) => Err(error),
@@ -149,10 +151,10 @@ impl Group {
 
     /// Purges the user's own message at `position`.
     pub async fn retract(&self, stream: StreamId, position: u64) -> Result<Receipt, Error> {
-        self.write_once_known(stream, self.retraction(stream, position)).await
+        self.write_once_known(stream, self.clone().retraction(stream, position)).await
     }
 
-    async fn retraction(&self, stream: StreamId, position: u64) -> Result<Content, Error> {
+    async fn retraction(self, stream: StreamId, position: u64) -> Result<Content, Error> {
         let page = self.read(stream, Window::From { start: position, count: 1 }).await?.page;
         let commit = page.first().filter(|commit| commit.position() == position);
         let entry = commit.and_then(|commit| commit.entry());

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use guildhall_protocol::verify::Receipt;
 use guildhall_protocol::{Addressed, StreamId};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::outbox::{Order, Outbox, Signer};
+use crate::parallel::spawn;
 use crate::{Error, Group};
 
 /// Submits signed entries of any authors to one group, batching those that wait. Clones share
@@ -49,16 +51,31 @@ impl Writer {
         self.commit_once_signed(async { Ok(entry) }, Signer::Caller).await
     }
 
-    /// Takes its place at once, however long the signing takes.
+    /// Takes its place at once, however long the signing takes. Later writes wait for that, so it
+    /// goes on whether or not the caller is polled.
     pub(crate) async fn commit_once_signed(
         &self,
-        signing: impl Future<Output = Result<Addressed, Error>>,
+        signing: impl Future<Output = Result<Addressed, Error>> + Send + 'static,
         signer: Signer,
     ) -> Result<Receipt, Error> {
         let (place, mut verdict) = self.outbox.lock().reserve(signer);
         let place = Place(self, place);
-        let entry = signing.await?;
-        self.change(|outbox| outbox.fill(place.1, entry));
+        let (writer, number) = (self.clone(), place.1);
+        let mut filling = Box::pin(signing.map(move |signed| match signed {
+            Ok(entry) => {
+                writer.change(|outbox| outbox.fill(number, entry));
+                Ok(())
+            }
+            Err(error) => {
+                writer.change(|outbox| outbox.withdraw(number));
+                Err(error)
+            }
+        }));
+        // Most need no request, and so no task.
+        match (&mut filling).now_or_never() {
+            Some(filled) => filled?,
+            None => spawn(filling).await?,
+        }
         // Waiting for the link is no failure, but waiting behind requests that fail is.
         let overdue = async {
             sleep(self.group.client().options().time_limit).await;

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use futures::{FutureExt, TryFutureExt};
 use guildhall_client::{Error, Group, Writer};
 use guildhall_protocol::{Content, Frame, Policy, Problem, Request};
 use guildhall_testhost::{Node, Uplink, run};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::federation::*;
 
@@ -164,4 +165,34 @@ fn an_invite_keeps_its_place() {
             tokio::join!(owner.invite(&streams, HOUR, None), owner.send_text(streams[0], "after"));
         assert_eq!((link.is_ok(), sent.unwrap().position()), (true, before + 2));
     });
+}
+
+/// As in a `select!` loop, one of whose arms awaits a write while another's future waits.
+#[test]
+fn a_call_that_is_not_being_polled_holds_up_no_write() {
+    for case in 0..6 {
+        run(async {
+            let world = Federation::new(Policy::Full).await;
+            let (heir, _session) = world.member(false).await;
+            let (group, streams, stream) = (&world.owner, [world.stream], world.stream);
+            let position = group.send_text(stream, "take it back").await.unwrap().position();
+            // The time must be asked for again.
+            sleep(Duration::from_secs(100)).await;
+            let mut parked = match case {
+                0 => group.retract(stream, position).map_ok(drop).boxed(),
+                1 => group
+                    .retract(stream, position - 1)
+                    .map(|it| it.err().map(drop).ok_or(Error::NotMember))
+                    .boxed(),
+                2 => group.invite(&streams, HOUR, None).map_ok(drop).boxed(),
+                3 => group.pass_ownership(stream, heir.client.user()).map_ok(drop).boxed(),
+                4 => group.send_text(stream, "first").map_ok(drop).boxed(),
+                _ => group.time().map_ok(drop).boxed(),
+            };
+            assert!((&mut parked).now_or_never().is_none());
+            let sent = timeout(Duration::from_secs(1), group.send_text(stream, "next")).await;
+            assert!(matches!(sent, Ok(Ok(_))), "{case}: {sent:?}");
+            parked.await.unwrap();
+        });
+    }
 }
