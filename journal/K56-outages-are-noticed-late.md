@@ -1,44 +1,53 @@
-# K56: an outage is noticed late
+# K56: an outage was noticed late
 
-**Partly fixed.** Found by a model that read the manual, and in other ways by testers, models too, with their scripts `record/3`, `older/46`, `47` and `51`.
+**Fixed.** Found by a model that read the manual, and in other ways by testers, models too, with their scripts `record/3`, `older/46`, `47` and `51`, `2a-lone-writer-waits` and `2b-stall-then-cut`.
 
-## Fixed: a home's second outage
+## A home's second outage
 
 It took 13 s to notice, where the first took 2. The home first dialled the authority's spare replicas during the first outage, and took the wait for its end as their round trip. A replica that falls
 silent before it has any estimate now starts from a fellow's. One that really is much farther learns that from its pings.
 
-The test is `replicas_that_were_first_called_in_an_outage_do_not_hide_the_next`, in `trunk/src/home_end/tests.rs`, and fails without the fix. In one run of `record/3` the second cut took 1.6 s.
+The test is `replicas_that_were_first_called_in_an_outage_do_not_hide_the_next`, in `trunk/src/home_end/tests.rs`, and fails without the fix. `record/3` passes, with and without its control.
 
-Its control, a single cut, took 2.2 to 2.5 s in eight runs of nine, and **17 s in one**, on a machine with about three times as many runnable threads as cores. It is [still open](#open-a-single-cut). The released program took 2.1 to 2.4 s in
-five runs of six, and 6.6 s in one.
+## A single cut
 
-## Open: no fix has been tried
+After a firewall began to drop all packets between a home and the authority, one user's `send` took 6 to 17 s, where 5 are promised. A relay that falls silent did not show it.
 
-The replica that has an idle direct tail freezes. The other two save a message, which has not reached the reader 20 s later. Release 0.1.0 took 10 s. An idle tail is promised a frame only every 30 s, so the client
-takes that much silence for normal.
+A connection counted all that its peer had ever acknowledged as new progress, the first time that it had a backlog. A cut makes one, since it shrinks the window. So the home took the cut itself for a byte from the
+authority, voided its users' check, and drew the next ones ever later. Only what was acknowledged since the last look counts now (`net/src/gauge.rs`). The drawing of checks, which had been suspected, is unchanged.
 
-The expected failure is `an_idle_tail_soon_leaves_a_replica_that_freezes`, in `crates/server/tests/known/lost_replicas.rs`. If another replica freezes, the message comes.
+| `send`, on a busy machine | Before | After |
+|---|---|---|
+| `2a`, run in turn | 10.1, 16.9 and 17.6 s | 2.2, 2.3 and 2.3 s. Its control took 2.1. |
+| `2b` | Over 5 s in 12 runs of 13, by the tester | 1.9 s in both of two |
 
-A home's connection for history dies in silence behind a proxy, while its trunk lives. The next read waits 12 to 18 s, where a new connection would answer at once. The scripts `older/46` and `47` still
-fail so. The expected failure is `a_read_through_a_home_soon_leaves_a_connection_that_has_died`, in `crates/guildhall/tests/known/dead_connections.rs`. If the trunk's connection dies too, the read takes 0.3 s.
-By reading, the home gives such a connection up only if nothing on it is acknowledged, and a proxy does acknowledge. A ping beside a late read would tell.
+The test is `a_backlog_that_a_cut_makes_is_no_sign_of_life`, in `net/tests/loopback/failures.rs`, and was seen to fail without the fix.
 
-`older/51`, a tail that does not return to its home after a split, passed in one run, but
-nothing here was aimed at it.
+## A read on a dead connection
 
-## Open: a single cut
+A home's connection for history died in silence behind a proxy, and the next read waited 12 to 18 s. A proxy acknowledges packets, so the peer looked only starved of cores.
 
-A tester of the fixes, a model, brought that 17 s about at will, on real processes. The home has three replicas, and a firewall drops all packets between it and the authority. The released program has it too.
+A read is now sent once more, on a new connection, if its own has brought no byte for 1.5 to 3 s despite pings. A peer that really is so starved gets a handshake and each such read twice.
 
-| Before the cut | One user's `send` takes |
+The test is `a_read_through_a_home_soon_leaves_a_connection_that_has_died`, in `guildhall/tests/cli/dead_connections.rs`, which was the expected failure. `older/46` and `47` pass.
+
+## An idle tail at a frozen replica
+
+It took over 30 s to leave, where release 0.1.0 took 10, since an idle tail is promised a frame only that often.
+
+Both clients now ask the tail's own replica for the chain after 7 s with no frame, and treat 2 s without an answer as silence. Servers repeat `Idle` every 6 s, so only a released one is ever asked.
+
+| Option | Why not |
 |---|---|
-| Another user of the home has a tail open | 2.1 to 2.5 s |
-| Nobody has a tail open, and the user has sent one message a second | 14 to 17 s in five runs of five, and 6.4 s in a later one |
-| A tail is open, and the authority's three replicas were paused for 3 s, some 40 s earlier | Over 5 s in 12 runs of 13 |
+| Only promise a frame sooner | Every idle tail at a released server would be reopened every few seconds |
+| Only ask | A request and a card for each tail, where a status has 6 bytes |
+| The transport's own pings | A browser has none |
 
-All the home's replicas notice within 1.4 s, but the first round of `Check`s does not lead to `CutOff`. Why was not traced. The suspects are `path_works` in `trunk/src/home_end/search.rs`, and a `Check`
-that misses the waiting request in `home/src/outage.rs`. Then `checkers` gives the draws at 2, 4 and 8 s to the replicas in turn, whether or not anybody waits there, and `reached` waits as long as the
-outage has lasted. That predicts 6, 10 and 17 s. The suggested fix is to let each replica with a waiter draw in every early round, and to bound that wait while few are waiting.
+**Cost.** An idle tail's frames are 86 kB a day where they were 17, before the packets around them, and wake a phone's radio five times as often.
 
-**It has no expected failure, since neither harness shows it.** On simulated time, 40 writes took 1.5 to 2.5 s, with and without a tail and the pause. On real processes, with no tail and a relay that
-falls silent for servers, 36 took 1.7 to 2.5 s. A relay acknowledges packets and a firewall does not, which may be the difference.
+The tests are in `server/tests/server/idle_tails.rs`, whose first was the expected failure, and "an idle tail leaves a frozen home by itself" in `detours.test.ts`. They were seen to fail without the fix.
+
+## Not a fault: `older/51`
+
+It fails in most runs, at its last step: a tail that is opened just after a split has healed goes direct. With a pause of 1 to 5 s before that step it passed in six runs of six.
+The home has not yet dialled again, and truly says that it is cut off. The tail misses nothing. It goes back by [rule 9](../docs/protocol.md#routing), which takes up to two minutes: in one run 55 s, and in another more than the 70 s that were watched.

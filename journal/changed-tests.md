@@ -90,3 +90,13 @@ A third reader took the second reader's own changes, and the mends that followed
 | A home that says to wait, in the router's story and `routing.test.ts` | 16.5 to 18 s, and 17.2 | 12 to 14.5 s, and 13.0. A silent home's page has its probe at 9 s, not 10.25. |
 | TypeScript's two writes that share a slow link | Through any home | Through the authority's own server, since no other is given two |
 | Three of TypeScript's lists of requests for the chain | Without the hint's | With exactly [those](K61-a-former-authority-gives-receipts.md) |
+
+## An idle tail hears a status every 6 s
+
+It was every 30 s, and a frozen replica [went unnoticed](K56-outages-are-noticed-late.md) for as long.
+
+| Test | Was | Is |
+|---|---|---|
+| The bytes a day of an idle tail's own frames | Under 20,000 | Under 100,000. With spot checks they are still under 5 MB. |
+| Its statuses, in `slowness` and `privacy` | Exactly 3 and 2 | Exactly 11 and 6 |
+| The harness's `drain` | Ends after a silence | A repeated `Idle` does not put that off |

@@ -36,6 +36,16 @@ test("a quiet tail leaves a frozen home with the user's write", limit, async (co
   assert.deepEqual([user.count("direct Submit"), causes], [1, ["Error: the home has failed a request"]]);
 });
 
+test("an idle tail leaves a frozen home by itself", limit, async ({ signal }) => {
+  const user = await resident(cluster, "Idle", signal);
+  await setTimeout(2000, null, { signal });
+  await frozen([cluster.hearthProcess], async () => {
+    await user.owner("send", "Idle", "news");
+    // The home's word allows it 30 s of silence.
+    await user.until(() => user.texts.includes("news"), 24_000);
+  });
+});
+
 test("a home that passes a write on and holds back its commit is caught by the receipt", limit, async ({ signal }) => {
   const user = await resident(cluster, "Muting", signal, { spotCheckAfterMs: Infinity }, async function* (frames) {
     for await (const frame of frames) yield frame.kind === "Tail" ? IDLE : frame;

@@ -1,13 +1,15 @@
 //! Where an answer came from, and the rest of its reply.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{OptionFuture, RemoteHandle};
-use guildhall_host::NetError;
-use guildhall_link::{Link, Reply};
-use guildhall_protocol::Status;
-use guildhall_protocol::limits::IDLE_STATUS_PERIOD;
+use guildhall_host::{Lane, NetError, Route};
+use guildhall_link::{CallError, Link, Reply};
+use guildhall_protocol::limits::{IDLE_STATUS_PERIOD, IDLE_STATUS_REPEAT, STATUS_PERIOD};
+use guildhall_protocol::{Request, Status};
+use tokio::time::{sleep, timeout};
 
 use crate::dispatcher::Ticket;
 use crate::error::Fault;
@@ -17,6 +19,9 @@ use crate::router::{Decision, Failure, News, Way};
 
 pub(crate) type Received = Result<Option<Bytes>, NetError>;
 
+/// How long a replica has to show that it lives, once an idle tail has asked.
+const PING_LIMIT: Duration = Duration::from_secs(2);
+
 pub(crate) struct Connection {
     pub reply: Reply,
     pub link: Arc<Link>,
@@ -24,11 +29,13 @@ pub(crate) struct Connection {
     ticket: Ticket,
     /// While the reply is silent: how many bytes it had brought, and the request that tests the link.
     doubt: Option<(u64, RemoteHandle<()>)>,
+    /// While the tail is idle. Ends if its replica is found silent.
+    pings: Option<RemoteHandle<()>>,
 }
 
 impl Connection {
     pub fn new(reply: Reply, link: Arc<Link>, way: Way, ticket: Ticket) -> Self {
-        Self { reply, link, way, ticket, doubt: None }
+        Self { reply, link, way, ticket, doubt: None, pings: None }
     }
 
     /// The next frame. If the router wants the tail elsewhere, it has ended. Safe to cancel.
@@ -45,7 +52,9 @@ impl Connection {
                 () = moved => return Ok(Ok(None)),
                 received = self.reply.next(&self.link) => (received, false),
                 Some(()) = tested => (None, true),
+                Some(()) = OptionFuture::from(self.pings.as_mut()) => (None, false),
             };
+            self.pings = None;
             let bytes = self.reply.bytes();
             let has_moved = self.doubt.take_if(|(before, _)| *before != bytes).is_some();
             if has_moved {
@@ -67,6 +76,8 @@ impl Connection {
 
     pub fn take_status(&mut self, group: &Group, status: Status) -> Result<(), Fault> {
         self.reply.expect_within(IDLE_STATUS_PERIOD);
+        let ping = group.knowledge().directory.request(group.id());
+        self.pings = Some(spawn(ping_until_silent(self.link.only(self.reply.replica), ping)));
         match (self.way, status) {
             (Way::Home, Status::CutOff) => return Err(Fault::CutOff),
             (Way::Home, Status::Check(wanted)) => group.challenged(wanted, self.reply.replica),
@@ -87,5 +98,17 @@ impl Connection {
         let failure = fault.map(Fault::failure);
         let failure = failure.filter(|it| matches!(it, Failure::Lied | Failure::CutOff));
         self.ticket.tell(self.way, News::Failed(failure.unwrap_or(Failure::Unavailable)));
+    }
+}
+
+/// A server may leave an idle tail without a frame for long, so it is asked once it has.
+async fn ping_until_silent(replica: Link, ping: Request) {
+    loop {
+        sleep(IDLE_STATUS_REPEAT + STATUS_PERIOD).await;
+        let call = replica.call(Route::Client, Lane::Live, ping.to_bytes());
+        if let Ok(Err(CallError::Net(_))) | Err(_) = timeout(PING_LIMIT, call).await {
+            // Only the connection may be dead, and the server may have no other replica.
+            return replica.close(None);
+        }
     }
 }

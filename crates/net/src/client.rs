@@ -184,6 +184,7 @@ impl Links {
             // A read can be sent twice, and nothing else watches an idle connection for pages.
             let is_watched = is_pooled && lane == Lane::History && !retried;
             let signs = is_watched.then(|| open.connection.gauge.signs()).flatten();
+            let mute_after = link.path.limit(self.dialler.options.dead_after) / 2;
             let watch = signs.map(|signs| (signs, link.path.timeout()));
             // A link that has been closed or forgotten must not live on in its calls.
             let link = Arc::downgrade(&{ link });
@@ -199,6 +200,9 @@ impl Links {
                         }
                         () = open.connection.until_lost(signs, patience) => {
                             Unsent::Closing(broken("nothing is acknowledged"))
+                        }
+                        () = open.connection.until_mute(mute_after) => {
+                            Unsent::Closing(broken("no ping is answered"))
                         }
                     },
                 },

@@ -91,6 +91,15 @@ impl Connection {
         }
     }
 
+    /// Ends once not one byte has come for all of `patience`, although the connection pings. A proxy
+    /// that has forgotten a connection does that, and so does a starved process.
+    pub async fn until_mute(&self, patience: Duration) {
+        let mut heard = None;
+        while heard.replace(self.gauge.heard()) != heard {
+            sleep(patience).await;
+        }
+    }
+
     pub fn is_unused(&self) -> bool {
         self.counts.open.load(Relaxed) == 0
     }

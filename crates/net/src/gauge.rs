@@ -21,8 +21,12 @@ pub(crate) struct Gauge {
     queued: AtomicUsize,
     /// Read and written.
     moved: AtomicU64,
+    /// All that the peer had acknowledged at the last look.
+    looked: AtomicU64,
     /// See [`Self::count_acknowledged`].
     acknowledged: AtomicU64,
+    /// Read, pongs included.
+    heard: AtomicU64,
     /// See [`guildhall_host::Net::progress`].
     progress: Arc<AtomicU64>,
 }
@@ -84,6 +88,7 @@ impl Gauge {
     }
 
     pub fn read(&self, bytes: usize) {
+        self.heard.fetch_add(bytes as u64, Relaxed);
         self.moved.fetch_add(bytes as u64, Relaxed);
         if bytes > CONTROL_BYTES_MAX {
             self.progress.fetch_add(bytes as u64, Relaxed);
@@ -94,13 +99,20 @@ impl Gauge {
         self.moved.load(Relaxed)
     }
 
-    /// What the peer had acknowledged when there was last seen to be a backlog. Without a backlog
-    /// an acknowledgement means little: the kernel of a frozen process sends those too.
+    pub fn heard(&self) -> u64 {
+        self.heard.load(Relaxed)
+    }
+
+    /// What the peer has acknowledged just before the looks that found a backlog. Without a backlog
+    /// an acknowledgement means little: the kernel of a frozen process sends those too. Nor do older
+    /// ones count once there is a backlog, since a cut makes one.
     pub fn count_acknowledged(&self) -> u64 {
-        let now = self.sending().filter(|it| it.has_backlog).map_or(0, |it| it.acknowledged);
-        let before = self.acknowledged.fetch_max(now, Relaxed);
-        self.progress.fetch_add(now.saturating_sub(before), Relaxed);
-        now.max(before)
+        let new = self.sending().map_or(0, |it| {
+            let before = self.looked.fetch_max(it.acknowledged, Relaxed);
+            if it.has_backlog { it.acknowledged.saturating_sub(before) } else { 0 }
+        });
+        self.progress.fetch_add(new, Relaxed);
+        self.acknowledged.fetch_add(new, Relaxed) + new
     }
 
     /// Changes with any sign of the peer's host. `None` if the kernel cannot be asked.

@@ -71,3 +71,5 @@ pub const FIRST_STATUS: Duration = Duration::from_millis(150);
 pub const STATUS_PERIOD: Duration = Duration::from_secs(1);
 /// except that a tail's status is followed within this.
 pub const IDLE_STATUS_PERIOD: Duration = Duration::from_secs(30);
+/// This release repeats it sooner, so that a reader need not ask whether the replica lives.
+pub const IDLE_STATUS_REPEAT: Duration = Duration::from_secs(6);

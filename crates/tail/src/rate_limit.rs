@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
-use guildhall_protocol::limits::{IDLE_STATUS_PERIOD, STATUS_PERIOD};
+use guildhall_protocol::limits::{IDLE_STATUS_REPEAT, STATUS_PERIOD};
 use guildhall_protocol::{Frame, Status};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
@@ -43,7 +43,7 @@ impl RateLimit {
         type Held = Option<Box<(Reservation, Bytes)>>;
         let next = async |(limit, mut frames, held): (Self, BoxStream<'static, Bytes>, Held)| {
             let (mut held, patience) = match held {
-                Some(held) => (held, IDLE_STATUS_PERIOD),
+                Some(held) => (held, IDLE_STATUS_REPEAT),
                 None => {
                     let frame = frames.next().await?;
                     let wait = (!Frame::is_status(&frame)).then(|| limit.spend(frame.len()));
@@ -112,7 +112,7 @@ mod tests {
             let (limit, frame) = (RateLimit::new(1), Bytes::from_static(&[0xff; 8]));
             limit.spend(200 * BYTES_PER_CORE_S);
             let (mut frames, began) = (limit.apply(stream::iter([frame]).boxed()), Instant::now());
-            while tokio::time::timeout(IDLE_STATUS_PERIOD + STATUS_PERIOD, frames.next())
+            while tokio::time::timeout(IDLE_STATUS_REPEAT + STATUS_PERIOD, frames.next())
                 .await
                 .expect("a frame")
                 .is_some()

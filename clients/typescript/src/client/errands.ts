@@ -53,6 +53,18 @@ export class Errands {
     await runErrand((options) => this.time(home, { ...options, isInterim }, limitMs), limitMs, never());
   }
 
+  /** A server may leave an idle tail without a frame for long, so `replica` is asked once it has. */
+  async pingUntilSilent(replica: Link, signal: AbortSignal): Promise<void> {
+    const { directory } = this.router;
+    const ping: Errand = (options) =>
+      replica.call({ kind: "Chain", group: directory.group, ...directory.held }, options);
+    for (;;) {
+      await sleep(LIMITS.idleStatusRepeatMs + LIMITS.statusPeriodMs, signal);
+      const { outcome } = await runErrand(ping, errandLimit(0), signal);
+      if (outcome === "Silent" || outcome === "Failed") return;
+    }
+  }
+
   private async probe(limitMs: number): Promise<void> {
     const { signal } = this.renew();
     const ask: Errand = (options) => this.time(null, options, limitMs);

@@ -156,7 +156,8 @@ export class Exchange<T> {
             () => {},
           );
         };
-        const frame = await next(periodMs, test).catch((error: unknown): Frame => {
+        const pings = (signal: AbortSignal) => router.errands.pingUntilSilent(link.at(address), signal);
+        const frame = await next(periodMs, pings, test).catch((error: unknown): Frame => {
           if (error instanceof Superseded) return { kind: "Renew" };
           throw error;
         });

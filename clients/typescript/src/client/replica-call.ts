@@ -11,15 +11,17 @@ const TIMEOUT_MS = { first: 350, margin: 100, page: 10_000 };
 /** Any byte promises another within a status period, and this allows half of one more. */
 export const SILENCE_MS = LIMITS.statusPeriodMs * 1.5;
 
+type Task = (signal: AbortSignal) => Promise<unknown>;
+
 /** One replica's reply, from its first frame that is no interim one. It stays open until the call's signal ends it. */
 export interface Connection {
   readonly address: string;
   readonly first: Frame;
   /**
-   * The next frame, which was promised within `periodMs`, or null at the end. If the replica falls silent, this runs
-   * `test`, and throws if that ends before another byte has come.
+   * The next frame, which was promised within `periodMs`, or null at the end. If the replica falls silent, or
+   * `pings` find it so, this runs `test`, and throws if that ends before another byte has come.
    */
-  next(periodMs: number, test: (signal: AbortSignal) => Promise<unknown>): Promise<Frame | null>;
+  next(periodMs: number, pings: Task, test: Task): Promise<Frame | null>;
 }
 
 export interface Listener {
@@ -100,12 +102,16 @@ export class ReplicaCall {
         path.lastBytes.set(address, { at: performance.now() });
         if (!isAnswered) heard?.(bytes);
       });
-      const next: Connection["next"] = async (periodMs, test) => {
+      const next: Connection["next"] = async (periodMs, pings, test) => {
         const dueAt = performance.now() + periodMs + SILENCE_MS - LIMITS.statusPeriodMs;
         const promisedAt = () => Math.max(dueAt, this.heardAt + SILENCE_MS);
         const late = async (signal: AbortSignal): Promise<undefined> => {
           for (let before = -1; before !== chunks; await test(signal)) {
-            await untilLate(promisedAt, () => path.timeoutMs(), signal);
+            await race(
+              (signal) => [untilLate(promisedAt, () => path.timeoutMs(), signal), pings(signal)],
+              Infinity,
+              signal,
+            );
             before = chunks;
           }
         };

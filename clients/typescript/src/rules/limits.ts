@@ -31,6 +31,8 @@ export const LIMITS = {
   /** Any frame of a response that goes on is followed by another within this long, except for a tail's status. */
   statusPeriodMs: 1000,
   idleStatusPeriodMs: 30_000,
+  /** How soon this release's servers repeat it. */
+  idleStatusRepeatMs: 6000,
 } as const;
 
 export function fits(text: string, bytes: number): boolean {

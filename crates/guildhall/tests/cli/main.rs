@@ -1,6 +1,7 @@
 //! The built program, run as a user would run it, against real server processes.
 
 mod balancer;
+mod dead_connections;
 mod demo;
 mod exit_codes;
 mod fixture;

@@ -7,7 +7,6 @@ mod fixture;
 #[path = "../cli/released/servers.rs"]
 mod servers;
 
-mod dead_connections;
 mod old_files;
 mod stale_lines;
 mod unread_logs;

@@ -218,3 +218,35 @@ async fn a_read_takes_a_new_connection_when_a_firewall_has_forgotten_the_idle_on
     passed.recv().await.unwrap().attach_filter(&[SockFilter::new(RETURN, 0, 0, 0)]).unwrap();
     assert_eq!(fetch(&net, call).await.unwrap(), b"page");
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_backlog_that_a_cut_makes_is_no_sign_of_life() {
+    use socket2::{SockFilter, SockRef};
+    const RETURN: u16 = 6;
+
+    let (server, firewall) =
+        (Server::start(Limits::default()), listen(([127, 0, 0, 1], 0).into()).unwrap());
+    let address: Arc<str> = firewall.local_addr().unwrap().to_string().into();
+    let call = |body: Vec<u8>| Call {
+        address: address.clone(),
+        lane: Lane::Log,
+        route: Route::Replica,
+        ..server.call(body)
+    };
+    let net = HttpNet::new(NetOptions { dead_after: Duration::from_secs(600), ..peer(SEED) });
+    let first = tokio::spawn(net.call(call(vec![1])));
+    let (mut caller, _) = firewall.accept().await.unwrap();
+    let socket = SockRef::from(&caller).try_clone().unwrap();
+    let mut callee = guildhall_net::connect_tcp(server.address).await.unwrap();
+    let _relay =
+        Task::spawn(async move { drop(copy_bidirectional(&mut caller, &mut callee).await) });
+    first.await.unwrap().unwrap().count().await;
+    // Its kernel now drops each packet that arrives, and those that are on their way do.
+    socket.attach_filter(&[SockFilter::new(RETURN, 0, 0, 0)]).unwrap();
+    sleep(Duration::from_millis(500)).await;
+    let before = net.progress(&address);
+    let _upload = Task::spawn(net.call(call(vec![5; 3 << 20])).map(drop));
+    sleep(Duration::from_millis(500)).await;
+    assert_eq!(net.progress(&address), before);
+}

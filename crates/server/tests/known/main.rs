@@ -19,7 +19,6 @@ mod hidden_load;
 mod lagging_replicas;
 mod leaving;
 mod leftovers;
-mod lost_replicas;
 mod missed_handoffs;
 mod renewals;
 mod snapshots;

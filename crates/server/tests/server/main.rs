@@ -28,6 +28,7 @@ mod handoffs;
 mod harness;
 mod held_heads;
 mod homes;
+mod idle_tails;
 mod joining;
 mod late_answers;
 mod late_tails;

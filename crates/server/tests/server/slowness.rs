@@ -135,8 +135,8 @@ fn a_clock_that_stands_still_changes_nothing_in_an_idle_tail() {
                 }
             };
             assert!(timeout(seconds(65), counting).await.is_err());
-            // The snapshot, and a status after 1, 31 and 61 s.
-            assert_eq!(count, 4, "{stuck_ms}");
+            // The snapshot, and a status after 1, 7 and so on to 61 s.
+            assert_eq!(count, 12, "{stuck_ms}");
         });
     }
 }

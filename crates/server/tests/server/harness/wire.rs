@@ -14,7 +14,7 @@ use guildhall_protocol::{
 use guildhall_server::peers::{NextStep, PeerRequest, TenureId};
 use guildhall_trunk::{Change, Down, Held, HeldStream, Up};
 
-use super::{Duration, Site, timeout};
+use super::{Duration, Instant, Site};
 
 const SECRET: [u8; 16] = [0; 16];
 
@@ -249,11 +249,15 @@ impl Wire {
     }
 }
 
-/// What arrives before the reply ends or falls silent for `patience`, and whether it ended.
+/// What arrives before the reply ends or only repeats `Idle` for `patience`, and whether it ended.
 pub async fn drain(reply: &mut Reply, patience: Duration) -> (Vec<u8>, bool) {
-    let mut bytes = Vec::new();
-    while let Ok(chunk) = timeout(patience, reply.next()).await {
+    let (mut bytes, mut news_at) = (Vec::new(), Instant::now());
+    let idle = Frame::Status(guildhall_protocol::Status::Idle).to_bytes();
+    while let Ok(chunk) = tokio::time::timeout_at(news_at + patience, reply.next()).await {
         let Some(Ok(chunk)) = chunk else { return (bytes, true) };
+        if chunk != idle || !bytes.ends_with(&idle) {
+            news_at = Instant::now();
+        }
         bytes.extend(chunk);
     }
     (bytes, false)

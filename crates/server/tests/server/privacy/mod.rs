@@ -93,7 +93,7 @@ fn a_group_with_250_busy_hidden_circles_looks_like_one_with_none() {
     let idle = Frame::Status(Status::Idle).to_bytes();
     for tail in ["outsider, from", "a tail via the home, from", "the neighbour, from"] {
         let (_, bytes) = with.iter().rfind(|(label, _)| label.starts_with(tail)).unwrap();
-        assert_eq!(bytes.windows(idle.len()).filter(|it| *it == idle).count(), 2, "{tail}");
+        assert_eq!(bytes.windows(idle.len()).filter(|it| *it == idle).count(), 6, "{tail}");
     }
     assert_eq!(first_difference(&with, &without), None);
 }

@@ -33,7 +33,6 @@ async fn relay(listener: TcpListener, to: String, era: watch::Sender<()>) {
 /// On a busy machine the home may happen to move its trunk, and its reads with it, so there are
 /// several rounds.
 #[test]
-#[should_panic(expected = "K56: the read has not ended after 8 s")]
 fn a_read_through_a_home_soon_leaves_a_connection_that_has_died() {
     let (world, runtime, era) = (World::new(), Runtime::new().unwrap(), watch::Sender::new(()));
     let mut server = world.stopped_server("ember", 3);
@@ -60,6 +59,6 @@ fn a_read_through_a_home_soon_leaves_a_connection_that_has_died() {
         eventually("the read ends, or is late", || read.try_wait().unwrap().is_some() || is_late());
         let status = read.try_wait().unwrap();
         drop((read.kill(), read.wait()));
-        assert!(status.expect("K56: the read has not ended after 8 s").success());
+        assert!(status.expect("the read has not ended after 8 s").success());
     }
 }
