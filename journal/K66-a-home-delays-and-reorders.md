@@ -40,3 +40,18 @@ In one world the home is a liar. In the other the page waits its turn at an auth
 
 A home that turns a tail's frames into `Idle` is noticed only by the next spot check, within 130 s. Release 0.1.0 took 10.
 The expected failure is `a_home_cannot_make_a_busy_stream_look_idle_for_long`, in `crates/server/tests/known/dishonest_homes.rs`.
+
+Take two worlds: in one the stream is idle, and in the other the home holds its commits back. The home sends the same frames in both. So only a fresh word of the authority, for each stream of the reader, tells them apart,
+and noticing within some time takes one such word in that time. It can be done, and the question is its price. More frequent spot checks were tried, on simulated time:
+
+| A check every | Noticed within | An idle user in 51 streams, a day | Signed answers a second for 100,000 tails, by arithmetic |
+|---|---|---|---|
+| 60 to 120 s, as now | 130 s | 4.2 MB | 1,100 |
+| 15 to 30 s | 40 s | 15.7 MB | 4,400 |
+| 5 to 10 s | 20 s | 50.7 MB | 13,300 |
+
+Both make the expected failure pass, and both break the test that such a user costs under 5 MB a day. Neither restores 10 s, since an honest home may lag by that much. Neither was kept: in an outage each check waits in its home's
+window ahead of users' own requests, and no run of that size could be made to show that the rush of joins still holds. **That is a choice of cost, and no proof.** An application can pay it with `spot_check_after`.
+
+Not tried: heads that the authority signs anew for all readers of a stream, as release 0.1.0 did at 307 MB a day for that user, with frequent checks only where those fail to come. Nor does the Rust client check at once when a tail
+is late with the user's own write, as TypeScript does.
