@@ -100,3 +100,5 @@ It was every 30 s, and a frozen replica [went unnoticed](K56-outages-are-noticed
 | The bytes a day of an idle tail's own frames | Under 20,000 | Under 100,000. With spot checks they are still under 5 MB. |
 | Its statuses, in `slowness` and `privacy` | Exactly 3 and 2 | Exactly 11 and 6 |
 | The harness's `drain` | Ends after a silence | A repeated `Idle` does not put that off |
+
+The simulation's quick set has the seeds 0 to 95, where it had 0 to 31. With one change of timing none of those 32 struck at "released, waiting", which 6 of the 96 did. No promise was broken.

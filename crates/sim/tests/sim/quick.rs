@@ -42,7 +42,7 @@ const MUST_HAPPEN: &[&str] = &[
 
 fn assert_holds(seeds: Range<u64>, focus: Option<&str>, must_happen: &[&str]) {
     let (mut violations, mut coverage) = (Vec::new(), Coverage::new());
-    sweep(seeds, focus, 2, |seed, report| {
+    sweep(seeds, focus, 6, |seed, report| {
         violations.extend(report.violations.iter().map(|found| format!("seed {seed}: {found}")));
         coverage.extend(report.coverage.into_iter().filter(|(_, times)| *times > 0));
     });
@@ -52,9 +52,10 @@ fn assert_holds(seeds: Range<u64>, focus: Option<&str>, must_happen: &[&str]) {
     }
 }
 
+/// The rarest of those come in one seed of sixteen, and any change of timing draws the seeds anew.
 #[test]
 fn the_promises_hold_under_faults() {
-    assert_holds(0..32, None, MUST_HAPPEN);
+    assert_holds(0..96, None, MUST_HAPPEN);
 }
 
 /// It needs a mandate that its owner could not withdraw, which about one plain seed in thirty has.
