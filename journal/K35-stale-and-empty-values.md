@@ -12,8 +12,10 @@ A name that is cleared is now forgotten too, and a `tail` of one circle follows 
 
 **Cost.** One call to each home after a change of owner. A link that is made in that moment names only the homes that have been told.
 
-**What remains.** A home whose card the authority does not hold is not called. A light `tail` skips changes of name with all other changes of state, and so goes on showing the former name.
-The expected failure is `a_light_tail_follows_a_change_of_name`, in `crates/guildhall/tests/known/stale_lines.rs`.
+**What remains.** A home whose card the authority does not hold is not called.
+
+**A light `tail`** skips changes of name with all other changes of state, and so went on showing the former name. It cannot tell them from joins, so it now forgets its names whenever the roster's root changes.
+In a group where people keep joining, that costs a lookup for each message that is shown as text. `a_light_tail_follows_a_change_of_name` was the expected failure.
 
 **Tests.** `a_home_hears_of_a_new_owner`, `a_tail_of_one_circle_follows_a_change_of_name` and `a_circle_has_its_members_names_in_a_group_of_any_size`, all seen to fail without the fix. `a_snapshot_that_is_full_says_that_it_may_omit_circles`, for a method that is new.
 

@@ -110,6 +110,8 @@ export class Hall {
         if (group.chain) checks.showChain(group.chain, group);
         checks.showSnapshot(event.snapshot);
         for (const view of event.snapshot.streams) this.open(view);
+        for (const circle of event.snapshot.disputed)
+          this.notices.show(circle, "A circle is left out: a former server showed you another history of it.");
         break;
       case "Commits":
         this.add(event.stream, event.commits, event.state);

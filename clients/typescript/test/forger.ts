@@ -135,7 +135,6 @@ export class Forger {
   showsDescent = true;
   /** What each tail brings after its snapshot. */
   tail: (() => Frame)[] = [];
-  readonly asked: string[] = [];
   readonly client: Client;
 
   constructor() {
@@ -181,8 +180,6 @@ export class Forger {
     if (request.kind !== "Ask" || request.value.value.tenure < this.tenure) return [chainFrame(this.tenure)];
     const ask = request.value.value;
     const { operation } = ask;
-    this.asked.push(operation.kind);
-    if (operation.kind === "Heads") return [{ kind: "Verdicts", value: this.signed(ask, this.streams, []) }];
     const verdict = (it: Verdict): Frame[] => [{ kind: "Verdicts", value: this.signed(ask, [], [it]) }];
     if (operation.kind === "Seal") return verdict({ kind: "Seal", value: null });
     const wants = operation.kind === "Open" ? operation.wants : operation.kind === "Read" ? [operation.value] : [];

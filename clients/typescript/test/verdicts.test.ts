@@ -35,8 +35,8 @@ function authority(head: Held, isSourceUp = () => true) {
   const parts = { requester, reader, directory, user: { spotCheckAfterMs: 60_000 } } as unknown as GroupParts;
   const checks = new SpotChecks(parts, () => {});
   /** Makes a check of a tail that stands at `tip`, and lets its grace run out. */
-  const check = async (tip: Held) => {
-    const followed = new Map([[stream, { head: tip, tip } as unknown as StreamState]]);
+  const check = async (tip: Held | null) => {
+    const followed = new Map(tip && [[stream, { head: tip, tip } as unknown as StreamState]]);
     checks.hasten();
     checks.poll(followed, signal);
     await setImmediate();
@@ -44,12 +44,19 @@ function authority(head: Held, isSourceUp = () => true) {
     checks.waited(10_000);
     return next && checks.poll(followed, signal);
   };
-  return { reader, receipts: requester.ledger.receipts, check };
+  return { reader, receipts: requester.ledger.receipts, disputed: requester.ledger.disputed, check };
 }
 
 test("a former authority's commits do not meet a check of its successor", async () => {
   assert.ok(await authority(at(5n, 1)).check(at(5n, 1)));
   await assert.rejects(authority(at(5n, 1)).check(at(5n, 0)), Withheld);
+});
+
+test("a check does not wait for a disputed circle", async () => {
+  await assert.rejects(authority(at(5n)).check(null), Withheld);
+  const { disputed, check } = authority(at(5n));
+  disputed.set(stream, 0n);
+  assert.ok(await check(null));
 });
 
 test("a check that is behind a receipt ends the tail", async () => {

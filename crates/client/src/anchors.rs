@@ -24,14 +24,17 @@ pub(crate) struct Anchors {
 }
 
 impl Anchors {
-    /// Those of one stream, or of all.
+    /// Those of one stream, or of all that are not disputed.
     pub fn of(group: &Group, stream: Option<StreamId>) -> Self {
         let streams = stream.unwrap_or(StreamId::ZERO)..=stream.unwrap_or(StreamId([0xff; 32]));
         let heads = &group.knowledge().heads;
-        let proven = heads.proven.range(streams).map(|(_, head)| head.clone()).collect();
+        let binds =
+            |it: &&SignedHead| stream.is_some() || !heads.disputed.contains_key(&it.head.stream);
+        let proven =
+            heads.proven.range(streams).map(|(_, head)| head).filter(binds).cloned().collect();
         let receipts = match stream {
             Some(stream) => heads.receipts.of(stream).to_vec(),
-            None => heads.receipts.all().cloned().collect(),
+            None => heads.receipts.all().filter(binds).cloned().collect(),
         };
         Self { proven, receipts }
     }
@@ -91,7 +94,10 @@ impl Anchors {
             lie => lie.into(),
         });
         let heads = &mut group.knowledge().heads;
-        let snapshot = snapshot.and_then(|snapshot| {
+        let snapshot = snapshot.and_then(|mut snapshot| {
+            if matches!(ask.operation, Operation::Open(_)) {
+                heads.set_aside(&mut snapshot);
+            }
             for stream in snapshot.streams() {
                 let new = SignedHead { head: stream.head(), statement: signed.clone() };
                 heads.agree(verifier.chain, &new)?;

@@ -82,6 +82,7 @@ impl Group {
                 earlier.entry(old.head.stream).or_default().push(old.clone());
             }
         }
+        self.disputed().iter().for_each(|circle| drop(earlier.remove(circle)));
         let blank = GroupState { heads: Default::default(), ..self.state() };
         let mut inquiries = Vec::new();
         for (stream, heads) in earlier {
@@ -89,14 +90,19 @@ impl Group {
             inquiries.push(Inquiry { reader, chain, stream }.run(heads));
         }
         let mut findings = stream::iter(inquiries).buffered(READS_MAX);
+        let mut dispute = Ok(None);
         while let Some(finding) = findings.next().await {
             match finding {
+                Err(Error::Disputed { stream, position }) if stream != self.id().stream() => {
+                    self.dispute(stream, position);
+                    dispute = Err(Error::Disputed { stream, position });
+                }
                 // A stream that the user has left has no head in the answer that failed.
                 Ok(None) | Err(Error::Refused(Refusal::NoAccess)) => {}
                 finding => return finding,
             }
         }
-        Ok(None)
+        dispute
     }
 
     /// Drops the guilty tenure's heads of one stream, and has it delivered again. What any other

@@ -29,7 +29,8 @@ pub enum Event {
     /// The user is in a stream that they were not in. Its commits follow from their admission, or
     /// from a first screen that begins before it.
     StreamAdded(StreamId),
-    /// The user is no longer in a stream. If they have come back with a hole before their new
+    /// The user is no longer in a stream, or the last snapshot has it as
+    /// [disputed](VerifiedSnapshot::disputed). If they have come back with a hole before their new
     /// floor, the group keeps a [cursor](crate::Group::cursor), and [`Event::StreamAdded`] is next.
     StreamRemoved(StreamId),
     /// The group has a new authority.

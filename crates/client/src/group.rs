@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use guildhall_host::{Lane, Route};
 use guildhall_protocol::limits::{HINTS_MAX, PAGE_SLOTS_MAX};
+use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
     Attestation, Card, Chain, GroupId, Hash, Hint, InviteLink, Lookup, PublicKey, Relayed, Request,
     Signed, Statement, StreamId, Tenure, Time,
@@ -370,6 +371,11 @@ impl Client {
 impl Knowledge {
     fn location(&mut self, client: &Client) -> Option<(Tenure, Arc<Link>)> {
         Some((*self.directory.usable()?.current(), self.directory.authority(client)?))
+    }
+
+    /// Drops the incidents of the lies that are `explained` otherwise.
+    pub fn excuse(&mut self, explained: impl Fn(&Lie) -> bool) {
+        self.incidents.retain(|it| !matches!(&it.fault, Fault::Lied(lie) if explained(lie)));
     }
 
     /// Notes a time that was signed in answer to a request.

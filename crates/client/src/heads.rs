@@ -25,6 +25,8 @@ pub(crate) struct Heads {
     pub unasked: BTreeSet<StreamId>,
     /// That a signed head has a past without one of these.
     pub proof: Option<Evidence>,
+    /// The circles that are [set aside](crate::disputes), each with the first position in dispute.
+    pub disputed: BTreeMap<StreamId, u64>,
     /// Of the commits under them.
     pub hindsight: Hindsight,
     /// For each stream whose floor has been [checked](crate::Group::check_floor), the user's admission.
@@ -101,7 +103,9 @@ impl Heads {
         statement: Arc<Signed<Statement>>,
     ) -> Result<(), Error> {
         let new = SignedHead { head: header.head(), statement };
-        self.agree(chain, &new)?;
+        if !self.disputed.contains_key(&header.stream) {
+            self.agree(chain, &new)?;
+        }
         if self.proven.get(&header.stream).is_none_or(|old| old.head != new.head) {
             self.receipts.receive(header, new);
         }

@@ -235,7 +235,7 @@ impl Group {
             };
             let slots = exchange.bytes_heard() / MESSAGE_BYTES_MAX as u64;
             if !error.is_passing() || slots == 0 || count <= 1 {
-                return Err(error);
+                return Err(self.or_disputed(read.stream, error));
             }
             self.knowledge().page_slots_max = (slots.min(count.into()) as u32).div_ceil(2);
         }

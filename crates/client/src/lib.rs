@@ -41,6 +41,7 @@ mod delivery;
 mod diagnose;
 mod directory;
 mod dispatcher;
+mod disputes;
 mod errands;
 mod error;
 mod event;

@@ -49,7 +49,8 @@ impl Listings {
         let known = self.group.knowledge().heads.latest(stream);
         let operation = Operation::List { stream, map, from, rows };
         let mut list = List { operation, known, asker: Asker::default() };
-        let listing = self.group.exchange(&mut list).await?;
+        let listing = self.group.exchange(&mut list).await;
+        let listing = listing.map_err(|error| self.group.or_disputed(stream, error))?;
         let position = listing.head().position;
         self.group.check_receipts_in(stream, position..position + 1).await?;
         self.from = listing.next();

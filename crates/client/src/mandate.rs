@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use guildhall_flow::WAIT_LIMIT;
 use guildhall_protocol::limits::{MANDATE_HEADS_MAX, MANDATE_HOMES_MAX};
-use guildhall_protocol::{Chain, Head, Hint, Mandate, Request, Terms, encode};
+use guildhall_protocol::{Chain, CommitId, Head, Hint, Mandate, Request, Terms, encode};
 use tokio::time::timeout;
 
 use crate::{Client, Error, Fault, Group, Incident, Link};
@@ -32,7 +32,12 @@ impl Group {
         let mut receipts = Vec::from_iter(heads.receipts.all());
         receipts.sort_by_key(|receipt| Reverse(receipt.statement.value.time));
         let signed = heads.proven.values().chain(receipts).filter(|it| it.tenure() == tenure);
-        signed.map(|it| it.head).take(MANDATE_HEADS_MAX).collect()
+        // One that only bars its position was never signed.
+        signed
+            .map(|it| it.head)
+            .filter(|it| it.id != CommitId::ZERO)
+            .take(MANDATE_HEADS_MAX)
+            .collect()
     }
 }
 

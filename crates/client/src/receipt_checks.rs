@@ -36,8 +36,11 @@ impl Group {
             is_full.then(|| receipts.oldest_window(stream, readable))?
         };
         match self.read_receipts(stream, LEFT, next).await {
-            // Only a snapshot shows that the user has left. The write may be their way back.
-            Err(Error::Refused(Refusal::NoAccess)) => {
+            // Only a snapshot shows that the user has left. The write may be their way back, or
+            // their way out of a dispute.
+            Err(error)
+                if error == Refusal::NoAccess.into() || self.disputed().contains(&stream) =>
+            {
                 self.hide_streams_left().await?;
                 self.read_receipts(stream, LEFT, next).await
             }

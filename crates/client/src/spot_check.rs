@@ -50,7 +50,9 @@ impl Shown {
         let mut query = Query::new(Operation::Heads, Routing::Routine, |verifier, ask, signed| {
             verifier.heads(ask, signed).map(|_| signed.value.clone())
         });
-        Ok(Self { statement: group.exchange(&mut query).await?, before })
+        let (mut statement, disputed) = (group.exchange(&mut query).await?, group.disputed());
+        statement.heads.retain(|head| !disputed.contains(&head.stream));
+        Ok(Self { statement, before })
     }
 
     fn goes_back(&self) -> bool {

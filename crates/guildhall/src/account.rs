@@ -171,6 +171,12 @@ impl Account {
 
     /// Takes that name from a snapshot.
     pub fn saw(&mut self, snapshot: &VerifiedSnapshot) {
+        for circle in snapshot.disputed() {
+            self.output.warn(format_args!(
+                "circle {circle} is left out: a former authority showed you another history of \
+                 it; tell the group's owner, or leave it by that id"
+            ));
+        }
         if snapshot.may_omit_circles() {
             self.output.warn(format_args!(
                 "only the first {} of your circles are listed; leave some to see any others",

@@ -6,7 +6,7 @@ use futures::{StreamExt, stream};
 use guildhall_client::{Error, Group, Listings};
 use guildhall_protocol::limits::{LISTING_ROWS_MAX, READS_MAX};
 use guildhall_protocol::verify::Rows;
-use guildhall_protocol::{MapName, Profile, PublicKey, StreamId};
+use guildhall_protocol::{Hash, MapName, Profile, PublicKey, StreamId};
 
 use crate::names::short;
 use crate::output::quoted;
@@ -23,13 +23,15 @@ pub struct Names {
     /// The roster's pages that have not been read.
     pages: Listings,
     has_begun: bool,
+    /// See [`Self::hold_to`].
+    roster: Option<Hash>,
 }
 
 impl Names {
     /// Knows nobody yet.
     pub fn new(group: &Group) -> Self {
         let pages = group.list(group.id().stream(), MapName::Roster, LISTING_ROWS_MAX);
-        Self { group: group.clone(), known: BTreeMap::new(), pages, has_begun: false }
+        Self { group: group.clone(), known: BTreeMap::new(), pages, has_begun: false, roster: None }
     }
 
     /// Finds the names of those `users` who are not known. In most groups one page has them all.
@@ -55,6 +57,13 @@ impl Names {
             self.known.insert(user, member?.map(|member| member.profile.name));
         }
         Ok(())
+    }
+
+    /// For a reader who is not shown changes of name: forgets them all if the roster's root is new.
+    pub fn hold_to(&mut self, roster: Hash) {
+        if self.roster.replace(roster) != Some(roster) {
+            self.known.clear();
+        }
     }
 
     /// Whether profiles in `stream` have names. Those in a circle are empty.

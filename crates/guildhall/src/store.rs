@@ -187,7 +187,9 @@ impl Store {
 
     /// Saves proof of a fork, under a name that no other proof takes.
     pub fn save_evidence(&self, evidence: &Evidence) -> Outcome<PathBuf> {
-        let name = [short(evidence.chain().group()), short(hash(Tag::Witness, evidence))].join("-");
+        // A dispute is met again by each command, and proven by another statement.
+        let finding = hash(Tag::Witness, &evidence.check().ok());
+        let name = [short(evidence.chain().group()), short(finding)].join("-");
         let path = self.0.join("evidence").join(name + ".json");
         save(&path, evidence).map(|()| path)
     }

@@ -21,6 +21,12 @@ const HEADS_MAX = 4096;
 /** Receipts, pages and the tail are each verified alone. This is where they meet. */
 export class Ledger {
   readonly receipts = new Receipts();
+  /**
+   * Circles of which a former authority showed another history, each with the first position in dispute. It may have
+   * begun after the handoff, or the present authority may have erased its past and called it new. So the heads are kept
+   * and the circle is set aside, as if the user had left it. That is not saved: another run finds it out again.
+   */
+  readonly disputed = new Map<Hash, bigint>();
   hindsight = new Hindsight();
   /** That a signed head has a past without a head that is held, and who signed the two. */
   proof: { readonly evidence: Uint8Array; readonly tenures: readonly number[] } | null = null;
@@ -87,6 +93,7 @@ export class Ledger {
 
   private note({ group, records }: Chain, head: Head, signer: number, second: VerifiedStatement | null): void {
     const { stream, position, id } = head;
+    if (this.disputed.has(stream)) return;
     const name = `${stream} ${position}`;
     const earlier = this.heads.get(name);
     const first = earlier?.statement;

@@ -8,7 +8,7 @@ import { type Listing, type MapValues, verifyListing } from "../verify/listing.j
 import { type Offers, verifyOffers } from "../verify/offers.js";
 import { verifySeal } from "../verify/seal.js";
 import type { Commit } from "../verify/slots.js";
-import { type Snapshot, type StreamView, verifySnapshot, windowRange } from "../verify/snapshot.js";
+import { type Snapshot, type StreamView, setAside, verifySnapshot, windowRange } from "../verify/snapshot.js";
 import { type VerifiedStatement, vouched } from "../verify/statement.js";
 import type { Head } from "../wire/entries.js";
 import { type Frame, type Offer, SNAPSHOT_STREAMS_MAX } from "../wire/frames.js";
@@ -21,7 +21,7 @@ import type { Terms, Won } from "./exchange.js";
 import { type Held, LEFT, RECEIPTS_MAX } from "./receipts.js";
 import type { Reply, Requester } from "./requester.js";
 import type { SavedHeads } from "./saved.js";
-import { failedAs, type History, isAboutHeads, isBreak, sealWithout } from "./seals.js";
+import { failedAs, type History, isAboutHeads, isBreak, sealWithout, Unsealed } from "./seals.js";
 import { newestStatements, trim } from "./trim.js";
 import { Turns } from "./turns.js";
 
@@ -53,6 +53,8 @@ export class GroupReader {
   private readonly unasked = new Set<Hash>();
   /** For each stream whose floor has been checked, the user's admission. */
   private readonly admitted = new Map<Hash, bigint>();
+  /** How often a false history has been given up. */
+  private rewinds = 0;
   /** Whether a session is open. */
   tailing = false;
   /** So that concurrent calls do not all ask for the same page of receipts. */
@@ -127,8 +129,29 @@ export class GroupReader {
     return this.snapshot({ kind: "Open", joins, wants, tail }, terms);
   }
 
-  /** A snapshot whose history has all of the user's receipts that it makes readable. */
-  async open(opening: Opening, terms: Terms, refused: readonly Hash[] = []): Promise<Won<Reply<Snapshot>>> {
+  /**
+   * A snapshot whose history has all of the user's receipts that it makes readable. If a circle turns out to be
+   * disputed, it is taken again without that one.
+   */
+  async open(opening: Opening, terms: Terms): Promise<Won<Reply<Snapshot>>> {
+    const { disputed } = this.requester.ledger;
+    for (const [known, rewinds] = [new Set(disputed.keys()), this.rewinds]; ; ) {
+      try {
+        return await this.confirmed(opening, terms);
+      } catch (error) {
+        const found = [...disputed.keys()].filter((circle) => !known.has(circle));
+        // The application must hear of a history that was given up.
+        if (found.length === 0 || !isAboutHeads(error) || this.rewinds > rewinds) throw error;
+        for (const circle of found) known.add(circle);
+      }
+    }
+  }
+
+  private async confirmed(
+    opening: Opening,
+    terms: Terms,
+    refused: readonly Hash[] = [],
+  ): Promise<Won<Reply<Snapshot>>> {
     const won = await this.snapshotOf(opening, terms);
     const { streams, statement } = won.value.answer;
     for (const view of streams) {
@@ -143,7 +166,7 @@ export class GroupReader {
         won.hangUp();
         if (!isNoAccess(error) || refused.includes(stream)) throw error;
         // The user has been removed since, which the next snapshot must show.
-        return this.open(opening, terms, [...refused, stream]);
+        return this.confirmed(opening, terms, [...refused, stream]);
       }
     }
     return won;
@@ -190,7 +213,7 @@ export class GroupReader {
     try {
       return await this.readReceipts(stream, LEFT, next, signal, since);
     } catch (error) {
-      if (!isNoAccess(error)) throw error;
+      if (!isNoAccess(error) && !this.requester.ledger.disputed.has(stream)) throw error;
       // Only a snapshot shows that the user has left. The write may be their way back.
       (await this.snapshotOf(BARE, { signal })).hangUp();
       await this.readReceipts(stream, LEFT, next, signal, since);
@@ -297,8 +320,9 @@ export class GroupReader {
       };
       const { value, hangUp }: Won<Reply<Listing<Name>>> = await this.requester
         .ask(operation, verify, { signal })
-        .catch((error) => this.yieldToSeals(error, signal));
+        .catch((error) => this.yieldToSeals(error, signal, stream));
       hangUp();
+      this.checkUndisputed(stream);
       // A listing has no proof of descent, so its head is checked as a receipt is.
       const head = { ...value.answer.head, tenure: value.chain.current.number, statement: value.answer.statement };
       if (head.id !== this.heads.get(stream)?.id) this.requester.ledger.receipts.add(head);
@@ -328,13 +352,14 @@ export class GroupReader {
    * Throws `error`, or `Forked` if an ended tenure explains it. The next call then goes on from the sealed history. If
    * that cannot be looked into, it throws the reason why.
    */
-  private async yieldToSeals(error: unknown, signal: AbortSignal): Promise<never> {
+  private async yieldToSeals(error: unknown, signal: AbortSignal, asked?: Hash): Promise<never> {
     const { chain, ledger } = this.requester;
     if (!chain || !isAboutHeads(error)) throw error;
+    if (asked) this.checkUndisputed(asked);
     if (failedAs(error, "Fork")) await this.seekProof(signal);
     // It takes the authority's history as it is, and holds its answers to each other.
     const reader = new GroupReader(this.requester.blank());
-    const isEarlier = ({ tenure }: Held) => tenure < chain.current.number;
+    const isEarlier = ({ stream, tenure }: Held) => tenure < chain.current.number && !ledger.disputed.has(stream);
     const earlier = [...this.heads.values(), ...ledger.receipts.all()].filter(isEarlier);
     earlier.sort((one, other) => Number(one.position - other.position));
     const found: Forked[] = error instanceof Forked ? [error] : [];
@@ -347,8 +372,10 @@ export class GroupReader {
           return value.answer.seal;
         },
       };
+      let position = 0n;
       try {
         for (const old of earlier.filter((old) => old.stream === stream)) {
+          position = old.position;
           const seal = await sealWithout(old, history);
           if (!seal) continue;
           const evidence = earlier.map((it) => (it.tenure === old.tenure ? ledger.beyondSeal(chain, it, seal) : null));
@@ -359,14 +386,32 @@ export class GroupReader {
       } catch (failed) {
         // A stream that the user has left has no head in the answer that failed.
         if (isNoAccess(failed)) continue;
+        if (failed instanceof Unsealed) {
+          if (stream !== chain.group) ledger.disputed.set(stream, position);
+          continue;
+        }
         if (found.length === 0) throw failed;
         break;
       }
     }
+    if (asked && found.length === 0) this.checkUndisputed(asked);
     // A proof of two signers does not say which of them lied.
     const isItsOwn = ledger.proof?.tenures.every((tenure) => tenure === chain.current.number);
     if (isItsOwn && found.every((it) => it === error)) found.push(new Forked(ledger.proof?.evidence ?? null));
     throw found.find(({ evidence }) => evidence) ?? found[0] ?? error;
+  }
+
+  private checkUndisputed(stream: Hash): void {
+    if (this.requester.ledger.disputed.has(stream)) throw new Forked(null);
+  }
+
+  /** Takes the disputed circles out of a snapshot of all streams. A dispute ends once the user has left, or has a floor above it. */
+  private withoutDisputed(all: Snapshot): Snapshot {
+    const { disputed } = this.requester.ledger;
+    const snapshot = setAside(all, ({ state, member }) => member.floor <= (disputed.get(state.head.stream) ?? -1n));
+    for (const circle of disputed.keys()) if (!snapshot.disputed.includes(circle)) disputed.delete(circle);
+    for (const circle of snapshot.disputed) this.hide(circle, LEFT);
+    return snapshot;
   }
 
   /** An authority can leave the proof of descent out. A page at the held position shows as much. */
@@ -398,17 +443,21 @@ export class GroupReader {
     this.requester.ledger.forget(stream, tenure);
     if (shown) this.hold(shown);
     this.cursors.rewind(stream, position);
+    this.rewinds++;
   }
 
   private snapshot(operation: Operation, terms: Terms): Promise<Won<Reply<Snapshot>>> {
-    return this.continuation(operation, terms).catch((error) => this.yieldToSeals(error, terms.signal));
+    const asked = operation.kind === "Read" ? operation.value.stream : undefined;
+    return this.continuation(operation, terms).catch((error) => this.yieldToSeals(error, terms.signal, asked));
   }
 
   /** A snapshot that continues every head that is held. */
   private async continuation(operation: Operation, terms: Terms): Promise<Won<Reply<Snapshot>>> {
     const { ledger } = this.requester;
     const { receipts } = ledger;
-    const [held, promised, frames] = [new Map(this.heads), receipts.all(), new WeakMap<Snapshot, Frame>()];
+    const binds = ({ stream }: Held) => !ledger.disputed.has(stream);
+    const held = new Map([...this.heads].filter(([, head]) => binds(head)));
+    const [promised, frames] = [receipts.all().filter(binds), new WeakMap<Snapshot, Frame>()];
     const verify = async (chain: Chain, ask: Ask, frame: Frame) => {
       try {
         const snapshot = await verifySnapshot(chain, ask, held, frame);
@@ -421,9 +470,11 @@ export class GroupReader {
       }
     };
     const won = await this.requester.ask(operation, verify, terms);
-    const { answer, chain } = won.value;
+    const { chain } = won.value;
+    const answer = operation.kind === "Open" ? this.withoutDisputed(won.value.answer) : won.value.answer;
     const { statement } = answer;
     try {
+      if (operation.kind === "Read") this.checkUndisputed(operation.value.stream);
       const commits = answer.streams.flatMap(({ page }) => page);
       ledger.record(chain, statement, commits);
       // Only now, since another history may well have an entry in another place.
@@ -431,7 +482,7 @@ export class GroupReader {
     } catch (error) {
       won.hangUp();
       if (error instanceof Lie) throw new Unreachable([new CallFailed("the group's authority", error)]);
-      ledger.keepProof(chain, held, frames.get(answer) as Frame);
+      ledger.keepProof(chain, held, frames.get(won.value.answer) as Frame);
       throw error;
     }
     const hasRoom = operation.kind !== "Open" || this.hasRoomFor(statement.value.heads);
@@ -453,7 +504,7 @@ export class GroupReader {
       for (const { stream } of [...held.values(), ...promised]) if (!present.has(stream)) this.hide(stream, LEFT);
     }
     trim(receipts, chain.group);
-    return won;
+    return { ...won, value: { answer, chain } };
   }
 
   /** Whether the streams of `heads` can be kept on the authority's word alone. So many push no other stream's heads out. */

@@ -34,7 +34,13 @@ export interface History {
   sealOf(tenure: number): Promise<Seal | null>;
 }
 
-/** The seal of the tenure that signed `old`, if the authority's history is proven to be the sealed one and lacks it. */
+/** The authority's history lacks a head, and by its word the tenure that signed that head never sealed the stream. */
+export class Unsealed extends Error {}
+
+/**
+ * The seal of the tenure that signed `old`, if the authority's history is proven to be the sealed one and lacks it.
+ * Throws `Unsealed` if there is none.
+ */
 export async function sealWithout(old: Held, { readAt, sealOf }: History): Promise<Seal | null> {
   const { state, member, page } = await readAt(old.position);
   if (old.position < member.floor || page.some(({ id }) => id === old.id)) return null;
@@ -49,7 +55,8 @@ export async function sealWithout(old: Held, { readAt, sealOf }: History): Promi
   }
   if (low === member.floor) {
     const below = await sealOf(old.tenure);
-    return below && below.position < member.floor ? below : null;
+    if (!below || below.position >= member.floor) throw new Unsealed();
+    return below;
   }
   // A verified seal has its own tenure's signature, over its position and the id before it.
   const seal = await commitAt(low);

@@ -36,6 +36,7 @@ export type Event =
     }
   /** Everything up to the last snapshot has been delivered. */
   | { readonly kind: "CaughtUp" }
+  /** The user has left it, or the next snapshot has it as `disputed`. */
   | { readonly kind: "StreamRemoved"; readonly stream: Hash }
   /** The group has a new authority: `chain.current`. */
   | { readonly kind: "Handoff"; readonly chain: Chain }
@@ -367,6 +368,7 @@ export class Follower {
   private async *tail(opened: Opened): AsyncGenerator<Pending> {
     const { directory, requester, reader, user } = this.parts;
     const openedUnder = opened.value.chain;
+    const isSetAside = (head?: Head) => head && opened.value.answer.disputed.includes(head.stream);
     for (let isIdle = false; this.followed.size > 0; ) {
       const frame: Frame | null = yield* this.nextFrame(
         opened,
@@ -385,6 +387,8 @@ export class Follower {
       if (frame.kind === "Chain" || frame.kind === "Status" || frame.kind === "Offers") continue;
       // Such a frame may lie beyond a seal, and a direct tail would end at the seals anyway.
       if (!opened.isViaHome && frame.kind === "Tail" && frame.statement.value.tenure < chain.current.number) return;
+
+      if (frame.kind === "Tail" && isSetAside(frame.statement.value.heads[0])) continue;
 
       const { statement, commits, state } = await verifyTail(chain, this.mode, this.followed, frame);
       const { stream } = state.head;

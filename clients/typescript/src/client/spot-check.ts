@@ -146,7 +146,9 @@ export class SpotChecks {
     const outcome = await requester.ask({ kind: "Heads" }, verifyHeads, { signal, isRoutine: true }).then(
       ({ value, hangUp }): Outcome => {
         hangUp();
-        return { shown: value.answer.statement.value, before };
+        const shown = value.answer.statement.value;
+        const heads = shown.heads.filter(({ stream }) => !requester.ledger.disputed.has(stream));
+        return { shown: { ...shown, heads }, before };
       },
       (error: unknown) => ({ error }),
     );

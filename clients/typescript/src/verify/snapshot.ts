@@ -39,6 +39,11 @@ export type Snapshot = Verified<
     readonly streams: readonly StreamView[];
     /** It lists as many streams as a snapshot can, so the user may be in more. Only release 0.1.0 allowed so many. */
     readonly mayOmitCircles: boolean;
+    /**
+     * Circles that the user is in, but that are left out of `streams`: a former authority showed them another history
+     * of each, and nothing says which is true.
+     */
+    readonly disputed: readonly Hash[];
   }
 >;
 
@@ -97,7 +102,14 @@ export async function verifySnapshot(
   const streams = checked.map(({ tip, settings, member, seal, page }) =>
     verified({ state: streamState(tip, settings), member, seal: seal && pass(seal), page: page.map(pass) }),
   );
-  return verified({ statement, refusals, streams, mayOmitCircles: streams.length === SNAPSHOT_STREAMS_MAX });
+  const mayOmitCircles = streams.length === SNAPSHOT_STREAMS_MAX;
+  return verified({ statement, refusals, streams, mayOmitCircles, disputed: [] });
+}
+
+/** `snapshot` with the streams that are disputed moved out. */
+export function setAside(snapshot: Snapshot, isDisputed: (view: StreamView) => boolean): Snapshot {
+  const disputed = snapshot.streams.filter(isDisputed).map(({ state }) => state.head.stream);
+  return { ...snapshot, streams: snapshot.streams.filter((view) => !isDisputed(view)), disputed };
 }
 
 /** Covers where each page starts and ends, and what it withholds. Null if there is no page. */

@@ -34,6 +34,7 @@ pub struct Screen {
     names: Names,
     streams: BTreeMap<StreamId, String>,
     floors: BTreeMap<StreamId, u64>,
+    disputed: Vec<StreamId>,
     /// The streams to show, if not all.
     pub only: Option<Vec<StreamId>>,
     /// The stream whose commits were printed last.
@@ -44,8 +45,18 @@ pub struct Screen {
 impl Screen {
     pub fn new(output: Output, group: &Group) -> Self {
         let names = Names::new(group);
-        let (group, (streams, floors)) = (group.clone(), Default::default());
-        Self { output, group, names, streams, floors, only: None, current: None, light: None }
+        let (group, (streams, floors, disputed)) = (group.clone(), Default::default());
+        Self {
+            output,
+            group,
+            names,
+            streams,
+            floors,
+            disputed,
+            only: None,
+            current: None,
+            light: None,
+        }
     }
 
     pub fn shows(&self, stream: StreamId) -> bool {
@@ -88,6 +99,7 @@ impl Screen {
         Ok(match event {
             Event::Snapshot(snapshot) => {
                 let streams = snapshot.streams().iter();
+                self.disputed = snapshot.disputed().into();
                 self.floors = streams.clone().map(|it| (it.id(), it.readable().start)).collect();
                 self.streams
                     .extend(streams.map(|stream| (stream.id(), stream.settings().name.clone())));
@@ -118,6 +130,10 @@ impl Screen {
                 }
                 output.text(value, [line])
             }
+            Event::StreamRemoved(stream) if self.disputed.contains(&stream) => output.text(
+                json!({ "event": "removed", "stream": stream, "disputed": true }),
+                [format!("-- {} is left out, since its history is disputed", self.label(stream))],
+            ),
             Event::StreamRemoved(stream) => output.text(
                 json!({ "event": "removed", "stream": stream }),
                 [format!("-- you are no longer in {}", self.label(stream))],
@@ -230,6 +246,10 @@ async fn follow(
                 let is_last = screen.only.is_some()
                     && matches!(event, Event::StreamRemoved(id) if is_over(id));
                 let is_last = is_last || !follows && matches!(event, Event::CaughtUp);
+                let wide = session.follower(session.group().id().stream());
+                if let Some(wide) = wide.filter(|_| screen.light.is_some()) {
+                    screen.names.hold_to(wide.tip().roots().roster);
+                }
                 let mut showing = pin!(screen.show(account, event));
                 tokio::select! {
                     biased;

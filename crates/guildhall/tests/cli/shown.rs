@@ -126,6 +126,25 @@ fn an_offer_that_a_ban_has_ended_is_listed_as_dead() {
 }
 
 #[test]
+fn a_light_tail_follows_a_change_of_name() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, link) = world.guild(&server);
+    let bob = world.member("bob", &link);
+    bob.ok("send Guild before");
+    let mut tail = ada.command("tail Guild --light").spawn().unwrap();
+    let mut lines = BufReader::new(tail.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.ends_with("\"bob\": before")));
+    bob.ok("name Guild robert");
+    bob.ok("send Guild after");
+    let line = lines.find(|line| line.ends_with(": after"));
+    drop((tail.kill(), tail.wait()));
+    let line = line.unwrap();
+    assert!(!line.contains("\"bob\""), "the light tail shows the former name: {line}");
+    assert!(line.contains("\"robert\""), "{line}");
+}
+
+#[test]
 fn a_tail_of_one_circle_follows_a_change_of_name() {
     let world = World::new();
     let server = world.server("ember", 3);

@@ -1,33 +1,11 @@
 //! What commands print must be so now.
 
-use std::io::{BufRead, BufReader};
-
 use guildhall_client::{Client, Environment, Options};
 use guildhall_net::{NetOptions, system_host};
 use guildhall_protocol::{Content, InviteLink, Profile};
 
 use crate::fixture::{User, World};
 use crate::servers::read_key;
-
-#[test]
-#[should_panic(expected = "K35: the light tail shows the former name")]
-fn a_light_tail_follows_a_change_of_name() {
-    let world = World::new();
-    let server = world.server("ember", 3);
-    let (ada, link) = world.guild(&server);
-    let bob = world.member("bob", &link);
-    bob.ok("send Guild before");
-    let mut tail = ada.command("tail Guild --light").spawn().unwrap();
-    let mut lines = BufReader::new(tail.stdout.take().unwrap()).lines().map(Result::unwrap);
-    assert!(lines.any(|line| line.ends_with("\"bob\": before")));
-    bob.ok("name Guild robert");
-    bob.ok("send Guild after");
-    let line = lines.find(|line| line.ends_with(": after"));
-    drop((tail.kill(), tail.wait()));
-    let line = line.unwrap();
-    assert!(!line.contains("\"bob\""), "K35: the light tail shows the former name: {line}");
-    assert!(line.contains("\"robert\""), "{line}");
-}
 
 /// `guest` is offered a place, kicked, and back in. In one request, all three bear one time.
 async fn offer_kick_and_return(owner: &User, guest: &User, link: &InviteLink) {

@@ -83,6 +83,7 @@ impl VerifiedStream {
 pub struct VerifiedSnapshot {
     statement: Signed<Statement>,
     streams: Vec<VerifiedStream>,
+    disputed: Vec<StreamId>,
 }
 
 impl VerifiedSnapshot {
@@ -113,7 +114,18 @@ impl VerifiedSnapshot {
     /// Whether it lists as many streams as a snapshot can, so that the reader may be in more.
     /// Only release 0.1.0 let anyone be in so many.
     pub fn may_omit_circles(&self) -> bool {
-        self.streams.len() == SNAPSHOT_STREAMS_MAX
+        self.statement.value.heads.len() == SNAPSHOT_STREAMS_MAX
+    }
+
+    /// Circles that the user is in, but that are left out of [`Self::streams`]: a former authority
+    /// showed them another history of each, and nothing says which is true.
+    pub fn disputed(&self) -> &[StreamId] {
+        &self.disputed
+    }
+
+    /// Moves the streams that are `disputed` out.
+    pub fn set_aside(&mut self, disputed: impl Fn(&VerifiedStream) -> bool) {
+        self.disputed.extend(self.streams.extract_if(.., |it| disputed(it)).map(|it| it.id()));
     }
 
     /// The streams, to take their pages.
@@ -194,7 +206,7 @@ impl Verifier<'_> {
             is_signed_for || super::planted::has(super::planted::Fault::PagesUnsigned);
         ensure(is_signed_for, Lie::Pages)?;
         ensure(self.authors.check(&claims), Lie::Author)?;
-        Ok(VerifiedSnapshot { statement, streams })
+        Ok(VerifiedSnapshot { statement, streams, disputed: Vec::new() })
     }
 
     /// The head's header and the tip after it. If they come from the page, also its commits.

@@ -11,7 +11,6 @@ mod harness;
 mod crowds;
 mod dishonest_homes;
 mod dishonest_sources;
-mod disputes;
 mod double_faults;
 mod former_authorities;
 mod greedy_users;

@@ -9,6 +9,7 @@ mod chain_first;
 mod circles;
 mod delaying_homes;
 mod disk_shares;
+mod disputes;
 mod divergence;
 mod erasure;
 mod failed_checks;

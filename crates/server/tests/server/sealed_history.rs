@@ -8,8 +8,8 @@ use futures::{StreamExt, stream};
 use guildhall_client::{Cursor, Error, Options, Session, View};
 use guildhall_protocol::verify::{Commit, Lie};
 use guildhall_protocol::{
-    Addressed, Class, Entry, Frame, Hash, HeadProof, Inclusion, Opening, Operation, Policy,
-    Problem, Slot, Slots, Span, Statement, Tip, Verdict, decode, tree,
+    Class, Entry, Frame, Hash, HeadProof, Inclusion, Opening, Operation, Policy, Problem, Slot,
+    Slots, Span, Statement, Tip, Verdict, decode, tree,
 };
 
 use crate::harness::*;
@@ -72,7 +72,7 @@ async fn rebuild(scene: &Scene, second: &Site, change: impl Fn(&Commit) -> Optio
 }
 
 /// Hands the group on. The first server then acts as if it had not.
-async fn pretend(scene: &Scene, second: &Site) {
+pub async fn pretend(scene: &Scene, second: &Site) {
     scene.first.settle().await;
     let before = scene.first.back_up();
     scene.owner.hand_off(&second.hint()).await.unwrap();
@@ -210,33 +210,6 @@ fn a_false_head_is_given_up_although_its_seal_is_below_the_floor_and_not_the_lat
         member.group.add_hint(second.hint());
         let Err(Error::Forked(evidence)) = member.group.snapshot().await else { panic!() };
         assert_eq!(evidence.check().unwrap().tenures, [0, 0]);
-        member.group.resume(&View::default()).await.unwrap();
-    });
-}
-
-#[test]
-fn a_disputed_circle_with_no_seal_holds_up_nothing_once_it_is_left() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let (member, second, group) =
-            (scene.member().await, scene.site("second").await, scene.owner.id());
-        pretend(&scene, &second).await;
-        let circle = member.group.create_circle("circle", Policy::Full).await.unwrap();
-        let creation = history(&member.group, circle).await[0].entry().unwrap().clone();
-        // The former authority passes the entry on, so the circle truly begins after the handoff.
-        scene
-            .owner
-            .submit(vec![Addressed { stream: creation.circle(group), entry: creation }])
-            .await
-            .unwrap();
-        scene.first.crash_all();
-
-        member.group.add_hint(second.hint());
-        for _ in 0..2 {
-            let Err(Error::Forked(evidence)) = member.group.snapshot().await else { panic!() };
-            assert_eq!(evidence.check().unwrap().stream, circle);
-        }
-        member.group.leave(circle).await.unwrap();
         member.group.resume(&View::default()).await.unwrap();
     });
 }
