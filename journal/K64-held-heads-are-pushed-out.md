@@ -37,11 +37,12 @@ TypeScript kept statements only for its last 4,096 heads, and saved none. It now
 
 - An authority that spoils or refuses every proof about that position. Whatever the member could show of it, they could have made from an honest answer by spoiling it themselves.
 - A shorter history. Both heads may be of one history, and only the member knows which answer came first.
-- A hidden head whose statement has made way: those of 4,096 heads are kept, and an authority can fill that room. It still binds. Keeping every statement takes the square of the circles that were left.
+- A hidden head whose statement has made way: those of 4,096 heads are kept, and an authority can fill that room. It still binds. Keeping every statement takes the square of the circles that were left,
+  and a statement cannot be cut down without a new wire version. The expected failure is `large_snapshots_do_not_push_the_evidence_for_a_hidden_head_out`.
 
 ## Tests
 
 In `crates/server/tests/server/held_heads.rs` and `held-heads.test.ts`, in `receipts/limits.rs`, and eight exhibits in `vectors/evidence.json`. The two expected failures failed before the fix. The others were seen to
-fail with the rule that they test taken out. Eight older tests expected `Lied`, and now demand evidence with the right signers.
+fail with the rule that they test taken out. Nine older tests expected a lie with no evidence, and now demand evidence with the right signers. Three of TypeScript's measured its saved state, and now leave the statements out of that.
 
 **Cost.** One read for each new circle that another device entered, once a client holds heads of 2,048 streams. TypeScript's saved state grows by the statements: 72 bytes for each stream, and about 1 MB at most.

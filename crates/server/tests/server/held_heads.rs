@@ -221,3 +221,34 @@ fn a_handoff_that_lost_a_verified_head_leaves_evidence_beside_the_blame() {
         assert_eq!(signers, Some([0, 1]));
     });
 }
+
+#[test]
+#[should_panic(expected = "K64: the fork left no evidence: Some(Lied")]
+fn large_snapshots_do_not_push_the_evidence_for_a_hidden_head_out() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let member = scene.member().await;
+        let circle = scene.circle(&[&member]).await;
+        scene.first.settle().await;
+        let before = scene.first.back_up();
+        scene.owner.send_text(circle, "saved").await.unwrap();
+        member.group.snapshot().await.unwrap();
+        scene.owner.kick(circle, member.id).await.unwrap();
+
+        // Each snapshot takes one circle back, whose head then keeps the statement before.
+        let invent = |it| invented(&scene, member.id, it, Content::Add { user: member.id });
+        let circles = Vec::from_iter((0..1500).map(invent));
+        for round in 0..4 {
+            sleep(seconds(2)).await;
+            show(&scene, circles[round..].into());
+            member.group.snapshot().await.unwrap();
+        }
+
+        rewrite(&scene, &before, circle, 2).await;
+        let error = member.group.snapshot().await.err();
+        assert!(
+            matches!(error, Some(Error::Forked(_))),
+            "K64: the fork left no evidence: {error:?}"
+        );
+    });
+}
