@@ -231,6 +231,8 @@ fn large_snapshots_do_not_push_the_evidence_for_a_hidden_head_out() {
         let circle = scene.circle(&[&member]).await;
         scene.first.settle().await;
         let before = scene.first.back_up();
+        // This checks the member's own receipt by a read, whose statement is small enough to stay.
+        member.group.snapshot().await.unwrap();
         scene.owner.send_text(circle, "saved").await.unwrap();
         member.group.snapshot().await.unwrap();
         scene.owner.kick(circle, member.id).await.unwrap();
