@@ -9,10 +9,10 @@ A former authority's false heads of it have no seal to outrank them, so every sn
 Now the heads are kept, and the circle is set aside. The search for a seal finds that there is none, and the snapshot is taken again without that circle, which it lists as `disputed`. Tails and spot checks leave it out. Its own reads and listings
 fail, and the user can leave it. An authority gains nothing by this that a false removal did not give it. The dispute ends when the user has left, or has a floor above it.
 
-It is not stored, so no format changes. Telling the user once by an error would then have failed every command, since each is a new run. So each run finds it out again, in about four more requests, and the command line warns. A first version also swallowed the
+It is not stored, so no format changes. Telling the user once by an error would then have failed every command, since each is a new run. So each run finds it out again, in a few more requests, and the command line warns. A first version also swallowed the
 error of a false history in the group-wide stream that was given up in the same call, and kept a member with 32 false receipts from leaving.
 
-**Tests.** `crates/server/tests/server/disputes.rs` and `disputes.test.ts`. The expected failure failed before the fix, and the others were seen to fail without it. `a_disputed_circle_with_no_seal_holds_up_nothing_once_it_is_left` demanded the failing snapshots, and has become part of the first.
+**Tests.** `crates/server/tests/server/disputes.rs` and `disputes.test.ts`. The expected failure failed before the fix, and the other stories of a circle were seen to fail without it. `a_disputed_circle_with_no_seal_holds_up_nothing_once_it_is_left` demanded the failing snapshots, and has become part of the first.
 
 ## A false removal
 

@@ -42,7 +42,7 @@ TypeScript kept statements only for its last 4,096 heads, and saved none. It now
 
 ## Tests
 
-In `crates/server/tests/server/held_heads.rs` and `held-heads.test.ts`, in `receipts/limits.rs`, and eight exhibits in `vectors/evidence.json`. The two expected failures failed before the fix. The others were seen to
-fail with the rule that they test taken out. Nine older tests expected a lie with no evidence, and now demand evidence with the right signers. Three of TypeScript's measured its saved state, and now leave the statements out of that.
+In `crates/server/tests/server/held_heads.rs` and `held-heads.test.ts`, in `receipts/limits.rs`, and eight exhibits in `vectors/evidence.json`. The two expected failures failed before the fix. The other stories, and TypeScript's tests, were seen to
+fail with the rule that they test taken out. The two in `receipts/limits.rs` were not run that way. Nine older tests expected a lie with no evidence, and now demand evidence with the right signers. Three of TypeScript's measured its saved state, and now leave the statements out of that.
 
 **Cost.** One read for each new circle that another device entered, once a client holds heads of 2,048 streams. TypeScript's saved state grows by the statements: 72 bytes for each stream, and about 1 MB at most.
