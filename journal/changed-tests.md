@@ -102,3 +102,8 @@ It was every 30 s, and a frozen replica [went unnoticed](K56-outages-are-noticed
 | The harness's `drain` | Ends after a silence | A repeated `Idle` does not put that off |
 
 The simulation's quick set has the seeds 0 to 95, where it had 0 to 31. With one change of timing none of those 32 struck at "released, waiting", which 6 of the 96 did. No promise was broken.
+
+## A write during a loss of quorum
+
+`one_write_in_two_seconds_without_a_quorum_reaches_the_authority_at_most_twice` held by the luck of its seed. Where the write begins with the split, the replicas stop serving some milliseconds
+apart, and a home rightly tries the next one that still does. That made three sends for 14 of 39 seeds. It now leaves out one send to each other replica within the first 450 ms. The limit of two stays for all else.

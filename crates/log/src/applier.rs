@@ -210,6 +210,7 @@ impl<M: Machine> Applier<M> {
     fn consider_checkpoint(&mut self) {
         let is_due = match self.retry_at {
             _ if self.saving.is_some() || self.applied.position.is_none() => false,
+            _ if !self.replica.may_change_files() => false,
             // A checkpoint publishes when it ends, and nothing may be published before a loss is recorded.
             _ if self.replica.losses.unrecorded().is_some() => false,
             Some(at) => Instant::now() >= at,

@@ -164,6 +164,12 @@ impl<M: Machine> Log<M> {
         history.expect("a replica that has passed the gate has a history")
     }
 
+    /// Waits until the machine may rewrite its files. It may not while this replica is on a copy that
+    /// has not been let in, or differs from a peer: the operator may yet take that start back.
+    pub async fn until_may_change_files(&self) {
+        self.0.replica.until_may_change_files().await;
+    }
+
     /// The history that this replica holds, unless it is empty.
     pub fn history(&self) -> Option<History> {
         self.0.replica.wal.progress().history
@@ -229,7 +235,7 @@ impl<M: Machine> Log<M> {
             if let Some(raft) = raft {
                 let _ = raft.shutdown().await;
             }
-            if replica.order(Order::Stop).await.is_some() && !replica.wal.progress().is_kept_out {
+            if replica.order(Order::Stop).await.is_some() && replica.may_change_files() {
                 replica.wal.pin();
                 replica.wal.sync().await;
             }

@@ -41,7 +41,7 @@ pub async fn run(replica: Arc<Replica>) {
         // The wait for a peer may be long, and Raft, which trims otherwise, is not running.
         let trim = async {
             sleep(timing::TRIM_AFTER).await;
-            replica.wal.until(|held| !held.is_kept_out).await;
+            replica.until_may_change_files().await;
             checkpoint.position.inspect(|position| replica.wal.trim(*position));
             std::future::pending().await
         };

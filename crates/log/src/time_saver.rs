@@ -10,7 +10,7 @@ use crate::replica::Replica;
 pub async fn run(replica: Arc<Replica>) {
     loop {
         sleep(UPKEEP_PERIOD).await;
-        replica.wal.until(|held| !held.is_kept_out).await;
+        replica.until_may_change_files().await;
         save(&replica);
     }
 }

@@ -27,6 +27,8 @@ pub const ELECTION: Duration = ms(100);
 pub const REFUSE_AFTER: Duration = ms(440);
 /// A replica that is behind and leaderless for this long asks its peers afresh.
 pub const ASK_AGAIN_AFTER: Duration = ms(1000);
+/// A starting replica has heard by then from every peer that is up.
+pub const HEAR_PEERS: Duration = ms(5000);
 
 /// Longer than a failover. One heartbeat is in flight at a time, so a leader that can send but not
 /// hear falls silent for this long, and is replaced.

@@ -70,14 +70,10 @@ fn spaces(view: &View) -> BTreeSet<Space> {
 
 /// The last checkpoint with its mark, or an empty view.
 pub fn load(archive: &Archive) -> Result<(View, Option<Vec<u8>>), StoreError> {
-    let (view, mark) = match archive.store.get(ROOT)? {
-        Some(root) => load_from(archive, &root).map(|(view, mark)| (view, Some(mark)))?,
-        None => (View::default(), None),
-    };
-    if let Err(error) = remove_unused(archive, &view) {
-        tracing::warn!(%error, "cannot remove unused history");
+    match archive.store.get(ROOT)? {
+        Some(root) => load_from(archive, &root).map(|(view, mark)| (view, Some(mark))),
+        None => Ok((View::default(), None)),
     }
-    Ok((view, mark))
 }
 
 /// A catch-up or a checkpoint that was cut short leaves blocks that `view`, the saved one, lacks.

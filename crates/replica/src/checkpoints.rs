@@ -9,7 +9,7 @@
 //! | Refilling: a catch-up stores blocks that no checkpoint counts | it is installed | Saving, and then Erasing everything |
 //! | | it is dropped, and the machine moves on | Its blocks are strays, which make a checkpoint due |
 //!
-//! None of this is stored, so a start looks for strays and erases everything.
+//! None of this is stored, so a start looks for strays and erases everything, once its log lets it change files.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use guildhall_machine::history::{Archive, Stream};
 use guildhall_machine::{Saved, View};
 use guildhall_protocol::Time;
-use guildhall_store::{Space, StoreError};
+use guildhall_store::{Batch, Space, StoreError};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -55,6 +55,7 @@ pub struct Checkpoints {
     pub rewrite: AtomicBool,
     /// A refill was installed, and no checkpoint has been saved since.
     pub refilled: AtomicBool,
+    strays_of_last_run: Mutex<Vec<Space>>,
     erasure_due: Mutex<Erasure>,
     pub erase_now: Notify,
     /// Told when a checkpoint has been saved.
@@ -64,10 +65,11 @@ pub struct Checkpoints {
 impl Checkpoints {
     /// For a store that has just been opened, with the view that it holds.
     pub fn new(archive: &Archive, view: &View) -> Self {
-        // Opening the store removes them, unless the disk refuses.
-        let strays = AtomicBool::new(!guildhall_machine::unused(archive, view).is_empty());
+        let unused = guildhall_machine::unused(archive, view);
+        let strays = AtomicBool::new(!unused.is_empty());
         Self {
             refill: Refill { strays, ..Refill::default() },
+            strays_of_last_run: Mutex::new(unused),
             rewrite: AtomicBool::new(view.older_format.is_some()),
             // The last run may have stopped between a checkpoint and its erasure.
             erasure_due: Mutex::new(Erasure { everything: true, ..Erasure::default() }),
@@ -106,6 +108,23 @@ impl Checkpoints {
             .inspect_err(|error| tracing::warn!(%error, "cannot remove unused history"));
         self.refill.strays.store(removed.is_err(), Ordering::SeqCst);
         removed.is_ok()
+    }
+
+    /// Removes the strays that the store was opened with. If the machine or a catch-up has moved
+    /// since, they may be in use, and are left to the next checkpoint. Blocks.
+    pub fn remove_strays_of_last_run(&self, archive: &Archive) {
+        let strays = std::mem::take(&mut *self.strays_of_last_run.lock());
+        // No catch-up or checkpoint can store a block between this look and the removal.
+        let _writer = archive.writer();
+        let is_untouched = self.refill.applied.load(Ordering::SeqCst) == 0
+            && self.refill.fetched.lock().1.is_empty()
+            && Arc::strong_count(&self.refill.catching_up) == 1;
+        if is_untouched && !strays.is_empty() {
+            let removed = archive.store.commit(Batch { removals: strays, puts: Vec::new() });
+            let removed =
+                removed.inspect_err(|error| tracing::warn!(%error, "cannot remove unused history"));
+            self.refill.strays.store(removed.is_err(), Ordering::SeqCst);
+        }
     }
 
     /// Whether the store may hold stray history that no catch-up can use any more.

@@ -139,7 +139,11 @@ pub async fn stamp_store(shard: Shard) {
         let history = shard.log.history_after(stamped).await;
         let (disk, stamp) = (host.disk.clone(), Stamp { server: config.key.public(), history });
         let directories = config.store_directories(shard.log.status().number);
-        let put = move || directories.iter().try_for_each(|it| stamp.put(&*disk, it));
+        let now = host.clock.wall();
+        let put = move || {
+            Pair { disk: &*disk, directories: &directories }.tie(now)?;
+            directories.iter().try_for_each(|it| stamp.put(&*disk, it))
+        };
         match host.threads.blocking(put).await {
             Ok(()) => stamped = Some(history),
             Err(error) => {
@@ -170,10 +174,12 @@ async fn load(
         }
         pair.check()?;
         let store =
-            PackStore::open_with_limits(disk.clone(), current, sealed, volumes.store_limits())?;
-        // A disk that is quite full must still open.
-        if let Err(error) = pair.tie(now) {
-            tracing::warn!(%error, "cannot mark the store's directories; the next start tries again");
+            PackStore::open_as_it_is(disk.clone(), current, sealed, volumes.store_limits())?;
+        // A disk that is quite full must still open. Packs get their mark with their stamp.
+        if !pair.has_sealed_packs()?
+            && let Err(error) = pair.tie(now)
+        {
+            tracing::warn!(%error, "cannot mark the store's directories yet");
         }
         let mut archive = Archive::new(Arc::new(store));
         archive.volumes = Some(volumes);

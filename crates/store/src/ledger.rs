@@ -47,6 +47,11 @@ impl Ledger {
         &self.manifest
     }
 
+    /// Above the number of every pack that is listed or waits to be removed.
+    pub fn first_free_number(&self) -> u64 {
+        self.garbage.iter().map(|id| id.number() + 1).fold(self.manifest.next_number, u64::max)
+    }
+
     /// Puts `next` in force durably. The packs that it drops become garbage.
     pub fn replace(&mut self, files: &Files, next: Manifest) -> io::Result<()> {
         files.draft_manifest(&next)?;

@@ -70,15 +70,26 @@ impl PackStore {
         sealed_directory: &Path,
         limits: Limits,
     ) -> Result<Self, StoreError> {
+        let store = Self::open_as_it_is(disk, directory, sealed_directory, limits)?;
+        store.ledger.lock().sweep(&store.files)?;
+        store.files.remove_draft()?;
+        Ok(store)
+    }
+
+    /// Opens a store and removes nothing, for a caller who cannot tell yet whether the manifest is
+    /// the latest. The packs that it does not list go with the first write or erasure.
+    pub fn open_as_it_is(
+        disk: Arc<dyn Disk>,
+        directory: &Path,
+        sealed_directory: &Path,
+        limits: Limits,
+    ) -> Result<Self, StoreError> {
         let files = Files::new(disk, directory, sealed_directory, limits.open_files)?;
-        let mut ledger = Ledger::open(&files)?;
+        let ledger = Ledger::open(&files)?;
         let index = load_index(&files, ledger.manifest())?;
-        // Only now, so that a store found damaged is left as it was.
-        ledger.sweep(&files)?;
-        files.remove_draft()?;
         Ok(Self {
             rewriting: Mutex::new(()),
-            next_number: AtomicU64::new(ledger.manifest().next_number),
+            next_number: AtomicU64::new(ledger.first_free_number()),
             ledger: Mutex::new(ledger),
             index: RwLock::new(index),
             damaged: Mutex::default(),

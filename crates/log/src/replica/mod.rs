@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_flow::CALL_LIMIT;
+use guildhall_flow::{CALL_LIMIT, UPKEEP_PERIOD};
 use guildhall_host::Host;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
@@ -63,6 +63,8 @@ pub struct Replica {
     pub reconsider: Notify,
     /// Starts the round-trip probe.
     pub call_was_slow: Notify,
+    /// A peer that is up has been heard by then, so a stranger among them has shown.
+    peers_heard_at: Instant,
     service: watch::Sender<Service>,
     orders: mpsc::UnboundedSender<Order>,
 }
@@ -147,6 +149,7 @@ impl Replica {
             peer_started: Default::default(),
             reconsider: Notify::new(),
             call_was_slow: Notify::new(),
+            peers_heard_at: Instant::now() + timing::HEAR_PEERS,
             service: watch::Sender::new(Service::Waiting),
             orders,
         }
@@ -155,6 +158,21 @@ impl Replica {
     /// Raft, unless this replica should keep out of it: a leader with a failing disk falls silent.
     pub fn raft(&self) -> Option<Raft> {
         self.state.lock().raft.clone().filter(|_| self.wal.trouble().is_none())
+    }
+
+    /// A start that the operator may take back must leave the files as it found them: one beside a
+    /// stranger, or on a copy. But a replica that only waits for a dead peer has text to erase.
+    pub fn may_change_files(&self) -> bool {
+        let held = self.wal.progress();
+        let only_waits = !held.is_copy && Instant::now() >= self.peers_heard_at;
+        !held.is_kept_out && (*self.has_started.borrow() || only_waits)
+    }
+
+    pub async fn until_may_change_files(&self) {
+        let mut has_started = self.has_started.subscribe();
+        while !self.may_change_files() {
+            let _ = timeout(UPKEEP_PERIOD, has_started.changed()).await;
+        }
     }
 
     pub fn now(&self) -> u32 {

@@ -31,10 +31,13 @@ impl Pair<'_> {
         Ok(self.list(index)?.into_iter().filter(|name| name.starts_with(PREFIX)).collect())
     }
 
+    pub fn has_sealed_packs(&self) -> io::Result<bool> {
+        Ok(self.list(1)?.iter().any(|name| name.ends_with(".pack")))
+    }
+
     /// Fails if the sealed directory has another store's packs, which opening this one would remove.
     pub fn check(&self) -> Result<(), StoreError> {
-        let has_packs = self.list(1)?.iter().any(|name| name.ends_with(".pack"));
-        if has_packs && !self.marks(1)?.is_subset(&self.marks(0)?) {
+        if self.has_sealed_packs()? && !self.marks(1)?.is_subset(&self.marks(0)?) {
             let fault = "the sealed directory belongs with another data directory";
             return Err(StoreError::Damaged(fault.into()));
         }

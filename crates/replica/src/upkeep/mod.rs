@@ -27,19 +27,26 @@ const SLOTS_BYTES: usize = 1 << 20;
 pub fn start(replica: &Arc<Replica>, shard: &Shard) {
     replica.spawn(compare::compare(shard.clone()));
     replica.spawn(apply_lag::watch(shard.clone()));
-    replica.spawn(erase(shard.state.clone()));
     replica.spawn(crate::open::erase_damaged_store(shard.clone()));
     replica.spawn(crate::open::stamp_store(shard.clone()));
-    replica.spawn(tidy(shard.state.clone()));
-    replica.spawn(repair::patrol(shard.state.clone()));
-    replica.spawn(repair::repair(shard.state.clone()));
+    replica.spawn(rewrite_files(shard.clone()));
     replica.spawn(sweep::run(shard.clone()));
     replica.spawn(retention::enforce(shard.clone()));
+}
+
+/// All the work that changes the store's files of its own accord.
+async fn rewrite_files(shard: Shard) {
+    shard.log.until_may_change_files().await;
+    let state = || shard.state.clone();
+    tokio::join!(biased; erase(state()), tidy(state()), repair::patrol(state()), repair::repair(state()));
 }
 
 /// Rewrites the files that hold purged text or dead keys. It has a stated time to meet, so it runs
 /// at the live priority.
 async fn erase(state: Arc<ShardState>) {
+    let shared = state.clone();
+    let remove = move || shared.checkpoints.remove_strays_of_last_run(&shared.archive);
+    state.host.threads.bulk(remove).await;
     loop {
         let shared = state.clone();
         let done = state.host.threads.bulk(move || shared.checkpoints.erase(&shared.archive)).await;

@@ -23,3 +23,4 @@ mod renewals;
 mod snapshots;
 mod stage;
 mod stranded_groups;
+mod swept_history;

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use futures::future::join_all;
+use guildhall_log::Phase;
 use guildhall_protocol::Policy;
 use guildhall_server::OpenError;
 use guildhall_testhost::Image;
@@ -181,5 +182,105 @@ fn a_log_that_is_gone_refills_although_its_checkpoint_is_from_before_a_restore()
         site.node(2).disk().restore(&now);
         site.start(2).await;
         within(seconds(30), "all serve", || site.statuses().iter().all(|it| it.serving)).await;
+    });
+}
+
+/// A stopped server, and its disks from between a purge's checkpoint and its rewrite.
+async fn before_a_rewrite() -> (Scene, Vec<Image>) {
+    let scene = sealed_scene().await;
+    let (site, secret) = (&scene.first, scene.say("SECRET").await);
+    // The second purge comes while the first one's rewrite is still pausing.
+    scene.owner.retract(scene.stream, scene.chatter(200).await).await.unwrap();
+    sleep(seconds(1)).await;
+    scene.owner.retract(scene.stream, secret).await.unwrap();
+    sleep(seconds(17)).await;
+    site.crash_all();
+    let holders = site.files_with(b"SECRET");
+    assert!(holders.len() == 3 && holders.iter().all(|(_, path)| path.starts_with("/sealed")));
+    let disks = site.back_up();
+    (scene, disks)
+}
+
+#[test]
+fn a_start_on_copies_that_are_not_confirmed_leaves_the_originals_whole() {
+    run(async {
+        let (scene, mut originals) = before_a_rewrite().await;
+        let site = &scene.first;
+        // A write that was cut short has left this. It is not for a copy to remove.
+        for image in &mut originals {
+            let packs = image.files.keys().filter(|path| path.starts_with("/sealed"));
+            let pack = packs.filter(|path| path.extension().is_some_and(|it| it == "pack")).max();
+            let name = pack.unwrap().to_str().unwrap().replacen("/00", "/01", 1);
+            assert!(image.files.insert(name.into(), b"cut short".into()).is_none());
+        }
+        for replica in site.replicas() {
+            site.node(replica).disk().restore(&originals[replica].clone().copied());
+            site.start(replica).await;
+        }
+        sleep(seconds(700)).await;
+        assert!(matches!(site.status(0).logs[0].phase, Phase::Copies { .. }));
+        let after = site.back_up();
+        assert!(with(&originals, "/sealed", &after) == originals, "sealed files have changed");
+        assert!(with(&originals, "/data/store-0", &after) == originals, "the store has changed");
+
+        site.restore(&originals).await;
+        assert_eq!(texts(&history(&scene.owner, scene.stream).await).len(), 398);
+        let is_gone = |text: &[u8]| site.files_with(text).is_empty();
+        within(seconds(35), "erasure", || is_gone(b"SECRET") && is_gone(b"cut short")).await;
+    });
+}
+
+#[test]
+fn a_replica_that_differs_changes_no_file() {
+    for is_stamped in [true, false] {
+        run(async {
+            let (scene, real) = before_a_rewrite().await;
+            let (site, real) = (&scene.first, if is_stamped { real } else { unstamped(real) });
+            site.restore(&vec![Image::default(); 3]).await;
+            site.crash(2);
+            site.node(2).disk().restore(&real[2]);
+            site.start(2).await;
+            sleep(seconds(700)).await;
+            assert!(!site.status(2).logs[0].differences.is_empty());
+            assert!(site.back_up()[2] == real[2], "files have changed");
+        });
+    }
+}
+
+#[test]
+fn a_replica_that_only_waits_for_a_dead_fellow_erases_purged_text() {
+    run(async {
+        let (scene, disks) = before_a_rewrite().await;
+        let site = &scene.first;
+        site.node(0).disk().restore(&disks[0]);
+        let has_secret = || site.files_with(b"SECRET").iter().any(|(replica, _)| *replica == 0);
+        assert!(has_secret());
+        site.start(0).await;
+        within(seconds(35), "erasure", || !has_secret()).await;
+    });
+}
+
+#[test]
+fn an_older_copy_does_not_sweep_a_sealed_directory_that_an_earlier_release_wrote() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let site = &scene.first;
+        // Whole blocks, so that the first pack stays listed.
+        scene.repeat(scene.stream, &"x".repeat(30_000), 300).await;
+        seal_more(&scene).await;
+        let early = site.back_up();
+        seal_more(&scene).await;
+        let (late, expected) = (site.back_up(), ids(&history(&scene.owner, scene.stream).await));
+        site.crash_all();
+        let mut mixed = unstamped(with(&early, "/sealed", &late));
+        for (replica, image) in mixed.iter_mut().enumerate() {
+            let packs = early[replica].contents().filter(|(path, _)| path.starts_with("/sealed"));
+            image.files.extend(packs.map(|(path, bytes)| (path.clone(), bytes.clone())));
+            site.node(replica).disk().restore(&image.clone().copied());
+            site.start(replica).await;
+        }
+        sleep(seconds(60)).await;
+        site.restore(&with(&late, "/sealed", &site.back_up())).await;
+        assert_eq!(ids(&history(&scene.owner, scene.stream).await), expected);
     });
 }
