@@ -72,8 +72,12 @@ impl ElectionTimer {
                 self.hand_over_after = now + CALL_LIMIT;
                 hand_over(&replica, &raft, preferred).await;
             }
-            self.trim(&raft).await;
             self.pace_heartbeats(&raft).await;
+        }
+        // One that is suspended for lack of room trims too, or it might never have any.
+        let running = replica.state.lock().raft.clone();
+        if let Some(raft) = running.filter(|_| replica.wal.fault().is_none()) {
+            self.trim(&raft).await;
         }
         let state = replica.state.lock();
         let is_trimming =

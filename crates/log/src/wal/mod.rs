@@ -179,11 +179,15 @@ impl Wal {
 
     /// Why the disk cannot be relied on just now.
     pub fn trouble(&self) -> Option<String> {
+        self.fault().or_else(|| self.state.lock().suspension.clone())
+    }
+
+    /// The trouble that is more than a suspension.
+    pub fn fault(&self) -> Option<String> {
         let state = self.state.lock();
         let stalled = state.writing_since.filter(|since| since.elapsed() > DISK_STALL);
         let stall = stalled.map(|since| format!("a write has taken {:.0?}", since.elapsed()));
-        let lasting = [&state.write_error, &state.damage, &state.suspension];
-        lasting.into_iter().find_map(Clone::clone).or(stall)
+        [&state.write_error, &state.damage].into_iter().find_map(Clone::clone).or(stall)
     }
 
     /// Reports `reason` as trouble, although writes work.

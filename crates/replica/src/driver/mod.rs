@@ -129,6 +129,8 @@ impl guildhall_log::Machine for Machine {
         self.bytes_since >= due_bytes - due_bytes / 8 * self.state.config.replica
             || self.has_many_ranges
             || has_waiting_copy
+            // Nothing more will come, and the log takes the room that it lacks until this is stored.
+            || self.bytes_since > 0 && self.state.usage.sits_out()
             || (erasing || rewriting) && self.saved_at.elapsed() >= SWEEP_PERIOD
     }
 
