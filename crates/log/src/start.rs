@@ -164,7 +164,11 @@ async fn rename(replica: &Replica, from: Option<History>) -> bool {
 async fn until_two_are_whole(replica: &Replica) {
     loop {
         ask_both(replica, None, |standing| standing.is_original()).await;
-        if find(replica) != Finding::Apart {
+        // The first answer may be from long before the second.
+        let are_whole = |now: Vec<Standing>| {
+            now.iter().all(|it| it.is_original() && it.history == now[0].history)
+        };
+        if find(replica) != Finding::Apart && standings_now(replica).await.is_some_and(are_whole) {
             return;
         }
         sleep(RETRY_MAX).await;
@@ -265,14 +269,19 @@ async fn catch_up(replica: &Replica, is_loss: bool) {
 
 /// The best log that the peers have now, if both answer.
 async fn best_now(replica: &Replica) -> Option<Option<Position>> {
-    let last = async |peer| match replica
+    standings_now(replica).await?.into_iter().map(|standing| standing.last).max()
+}
+
+/// Asks both peers at once, and only once.
+async fn standings_now(replica: &Replica) -> Option<Vec<Standing>> {
+    let ask = async |peer| match replica
         .call(peer, Request::Standing { offer: None }, WAIT_LIMIT)
         .await
     {
-        Ok(Answer::Standing(standing)) => Ok(standing.last),
+        Ok(Answer::Standing(standing)) => Ok(standing),
         _ => Err(()),
     };
-    try_join_all(replica.config.peers().map(last)).await.ok()?.into_iter().max()
+    try_join_all(replica.config.peers().map(ask)).await.ok()
 }
 
 async fn ended(raft: &Raft) -> io::Error {

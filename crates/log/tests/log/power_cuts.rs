@@ -170,3 +170,25 @@ fn bytes_whose_sync_failed_leave_the_file_at_once() {
         assert!(files.values().all(|bytes| find(bytes, "unsynced").is_none()));
     });
 }
+
+#[test]
+fn a_damaged_log_is_not_given_up_on_an_answer_that_no_longer_holds() {
+    run(async {
+        let cluster = killed(3).await;
+        let volume = cluster.node(0).disk().image();
+        let damaged = edit_last_segment(&cluster, 2, spoil("text 07"));
+        cluster.start(0).await;
+        cluster.start(2).await;
+        sleep(seconds(4)).await;
+        cluster.kill(0);
+        cluster.node(0).disk().wipe();
+        cluster.start(0).await;
+        cluster.start(1).await;
+        sleep(seconds(20)).await;
+        assert!(cluster.node(2).disk().image() == damaged, "its files have changed");
+        cluster.kill(0);
+        cluster.node(0).disk().restore(&volume);
+        cluster.start(0).await;
+        cluster.check().await;
+    });
+}
