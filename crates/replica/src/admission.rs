@@ -76,6 +76,8 @@ pub enum Load {
     Snapshots,
     /// Parts of all pages and listings that have not been sent yet.
     UnsentPages,
+    /// Those that a home is passing on to one user. They have no limit while all have room.
+    UnsentPagesOf(PublicKey),
     /// Parts of the answers that an authority has begun to send a home for one user.
     ReaderAnswers(PublicKey),
     /// The same, for all users.
@@ -124,6 +126,7 @@ impl Load {
             }
             Self::Snapshots => ("snapshot_bytes", (256 << 20) / SNAPSHOT_PART_BYTES, 500),
             Self::UnsentPages => ("page_bytes", (128 << 20) / PAGE_PART_BYTES, 500),
+            Self::UnsentPagesOf(_) => ("page_bytes", usize::MAX, 500),
             // All the snapshots and pages that an authority lets one user have under way.
             Self::ReaderAnswers(_) => {
                 ("answer_bytes_per_reader", (96 << 20) / ANSWER_PART_BYTES, 500)
@@ -239,12 +242,16 @@ impl Admission {
         }
     }
 
-    /// The same, unless it is not short and there is no room for it.
-    pub fn hold_page(&self, frame: Bytes) -> Answer<Bytes> {
-        if frame.len() >= PAGE_PART_BYTES {
+    /// The same at a home, which cannot shorten a signed page. With no room, each user has one at a
+    /// time: to refuse them all would let a few who do not read keep the rest from history.
+    pub fn hold_page(&self, user: PublicKey, frame: Bytes) -> Answer<Bytes> {
+        let own = Load::UnsentPagesOf(user);
+        if frame.len() < PAGE_PART_BYTES {
+            return Ok(frame);
+        } else if self.in_flight(own) > 0 {
             self.check(&[Load::UnsentPages])?;
         }
-        Ok(self.count_page(frame))
+        Ok(self.force(vec![own]).attach(self.count_page(frame)))
     }
 
     /// The same reply, which counts as it arrives for `user`, until it is dropped. It fails where

@@ -82,3 +82,33 @@ fn a_small_machine_has_room_for_fewer_large_snapshots() {
         assert!(is_busy(&wire.call(at, &large).await) && scene.first.fired("snapshot_bytes") > 0);
     });
 }
+
+#[test]
+fn a_home_with_no_room_for_pages_still_passes_one_to_a_user_who_holds_none() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        shrink(&home).await;
+        let (slow, fast) = (scene.resident(&home).await, scene.resident(&home).await);
+        scene.join(&slow).await;
+        scene.join(&fast).await;
+        scene.repeat(scene.stream, &"x".repeat(30_000), 30).await;
+        let (mut wire, at, mut unread) = (scene.wire(None), (&home, 0), Vec::new());
+        wire.via = Some(home.key());
+        let page = |user: &User| wire.ask(&user.key, large_page(&scene));
+        let is_served = async |user| match wire.call(at, &page(user)).await {
+            Frame::Snapshot { .. } => true,
+            Frame::Problem(Problem::Unavailable) => false,
+            other => panic!("{other:?}"),
+        };
+        for _ in 0..2 {
+            unread.push(wire.begin(at, &page(&slow)).await);
+            sleep(ms(100)).await;
+        }
+        assert!(!is_served(&slow).await);
+        assert!(is_served(&fast).await && is_served(&fast).await);
+        unread.push(wire.begin(at, &page(&fast)).await);
+        sleep(ms(100)).await;
+        assert!(!is_served(&fast).await);
+    });
+}
