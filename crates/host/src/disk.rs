@@ -46,6 +46,8 @@ pub struct FreeSpace {
     pub free_bytes: u64,
     /// Its size.
     pub total_bytes: u64,
+    /// How many more files this user may make, and how many it can hold, if it has a limit.
+    pub files: Option<(u64, u64)>,
 }
 
 impl FreeSpace {
@@ -57,7 +59,8 @@ impl FreeSpace {
             0 => Self::UNLIMITED_BYTES,
             _ => blocks.saturating_mul(stats.f_frsize).min(Self::UNLIMITED_BYTES),
         };
-        Self { volume, free_bytes: bytes(stats.f_bavail), total_bytes: bytes(stats.f_blocks) }
+        let files = (stats.f_files > 0).then_some((stats.f_favail, stats.f_files));
+        Self { volume, free_bytes: bytes(stats.f_bavail), total_bytes: bytes(stats.f_blocks), files }
     }
 }
 

@@ -64,6 +64,8 @@ struct State {
     full: bool,
     /// The size of each volume, by the directory that it is mounted on.
     capacities: BTreeMap<PathBuf, u64>,
+    /// How many files the whole disk can hold.
+    files_max: Option<u64>,
     /// The fault, how many changes pass before it, and how many it then fails.
     fault: Option<(WriteFault, u64, u64)>,
     unreadable: Option<Unreadable>,
@@ -88,6 +90,7 @@ impl MemoryDisk {
             mount: 0,
             full: false,
             capacities: BTreeMap::new(),
+            files_max: None,
             fault: None,
             unreadable: None,
             changes: 0,
@@ -160,6 +163,11 @@ impl MemoryDisk {
         self.0.lock().capacities.insert(directory.into(), bytes);
     }
 
+    /// Gives the disk so many inodes, for all its volumes together.
+    pub fn set_files_max(&self, count: u64) {
+        self.0.lock().files_max = Some(count);
+    }
+
     /// No file can be made in `directory`, nor can it be listed or synced, until it is made again.
     pub fn forget_directory(&self, directory: &str) {
         self.0.lock().directories.remove(Path::new(directory));
@@ -216,13 +224,14 @@ impl State {
             let mut volumes = (1..).zip(&self.capacities);
             volumes.find(|(_, (root, _))| path.starts_with(root)).map(|(id, (_, size))| (id, *size))
         };
+        let files = self.files_max.map(|max| (max.saturating_sub(self.names.len() as u64), max));
         let Some((volume, total_bytes)) = volume_of(path) else {
             let bytes = FreeSpace::UNLIMITED_BYTES;
-            return FreeSpace { volume: 0, free_bytes: bytes, total_bytes: bytes };
+            return FreeSpace { volume: 0, free_bytes: bytes, total_bytes: bytes, files };
         };
-        let files = self.names.iter().filter(|(name, _)| volume_of(name) == volume_of(path));
-        let used: u64 = files.map(|(_, file)| file.lock().bytes.len() as u64).sum();
-        FreeSpace { volume, free_bytes: total_bytes.saturating_sub(used), total_bytes }
+        let held = self.names.iter().filter(|(name, _)| volume_of(name) == volume_of(path));
+        let used: u64 = held.map(|(_, file)| file.lock().bytes.len() as u64).sum();
+        FreeSpace { volume, free_bytes: total_bytes.saturating_sub(used), total_bytes, files }
     }
 
     fn next_fault(&mut self) -> Option<WriteFault> {
@@ -293,7 +302,7 @@ impl Disk for Mount {
             if state.names.contains_key(path) {
                 return Err(ErrorKind::AlreadyExists.into());
             }
-            if state.full {
+            if state.full || state.files_max.is_some_and(|max| state.names.len() as u64 >= max) {
                 return Err(ErrorKind::StorageFull.into());
             }
             let file = state.file(None, Vec::new());

@@ -1,6 +1,7 @@
 //! What is measured of the disk, and of the data on its way there.
 
 mod calls;
+mod inodes;
 mod pairing;
 mod reading;
 mod stamps;

@@ -9,6 +9,7 @@ use guildhall_machine::history::Room;
 use guildhall_store::{Limits, Store};
 use parking_lot::Mutex;
 
+use super::inodes;
 use crate::Config;
 
 /// A volume's reserve is a quarter of it, or this if that is less.
@@ -68,11 +69,23 @@ impl Volumes {
     /// The volume that is nearest to its reserve, or furthest into it. Then the one for blocks, if
     /// that is another.
     pub fn tightest(&self) -> io::Result<(Volume, Option<Volume>)> {
-        let data = self.measure(&self.directories[0])?.0;
+        let data = self.room_in(&self.directories[0])?;
         let Some(sealed) = self.directories.get(1) else { return Ok((data, None)) };
         let (sealed, room) =
-            (self.measure(sealed)?.0, |it: Volume| it.free_bytes - it.reserve_bytes);
+            (self.room_in(sealed)?, |it: Volume| it.free_bytes - it.reserve_bytes);
         Ok(if room(data) < room(sealed) { (data, Some(sealed)) } else { (sealed, None) })
+    }
+
+    /// A volume that is into its reserve of files counts as that far into its reserve of bytes.
+    fn room_in(&self, directory: &Path) -> io::Result<Volume> {
+        let mut volume = self.measure(directory)?.0;
+        let _alone = self.ballast.lock();
+        if let Some(files) = self.disk.space(directory)?.files
+            && let Some(part) = inodes::reserve_left(&*self.disk, directory, files)?
+        {
+            volume.free_bytes = volume.free_bytes.min((volume.reserve_bytes as f64 * part) as i64);
+        }
+        Ok(volume)
     }
 
     /// The volume and the size of its ballast, after making or removing that as is due.

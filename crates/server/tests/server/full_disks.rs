@@ -1,5 +1,7 @@
 //! Disks that fill up: what stops, what goes on, and how the room comes back.
 
+use std::path::PathBuf;
+
 use guildhall_client::{Error, Group, View};
 use guildhall_protocol::{Content, HandoffOutcome, Policy, Refusal, Setting, StreamId};
 use guildhall_server::Config;
@@ -268,5 +270,56 @@ fn history_is_measured_against_the_sealed_volume_in_a_refill_and_a_handoff() {
 
         let second = site_with_history_apart(&scene.world, "second").await;
         scene.owner.hand_off(&second.hint()).await.unwrap();
+    });
+}
+
+#[test]
+fn a_replica_that_sits_out_frees_its_log_and_comes_back() {
+    // With the retraction it has saved a checkpoint before it sits out.
+    for is_saved in [true, false] {
+        run(async {
+            let scene = scene("/", [100, 4096, 4096]).await;
+            let site = &scene.first;
+            sleep(seconds(10)).await;
+            let last = scene.repeat(scene.stream, &"x".repeat(30_000), 700).await;
+            if is_saved {
+                scene.owner.retract(scene.stream, last).await.unwrap();
+            }
+            sleep(seconds(1)).await;
+            // With its 20 MiB of history twice, this leaves less than half of the reserve.
+            site.node(0).disk().set_capacity("/", 46 * MIB);
+            within(seconds(3), "it sits out", || !site.status(0).serving).await;
+            within(seconds(30), "it comes back", || site.status(0).serving).await;
+            site.crash(2);
+            scene.say("through the small one").await;
+        });
+    }
+}
+
+#[test]
+fn a_server_whose_volumes_can_take_no_more_files_is_full_and_can_be_read_and_purged() {
+    run(async {
+        let scene = scene("/", [4096; 3]).await;
+        let (site, secret) = (&scene.first, scene.say("SECRET").await);
+        site.each(|node| node.disk().set_files_max(2000));
+        sleep(seconds(2)).await;
+        let name = |index: usize| PathBuf::from(format!("/data/other-{index}"));
+        let mut taken = Vec::new();
+        for disk in site.replicas().map(|replica| site.node(replica).disk().mount()) {
+            let count = (0..).take_while(|index| disk.create(&name(*index)).is_ok()).count();
+            taken.push((disk, count));
+        }
+        sleep(seconds(2)).await;
+        scene.owner.retract(scene.stream, secret).await.unwrap();
+        within(seconds(35), "erasure", || site.files_with(b"SECRET").is_empty()).await;
+        assert_eq!(texts(&history(&scene.owner, scene.stream).await).len(), 0);
+        assert!(site.statuses().iter().all(|status| status.serving && status.disk.is_full));
+        assert!(is_full(&send(&scene.owner, scene.stream, 4).await));
+
+        for (disk, count) in taken {
+            (0..count).for_each(|index| disk.remove(&name(index)).unwrap());
+        }
+        sleep(seconds(3)).await;
+        scene.say("there is room again").await;
     });
 }
