@@ -29,10 +29,11 @@ impl fmt::Display for Unfit {
 /// What the last look found.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Finding {
-    /// A call to a disk has outlasted a period.
-    pub is_slow: bool,
-    pub hangs: bool,
+    /// How many periods the oldest call to a disk has outlasted.
+    pub waited_periods: u32,
     /// For so many more periods, a hang that has ended keeps it from calling itself fit.
     pub doubted_periods: u32,
+    /// The most that a call has outlasted since that doubt began.
+    pub longest_periods: u32,
     pub has_fit_fellow: bool,
 }

@@ -116,8 +116,8 @@ pub enum ReplicaRequest {
     Checked { tenure: TenureId, attempt: u64, runs: Arc<[Hashed]> },
     /// Has this replica, since its start, asked whether the groups of one log have gone on elsewhere?
     HasInquired { log: u8 },
-    /// Do all this replica's logs and disks work?
-    Fit,
+    /// Do all this replica's logs and disks work? The asker's oldest call to a disk is so old.
+    Fit { waited_periods: u32 },
     /// Does the target of this attempt answer this replica?
     Reaches { tenure: TenureId, attempt: u64 },
     /// Take the attempt's steps in the leader's place.

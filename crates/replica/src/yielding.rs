@@ -22,10 +22,28 @@ use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
 use crate::{Replica, Shard};
 
 /// A disk hangs if a call outlasts this many periods.
-const HUNG_PERIODS: usize = 2;
+const HUNG_PERIODS: u32 = 2;
 /// A disk is found slow only while it is used. If each replica called itself fit again at once,
-/// a read that takes long at all three would be passed round for ever.
+/// a read that takes long at all three would be passed round for ever. So for this long it
+/// stands in only for a fellow whose call has taken over twice as long as its own did.
 const DOUBTED_PERIODS: u32 = 60;
+
+impl Finding {
+    fn hangs(self) -> bool {
+        self.waited_periods >= HUNG_PERIODS
+    }
+
+    fn note_wait(&mut self, periods: u32) {
+        self.waited_periods = periods;
+        self.doubted_periods = self.doubted_periods.saturating_sub(1);
+        if self.hangs() {
+            self.doubted_periods = DOUBTED_PERIODS;
+            self.longest_periods = self.longest_periods.max(periods);
+        } else if self.doubted_periods == 0 {
+            self.longest_periods = 0;
+        }
+    }
+}
 
 fn fault(shard: &Shard) -> Option<Unfit> {
     let flags = [&shard.state.usage.is_failing, &shard.state.is_unmended];
@@ -38,14 +56,15 @@ fn fault(shard: &Shard) -> Option<Unfit> {
 impl Replica {
     /// The worst that is wrong with this replica.
     pub fn unfit(&self) -> Option<Unfit> {
-        let hangs = self.fitness.lock().hangs.then_some(Unfit::DiskHangs);
+        let hangs = self.fitness.lock().hangs().then_some(Unfit::DiskHangs);
         hangs.or_else(|| self.shards.iter().filter_map(fault).max())
     }
 
     /// What it tells a fellow. A hang that they share is seen here before it is there.
-    pub(crate) fn is_fit(&self) -> bool {
-        let Finding { is_slow, doubted_periods, .. } = *self.fitness.lock();
-        !is_slow && doubted_periods == 0 && self.unfit().is_none()
+    pub(crate) fn is_fit(&self, fellows_wait_periods: u32) -> bool {
+        let Finding { waited_periods, doubted_periods, longest_periods, .. } = *self.fitness.lock();
+        let is_quicker = doubted_periods == 0 || fellows_wait_periods > 2 * longest_periods;
+        waited_periods == 0 && is_quicker && self.unfit().is_none()
     }
 
     /// [`Self::unfit`], if a fellow is fit to take its place.
@@ -56,12 +75,13 @@ impl Replica {
 
     /// Whether it yields every request. The threads that would answer may be stuck at its disk.
     pub fn is_withdrawn(&self) -> bool {
-        let Finding { hangs, has_fit_fellow, .. } = *self.fitness.lock();
-        hangs && has_fit_fellow
+        let found = *self.fitness.lock();
+        found.hangs() && found.has_fit_fellow
     }
 
     async fn has_fit_fellow(&self) -> bool {
-        let ask = |peer| ask_replica(&self.host, &self.config, peer, &ReplicaRequest::Fit);
+        let request = ReplicaRequest::Fit { waited_periods: self.fitness.lock().waited_periods };
+        let ask = |peer| ask_replica(&self.host, &self.config, peer, &request);
         let answers = FuturesUnordered::from_iter(self.config.peers().map(ask));
         let any = answers.any(async |answer| matches!(answer, Some(PeerFrame::Yes)));
         timeout(2 * UPKEEP_PERIOD, any).await.unwrap_or(false)
@@ -74,15 +94,11 @@ impl Replica {
         loop {
             counts.push_back(Vec::from_iter(calls().map(|it| it.count())));
             sleep(UPKEEP_PERIOD).await;
-            let is_late = |due: Vec<u64>| calls().zip(due).any(|(it, due)| it.lacks_any_of(due));
-            self.fitness.lock().is_slow = counts.back().cloned().is_some_and(is_late);
-            let hangs = counts.len() == HUNG_PERIODS && counts.pop_front().is_some_and(is_late);
-            {
-                let found = &mut *self.fitness.lock();
-                let left = found.doubted_periods.saturating_sub(1);
-                (found.hangs, found.doubted_periods) =
-                    (hangs, if hangs { DOUBTED_PERIODS } else { left });
-            }
+            // What is left is each look since the oldest call began, as far back as that matters.
+            counts.retain(|due| calls().zip(due).any(|(it, due)| it.lacks_any_of(*due)));
+            counts.drain(..counts.len().saturating_sub(2 * DOUBTED_PERIODS as usize));
+            self.fitness.lock().note_wait(counts.len() as u32);
+            let hangs = self.fitness.lock().hangs();
             // An election is over by the next look.
             let is_unfit = self.unfit().is_some();
             let lasts = hangs || is_unfit && was_unfit;

@@ -81,8 +81,8 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
                 && (history.is_none() || history == shard.log.history());
             return Ok(if is_whole { PeerFrame::Yes } else { PeerFrame::No });
         }
-        ReplicaRequest::Fit => {
-            return Ok(if replica.is_fit() { PeerFrame::Yes } else { PeerFrame::No });
+        ReplicaRequest::Fit { waited_periods } => {
+            return Ok(if replica.is_fit(waited_periods) { PeerFrame::Yes } else { PeerFrame::No });
         }
         ReplicaRequest::Digests { log } => {
             let shard = replica.shards.get(usize::from(log)).ok_or(PeerFrame::No)?;
