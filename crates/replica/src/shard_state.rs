@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use guildhall_host::Host;
@@ -64,6 +64,8 @@ pub struct ShardState {
     pub disk_calls: Arc<Calls>,
     /// The last repair of a damaged value failed.
     pub is_unmended: AtomicBool,
+    /// Damaged values of which no fellow gave a copy when they were last asked.
+    pub uncopied_values: AtomicUsize,
     are_reads_given_up: watch::Sender<bool>,
     next_page_beat: Mutex<Instant>,
 }
@@ -93,6 +95,7 @@ impl ShardState {
             usage: Usage::default(),
             disk_calls: Arc::default(),
             is_unmended: AtomicBool::new(false),
+            uncopied_values: AtomicUsize::new(0),
             are_reads_given_up: watch::Sender::new(false),
             next_page_beat: Mutex::new(Instant::now()),
         }

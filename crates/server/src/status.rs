@@ -40,6 +40,8 @@ pub struct Status {
     pub open_trunks: usize,
     /// Stored values that wait for repair.
     pub damaged_values: usize,
+    /// Those of them of which no fellow has given a copy. History that needs one cannot be read.
+    pub unreadable_values: usize,
     /// Logs that are stopped here because their state differs from both other replicas'.
     pub diverged_logs: Vec<u8>,
     /// How often each limit has refused a request since the start.
@@ -50,6 +52,14 @@ pub struct Status {
     pub unsettled: Vec<GroupStatus>,
     /// Other servers that this replica needs and cannot reach.
     pub unreached: Vec<Unreached>,
+}
+
+impl Status {
+    /// Whether it serves, and its history too. With a fault of the disks that all three share, a
+    /// replica serves what it can, and is not well.
+    pub fn is_well(&self) -> bool {
+        self.serving && self.unreadable_values == 0 && self.unfit < Some(Unfit::DiskFails)
+    }
 }
 
 /// A server that does not answer.
@@ -144,6 +154,12 @@ impl Server {
                 .shards
                 .iter()
                 .map(|shard| shard.state.archive.damaged().len())
+                .sum(),
+            unreadable_values: self
+                .replica
+                .shards
+                .iter()
+                .map(|shard| shard.state.uncopied_values.load(Ordering::Relaxed))
                 .sum(),
             diverged_logs: (0..)
                 .zip(&self.replica.shards)

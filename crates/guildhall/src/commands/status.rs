@@ -45,7 +45,7 @@ impl StatusCommand {
             let answers: Vec<_> =
                 ports.iter().map(|&(replica, port)| ask(&config, replica, port)).collect();
             let all_serve =
-                answers.iter().all(|answer| answer.as_ref().is_ok_and(|status| status.serving));
+                answers.iter().all(|answer| answer.as_ref().is_ok_and(Status::is_well));
             if all_serve || Instant::now() >= deadline {
                 break (answers, all_serve);
             }
@@ -54,6 +54,7 @@ impl StatusCommand {
         let mut logs = answers.iter().flatten().flat_map(|status| &status.logs);
         let is_advised =
             logs.any(|log| !log.differences.is_empty() || describe_copies(log).is_some());
+        let is_sick = answers.iter().flatten().any(|status| status.serving && !status.is_well());
         for ((replica, port), answer) in ports.into_iter().zip(answers) {
             match answer {
                 Ok(status) => output.emit_lines(&status, describe(&status))?,
@@ -62,6 +63,10 @@ impl StatusCommand {
                     format_args!("replica {replica}: no status from {port}: {error}"),
                 )?,
             }
+        }
+        if is_sick {
+            let failure = Failure::new(Kind::Unreachable, "not every replica can serve its history");
+            return Err(failure.next("check the disks under the data and sealed directories"));
         }
         all_serve.then_some(()).ok_or_else(|| {
             Failure::new(Kind::Unreachable, "not every replica is serving").next(match is_advised {
@@ -143,6 +148,10 @@ fn describe(status: &Status) -> Vec<String> {
         (*damaged_values > 0)
             .then(|| format!("  damaged values awaiting repair: {damaged_values}")),
     );
+    lines.extend((status.unreadable_values > 0).then(|| {
+        let count = status.unreadable_values;
+        format!("  HISTORY CANNOT BE READ: no other replica gives a copy of {count} of them")
+    }));
     lines.extend(status.diverged_logs.iter().map(|log| {
         format!(
             "  log {log} DIFFERS from both other replicas: move this one's data aside, and restart"

@@ -40,11 +40,11 @@ pub async fn repair(state: Arc<ShardState>) {
     let archive = &state.archive;
     loop {
         archive.until_damaged().await;
-        let mut is_unmended = false;
+        let (mut is_unmended, mut uncopied) = (false, 0);
         for key in archive.damaged() {
             match replace(&state, key).await {
                 Replaced::Yes => archive.mended(key),
-                Replaced::NoCopy => {}
+                Replaced::NoCopy => uncopied += 1,
                 Replaced::DiskFails => {
                     is_unmended = true;
                     break;
@@ -52,6 +52,7 @@ pub async fn repair(state: Arc<ShardState>) {
             }
         }
         state.is_unmended.store(is_unmended, Ordering::Relaxed);
+        state.uncopied_values.store(uncopied, Ordering::Relaxed);
         sleep(UPKEEP_PERIOD).await;
     }
 }

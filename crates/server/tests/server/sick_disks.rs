@@ -160,3 +160,42 @@ fn disks_that_are_all_slow_do_not_pass_a_read_round_for_ever() {
         assert_eq!(served, [false, false, true, true, true, true]);
     });
 }
+
+#[test]
+fn a_disk_that_stays_hung_after_a_stall_of_all_three_yields() {
+    run(async {
+        let (scene, hangs) = scene().await;
+        let (site, sick) = (&scene.first, scene.first.leader());
+        hangs.iter().for_each(Hang::begin);
+        let read = async |replica| {
+            let owner = scene.through(site, replica);
+            assert!(timeout(seconds(5), history(&owner, scene.stream)).await.is_err());
+        };
+        futures::future::join_all(site.replicas().map(read)).await;
+        site.replicas().filter(|replica| *replica != sick).for_each(|it| hangs[it].end());
+        within(seconds(10), "it yields", || !site.status(sick).serving).await;
+        sleep(seconds(2)).await;
+        assert_ne!(site.leader(), sick);
+    });
+}
+
+#[test]
+fn a_replica_is_not_well_while_no_disk_gives_its_history() {
+    for fault in [Fault::Unreadable, Fault::Hangs] {
+        run(async {
+            let stage = scene().await;
+            let (scene, site) = (&stage.0, &stage.0.first);
+            site.replicas().for_each(|replica| strike(&stage, replica, fault));
+            let owners = Vec::from_iter(site.replicas().map(|it| scene.through(site, it)));
+            let read = |owner| timeout(seconds(5), history(owner, scene.stream));
+            let reads = futures::future::join_all(owners.iter().map(read)).await;
+            assert!(reads.iter().all(Result::is_err));
+            assert!(site.statuses().iter().all(|it| it.serving && !it.is_well()), "{fault:?}");
+
+            site.each(|node| node.disk().mend());
+            stage.1.iter().for_each(Hang::end);
+            within(seconds(5), "all are well", || site.statuses().iter().all(|it| it.is_well()))
+                .await;
+        });
+    }
+}
