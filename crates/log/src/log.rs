@@ -220,6 +220,12 @@ impl<M: Machine> Log<M> {
         self.0.replica.reconsider.notify_one();
     }
 
+    /// Writes the log's index anew, and its last segment if that has no entries. Segments with
+    /// entries go after the machine's next checkpoint.
+    pub fn renew_files(&self) {
+        self.0.replica.wal.rewrite();
+    }
+
     /// Passes leadership on if a follower can take it, and declines it for the next half minute.
     pub async fn step_down(&self) {
         election_timer::step_down(&self.0.replica).await;

@@ -53,6 +53,8 @@ pub struct Checkpoints {
     pub state_bytes: AtomicUsize,
     /// The stored state is damaged or in an older format, so the next checkpoint writes all of it.
     pub rewrite: AtomicBool,
+    /// The daily check wants what the log holds to be in the store.
+    pub is_asked_for: AtomicBool,
     /// A refill was installed, and no checkpoint has been saved since.
     pub refilled: AtomicBool,
     strays_of_last_run: Mutex<Vec<Space>>,

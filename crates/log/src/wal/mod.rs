@@ -336,6 +336,11 @@ impl Wal {
         self.change(|state| state.queue.push_back(Change::Time(time)));
     }
 
+    /// Repeats the last trim, which makes new files of all that hold no entry.
+    pub fn rewrite(&self) {
+        self.change(|state| state.queue.extend(state.damage.is_none().then_some(Change::Trim)));
+    }
+
     /// Ends the segment here, so that a later trim to about this point has little to copy.
     pub fn roll(&self) {
         self.change(|state| {

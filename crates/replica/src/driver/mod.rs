@@ -129,6 +129,7 @@ impl guildhall_log::Machine for Machine {
         self.bytes_since >= due_bytes - due_bytes / 8 * self.state.config.replica
             || self.has_many_ranges
             || has_waiting_copy
+            || self.state.checkpoints.is_asked_for.load(Ordering::Relaxed)
             // Nothing more will come, and the log takes the room that it lacks until this is stored.
             || self.bytes_since > 0 && self.state.usage.sits_out()
             || (erasing || rewriting) && self.saved_at.elapsed() >= SWEEP_PERIOD
@@ -140,6 +141,7 @@ impl guildhall_log::Machine for Machine {
 
     fn checkpoint(&mut self, mark: Vec<u8>) -> BoxFuture<'static, io::Result<()>> {
         self.forget_retries();
+        self.state.checkpoints.is_asked_for.store(false, Ordering::Relaxed);
         let (mut view, last) = (self.view.clone(), self.saved.clone());
         let (done, result) = oneshot::channel();
         self.saving = Some(result);

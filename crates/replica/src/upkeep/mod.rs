@@ -38,7 +38,7 @@ pub fn start(replica: &Arc<Replica>, shard: &Shard) {
 async fn rewrite_files(shard: Shard) {
     shard.log.until_may_change_files().await;
     let state = || shard.state.clone();
-    tokio::join!(biased; erase(state()), tidy(state()), repair::patrol(state()), repair::repair(state()));
+    tokio::join!(biased; erase(state()), tidy(state()), repair::patrol(shard.clone()), repair::repair(state()));
 }
 
 /// Rewrites the files that hold purged text or dead keys. It has a stated time to meet, so it runs

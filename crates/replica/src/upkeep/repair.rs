@@ -12,15 +12,20 @@ use guildhall_store::{Key, StoreError};
 use tokio::time::sleep;
 
 use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
+use crate::shard::Shard;
 use crate::shard_state::ShardState;
 
 /// Every stored byte is read this long after a start or a check that failed, and then once a day.
 const FIRST_PATROL: Duration = Duration::from_secs(600);
 const PATROL_PAUSE: Duration = Duration::from_secs(24 * 3600);
 
-pub async fn patrol(state: Arc<ShardState>) {
+/// The log is not read but emptied into the store, and its files are made anew. That needs no
+/// fellow, where a log that is found damaged must wait for both.
+pub async fn patrol(Shard { state, log }: Shard) {
     sleep(FIRST_PATROL).await;
     loop {
+        state.checkpoints.is_asked_for.store(true, Ordering::Relaxed);
+        log.renew_files();
         let shared = state.clone();
         let check = move || shared.archive.rewrite(|store| store.check());
         match state.host.threads.background(check).await {

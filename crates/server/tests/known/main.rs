@@ -20,6 +20,7 @@ mod leaving;
 mod leftovers;
 mod missed_handoffs;
 mod renewals;
+mod rotten_backups;
 mod snapshots;
 mod stage;
 mod stranded_groups;

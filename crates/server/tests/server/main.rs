@@ -60,6 +60,7 @@ mod released_groups;
 mod retiring;
 mod rival_branches;
 mod rival_homes;
+mod rot;
 mod sealed_history;
 mod sent_again;
 mod set_ups;

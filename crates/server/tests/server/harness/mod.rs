@@ -4,6 +4,7 @@ mod hang;
 mod meter;
 mod peers;
 mod reading;
+mod rot;
 mod scene;
 mod signing;
 mod site;

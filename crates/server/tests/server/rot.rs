@@ -1,0 +1,51 @@
+//! Bytes that change on a disk while nothing reads them.
+
+use guildhall_protocol::Policy;
+
+use crate::harness::*;
+
+#[test]
+fn rot_in_logs_does_not_outlast_the_daily_check() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let site = &scene.first;
+        scene.say("a message").await;
+        scene.chatter(100).await;
+        site.settle().await;
+        let expected = ids(&history(&scene.owner, scene.stream).await);
+        site.replicas().for_each(|replica| site.rot(replica, b"a message"));
+        sleep(seconds(640)).await;
+        site.crash_all();
+        site.start_all().await;
+        assert_eq!(ids(&history(&scene.owner, scene.stream).await), expected);
+    });
+}
+
+#[test]
+fn rot_in_the_files_of_an_idle_log_does_not_outlast_the_daily_check() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let site = &scene.first;
+        scene.owner.retract(scene.stream, scene.say("empties the log").await).await.unwrap();
+        sleep(seconds(60)).await;
+        for (replica, image) in site.back_up().iter().enumerate() {
+            let logs = image.contents().filter(|(path, _)| path.starts_with("/data/log-0-of-1"));
+            assert!(logs.map(|(path, _)| site.node(replica).disk().flip_bit(path, 8)).count() > 1);
+        }
+        sleep(seconds(640)).await;
+        site.crash_all();
+        site.start_all().await;
+        scene.say("all is well").await;
+    });
+}
+
+#[test]
+fn a_backup_with_a_rotten_block_brings_a_server_back_as_all_three_replicas() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let backup = scene.backup_with_a_rotten_block().await;
+        scene.first.restore(&vec![backup; 3]).await;
+        assert!(scene.first.is_in_phase("held"));
+        scene.resident(&scene.first).await;
+    });
+}
