@@ -205,7 +205,11 @@ impl Home {
             | Operation::Seal { .. } => {
                 let page = pass(Class::History(user), request).await?;
                 // Not `Busy`, which would keep the user from going direct.
-                Ok(one(self.replica.admission.hold_page(user, page).or(Err(Problem::Unavailable))?))
+                Ok(one(self
+                    .replica
+                    .admission
+                    .hold_page(user, page)
+                    .or(Err(Problem::Unavailable))?))
             }
         }
     }

@@ -60,7 +60,12 @@ impl FreeSpace {
             _ => blocks.saturating_mul(stats.f_frsize).min(Self::UNLIMITED_BYTES),
         };
         let files = (stats.f_files > 0).then_some((stats.f_favail, stats.f_files));
-        Self { volume, free_bytes: bytes(stats.f_bavail), total_bytes: bytes(stats.f_blocks), files }
+        Self {
+            volume,
+            free_bytes: bytes(stats.f_bavail),
+            total_bytes: bytes(stats.f_blocks),
+            files,
+        }
     }
 }
 

@@ -44,8 +44,7 @@ impl StatusCommand {
         let (answers, all_serve) = loop {
             let answers: Vec<_> =
                 ports.iter().map(|&(replica, port)| ask(&config, replica, port)).collect();
-            let all_serve =
-                answers.iter().all(|answer| answer.as_ref().is_ok_and(Status::is_well));
+            let all_serve = answers.iter().all(|answer| answer.as_ref().is_ok_and(Status::is_well));
             if all_serve || Instant::now() >= deadline {
                 break (answers, all_serve);
             }
@@ -65,7 +64,8 @@ impl StatusCommand {
             }
         }
         if is_sick {
-            let failure = Failure::new(Kind::Unreachable, "not every replica can serve its history");
+            let failure =
+                Failure::new(Kind::Unreachable, "not every replica can serve its history");
             return Err(failure.next("check the disks under the data and sealed directories"));
         }
         all_serve.then_some(()).ok_or_else(|| {

@@ -338,7 +338,10 @@ impl Wal {
 
     /// Repeats the last trim, which makes new files of all that hold no entry.
     pub fn rewrite(&self) {
-        self.change(|state| state.queue.extend(state.damage.is_none().then_some(Change::Trim)));
+        self.change(|state| {
+            let has_files = state.damage.is_none() && state.lineage.history.is_some();
+            state.queue.extend(has_files.then_some(Change::Trim));
+        });
     }
 
     /// Ends the segment here, so that a later trim to about this point has little to copy.

@@ -71,8 +71,7 @@ impl Volumes {
     pub fn tightest(&self) -> io::Result<(Volume, Option<Volume>)> {
         let data = self.room_in(&self.directories[0])?;
         let Some(sealed) = self.directories.get(1) else { return Ok((data, None)) };
-        let (sealed, room) =
-            (self.room_in(sealed)?, |it: Volume| it.free_bytes - it.reserve_bytes);
+        let (sealed, room) = (self.room_in(sealed)?, |it: Volume| it.free_bytes - it.reserve_bytes);
         Ok(if room(data) < room(sealed) { (data, Some(sealed)) } else { (sealed, None) })
     }
 
