@@ -11,4 +11,4 @@ Reading the log was not taken: a log that is found damaged stops until both fell
 
 **Cost.** One checkpoint of each log ten minutes after a start, and one a day. A replica that is down across one is refilled, where it might have replayed. Rot in a log is mended unreported.
 
-**Tests.** The first two in `server/rot.rs`, both seen to fail. The script passes, with and without its control.
+**Tests.** The first two in `server/rot.rs`, both seen to fail, and `renewing_the_files_of_a_log_with_no_entries_mends_any_damage` in `log/disks.rs`. The script passes, with and without its control.

@@ -200,3 +200,23 @@ fn full_disks_acknowledge_nothing_and_recover_by_themselves() {
         });
     }
 }
+
+#[test]
+fn renewing_the_files_of_a_log_with_no_entries_mends_any_damage() {
+    run(async {
+        let cluster = Cluster::running(1).await;
+        cluster.set_checkpoint_every(1);
+        cluster.write(0, 1).await;
+        sleep(seconds(10)).await;
+        let (node, status) = (cluster.node(0), cluster.status(0));
+        assert_eq!(status.trimmed_index, status.last_index);
+        for path in log_files(&node.disk().image()) {
+            node.disk().flip_bit(&path, 8);
+        }
+        cluster.log(0).renew_files();
+        sleep(seconds(1)).await;
+        cluster.start(0).await;
+        assert_eq!(cluster.status(0).damage_found, None);
+        cluster.check().await;
+    });
+}
