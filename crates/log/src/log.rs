@@ -204,6 +204,18 @@ impl<M: Machine> Log<M> {
         self.0.replica.state.lock().delays.lag()
     }
 
+    /// The longest that a write to the log's files has taken in the last `span`, of up to 10 s.
+    pub fn longest_write(&self, span: Duration) -> Duration {
+        self.0.replica.wal.longest_write(span)
+    }
+
+    /// Gives [`Self::longest_write`] something to measure, if this replica takes part in the log.
+    pub fn try_disk(&self) {
+        if self.0.replica.raft().is_some() {
+            self.0.replica.wal.try_disk();
+        }
+    }
+
     /// For the operator only, since indexes reveal how active a server is.
     pub fn status(&self) -> Status {
         status::status(&self.0.replica)

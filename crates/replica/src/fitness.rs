@@ -12,6 +12,8 @@ pub enum Unfit {
     Behind,
     /// It cannot mend stored history, or save a checkpoint.
     DiskFails,
+    /// The disk under its logs is slow, and a fellow's is not.
+    DiskIsSlow,
     /// A call to a store's disk does not return.
     DiskHangs,
 }
@@ -21,6 +23,7 @@ impl fmt::Display for Unfit {
         formatter.write_str(match self {
             Self::Behind => "one of its logs does not serve, or lags",
             Self::DiskFails => "the disk under its history fails",
+            Self::DiskIsSlow => "the disk under its logs is far slower than a fellow's",
             Self::DiskHangs => "the disk under its history does not answer",
         })
     }
@@ -35,5 +38,7 @@ pub(crate) struct Finding {
     pub doubted_periods: u32,
     /// The most that a call has outlasted since that doubt began.
     pub longest_periods: u32,
+    /// For so many periods on end, its logs have had a write that was far slower than a fellow's.
+    pub outpaced_periods: u32,
     pub has_fit_fellow: bool,
 }

@@ -10,7 +10,7 @@
 //! | `directory`, `unfiled` | The chains that this server knows |
 //! | `admission`, `signatures` | Limits on work in progress, and signatures checked in batches |
 //! | `disk`, `space` | Measuring the disk, and keeping its reserve |
-//! | `fitness`, `yielding` | Yielding to a fellow while this replica is unfit |
+//! | `fitness`, `slow_logs`, `yielding` | Yielding to a fellow while this replica is unfit |
 //! | `memory` | How much of it groups, copies, chains and accounts may take |
 //! | `answer`, [`peer`], `fragment`, `versions` | How a call ends, and what servers say to each other |
 //! | [`upkeep`] | Retention, erasure, repair and comparison |
@@ -41,6 +41,7 @@ pub mod seed;
 mod shard;
 mod shard_state;
 mod signatures;
+mod slow_logs;
 mod space;
 mod unfiled;
 pub mod upkeep;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -118,6 +119,10 @@ pub enum ReplicaRequest {
     HasInquired { log: u8 },
     /// Do all this replica's logs and disks work? The asker's oldest call to a disk is so old.
     Fit { waited_periods: u32 },
+    /// Does this replica keep up with its logs, and has none of their recent writes taken longer?
+    WritesWithin(Duration),
+    /// Does this log serve at this replica?
+    Serves { log: u8 },
     /// Does the target of this attempt answer this replica?
     Reaches { tenure: TenureId, attempt: u64 },
     /// Take the attempt's steps in the leader's place.

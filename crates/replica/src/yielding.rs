@@ -5,7 +5,7 @@
 //! |---|---|
 //! | A log does not serve, or lags | Its trunks |
 //! | Stored history cannot be mended, or a checkpoint cannot be saved | The lead of its logs too |
-//! | A call to a store's disk does not return | Every request too |
+//! | A call to a store's disk does not return, or its logs' disk is far slower than a fellow's | Every request too |
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use guildhall_flow::UPKEEP_PERIOD;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::fitness::{Finding, Unfit};
 use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
@@ -23,6 +23,8 @@ use crate::{Replica, Shard};
 
 /// A disk hangs if a call outlasts this many periods.
 const HUNG_PERIODS: u32 = 2;
+/// A disk is slow if it is outpaced in this many. One write must then take as long as a hang.
+const OUTPACED_PERIODS: u32 = HUNG_PERIODS + 2;
 /// A disk is found slow only while it is used. If each replica called itself fit again at once,
 /// a read that takes long at all three would be passed round for ever. So for this long it
 /// stands in only for a fellow whose call has taken over twice as long as its own did.
@@ -31,6 +33,12 @@ const DOUBTED_PERIODS: u32 = 60;
 impl Finding {
     fn hangs(self) -> bool {
         self.waited_periods >= HUNG_PERIODS
+    }
+
+    /// The fault that keeps requests waiting, if there is one.
+    fn delay(self) -> Option<Unfit> {
+        let is_slow = self.outpaced_periods >= OUTPACED_PERIODS;
+        self.hangs().then_some(Unfit::DiskHangs).or(is_slow.then_some(Unfit::DiskIsSlow))
     }
 
     fn note_wait(&mut self, periods: u32) {
@@ -56,8 +64,8 @@ fn fault(shard: &Shard) -> Option<Unfit> {
 impl Replica {
     /// The worst that is wrong with this replica.
     pub fn unfit(&self) -> Option<Unfit> {
-        let hangs = self.fitness.lock().hangs().then_some(Unfit::DiskHangs);
-        hangs.or_else(|| self.shards.iter().filter_map(fault).max())
+        let delay = self.fitness.lock().delay();
+        delay.or_else(|| self.shards.iter().filter_map(fault).max())
     }
 
     /// What it tells a fellow. A hang that they share is seen here before it is there.
@@ -76,11 +84,22 @@ impl Replica {
     /// Whether it yields every request. The threads that would answer may be stuck at its disk.
     pub fn is_withdrawn(&self) -> bool {
         let found = *self.fitness.lock();
-        found.hangs() && found.has_fit_fellow
+        found.delay().is_some() && found.has_fit_fellow
     }
 
     async fn has_fit_fellow(&self) -> bool {
         let request = ReplicaRequest::Fit { waited_periods: self.fitness.lock().waited_periods };
+        self.does_a_fellow_affirm(request).await
+    }
+
+    /// Whether the log of `shard` serves at a fellow, and not here.
+    pub async fn is_served_by_fellows_alone(&self, shard: &Shard) -> bool {
+        let status = shard.status();
+        let request = ReplicaRequest::Serves { log: status.number };
+        !status.available && self.does_a_fellow_affirm(request).await
+    }
+
+    pub(crate) async fn does_a_fellow_affirm(&self, request: ReplicaRequest) -> bool {
         let ask = |peer| ask_replica(&self.host, &self.config, peer, &request);
         let answers = FuturesUnordered::from_iter(self.config.peers().map(ask));
         let any = answers.any(async |answer| matches!(answer, Some(PeerFrame::Yes)));
@@ -90,7 +109,7 @@ impl Replica {
     pub(crate) async fn watch_fitness(self: Arc<Self>) {
         let calls = || self.shards.iter().map(|shard| &shard.state.disk_calls);
         let (mut counts, mut was_unfit, mut has_resigned) = (VecDeque::new(), false, false);
-        let mut yielded = None;
+        let (mut yielded, mut looked_at) = (None, Instant::now());
         loop {
             counts.push_back(Vec::from_iter(calls().map(|it| it.count())));
             sleep(UPKEEP_PERIOD).await;
@@ -98,10 +117,16 @@ impl Replica {
             counts.retain(|due| calls().zip(due).any(|(it, due)| it.lacks_any_of(*due)));
             counts.drain(..counts.len().saturating_sub(2 * DOUBTED_PERIODS as usize));
             self.fitness.lock().note_wait(counts.len() as u32);
-            let hangs = self.fitness.lock().hangs();
+            let span = std::mem::replace(&mut looked_at, Instant::now()).elapsed();
+            let is_outpaced = self.is_outpaced(span).await;
+            let delay = {
+                let found = &mut *self.fitness.lock();
+                found.outpaced_periods = if is_outpaced { found.outpaced_periods + 1 } else { 0 };
+                found.delay()
+            };
             // An election is over by the next look.
             let is_unfit = self.unfit().is_some();
-            let lasts = hangs || is_unfit && was_unfit;
+            let lasts = delay.is_some() || is_unfit && was_unfit;
             was_unfit = is_unfit;
             let has_fit_fellow = lasts && self.has_fit_fellow().await;
             self.fitness.lock().has_fit_fellow = has_fit_fellow;
@@ -118,6 +143,10 @@ impl Replica {
             }
             for shard in &self.shards {
                 shard.state.give_up_reads(yields == Some(Unfit::DiskHangs));
+                // Its tails would get each commit as late as its disk does.
+                if yields == Some(Unfit::DiskIsSlow) {
+                    shard.state.hubs.end_all();
+                }
             }
             // Stepping down again renews the refusal to be handed a log back.
             let leads = self.shards.iter().any(|shard| *shard.log.leads().borrow());

@@ -13,12 +13,14 @@ mod segment;
 mod slots;
 mod tally;
 mod unopened;
+mod write_times;
 mod writer;
 
 use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use guildhall_flow::RETRY_MAX;
@@ -34,6 +36,7 @@ pub use self::seed::seed;
 use self::segment::Place;
 use self::slots::{Slot, Slots};
 pub use self::unopened::{inspect, set_aside};
+use self::write_times::WriteTimes;
 use crate::entry::{Ballot, Entry, Position, count_through};
 use crate::history::{History, Lineage, Offer};
 use crate::time::SavedTime;
@@ -73,6 +76,7 @@ struct State {
     queue: VecDeque<Change>,
     next_ticket: u64,
     writing_since: Option<Instant>,
+    write_times: WriteTimes,
     write_error: Option<String>,
     suspension: Option<String>,
     damage: Option<String>,
@@ -131,6 +135,7 @@ impl Wal {
             ballot: files.ballot,
             next_ticket: 1,
             writing_since: None,
+            write_times: WriteTimes::default(),
             write_error: None,
             suspension: None,
             damage,
@@ -188,6 +193,22 @@ impl Wal {
         let stalled = state.writing_since.filter(|since| since.elapsed() > DISK_STALL);
         let stall = stalled.map(|since| format!("a write has taken {:.0?}", since.elapsed()));
         [&state.write_error, &state.damage].into_iter().find_map(Clone::clone).or(stall)
+    }
+
+    /// The longest that a write has taken which ended within `span`, or is under way.
+    pub fn longest_write(&self, span: Duration) -> Duration {
+        let state = self.state.lock();
+        let so_far = state.writing_since.map(|since| since.elapsed());
+        state.write_times.longest(span).max(so_far.unwrap_or_default())
+    }
+
+    /// Writes the ballot again, which changes nothing, unless the writer has work already.
+    pub fn try_disk(&self) {
+        self.change(|state| {
+            if state.writing_since.is_none() && state.queue.is_empty() {
+                state.record(Record::Ballot(state.ballot));
+            }
+        });
     }
 
     /// Reports `reason` as trouble, although writes work.

@@ -136,13 +136,15 @@ impl Writer {
         job: impl Fn(&mut Files) -> io::Result<T> + Send + Sync + 'static,
     ) -> T {
         let (job, mut failures) = (Arc::new(job), 0);
-        self.wal.state.lock().writing_since = Some(Instant::now());
+        let began = Instant::now();
+        self.wal.state.lock().writing_since = Some(began);
         loop {
             let (job, files) = (job.clone(), self.files.clone());
             match self.wal.threads.blocking(move || job(&mut files.lock())).await {
                 Ok(value) => {
                     let mut state = self.wal.state.lock();
                     (state.writing_since, state.write_error) = (None, None);
+                    state.write_times.note(began.elapsed());
                     return value;
                 }
                 Err(error) => {

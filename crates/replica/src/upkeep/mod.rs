@@ -84,6 +84,13 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
         ReplicaRequest::Fit { waited_periods } => {
             return Ok(if replica.is_fit(waited_periods) { PeerFrame::Yes } else { PeerFrame::No });
         }
+        ReplicaRequest::WritesWithin(limit) => {
+            return Ok(if replica.writes_within(limit) { PeerFrame::Yes } else { PeerFrame::No });
+        }
+        ReplicaRequest::Serves { log } => {
+            let shard = replica.shards.get(usize::from(log)).ok_or(PeerFrame::No)?;
+            return Ok(if shard.status().available { PeerFrame::Yes } else { PeerFrame::No });
+        }
         ReplicaRequest::Digests { log } => {
             let shard = replica.shards.get(usize::from(log)).ok_or(PeerFrame::No)?;
             return Ok(PeerFrame::Digests(shard.state.comparison.digests.lock().clone()));

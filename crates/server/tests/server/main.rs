@@ -68,6 +68,7 @@ mod shared_pages;
 mod sick_disks;
 mod slow_copies;
 mod slow_links;
+mod slow_logs;
 mod slow_readers;
 mod slowness;
 mod sockets;
