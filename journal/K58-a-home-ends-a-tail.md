@@ -1,16 +1,22 @@
 # K58: a home ended a tail that should stay open
 
-**Partly fixed.** Found by the tester of the record, a model, with their checker.
+**Found by** the two testers of the record, both models, with their checker's rule `stays_open`.
 
-**How it showed.** A released group took 8 s to be activated. The tail through a home was ended and had to be opened again. No commit was missed.
+**How it showed.** A tail through a home ended with `Renew`, and had to be opened again. No commit was missed. After a first fix, which covered only a target that activates late,
+the rule still failed in 16 of 35 runs with faults. I had a build log each place that ends a tail, and played two such runs. They showed the first two causes below, and reading showed the others.
 
-**Cause.** The target let a trunk's subscription wait 5 s for an arriving group, and then ended it with `Renew`.
+| Cause | Fix |
+|---|---|
+| The group's log could not confirm for 5 s, or a target activated late, while another log could confirm | The authority looks the group up again for as long as the home wants it. It closes the trunk only if a fellow serves that log and this replica does not. |
+| The authority dropped the group for want of a reader, while the home's next reader was on its way | The home states the group again, if at least half of its readers came since the last such ending. So a liar cannot make it do that for ever, or for each of many readers. |
+| Once 4,096 changes waited on a trunk, it took no more for any group, so the wait was given up | The authority drops those changes, and closes the trunk when the group is there. A home states everything again on a new trunk. |
+| All three replicas refused a backfill, or one was busy | The home asks again |
 
-**Fix.** It waits for as long as the copy is promised or ready (`tail/src/trunks.rs`).
+An earlier note said that the third needs a new message on the wire. Closing the trunk is that message, and homes of 0.3.0 understand it.
 
-**Test.** `a_tail_through_a_home_stays_open_while_a_target_takes_long_to_activate`, in `server/released_groups.rs`, was the expected failure. The tester's checker was not run again.
+**Cost.** One move of the trunk for a large home, after a long wait. While one log alone is down at all replicas, its tails are idle, and a user learns of that from a spot check.
 
-**Still open.** Once 4,096 changes wait on a trunk, it takes no more for any group. So a home with that many readers of the group still gets `Renew` after 5 s. To end that, the wire needs a way to say "state them again later".
-The expected failure is `a_large_homes_subscriptions_wait_for_a_target_that_takes_long_to_activate`, in `crates/server/tests/known/stranded_groups.rs`. With one reader fewer it passes.
+**What still ends a tail**, and is opened again at once: a backfill that the authority cannot read from its disk, more than 4,096 groups that wait on one trunk, and the second and fourth cause at a home of 0.3.0.
 
-The tester also saw `Renew` at times when the authority lost a leader. That was not looked into, and no test shows it.
+**Tests.** `server/open_tails.rs`, `late_tails::a_tail_whose_backfill_all_replicas_refuse...` and `released_groups::a_tail_through_a_home_stays_open...`.
+Each failed without its fix, but for the one of an authority that ends every subscription, which guards the bound.

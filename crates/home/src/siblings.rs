@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
 use guildhall_protocol::{GroupId, Problem, PublicKey};
 use guildhall_replica::{Answer, one};
-use guildhall_tail::{Groups, Hub};
+use guildhall_tail::{Found, Groups};
 use guildhall_trunk::{Change, Down, End, Ending, Event, Up, ViaReplica};
 
 use crate::Home;
@@ -17,13 +17,13 @@ use crate::Home;
 struct Relayed(Arc<Home>, PublicKey);
 
 impl Groups for Relayed {
-    fn hub(&self, group: GroupId, tenure: u32) -> BoxFuture<'static, Result<Arc<Hub>, Ending>> {
+    fn hub(&self, group: GroupId, tenure: u32) -> BoxFuture<'static, Found> {
         // A sibling that is still on a rival branch means another tenure by that number.
         let server =
             self.0.replica.known(group).and_then(|it| Some(it.chain.tenure(tenure)?.server));
         let is_known = server == Some(self.1);
         let hub = is_known.then(|| self.0.upstreams.hub(group));
-        Box::pin(ready(hub.ok_or(Ending::Group(End::Renew))))
+        Box::pin(ready(hub.map(Some).ok_or(Ending::Group(End::Renew))))
     }
 }
 

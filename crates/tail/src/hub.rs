@@ -36,6 +36,8 @@ struct State {
     readers: BTreeMap<(PublicKey, u64), Arc<Listener>>,
     /// How many offers each reader has been made while reading, if any.
     offers_made: BTreeMap<PublicKey, u64>,
+    /// How many readers have come since the source last dropped the group.
+    newcomers: usize,
 }
 
 impl State {
@@ -194,6 +196,13 @@ impl Hub {
         state.listeners.values().filter(|it| it.waker.is_trunk).for_each(|it| it.wake_now());
     }
 
+    /// The source has dropped the group. Returns whether it may not have heard of the readers by
+    /// then. Half of them must be new, so a source that always drops it causes little work.
+    pub fn take_newcomers(&self) -> bool {
+        let state = &mut *self.state.lock();
+        2 * std::mem::take(&mut state.newcomers) >= state.readers.len().max(1)
+    }
+
     /// Tells the tails whether the authority is out of reach.
     pub fn set_outage(&self, outage: Option<Status>) {
         if std::mem::replace(&mut *self.outage.lock(), outage) != outage {
@@ -233,6 +242,7 @@ impl Hub {
         let mut state = self.state.lock();
         if state.listeners.contains_key(&listener.number) {
             state.readers.insert((user, listener.number), listener.clone());
+            state.newcomers += 1;
             listener.inbox.lock().access.entry(user).or_default();
             self.tell_relay(Change::AddReader(user));
         }

@@ -29,7 +29,7 @@ pub use listener::Access;
 pub use rate_limit::RateLimit;
 pub use source::{Backfill, Publisher, Relay};
 pub use tail::Tail;
-pub use trunks::{Groups, Trunks};
+pub use trunks::{Found, Groups, Trunks};
 
 /// A reader further behind than this resumes, and pages the gap in the history lane.
 pub const BACKFILL_SLOTS_MAX: u64 = 1 << 16;

@@ -3,11 +3,11 @@
 //! Changes, snapshots, notices and the results of its own requests come in by `handle_*`. What it
 //! needs, and its flushes, go out by `poll_*`. Its waker is woken when a hub has more for it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use guildhall_protocol::{Card, GroupId, Head, Positions, PublicKey, Signed, StreamId, encode};
-use guildhall_trunk::{CHANGES_MAX, Change, Ending, FLUSH_BYTES, Section};
+use guildhall_trunk::{CHANGES_MAX, Change, End, Ending, FLUSH_BYTES, Section};
 
 use crate::listener::Waker;
 use crate::trunk_group::{Gathered, TrunkGroup};
@@ -66,6 +66,8 @@ pub(crate) struct TrunkEnd {
     waiting: BTreeMap<Tenure, Vec<Input>>,
     /// Those of them that [`Self::poll_lookup`] has yet to give out.
     lookups: VecDeque<Tenure>,
+    /// Those of them whose inputs were dropped, to make room. The home has to state them again.
+    lapsed: BTreeSet<Tenure>,
     ended: Vec<(Tenure, Ending)>,
     notices: BTreeMap<Tenure, Signed<Card>>,
     /// Of the last changes taken.
@@ -79,7 +81,7 @@ pub(crate) struct TrunkEnd {
 
 impl TrunkEnd {
     pub fn new(home: Option<PublicKey>, waker: Arc<Waker>) -> Self {
-        let (groups, waiting, lookups, ended, notices, serial, unflushed, draft) =
+        let (groups, waiting, lookups, lapsed, ended, notices, serial, unflushed, draft) =
             Default::default();
         let turn = (GroupId::ZERO, 0);
         Self {
@@ -88,6 +90,7 @@ impl TrunkEnd {
             groups,
             waiting,
             lookups,
+            lapsed,
             ended,
             notices,
             serial,
@@ -112,6 +115,7 @@ impl TrunkEnd {
             match change {
                 Change::Close => {
                     self.groups.remove(&tenure);
+                    self.lapsed.remove(&tenure);
                     self.waiting.entry(tenure).and_modify(Vec::clear);
                 }
                 // It means nothing here, and unlike the others it is large, so it must not wait.
@@ -135,6 +139,9 @@ impl TrunkEnd {
     }
 
     fn apply(&mut self, tenure: Tenure, input: Input, weight: usize) -> bool {
+        if self.lapsed.contains(&tenure) {
+            return false;
+        }
         self.unflushed += weight;
         if let Some(group) = self.groups.get_mut(&tenure) {
             return input.apply(group);
@@ -152,14 +159,31 @@ impl TrunkEnd {
         self.lookups.pop_front()
     }
 
-    /// Whether the home still wants `tenure`, and so little waits that other groups are not held up.
-    pub fn can_wait_for(&self, tenure: Tenure) -> bool {
-        self.unflushed < CHANGES_MAX && self.waiting.get(&tenure).is_some_and(|it| !it.is_empty())
+    /// The hub of `tenure` cannot be had yet. Returns whether it is to be looked up again.
+    pub fn handle_delay(&mut self, tenure: Tenure) -> bool {
+        let Some(inputs) = self.waiting.get_mut(&tenure) else { return false };
+        if inputs.is_empty() && !self.lapsed.contains(&tenure) {
+            self.waiting.remove(&tenure);
+            return false;
+        }
+        // What waits for one group must not keep the changes of others out.
+        if self.unflushed >= CHANGES_MAX && !inputs.is_empty() {
+            *inputs = Vec::new();
+            if self.lapsed.len() >= CHANGES_MAX {
+                self.handle_hub(tenure, Err(Ending::Group(End::Renew)));
+                return false;
+            }
+            self.lapsed.insert(tenure);
+        }
+        true
     }
 
     pub fn handle_hub(&mut self, tenure: Tenure, hub: Result<Arc<Hub>, Ending>) {
         let inputs = self.waiting.remove(&tenure).unwrap_or_default();
+        let has_lapsed = self.lapsed.remove(&tenure);
         match hub {
+            // A home states everything again on its next trunk, and its tails notice nothing.
+            Ok(_) if has_lapsed => self.ended.push((tenure, Ending::Replica)),
             Ok(hub) => {
                 let mut group = TrunkGroup::new(hub, self.waker.clone(), self.home);
                 inputs.into_iter().for_each(|input| _ = input.apply(&mut group));

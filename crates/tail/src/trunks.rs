@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use guildhall_protocol::{Card, GroupId, Head, PublicKey, Signed};
-use guildhall_trunk::{CHANGES_MAX, Dictionary, Down, End, Ending, Held};
+use guildhall_trunk::{CHANGES_MAX, Dictionary, Down, Ending, Held};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -21,20 +21,16 @@ use crate::{Fanout, Hub, Wakes};
 /// that is being replaced. A further one closes the oldest.
 const TRUNKS_PER_PEER_MAX: usize = 4;
 
-type Found = Result<Arc<Hub>, Ending>;
+/// A tenure's hub, or `None` if it is to be looked up again: its log is down, or it is about to begin.
+pub type Found = Result<Option<Arc<Hub>>, Ending>;
 
-/// Between two lookups of a tenure that is arriving.
+/// Between two lookups of one tenure.
 const LOOKUP_PAUSE: std::time::Duration = std::time::Duration::from_millis(10);
 
 /// The groups that a trunk can follow.
 pub trait Groups: Send + Sync + 'static {
     /// The hub of a tenure, which holds at least all that was committed before the call.
-    fn hub(&self, group: GroupId, tenure: u32) -> BoxFuture<'static, Result<Arc<Hub>, Ending>>;
-
-    /// Whether the tenure is sure to begin here, unless its handoff is aborted.
-    fn is_arriving(&self, _group: GroupId, _tenure: u32) -> bool {
-        false
-    }
+    fn hub(&self, group: GroupId, tenure: u32) -> BoxFuture<'static, Found>;
 }
 
 /// See the module. A clone is the same trunks.
@@ -215,15 +211,13 @@ impl Driver {
                 self.is_due = true;
                 return Some(());
             }
-            Some((tenure, hub)) = self.lookups.next() => {
-                let is_late = matches!(hub, Err(Ending::Group(End::Renew)))
-                    && self.groups.is_arriving(tenure.0, tenure.1);
-                if is_late && self.trunk.with(|end| end.can_wait_for(tenure))? {
+            Some((tenure, found)) = self.lookups.next() => {
+                if let Some(hub) = found.transpose() {
+                    self.trunk.with(|end| end.handle_hub(tenure, hub))?;
+                } else if self.trunk.with(|end| end.handle_delay(tenure))? {
                     let hub = self.groups.hub(tenure.0, tenure.1);
                     let again = tokio::time::sleep(LOOKUP_PAUSE).then(|()| hub);
                     self.lookups.push(again.map(move |hub| (tenure, hub)).boxed());
-                } else {
-                    self.trunk.with(|end| end.handle_hub(tenure, hub))?;
                 }
             }
             () = self.trunk.input.notified() => {

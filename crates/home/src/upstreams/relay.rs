@@ -2,15 +2,18 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::channel::oneshot;
+use guildhall_flow::{RETRY_MAX, backoff};
 use guildhall_host::Task;
 use guildhall_link::decode_frame;
 use guildhall_machine::TenureId;
-use guildhall_protocol::{ChainPart, Frame, GroupId, PublicKey, StreamId, Tip};
+use guildhall_protocol::{ChainPart, Frame, GroupId, Problem, PublicKey, StreamId, Tip};
 use guildhall_tail::{Access, Backfill, Batch, Hub, Relay, Wakes};
 use guildhall_trunk::{
     Change, Class, Down, End, Ending, FRAME_BYTES_MAX, PackedBatch, Section, Up,
 };
+use tokio::time::sleep;
 
 use super::{Route, Upstreams};
 use crate::upstream::Upstream;
@@ -30,7 +33,7 @@ impl Relay for GroupRelay {
                 let (tenure, upstream) = upstreams.of_group(group)?;
                 let tenure = Some(tenure.number).filter(|tenure| *tenure >= least)?;
                 let up = Up::Backfill { group, tenure, stream, user, from };
-                let answer = upstream.call(Class::Live(user), &up).await.ok()?;
+                let answer = upstreams.insist(&upstream, user, &up).await;
                 let Ok(Frame::Chain(part)) = decode_frame(&answer) else { break (tenure, answer) };
                 upstreams.replica.learn(group, &part);
                 least = tenure + 1;
@@ -70,6 +73,20 @@ impl Drop for GroupRelay {
 }
 
 impl Upstreams {
+    /// The first answer to `up` that is more than "not now". The tail that waits for it stays open.
+    async fn insist(&self, upstream: &Upstream, user: PublicKey, up: &Up) -> Bytes {
+        let mut failures = 0;
+        loop {
+            if let Ok(answer) = upstream.call(Class::Live(user), up).await
+                && !matches!(Frame::problem(&answer), Some(Problem::Busy { .. }))
+            {
+                return answer;
+            }
+            failures += 1;
+            sleep(backoff(failures, RETRY_MAX, self.replica.host.random.below(u64::MAX))).await;
+        }
+    }
+
     /// Takes a flush of the trunk to `upstream`. Each must be given, in order.
     pub(crate) fn take_flush(
         self: &Arc<Self>,
@@ -118,6 +135,10 @@ impl Upstreams {
         if let Some(End::Moved(part)) = &end {
             self.replica.learn(group, part);
             self.follow_chain(group);
+        }
+        if is_linked && end == Some(End::Renew) && hub.take_newcomers() {
+            self.subscribe(group, route);
+            return Some(());
         }
         let has_moved = self.route(group).is_some_and(|route| route.tenure > tenure);
         (is_linked && (end.is_none() || has_moved)).then_some(())

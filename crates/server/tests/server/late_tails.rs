@@ -3,7 +3,7 @@
 use futures::{StreamExt, stream};
 use guildhall_client::View;
 use guildhall_host::{Reply, Response};
-use guildhall_protocol::{Frame, Policy, Status, TailMode};
+use guildhall_protocol::{Frame, Policy, Problem, Status, TailMode};
 use guildhall_trunk::{Down, Up};
 
 use crate::harness::*;
@@ -48,6 +48,27 @@ fn a_tail_that_is_behind_is_told_of_an_outage_and_catches_up_after_it() {
         let (bytes, has_ended) = drain(&mut tail, seconds(10)).await;
         assert_eq!((contains(&bytes, b"MEANWHILE"), has_ended), (true, false));
     });
+}
+
+#[test]
+fn a_tail_whose_backfill_all_replicas_refuse_for_a_while_catches_up_afterwards() {
+    for problem in [Problem::Unavailable, Problem::Busy { retry_after_ms: 100 }] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let home = scene.home("home").await;
+            let [mut tail, _other] = a_tail_that_is_behind(&scene, &home).await;
+            let (until, refusal) =
+                (Instant::now() + seconds(5), Frame::Problem(problem).to_bytes());
+            scene.first.alter(move |called, response| match called.up() {
+                Some(Up::Backfill { .. }) if called.at < until => {
+                    stream::iter([refusal.clone()]).boxed()
+                }
+                _ => response,
+            });
+            let (bytes, has_ended) = drain(&mut tail, seconds(10)).await;
+            assert_eq!((contains(&bytes, b"MEANWHILE"), has_ended), (true, false));
+        });
+    }
 }
 
 #[test]

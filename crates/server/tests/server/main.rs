@@ -44,6 +44,7 @@ mod many_homes;
 mod memory;
 mod missed_handoffs;
 mod moves;
+mod open_tails;
 mod ordering;
 mod outages;
 mod overload;
