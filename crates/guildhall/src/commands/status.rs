@@ -189,7 +189,8 @@ fn describe_differences(logs: &[guildhall_log::Status]) -> Vec<String> {
             Difference::Histories(_) => {
                 "  Histories never mix, and the one that two replicas hold may be the wrong one. Check that \
                  every volume is mounted. Stop each replica that holds an unwanted history, move its data and \
-                 sealed directories aside, and start it on the right ones, or empty."
+                 sealed directories aside, and start it on the right ones, or empty. Keep what you move: a group \
+                 that was founded or handed here meanwhile is nowhere else. See \"Replicas that differ\" in the manual."
             }
         });
     }

@@ -12,6 +12,7 @@ mod crowds;
 mod dishonest_homes;
 mod dishonest_sources;
 mod double_faults;
+mod empty_starts;
 mod former_authorities;
 mod greedy_users;
 mod hidden_load;

@@ -284,3 +284,26 @@ fn an_older_copy_does_not_sweep_a_sealed_directory_that_an_earlier_release_wrote
         assert_eq!(ids(&history(&scene.owner, scene.stream).await), expected);
     });
 }
+
+#[test]
+fn a_group_that_came_while_the_volumes_were_not_mounted_is_brought_over_by_another_server() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let site = scene.site("second").await;
+        let real = site.back_up();
+        site.restore(&vec![Image::default(); 3]).await;
+        scene.owner.hand_off(&site.hint()).await.unwrap();
+        scene.say("meanwhile").await;
+        within(seconds(30), "the old copy goes", || !scene.first.is_in_phase("")).await;
+        let unwanted = site.back_up();
+        site.restore(&real).await;
+        sleep(seconds(10)).await;
+        let real = site.back_up();
+
+        site.restore(&unwanted).await;
+        scene.owner.hand_off(&scene.first.hint()).await.unwrap();
+        site.restore(&real).await;
+        scene.owner.hand_off(&site.hint()).await.unwrap();
+        assert_eq!(texts(&history(&scene.owner, scene.stream).await), ["meanwhile"]);
+    });
+}
