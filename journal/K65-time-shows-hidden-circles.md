@@ -1,15 +1,37 @@
 # K65: Time shows how busy hidden circles are
 
-**Open. No fix has been tried.** Found by a model that read the journal and the manual.
+**Open. What the bytes of one answer showed is closed, and the rest is argued below.** Found by a model that read the journal and the manual.
 
 ## How it shows
 
 On a link of 10 Mbit/s the owner's handoff takes 0.3 s if a circle that they are not in is empty, and 4.4 s if it holds 5 MB (simulated
-time).
+time). Circles also share a log, disks, cores and the limits that are marked *shared*. [The manual](../docs/promises.md#the-timing-channel) has the figures on real sockets.
 
-## Cause
+## What one answer shows
 
-A handoff copies every stream and ends when that is done. Circles also share a log, disks, cores and the limits that are marked *shared*.
+| Answer | What it rests on |
+|---|---|
+| Snapshots, pages, tails, receipts and refusals | Nothing hidden. The tests in `crates/server/tests/server/privacy/` compare them byte for byte between two worlds. |
+| A status frame | It has no count. |
+| A handoff's outcome by the clocks | It looked at hidden circles' retention. That was K100. |
+| `Busy`, `Full`, and a handoff's `NoRoom` or `Stalled` | That something shared has run out. It names no circle. |
+
+## Why the rest cannot be closed
+
+Take two worlds that differ only in a hidden circle. It is empty in one, and in the other holds all that the server allows.
+
+- **A handoff.** The target must have every commit before the source erases its own, so in the second world the handoff takes at least that size over the link's rate. To look the same, it must take as long
+  in the first. For a terabyte at 1 Gbit/s that is over two hours, for every group however small. Handing on the visible streams first does not help: the owner sees when the old server may be switched off.
+- **Room.** In the second world the disk is full, so the next message is refused. To look the same it must be refused in the first world too, or have had room set aside that no circle may use.
+  Room set aside for each stream shows how many there are, once no more fit. Set aside for each that could exist, it is 61 million parts for 60,000 members.
+- **Load.** The same holds for cores and links. A fixed share for each possible circle would leave one stream far less than the 2,000 commits a second of the main job.
+
+So the channel can be closed only by giving up the main job. These arguments show a price, and not that the two worlds are alike.
+
+| Weighed on paper | Why it was not built |
+|---|---|
+| Rounding a handoff's time up to a power of two | It still gives the size within a factor of two, and prolongs the time in which two servers hold the group. |
+| Random delays | An average over many requests removes them. |
 
 ## Expected failures
 
