@@ -1,12 +1,35 @@
-# K42: a purged name is still shown, and a circle can lose its owner (open)
+# K42: a circle could lose its owner, and a purged name is still shown
 
-**Found by** an earlier tester, a model. No fix was built. Both need a new format of entries, which every released client's verifier or audit would take for a lie until it is upgraded.
+**The circle is fixed, and the name is open.** Found by an earlier tester, a model, with the scripts `older/36` and `older/39`.
 
-| What happens | Cause | What a fix needs |
-|---|---|---|
-| A moderator bans a user and purges the range with their join. A newcomer is still shown the name in it. | Only a message can be withheld. A join is folded into the roster's root, name and all. | A profile that is committed by its hash, with the text beside it as a message's is |
-| A circle's owner leaves it, or is put out of the group. Unless it has a moderator nobody can govern it, and nobody can ever set a role. | The fold has no succession, and the group's owner may not see the circle | An entry of the authority's that names the next owner, or a fold that picks one |
+## A circle with no owner
 
-**Options not taken.** Hiding such a name in the command line and the page: the libraries, `--json` and the disks would still have it. Refusing the owner's `Leave`: a ban from the group cannot be refused, since that would show a hidden circle.
+**How it showed.** A circle's owner left it, or was put out of the group. Unless it had a moderator nobody could govern it, and nobody could ever set a role.
 
-**Expected failures.** Three in `crates/client/tests/client/governing.rs`. **Scripts:** the tester's `older/36` and `older/39`.
+**Cause.** The fold had no succession, and the group's owner may not see the circle.
+
+**Fix.** The tenure commits a `PassOwnership` to the heir: the earliest member of the highest role. The fold takes that only in a circle with no owner, and only for that member. No old history has such an entry, so nothing replays differently.
+A circle that 0.3.0 left with no owner gets one when a member next tries something above their role.
+
+| Not taken | Why |
+|---|---|
+| A new kind of entry | Released clients could not decode the circle any more. They follow a `PassOwnership` rightly, whoever wrote it. |
+| A fold that promotes someone within the removal | Old commits would replay differently, and no commit would tell applications. |
+| Refusing the owner's `Leave` | A ban from the group cannot be refused, since that would show a hidden circle. |
+
+**Tests.** `a_circle_whose_owner_leaves_can_still_be_governed` and `a_circle_whose_owner_is_banned_from_the_group_can_still_be_governed` were its expected failures. New ones cover the order of heirs,
+a handoff, a circle of 0.3.0, what the fold refuses, and four shared vectors. `older/36` passes.
+
+**Cost.** The `audit` of 0.3.0 calls such a commit false, and a server of 0.3.0 does not take a group that has one. The roster is searched once when an owner goes, and once in each batch that has an entry above its author's role.
+A dishonest authority could already remove a circle's owner in plain view, and the heir then has the owner's rights.
+
+## A purged name
+
+A moderator bans a user and purges the range with their join. A newcomer is still shown the name in it.
+
+Only a message can be withheld. A join is folded into the roster's root, name and all, so a server that left the name out could not prove the commit to any reader or target. It needs a format in which a profile is committed by its hash, with the text beside it.
+Released clients could neither read nor write such a stream, and names that are already committed would stay. That was not built.
+
+Hiding the name in the command line and the page was not built either: the libraries, `--json` and the disks would still have it.
+
+**Expected failure.** `a_purged_name_is_not_shown_to_a_newcomer`, in `crates/client/tests/client/governing.rs`.

@@ -78,6 +78,8 @@ export class Roster {
     if (content.kind === "Kick" || content.kind === "Ban" || content.kind === "Removal")
       this.roles.delete(content.user);
     if (content.kind === "SetRole") this.roles.set(content.user, content.role);
-    if (content.kind === "PassOwnership") this.roles.set(author, "Moderator").set(content.user, "Owner");
+    // The authority does that for an owner who has gone.
+    if (content.kind === "PassOwnership" && this.roles.has(author)) this.roles.set(author, "Moderator");
+    if (content.kind === "PassOwnership") this.roles.set(content.user, "Owner");
   }
 }

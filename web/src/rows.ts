@@ -104,7 +104,7 @@ function describe(
         ` purged ${content.ranges.map(({ start, end }) => (end > start + 1n ? `#${start} to #${end - 1n}` : `#${start}`)).join(", ")}`,
       ];
     case "PassOwnership":
-      return [author, " passed ownership to ", people.label(content.user)];
+      return [people.label(content.user), " is now the owner"];
     case "Removal":
       return [people.label(content.user), " is no longer in the group"];
     case "Expire":

@@ -158,7 +158,7 @@ impl Names {
             }
         };
         self.note(commit);
-        let author = match entry.content.is_by_authority() {
+        let author = match entry.content.is_by_authority() || self.is_tenures(commit) {
             true => "the authority".into(),
             false => self.of(&entry.author),
         };

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, stream};
 use guildhall_client::{Error, Group, Listings};
 use guildhall_protocol::limits::{LISTING_ROWS_MAX, READS_MAX};
-use guildhall_protocol::verify::Rows;
+use guildhall_protocol::verify::{Commit, Rows};
 use guildhall_protocol::{Hash, MapName, Profile, PublicKey, StreamId};
 
 use crate::names::short;
@@ -28,6 +28,12 @@ pub struct Names {
 }
 
 impl Names {
+    /// Whether the key of its tenure wrote `commit`.
+    pub fn is_tenures(&self, commit: &Commit) -> bool {
+        let key = || Some(self.group.chain()?.tenure(commit.header().tenure)?.key);
+        commit.entry().is_some_and(|entry| Some(entry.author) == key())
+    }
+
     /// Knows nobody yet.
     pub fn new(group: &Group) -> Self {
         let pages = group.list(group.id().stream(), MapName::Roster, LISTING_ROWS_MAX);

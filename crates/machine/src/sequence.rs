@@ -1,12 +1,13 @@
 //! Puts entries in order. The fold judges each within its stream; this adds the rules that span
 //! streams.
 
+use std::collections::BTreeSet;
 use std::hint::black_box;
 use std::sync::Arc;
 
 use guildhall_protocol::{
     Addressed, Class, Closing, Content, Entry, FORMAT_1, FORMAT_VERSION, Facts, Hash, Header,
-    MerkleMap, PublicKey, Record, Refusal, Salt, StreamId, Tag, Time, hash,
+    MerkleMap, PublicKey, Record, Refusal, Role, Salt, StreamId, Tag, Time, hash,
 };
 
 use super::finality::{Finality, Sender};
@@ -45,8 +46,11 @@ pub(super) struct Sequencer<'a> {
     erasures: &'a mut u64,
     /// The format of members' entries: the latest, unless an earlier release logged the command.
     format: u8,
-    /// Offers end with their user's stay in the group, unless an earlier release logged the command.
-    ends_offers: bool,
+    /// Offers end with their user's stay in the group, and circles pass to an heir, unless an earlier
+    /// release logged the command.
+    is_current: bool,
+    /// The circles whose rosters have been searched for an owner.
+    searched: BTreeSet<StreamId>,
 }
 
 impl View {
@@ -57,11 +61,12 @@ impl View {
         changes: &'a mut Changes,
     ) -> Option<Sequencer<'a>> {
         let format = if self.format() == 1 { FORMAT_1 } else { FORMAT_VERSION };
-        let ends_offers = self.format() >= 3;
+        let is_current = self.format() >= 3;
         let group = Arc::make_mut(self.groups.get_mut(&id)?);
         let time = group.time(self.time);
         let erasures = &mut self.erasures;
-        Some(Sequencer { ends_offers, group, time, salt, changes, erasures, format })
+        let searched = BTreeSet::new();
+        Some(Sequencer { is_current, searched, group, time, salt, changes, erasures, format })
     }
 
     pub(super) fn write(
@@ -170,9 +175,17 @@ impl Sequencer<'_> {
             self.check_circle_entry(*stream, entry)?;
             self.upgrade(*stream, entry)?;
             let (circle, removed) = (*stream, entry.removes());
+            let role = self.role_in(circle, &entry.author);
+            // An earlier release may have left the circle with no owner.
+            if role.is_some_and(|role| role < entry.content.role_needed(true))
+                && self.searched.insert(circle)
+            {
+                self.name_heir(circle);
+            }
+            let role = removed.and_then(|user| self.role_in(circle, &user));
             let header = self.commit(write)?;
             if let Some(user) = removed {
-                self.close_if_empty(circle, user);
+                self.after_removal(circle, user, role);
             }
             return Ok(header);
         }
@@ -186,13 +199,14 @@ impl Sequencer<'_> {
             Arc::make_mut(&mut self.group.tenure).chain = Arc::new(chain);
         }
         if let Some(user) = removed {
-            if self.ends_offers {
+            if self.is_current {
                 self.group.lapse_offers(user, self.time);
             }
             for &circle in self.group.circles.take(&user).iter() {
+                let role = self.role_in(circle, &user);
                 self.author(circle, Content::Removal { user }, None)
                     .expect("the index follows the rosters");
-                self.close_if_empty(circle, user);
+                self.after_removal(circle, user, role);
             }
         }
         Ok(header)
@@ -215,8 +229,24 @@ impl Sequencer<'_> {
         Ok(())
     }
 
-    /// Closes `circle` if `user`, who has just been removed from it, was its last member.
-    fn close_if_empty(&mut self, circle: StreamId, user: PublicKey) {
+    fn role_in(&self, circle: StreamId, user: &PublicKey) -> Option<Role> {
+        Some(self.group.streams.get(&circle)?.state().roster.get(user)?.role)
+    }
+
+    /// Gives `circle` an owner, if it has members and none.
+    fn name_heir(&mut self, circle: StreamId) {
+        if let Some(user) = self.group.streams[&circle].state().heir().filter(|_| self.is_current) {
+            let content = Content::PassOwnership { user, record: None };
+            // It is refused only if the tenure's key is itself a member.
+            let _ = self.author(circle, content, None);
+        }
+    }
+
+    /// Passes `circle` on if `user` was its owner, and closes it if they were its last member.
+    fn after_removal(&mut self, circle: StreamId, user: PublicKey, role: Option<Role>) {
+        if role == Some(Role::Owner) {
+            self.name_heir(circle);
+        }
         let held = &self.group.streams[&circle];
         if held.state().roster.is_empty() && held.state().settings.format > FORMAT_1 {
             let closing = Closing { user, time: held.tip().time() };
@@ -241,7 +271,7 @@ impl Sequencer<'_> {
                 Err(Refusal::TooLarge)
             }
             Content::Accept
-                if self.ends_offers
+                if self.is_current
                     && !inside
                     && self.group.standing_offer(stream, &entry.author, self.time).is_none() =>
             {

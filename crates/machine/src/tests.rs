@@ -51,6 +51,30 @@ fn a_circle_whose_time_is_ahead_of_its_group_takes_a_removal_and_a_seal() {
 }
 
 #[test]
+fn a_circle_that_an_earlier_release_left_with_no_owner_gets_one_when_it_is_needed() {
+    let chain = chain();
+    let (id, streams) =
+        (TenureId::current(&chain), [OWNER, GUEST].map(|it| created(&chain, it, NOW)));
+    let circle = streams[1].0;
+    let tenure = TenureState::new(id, 0, chain, key(TENURE), Phase::Serving);
+    let mut view = view_of(Group::with_streams(Arc::new(tenure), streams.into_iter().collect()));
+    let mut write = |format, who, content| {
+        let entry = Entry::sign(&key(who), id.group, circle, [1; 16], NOW, content);
+        let hashes = entry.hashes(id.group, circle);
+        let writes =
+            vec![Write { addressed: Addressed { stream: circle, entry }, hashes, cited: None }];
+        let command = Command::Write { tenure: id, writes, salt: [0; 16] };
+        view.older_format = (format < 3).then_some(format);
+        view.apply(NOW, command, &mut Changes::default());
+        view.groups[&id].streams[&circle].size()
+    };
+    write(2, GUEST, Content::Offer { user: key(OWNER).public() });
+    write(2, OWNER, Content::Accept);
+    assert_eq!(write(2, GUEST, Content::Leave), 4);
+    assert_eq!(write(3, OWNER, Content::Ban { user: key(GUEST).public() }), 6);
+}
+
+#[test]
 fn a_log_holds_only_so_many_copies_and_still_takes_a_later_attempt_of_one() {
     use guildhall_protocol::{Charter, Genesis, Hint, RECORD_VERSION, Succession};
 

@@ -1,5 +1,6 @@
 //! The fold: who may write what, and what it does to a stream's state.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -36,7 +37,7 @@ pub(crate) fn require(condition: bool, refusal: Refusal) -> Result<(), Refusal> 
 
 impl Content {
     /// The least role that its author needs, if it is of a kind that only members write.
-    pub(crate) fn role_needed(&self, keys_open: bool) -> Role {
+    pub fn role_needed(&self, keys_open: bool) -> Role {
         match self {
             Self::Message { .. } | Self::Leave | Self::SetProfile(_) | Self::Retract { .. } => {
                 Role::Member
@@ -107,6 +108,12 @@ impl State {
         Some(if creates { Settings { format: entry.version, ..settings } } else { settings })
     }
 
+    /// Who is to own a circle that has members and no owner: the earliest of the highest role.
+    pub fn heir(&self) -> Option<PublicKey> {
+        let first = self.roster.iter().max_by_key(|(_, it)| (it.role, Reverse(it.joined)));
+        first.filter(|(_, member)| member.role != Role::Owner).map(|(user, _)| *user)
+    }
+
     fn role(&self, user: &PublicKey) -> Option<Role> {
         self.roster.get(user).map(|member| member.role)
     }
@@ -139,6 +146,11 @@ impl State {
                 require(self.role(&entry.author).is_none(), Refusal::AlreadyMember)?;
                 let offer = self.live_invite(&entry.author, place.time);
                 require(offer.is_some_and(Invite::is_offer), Refusal::InviteInvalid)
+            }
+            Content::PassOwnership { user, record: None }
+                if entry.author == place.tenure.key && self.role(&entry.author).is_none() =>
+            {
+                require(!tip.is_group_wide() && self.heir() == Some(*user), Refusal::NoAccess)
             }
             content if content.is_by_authority() => {
                 require(entry.author == place.tenure.key && place.position > 0, Refusal::NoAccess)?;

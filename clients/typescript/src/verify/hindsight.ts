@@ -60,7 +60,8 @@ export class Hindsight {
     if (entry) {
       const [genesis] = chain.records;
       const founder = stream === chain.group && genesis?.kind === "Genesis" ? genesis.charter.value.owner : undefined;
-      check(allows(rights, entry, founder), "Entry");
+      const isTenures = entry.author === chain.tenures[header.tenure]?.key;
+      check(allows(rights, entry, founder) || (isTenures && isHeir(rights, entry)), "Entry");
       apply(rights, entry);
     }
     rights.last = id;
@@ -76,6 +77,12 @@ function allows({ roles, retentionS }: Rights, { author, content }: Entry, found
   return !needsModerator(content) || roles.has(author);
 }
 
+/** Whether it gives a stream with no owner to a member of the highest role. */
+function isHeir({ roles }: Rights, { content }: Entry): boolean {
+  if (content.kind !== "PassOwnership") return false;
+  return ![...roles.values()].includes("Owner") && (roles.size === 0 || roles.has(content.user));
+}
+
 function needsModerator(content: Content): boolean {
   if (content.kind === "Set") return content.value.kind !== "Key";
   return ["Add", "Offer", "Kick", "Ban", "Unban", "Invite", "Revoke", "Purge"].includes(content.kind);
@@ -87,6 +94,7 @@ function apply(rights: Rights, entry: Entry): void {
   if (content.kind === "Create") roles.set(author, "Owner");
   if (content.kind === "SetRole" && content.role === "Member") roles.delete(content.user);
   else if (content.kind === "SetRole") roles.set(content.user, content.role);
-  if (content.kind === "PassOwnership") roles.set(author, "Moderator").set(content.user, "Owner");
+  if (content.kind === "PassOwnership" && roles.has(author)) roles.set(author, "Moderator");
+  if (content.kind === "PassOwnership") roles.set(content.user, "Owner");
   if (content.kind === "Set" && content.value.kind === "RetentionS") rights.retentionS = content.value.value;
 }

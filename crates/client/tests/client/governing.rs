@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use guildhall_client::{Error, Group, Options, View};
 use guildhall_protocol::limits::CHAIN_RECORDS_MAX;
-use guildhall_protocol::{Content, Policy, Role, StreamId};
+use guildhall_protocol::{Content, Policy, Role, StreamId, Window};
 use guildhall_testhost::run;
 use tokio::time::sleep;
 
@@ -109,27 +109,50 @@ async fn has_owner(group: &Group, circle: StreamId) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "K42: the circle has no owner after a leave")]
 fn a_circle_whose_owner_leaves_can_still_be_governed() {
     run(async {
         let world = Federation::new(Policy::Full).await;
         let (maker, circle) = circle_of_another(&world).await;
-        let _refused_or_done = maker.leave(circle).await;
-        assert!(
-            has_owner(&world.owner, circle).await,
-            "K42: the circle has no owner after a leave"
-        );
+        maker.leave(circle).await.unwrap();
+        assert!(has_owner(&world.owner, circle).await);
     });
 }
 
 #[test]
-#[should_panic(expected = "K42: the circle has no owner after a ban")]
 fn a_circle_whose_owner_is_banned_from_the_group_can_still_be_governed() {
     run(async {
         let world = Federation::new(Policy::Full).await;
         let (maker, circle) = circle_of_another(&world).await;
         world.owner.ban(world.stream, maker.client().user()).await.unwrap();
-        assert!(has_owner(&world.owner, circle).await, "K42: the circle has no owner after a ban");
+        assert!(has_owner(&world.owner, circle).await);
+    });
+}
+
+#[test]
+fn a_circle_passes_to_its_earliest_moderator_and_then_to_its_earliest_member() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (maker, circle) = circle_of_another(&world).await;
+        let mut others = Vec::new();
+        for _ in 0..3 {
+            let member = join(&world, &world.homeless()).await;
+            maker.add(circle, member.client().user()).await.unwrap();
+            member.accept(circle).await.unwrap();
+            others.push(member);
+        }
+        for moderator in [&others[2], &others[1]] {
+            maker.set_role(circle, moderator.client().user(), Role::Moderator).await.unwrap();
+        }
+        maker.leave(world.stream).await.unwrap();
+        // Only an owner can set a role.
+        for heir in [&others[1], &others[2]] {
+            heir.set_role(circle, others[0].client().user(), Role::Member).await.unwrap();
+            heir.leave(circle).await.unwrap();
+        }
+        world.owner.kick(circle, others[0].client().user()).await.unwrap();
+        // The target folds every commit, and a reader from the start follows the rights.
+        world.owner.hand_off(&world.second).await.unwrap();
+        world.owner.read(circle, Window::newest(100)).await.unwrap();
     });
 }
 

@@ -76,7 +76,11 @@ impl Hindsight {
         let Some(rights) = rights.filter(|it| it.last == header.previous) else { return Ok(()) };
         if let Some(entry) = commit.entry() {
             let founder = chain.tenure(0).filter(|_| header.stream == chain.group().stream());
-            ensure(rights.allow(entry, founder), Lie::Entry)?;
+            let is_tenures = chain.tenure(header.tenure).is_some_and(|it| it.key == entry.author);
+            ensure(
+                rights.allow(entry, founder) || is_tenures && rights.is_heir(entry),
+                Lie::Entry,
+            )?;
             rights.apply(entry);
         }
         rights.last = commit.id();
@@ -102,13 +106,21 @@ impl Rights {
         }
     }
 
+    /// Whether it gives a stream with no owner to a member of the highest role.
+    fn is_heir(&self, entry: &Entry) -> bool {
+        matches!(entry.content, Content::PassOwnership { user, .. }
+            if self.roles.values().all(|role| *role != Role::Owner)
+                && (self.roles.is_empty() || self.roles.contains_key(&user)))
+    }
+
     fn apply(&mut self, entry: &Entry) {
         match entry.content {
             Content::Create { .. } => self.roles.extend([(entry.author, Role::Owner)]),
             Content::SetRole { user, role: Role::Member } => drop(self.roles.remove(&user)),
             Content::SetRole { user, role } => self.roles.extend([(user, role)]),
             Content::PassOwnership { user, .. } => {
-                self.roles.extend([(entry.author, Role::Moderator), (user, Role::Owner)])
+                self.roles.entry(entry.author).and_modify(|role| *role = Role::Moderator);
+                self.roles.insert(user, Role::Owner);
             }
             Content::Set(Setting::RetentionS(seconds)) => self.retention_s = seconds,
             _ => drop(entry.removes().and_then(|user| self.roles.remove(&user))),

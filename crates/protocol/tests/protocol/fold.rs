@@ -233,6 +233,22 @@ fn a_stranger_is_refused_alike_by_a_circle_and_by_no_circle() {
 }
 
 #[test]
+fn a_tenure_can_give_a_circle_only_to_its_heir_and_only_once_its_owner_has_gone() {
+    let mut group = early();
+    let circle = group.circle();
+    group.write("ben", circle, Content::Offer { user: id("cy") });
+    group.write("cy", circle, Content::Accept);
+    let give = |group: &mut Authority, user| {
+        let content = Content::PassOwnership { user: id(user), record: None };
+        group.commit(circle, group.entry(&tenure_key(0), circle, content)).is_ok()
+    };
+    assert!(!give(&mut group, "ada"));
+    group.write("ben", circle, Content::Leave);
+    assert_eq!(["cy", "ada", "cy"].map(|user| give(&mut group, user)), [false, true, false]);
+    audit(&group, &group.streams[&circle]).unwrap();
+}
+
+#[test]
 fn an_audit_catches_what_a_reader_cannot() {
     let group = early();
     let main = group.main();

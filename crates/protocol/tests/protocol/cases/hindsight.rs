@@ -62,10 +62,17 @@ fn rights(cases: &mut Cases) {
     forced("rights: a retention set by a stranger", &[], ("mallory", retention));
     let expiry = Content::Expire { before: 6, retention_s: 1 };
     forced("rights: an expiry by another retention", &[], ("tenure 0", expiry));
+    let heir = |author, user| (author, Content::PassOwnership { user: id(user), record: None });
+    let gone = ("ben", Content::Leave);
+    forced("rights: an heir while the owner is there", &[], heir("tenure 0", "cy"));
+    forced("rights: an heir named by a member", std::slice::from_ref(&gone), heir("cy", "cy"));
+    let passed_over = [promoted.clone(), gone.clone()];
+    forced("rights: an heir in place of a moderator", &passed_over, heir("tenure 0", "ada"));
 
     for (name, before) in [
         ("rights: a moderator who purged and was demoted", [promoted.clone(), by("cy"), demoted]),
         ("rights: a moderator who purged and left", [promoted, by("cy"), ("cy", Content::Leave)]),
+        ("rights: an heir who purges", [gone, heir("tenure 0", "ada"), by("ada")]),
         ("rights: a new owner and the former one", [passed, by("cy"), ("ben", purge(1..2))]),
     ] {
         cases.honest(name, whole_circle(&before, later.clone()));
