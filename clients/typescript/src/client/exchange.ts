@@ -192,6 +192,7 @@ export class Exchange<T> {
     this.errors[way] = errors;
     // A busy authority can make a home say so too.
     this.tell(way, { Failed: failure === "Unavailable" && this.terms.isGap ? { Busy: 0 } : failure });
+    if (!this.isAnswered && Object.values(this.calls).every((call) => call.signal.aborted)) this.terms.troubled?.();
   }
 
   private tell(way: Way, news: News): void {
