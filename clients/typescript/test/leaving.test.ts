@@ -6,7 +6,8 @@ import { type Call, Client, parseLink, SecretKey } from "../src/index.js";
 import { decode } from "../src/wire/bcs.js";
 import { Request } from "../src/wire/requests.js";
 import { type Cluster, startCluster } from "./cluster.js";
-import { pinned } from "./resident.js";
+import { knownBug } from "./known.js";
+import { pinned, resident } from "./resident.js";
 
 let cluster: Cluster;
 
@@ -41,3 +42,26 @@ test("a write does not overtake a leave after a join that got no answer", { time
   assert.equal(left.status, "fulfilled");
   assert.equal(sent.status, "rejected", "the message was saved ahead of the leave");
 });
+
+knownBug("K102: the leave gave Unreachable")(
+  "a member with no way but a home can leave a full server just after a join has failed",
+  { timeout: 120_000 },
+  async ({ signal }) => {
+    let isFull = false;
+    const user = await resident(cluster, "Packed", signal, { isConfined: true }, async function* (frames, { body }) {
+      const request = decode(Request, body.subarray(1));
+      const inner = request.kind === "ViaHome" ? request.request : null;
+      const operation = inner?.kind === "Ask" ? inner.ask.value.operation : null;
+      const entries =
+        inner?.kind === "Submit" ? inner.value.entries : operation?.kind === "Open" ? operation.joins : [];
+      const isJoin = entries.some(({ entry }) => entry.content.kind === "Join");
+      for await (const frame of frames) yield isFull && isJoin ? { kind: "Problem", value: { kind: "Full" } } : frame;
+    });
+    const link = parseLink((await user.owner("invite", "create", "Packed")).link);
+    user.session.close();
+    isFull = true;
+    await assert.rejects(user.group.join(link, { signal }));
+    const left = await user.group.write(user.group.id, { kind: "Leave" }).catch((error: Error) => error);
+    assert.ok(!(left instanceof Error), `K102: the leave gave ${(left as Error).name}`);
+  },
+);
