@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| A tail or a writer was cut off once all three replicas had moved | No answer names addresses, and only a direct Rust session asked for them | A home sends the card ahead of its answer if the user's lookup names other addresses. A direct TypeScript session asks when it reopens. A client with no home elsewhere asks after a live answer, at most once in 2 s. The command line saves its home's new addresses. |
+| A tail or a writer was cut off once all three replicas had moved | No answer names addresses, and only a direct Rust session asked for them | A home sends the card ahead of its answer if the user's lookup names other addresses. A direct TypeScript session asks when it reopens. A client with no home elsewhere asks after an answer, at most once in 2 s. The command line saves its home's new addresses. |
 | Homes never reached a server that was restored at new addresses | The card's serial was the backup's time | The card is dated again once the time is confirmed |
 | `register` could not be repeated once registrations were closed, or the disk was full | The refusal came before the look for the account | A repeat gives `Done` |
 

@@ -4,7 +4,9 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { after, before, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { OutcomeUnknown, type Receipt, Withheld } from "../src/index.js";
+import { type Call, Client, OutcomeUnknown, type Receipt, SecretKey, Withheld } from "../src/index.js";
+import { decode } from "../src/wire/bcs.js";
+import { Request } from "../src/wire/requests.js";
 import { type Cluster, frozen, startCluster } from "./cluster.js";
 import { IDLE, pinned, resident } from "./resident.js";
 
@@ -150,4 +152,39 @@ test("a write that has run out of time fails alone, and those after it land", li
   await later;
   await user.until(() => user.texts.includes("second"));
   assert.equal(user.texts.at(-1), "second");
+});
+
+test("a session says at once that it is out of reach when its only server has stopped", limit, async ({ signal }) => {
+  let isStopped = false;
+  const user = await resident(cluster, "Stopping", signal, { isConfined: true }, async function* (frames) {
+    if (isStopped) throw new Error("connection refused");
+    for await (const frame of frames) yield isStopped ? { kind: "Renew" } : frame;
+  });
+  await user.until(() => user.only("CaughtUp").length > 0);
+  isStopped = true;
+  await user.owner("send", "Stopping", "missed");
+  // A request is given up after 20 s.
+  await user.until(() => user.only("Reachable").length > 0, 15_000);
+  isStopped = false;
+  await user.until(() => user.texts.includes("missed") && user.only("Reachable").length > 1);
+  assert.deepEqual(
+    user.only("Reachable").map(({ isReachable }) => isReachable),
+    [false, true],
+  );
+});
+
+test("a member with no home who only reads asks for new addresses", limit, async ({ signal }) => {
+  const kinds: string[] = [];
+  const call = (call: Call) => {
+    kinds.push(decode(Request, call.body.subarray(1)).kind);
+    return pinned.call(call);
+  };
+  const client = new Client({ key: new SecretKey(), transport: { addresses: pinned.addresses, call } });
+  const { group, session } = await client.join(await cluster.found("Reading"), { signal });
+  session.close();
+  await setTimeout(2500);
+  kinds.length = 0;
+  await group.read(group.id, { kind: "From", start: 0n, count: 1 });
+  await setTimeout(500);
+  assert.ok(kinds.includes("Chain"), `${kinds}`);
 });

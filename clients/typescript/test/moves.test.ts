@@ -27,3 +27,13 @@ test("a saved group names the home, which may not be the user's next time", asyn
   const { group } = await scene(context, () => null, { home });
   assert.deepEqual(readSaved(group.save()).hints.at(-1), home);
 });
+
+test("new addresses serve each of a client's groups at that server", async (context) => {
+  let card = cardAt(["a:0", "a:1"], 1n);
+  const source = (): Frame => chainFrame(0, card);
+  const { client, group, settled, write } = await scene(context, (_, it) => signedAnswer(it), {}, source);
+  const saved = group.save();
+  card = cardAt(["a:0", "b:1"], 2n);
+  await settled(sleep(3000).then(() => write(1).then(() => sleep(100))));
+  for (const { card } of [group, client.restore(saved)]) assert.deepEqual(card?.value.hint.addresses, ["a:0", "b:1"]);
+});

@@ -40,6 +40,7 @@ impl Group {
         let proof = ours.as_ref().zip(rival.as_ref()).and_then(|(a, b)| a.evidence_against(b));
         let Some(((ours, rival), (signer, evidence))) = ours.zip(rival).zip(proof) else {
             let is_news = knowledge.directory.learn(self.id(), part, source)?;
+            knowledge.directory.share_card(self.client());
             drop(knowledge);
             is_news.then(|| self.announce_change());
             return Ok(());

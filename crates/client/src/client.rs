@@ -7,7 +7,7 @@ use std::time::Duration;
 use guildhall_host::{Clock, Host, Net, Random};
 use guildhall_link::Link;
 use guildhall_protocol::verify::{AuthorCheck, CheckAll};
-use guildhall_protocol::{Charter, Hint, Profile, PublicKey, SecretKey, Signed};
+use guildhall_protocol::{Card, Charter, Hint, Profile, PublicKey, SecretKey, Signed};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::dispatcher::Dispatcher;
@@ -82,6 +82,8 @@ struct Shared {
     links: Mutex<Vec<Arc<Link>>>,
     dispatcher: Arc<Dispatcher>,
     unfounded: Mutex<Unfounded>,
+    /// The newest card that any group has had of each server.
+    cards: Mutex<BTreeMap<PublicKey, Signed<Card>>>,
 }
 
 /// The charters of foundings that did not finish, by server, name and whether history is full.
@@ -103,6 +105,7 @@ impl Client {
             links: Mutex::default(),
             dispatcher,
             unfounded: Mutex::default(),
+            cards: Mutex::default(),
         }))
     }
 
@@ -124,6 +127,10 @@ impl Client {
 
     pub(crate) fn key(&self) -> &SecretKey {
         &self.0.key
+    }
+
+    pub(crate) fn cards(&self) -> MutexGuard<'_, BTreeMap<PublicKey, Signed<Card>>> {
+        self.0.cards.lock()
     }
 
     pub(crate) fn unfounded(&self) -> MutexGuard<'_, Unfounded> {

@@ -200,8 +200,19 @@ impl Directory {
         changed
     }
 
+    /// A card is its server's, so the newest serves all of a client's groups there.
+    pub fn share_card(&mut self, client: &Client) {
+        let Some(server) = self.chain.as_ref().map(|chain| chain.current().server) else { return };
+        let mut cards = client.cards();
+        self.take(None, cards.get(&server), None);
+        if let Some(card) = self.card.as_ref().filter(|card| cards.get(&server) != Some(card)) {
+            cards.insert(server, card.clone());
+        }
+    }
+
     /// The way to the last tenure's server, if any address of it is known.
     pub fn authority(&mut self, client: &Client) -> Option<Arc<Link>> {
+        self.share_card(client);
         if self.authority.is_none() {
             let first = self.addresses(client).next().map(|hint| client.link(hint));
             self.authority = first.map(|link| (link, false));

@@ -100,7 +100,9 @@ impl<'a> Exchange<'a> {
                     group.knowledge().reports = Reports::default();
                     ticket.tell(way, News::Answered);
                     // A crowd that comes back asks later, in `Session`.
-                    if way == Way::Direct && matches!(routing, Routing::Live | Routing::Routine) {
+                    let is_own =
+                        matches!(routing, Routing::Live | Routing::Routine | Routing::History);
+                    if way == Way::Direct && is_own {
                         group.check_card(&link);
                     }
                     return Ok((answer, Connection::new(reply, link, way, ticket)));

@@ -171,7 +171,8 @@ impl Group {
 
     /// What to store, for [`Client::restore`].
     pub fn state(&self) -> GroupState {
-        let Knowledge { directory, heads, cursors, rewinds, .. } = &*self.knowledge();
+        let Knowledge { directory, heads, cursors, rewinds, .. } = &mut *self.knowledge();
+        directory.share_card(self.client());
         GroupState {
             id: self.id(),
             least_tenure: directory.least_tenure,

@@ -105,6 +105,18 @@ impl GroupState {
         self.cursors.merge(&other.cursors, &base.cursors);
     }
 
+    /// Takes the addresses in `other` if the same server governs both groups, and they are newer.
+    /// Returns whether they were.
+    pub fn follow_move(&mut self, other: &Self) -> bool {
+        let is_newer = |card: &&Signed<Card>| {
+            self.chain.as_ref().is_some_and(|it| it.current().server == card.value.hint.server)
+                && self.card.as_ref().is_none_or(|ours| {
+                    ours.value.serial < card.value.serial && ours.value.hint != card.value.hint
+                })
+        };
+        other.card.as_ref().filter(is_newer).map(|card| self.card = Some(card.clone())).is_some()
+    }
+
     /// The group.
     pub fn id(&self) -> GroupId {
         self.id

@@ -23,8 +23,8 @@ use crate::visit::{Place, Visit};
 
 struct Opened {
     group: Group,
-    /// Set once this run has seen it.
-    name: Option<String>,
+    /// Set once this run has seen it, with the size of the group-wide stream then.
+    name: Option<(String, u64)>,
     /// How far this run's `tail` has got, in order. A stream that it has seen end has no cursor.
     unread: Vec<(StreamId, Option<Cursor>)>,
     /// The saved state that this run builds on, to tell whether another has saved since.
@@ -164,9 +164,12 @@ impl Account {
         Ok(Visit { group, snapshot, stream: id.stream() })
     }
 
-    /// Notes the name of the group opened last. From now on it is worth saving.
-    pub fn name_group(&mut self, name: &str) {
-        self.opened.last_mut().into_iter().for_each(|opened| opened.name = Some(name.into()));
+    /// Notes the name that the group opened last had after so many `commits`. From now on it is
+    /// worth saving.
+    pub fn name_group(&mut self, name: &str, commits: u64) {
+        if let Some(opened) = self.opened.last_mut() {
+            opened.name = Some((name.into(), commits));
+        }
     }
 
     /// Takes that name from a snapshot.
@@ -183,11 +186,9 @@ impl Account {
                 snapshot.streams().len() - 1
             ));
         }
-        snapshot
-            .streams()
-            .first()
-            .into_iter()
-            .for_each(|stream| self.name_group(&stream.settings().name));
+        if let Some(stream) = snapshot.streams().first() {
+            self.name_group(&stream.settings().name, stream.readable().end);
+        }
     }
 
     /// Where `tail` or `join` last stopped in each stream of a group.
@@ -221,6 +222,7 @@ impl Account {
             // A card that was only loaded may be older than the saved home.
             if std::mem::replace(&mut opened.card, opened.group.card()) != opened.card {
                 outcome = outcome.and(follow_home(&self.store, &opened.group));
+                outcome = outcome.and(self.store.follow_move(&opened.group.state()));
             }
             let home = opened.group.client().profile().home;
             for incident in opened.group.take_incidents() {
@@ -300,7 +302,8 @@ fn keep_evidence(store: &Store, evidence: &Evidence) -> String {
 impl Opened {
     fn merge(&mut self, saved: Option<SavedGroup>) -> SavedGroup {
         let mut state = self.group.state();
-        let (mut name, mut unread, mut skipped, mut left) = Default::default();
+        let mut named = (String::new(), 0);
+        let (mut unread, mut skipped, mut left) = Default::default();
         let own = state.clone();
         if let Some(saved) = saved {
             match &self.basis {
@@ -308,16 +311,21 @@ impl Opened {
                 Some(basis) => state.merge_since(basis, saved.state),
                 None => state.merge(saved.state),
             }
-            (name, unread, skipped, left) = (saved.name, saved.unread, saved.skipped, saved.left);
+            named = (saved.name, saved.named_at);
+            (unread, skipped, left) = (saved.unread, saved.skipped, saved.left);
         }
         self.basis = Some(own);
-        let name = self.name.clone().unwrap_or(name);
-        let mut saved = SavedGroup { name, unread, skipped, left, state };
+        // Another command may have saved a later name since this one looked.
+        let (name, named_at) = self.name.clone().filter(|own| own.1 >= named.1).unwrap_or(named);
+        let mut saved = SavedGroup { name, named_at, unread, skipped, left, state };
         let shown = std::mem::take(&mut self.unread);
         shown.into_iter().for_each(|(stream, cursor)| saved.set_cursor(stream, cursor));
         for (stream, position) in self.group.rewinds() {
             if let Some(cursor) = saved.cursor(stream) {
                 saved.set_cursor(stream, Some(cursor.capped(position)));
+            }
+            if stream == self.group.id().stream() {
+                saved.named_at = saved.named_at.min(position);
             }
             let left = saved.left.iter_mut().filter(|(id, _)| *id == stream);
             left.for_each(|(_, next)| *next = position.min(*next));

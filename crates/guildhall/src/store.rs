@@ -31,6 +31,9 @@ pub struct Home {
 pub struct SavedGroup {
     /// Its name when it was last seen.
     pub name: String,
+    /// The size of the group-wide stream then.
+    #[serde(default)]
+    pub named_at: u64,
     /// For each stream, the position before which `tail` has shown every message.
     pub unread: BTreeMap<StreamId, u64>,
     /// The first commit that `tail --light` has skipped, if that is earlier.
@@ -147,6 +150,21 @@ impl Store {
         let lock = files::lock_file(&self.0)?;
         lock.lock().at("lock", &self.0)?;
         save(&self.group_file(group), change(self.group(group)?))
+    }
+
+    /// Gives the addresses in `state` to the other groups at its server. One whose file cannot be
+    /// read is left as it is.
+    pub fn follow_move(&self, state: &GroupState) -> Outcome {
+        let lock = files::lock_file(&self.0)?;
+        lock.lock().at("lock", &self.0)?;
+        for (id, _) in self.groups()? {
+            if let Ok(Some(mut saved)) = self.group(id)
+                && saved.state.follow_move(state)
+            {
+                save(&self.group_file(id), saved)?;
+            }
+        }
+        Ok(())
     }
 
     /// Changes a list of what may have been sent and has no answer yet, while no other command can.

@@ -46,6 +46,7 @@ export class Client {
       home: homeLink,
       homeHint,
       links,
+      cards: new Map(),
       joins: new Map(),
       dispatcher,
       timeLimitMs,

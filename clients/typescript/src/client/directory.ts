@@ -25,6 +25,8 @@ export interface User {
   /** The home as other servers would call it, if the application has said. */
   readonly homeHint: Hint | null;
   readonly links: Links;
+  /** The newest card that any group has had of each server. */
+  readonly cards: Map<Key, Verified<Signed<Card>>>;
   /** Each group's joins that have no verdict yet. */
   readonly joins: Map<Hash, readonly Addressed[]>;
   readonly dispatcher: Dispatcher;
@@ -38,8 +40,6 @@ const CARD_FRESH_MS = 2000;
 
 export class Directory {
   chain: Chain | null = null;
-  /** The current authority's. */
-  card: Verified<Signed<Card>> | null = null;
   hints: readonly Hint[] = [];
   /** A chain must reach this tenure to be of use. */
   private leastTenure = 0;
@@ -80,6 +80,11 @@ export class Directory {
     const distinct = new Map([...hints, ...this.hints].map((hint) => [nameOf(hint), hint]));
     this.hints = [...distinct.values()].slice(0, LIMITS.hints);
     this.changed();
+  }
+
+  /** The current authority's. */
+  get card(): Verified<Signed<Card>> | null {
+    return (this.chain && this.user.cards.get(this.chain.current.server)) ?? null;
   }
 
   /** The chain, unless it is missing or older than an invite. */
@@ -134,17 +139,15 @@ export class Directory {
   /** Takes `chain` in place of the one known, and `card` if it is newer. */
   take(chain: Chain, card: ChainPart["card"]): Chain {
     this.hasChangedBranch ||= this.chain !== null && !chain.has(this.chain.last);
+    const former = this.card?.value.hint;
     this.chain = chain;
     if (this.wanted && chain.has(this.wanted)) this.wanted = null;
     const { server } = chain.current;
-    if (this.card && this.card.value.hint.server !== server) {
-      // A former authority keeps the chain for good, so it stays a source.
-      const { hint } = this.card.value;
-      this.card = null;
-      this.expect(0, [hint]);
-    }
+    // A former authority keeps the chain for good, so it stays a source.
+    if (former && former.server !== server) this.expect(0, [former]);
     if (card?.value.hint.server === server && card.value.serial > (this.card?.value.serial ?? -1n)) {
-      this.card = verifyCard(card) ?? this.card;
+      const newest = verifyCard(card);
+      if (newest) this.user.cards.set(server, newest);
     }
     this.changed();
     return chain;

@@ -169,7 +169,7 @@ export class Requester {
       this.attempt(prepare(via), via, timeLeftMs),
     );
     this.directory.isKnownAtHome ||= won.isViaHome;
-    if (!won.isViaHome && lane === "live") this.directory.checkCard(terms.kind === "Reopen");
+    if (!won.isViaHome && !terms.isGap) this.directory.checkCard(terms.kind === "Reopen");
     const { answer, chain } = won.value;
     try {
       this.ledger.record(chain, answer.statement);

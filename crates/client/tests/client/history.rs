@@ -210,8 +210,13 @@ fn a_page_that_comes_slowly_is_asked_for_once() {
             let (user, session) = world.member(via_home).await;
             let group = session.group().clone();
             drop(session);
-            let sent =
-                || user.net.sent_to(&world.home).len() + user.net.sent_to(&world.first).len();
+            let sent = || {
+                let all = [&world.home, &world.first].map(|it| user.net.sent_to(it)).concat();
+                // That asks for the server's addresses.
+                all.iter()
+                    .filter(|it| !matches!(it, guildhall_protocol::Request::Chain { .. }))
+                    .count()
+            };
             let before = sent();
             user.net.slow_down();
             let mut pages = group.pages(world.stream, 0..100, Direction::Forwards, 50);

@@ -65,7 +65,7 @@ pub async fn found(
         founding.end(&account.store)?;
     };
     let group = account.open(client, group.id(), || group)?;
-    account.name_group(name);
+    account.name_group(name, 0);
     group.create(name, history).await.map_err(|it| repeat(Failure::from(it).after_change()))?;
     // Until the group is saved, only the charter leads to it.
     if let Err(failure) = account.save().and_then(|()| founding.end(&account.store)) {

@@ -78,7 +78,7 @@ impl SettingsCommand {
                 set => set?,
             };
             if let (Setting::Name(name), None) = (&change, &self.place.circle) {
-                account.name_group(name);
+                account.name_group(name, receipt.position() + 1);
             }
             saved(account.output, "Set", receipt);
         }

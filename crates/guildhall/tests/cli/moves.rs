@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::fixture::{World, eventually, stop_all};
+use crate::fixture::{World, edit_config, eventually, start, stop_all};
 
 #[test]
 fn a_change_of_home_before_or_after_a_retirement_loses_no_group() {
@@ -37,4 +37,21 @@ fn a_change_of_home_before_or_after_a_retirement_loses_no_group() {
     early.ok("send Guild back");
     late.ok(&format!("home change {}", other.hint));
     late.ok("send Guild back");
+}
+
+#[test]
+fn new_addresses_that_one_group_has_learned_are_saved_for_the_others_at_its_server() {
+    let world = World::new();
+    let mut ember = world.server("ember", 3);
+    let (ada, _) = world.guild(&ember);
+    let other = ada.column(&format!("group create Other --server {}", ember.hint), "group");
+    stop_all(&mut ember, Signal::TERM);
+    let named = format!("{:?}", ember.hint.addresses).replace("127.0.0.1", "localhost");
+    edit_config(&ember, "# public_addresses", &format!("public_addresses = {named} #"));
+    // A card's serial is in seconds.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    start(&mut ember);
+    ada.ok("send Guild hello");
+    let file = ada.profile.join(format!("groups/{}.json", other[0].as_str().unwrap()));
+    assert!(fs::read_to_string(file).unwrap().contains("localhost"));
 }

@@ -40,3 +40,17 @@ fn a_damaged_file_stops_its_own_group_alone_and_can_be_forgotten() {
     ada.ok(&format!("group forget {}", &id[..8]));
     assert_eq!(ada.column("group list", "name"), ["Other"]);
 }
+
+#[test]
+fn a_running_tail_does_not_put_a_groups_old_name_back() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, _) = world.guild(&server);
+    let tail = ada.spawn("tail Guild");
+    tail.until(|line| line["event"] == "caught_up");
+    ada.ok("settings Guild --name Archive");
+    ada.ok("send Archive renamed");
+    tail.until(|line| line["text"] == "renamed");
+    assert!(tail.signal(rustix::process::Signal::TERM).success());
+    assert_eq!(ada.column("group list", "name"), ["Archive"]);
+}

@@ -2,7 +2,7 @@
 
 use guildhall_client::{Group, Options};
 use guildhall_host::Route;
-use guildhall_protocol::{Content, Policy, Profile, encode_versioned};
+use guildhall_protocol::{Content, Policy, Profile, Window, encode_versioned};
 use guildhall_server::{Allow, Config};
 use guildhall_trunk::Up;
 
@@ -204,6 +204,27 @@ fn members_learn_new_addresses_by_whatever_they_do() {
             assert!(sent.is_ok(), "home {home}, tail {has_tail}: {sent:?}");
         });
     }
+}
+
+#[test]
+fn a_member_who_only_reads_learns_new_addresses_for_all_their_groups_at_that_server() {
+    run(async {
+        let mut scene = Scene::new(Policy::Full).await;
+        let member = scene.member().await;
+        let client = member.group.client();
+        let found = async || client.found(&scene.first.hint(), "Other", Policy::Full).await;
+        let (open, saved, closed) =
+            (found().await.unwrap(), found().await.unwrap(), found().await.unwrap().state());
+        move_server(&mut scene, async |scene| {
+            member.group.read(scene.stream, Window::newest(1)).await.unwrap();
+        })
+        .await;
+        member.group.read(scene.stream, Window::newest(1)).await.unwrap();
+        open.snapshot().await.unwrap();
+        client.restore(closed).snapshot().await.unwrap();
+        let (device, _) = restored(&scene, &member, None);
+        device.group.client().restore(saved.state()).snapshot().await.unwrap();
+    });
 }
 
 #[test]
