@@ -18,5 +18,7 @@ An earlier note said that the third needs a new message on the wire. Closing the
 
 **What still ends a tail**, and is opened again at once: a backfill that the authority cannot read from its disk, more than 4,096 groups that wait on one trunk, and the second and fourth cause at a home of 0.3.0.
 
+**Runs.** In seven runs of the checker with faults after the fix, `stays_open` broke once in 5,168 checks, for a tail that was 0.1 s old. That run did not log the place, and the cause was not found.
+
 **Tests.** `server/open_tails.rs`, `late_tails::a_tail_whose_backfill_all_replicas_refuse...` and `released_groups::a_tail_through_a_home_stays_open...`.
 Each failed without its fix, but for the one of an authority that ends every subscription, which guards the bound.
