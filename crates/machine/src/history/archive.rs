@@ -234,6 +234,29 @@ impl Archive {
         Ok(())
     }
 
+    /// Whether `bytes` more of blocks would leave the disk's reserve whole. Blocks.
+    pub fn has_room(&self, bytes: usize) -> bool {
+        let fits =
+            |it: &Arc<dyn Room>| self.rewrite(|store| it.make_room(store, bytes, true).is_ok());
+        self.volumes.as_ref().is_none_or(fits)
+    }
+
+    /// Applies the pending purges of `stream` to those of its full blocks that can be read from the
+    /// store, and adds none. It only makes room: no erasure rests on it.
+    pub fn shrink(&self, stream: &Stream, writer: &mut BlockWriter<'_>) -> Result<(), StoreError> {
+        let (group, id, full) =
+            (stream.tip().group(), stream.tip().stream(), stream.size() / BLOCK_SLOTS);
+        for index in stream.purges.pending_blocks().take_while(|index| *index < full) {
+            let key = Key { space: stream.space, index };
+            if let Some(block) =
+                self.load(key).ok().and_then(|it| it.purged(group, id, &stream.purges))
+            {
+                writer.put(key, &block)?;
+            }
+        }
+        Ok(())
+    }
+
     /// The bytes of a stream's blocks, stored or not. Reads no file.
     pub fn size_of(&self, stream: &Stream) -> u64 {
         let end = stream.unsaved.get_min().map_or(stream.size() / BLOCK_SLOTS, |(index, _)| *index);

@@ -1,15 +1,19 @@
 //! Refills a replica from another. Slots are linked and refolded as in a handoff's copy.
+//!
+//! The others may have freed much that this replica still holds. So a refill that reaches the disk's
+//! reserve first frees the same here, and only then goes on.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use futures::future::join;
-use futures::{StreamExt, TryStreamExt, stream};
-use guildhall_machine::history::{Reach, Stream};
-use guildhall_machine::{Checked, Hashed, Manifest, TenureId, TenureState, View};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use guildhall_machine::history::{BLOCK_SLOTS, BlockWriter, Reach, Stream};
+use guildhall_machine::{Checked, Hashed, Manifest, Outline, TenureId, TenureState, View};
 use guildhall_protocol::{Head, Positions, StreamId, Time, decode};
 
 use crate::peer::{Part, PeerFrame, ReplicaRequest, ask_replica};
@@ -28,6 +32,8 @@ struct CatchUp {
     /// The machine's count of changes when this began.
     applied: u64,
     hold: Arc<()>,
+    /// What the others have freed has been freed here too.
+    may_use_reserve: AtomicBool,
 }
 
 /// The view that `manifest` describes, built on `local`.
@@ -39,24 +45,20 @@ pub fn catch_up(
 ) -> impl Future<Output = io::Result<(View, Arc<()>)>> {
     let applied = state.checkpoints.refill.applied.load(Ordering::SeqCst);
     let hold = state.checkpoints.refill.catching_up.clone();
-    let catch_up = Arc::new(CatchUp { state, local, from, applied, hold });
+    let may_use_reserve = AtomicBool::new(false);
+    let catch_up = Arc::new(CatchUp { state, local, from, applied, hold, may_use_reserve });
     async move {
         let threads = &catch_up.state.host.threads;
         let decoded = threads.bulk(move || decode(&manifest)).await;
         let Manifest { outline, accounts, owed } = decoded.map_err(io::Error::other)?;
-        let wanted = outline.streams().map(|(tenure, head)| (tenure.clone(), *head));
-        let mut wanted: Vec<_> = wanted.enumerate().collect();
-        // The longest first, so that it is not left to finish alone.
-        wanted.sort_by_key(|(_, (_, head))| Reverse(head.position));
-        let fetches = wanted.into_iter().map(|(index, (tenure, head))| {
-            let (catch_up, now) = (catch_up.clone(), outline.time);
-            async move { io::Result::Ok((index, catch_up.stream(tenure, head, now).await?)) }
-        });
-        let fetches: Vec<_> = fetches.collect();
-        let mut streams: Vec<(usize, Stream)> =
-            stream::iter(fetches).buffer_unordered(STREAMS_AT_ONCE).try_collect().await?;
-        streams.sort_by_key(|(index, _)| *index);
-        let (_, mut streams): (Vec<_>, Vec<_>) = streams.into_iter().unzip();
+        let mut streams = match catch_up.streams(&outline).await {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                catch_up.free_room(&outline).await?;
+                catch_up.may_use_reserve.store(true, Ordering::SeqCst);
+                catch_up.streams(&outline).await?
+            }
+            streams => streams?,
+        };
         streams.iter_mut().zip(owed).for_each(|(stream, owed)| stream.owed = owed);
         let view = threads.bulk(move || outline.filled(accounts, streams)).await;
         Ok((view, catch_up.hold.clone()))
@@ -64,6 +66,86 @@ pub fn catch_up(
 }
 
 impl CatchUp {
+    /// Each of the outline's streams, in order.
+    async fn streams(self: &Arc<Self>, outline: &Outline) -> io::Result<Vec<Stream>> {
+        let mut wanted = Vec::from_iter(outline.streams().enumerate());
+        // The longest first, so that it is not left to finish alone.
+        wanted.sort_by_key(|(_, (_, head))| Reverse(head.position));
+        let fetches = Vec::from_iter(wanted.into_iter().map(|(index, (tenure, head))| {
+            let fetch = self.clone().stream(tenure.clone(), *head, outline.time);
+            fetch.map_ok(move |stream| (index, stream))
+        }));
+        let mut streams: Vec<(usize, Stream)> =
+            stream::iter(fetches).buffer_unordered(STREAMS_AT_ONCE).try_collect().await?;
+        streams.sort_by_key(|(index, _)| *index);
+        // The checkpoint that follows stores the rest.
+        let unsaved = streams.iter().map(|(_, stream)| stream.unsaved_bytes()).sum();
+        let catch_up = self.clone();
+        self.state.host.threads.bulk(move || catch_up.check_room(unsaved)).await?;
+        Ok(streams.into_iter().map(|(_, stream)| stream).collect())
+    }
+
+    /// Blocks.
+    fn check_room(&self, bytes: usize) -> io::Result<()> {
+        match self.may_use_reserve.load(Ordering::SeqCst) || self.state.archive.has_room(bytes) {
+            true => Ok(()),
+            false => Err(io::ErrorKind::StorageFull.into()),
+        }
+    }
+
+    /// Withholds every stored message that is purged or erased by `outline`. The blocks themselves
+    /// stay, since the last checkpoint must still open, and the log may yet be applied to it. No
+    /// reader sees them: a view that is confirmed is at least as far on as the outline.
+    async fn free_room(self: &Arc<Self>, outline: &Outline) -> io::Result<()> {
+        let kept = BTreeSet::from_iter(outline.streams().map(|(it, head)| it.space(head.stream)));
+        let local = self.local.groups.values().flat_map(|group| group.streams.values());
+        let mut erased = Vec::from_iter(
+            local.filter(|it| !kept.contains(&it.space)).map(|it| Stream::clone(it)),
+        );
+        erased.iter_mut().for_each(Stream::foresee_erasure);
+        self.shrink(erased).await?;
+        for (tenure, head) in outline.streams() {
+            let stored =
+                self.base(tenure, head, outline.time).filter(|it| it.size() >= BLOCK_SLOTS);
+            let Some(mut stream) = stored else { continue };
+            let mut rest = stream.size()..head.position + 1;
+            while let Some(((run, _), next)) =
+                self.fetch(tenure.id, head.stream, rest.clone()).await?
+            {
+                let foresee = move || {
+                    stream.foresee_purges(run.start, &run.slots);
+                    stream
+                };
+                (stream, rest.start) = (self.state.host.threads.bulk(foresee).await, next);
+            }
+            if stream.has_purges() {
+                self.shrink(vec![stream]).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn shrink(self: &Arc<Self>, streams: Vec<Stream>) -> io::Result<()> {
+        let catch_up = self.clone();
+        let shrink = move || {
+            let (archive, mut writer) = (&catch_up.state.archive, catch_up.writer()?);
+            let shrunk = streams.iter().try_for_each(|stream| archive.shrink(stream, &mut writer));
+            shrunk.and_then(|()| writer.commit()).map_err(io::Error::other)
+        };
+        self.state.host.threads.bulk(shrink).await
+    }
+
+    /// Blocks.
+    fn writer(&self) -> io::Result<BlockWriter<'_>> {
+        let (writer, refill) = (self.state.archive.writer(), &self.state.checkpoints.refill);
+        // A machine that has moved on may have purged a block that is about to be written.
+        if refill.applied.load(Ordering::SeqCst) != self.applied {
+            return Err(io::Error::other("the replica has applied commands since the copy began"));
+        }
+        refill.strays.store(true, Ordering::SeqCst);
+        Ok(writer)
+    }
+
     /// The longest start of the stream that this replica has: its own, or an earlier try's.
     fn base(&self, tenure: &TenureState, head: &Head, now: Time) -> Option<Stream> {
         let space = tenure.space(head.stream);
@@ -151,15 +233,8 @@ impl CatchUp {
         if stream.unsaved_bytes()
             >= if stream.size() == end { FLUSH_BYTES_LAST } else { FLUSH_BYTES }
         {
-            let writer = archive.writer();
-            // A machine that has moved on may have purged a block that is about to be written.
-            if self.state.checkpoints.refill.applied.load(Ordering::SeqCst) != self.applied {
-                return Err(io::Error::other(
-                    "the replica has applied commands since the copy began",
-                ));
-            }
-            self.state.checkpoints.refill.strays.store(true, Ordering::SeqCst);
-            archive.flush(&mut stream, writer).map_err(io::Error::other)?;
+            self.check_room(stream.unsaved_bytes())?;
+            archive.flush(&mut stream, self.writer()?).map_err(io::Error::other)?;
             let (applied, fetched) = &mut *self.state.checkpoints.refill.fetched.lock();
             if *applied == self.applied {
                 fetched.insert(stream.space, (now, stream.clone()));

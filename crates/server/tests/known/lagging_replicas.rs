@@ -32,17 +32,18 @@ fn a_replica_that_has_missed_12_mb_catches_up_at_8_mbit_a_second() {
     });
 }
 
+/// The signed part of a message stays until the refill has ended, and is most of a short one.
 #[test]
 #[should_panic(expected = "K50: after two minutes the replica has not caught up")]
-fn a_replica_catches_up_if_what_the_others_hold_fits_its_disk() {
+fn a_replica_catches_up_beside_short_messages_that_the_others_have_erased() {
     run(async {
-        let scene = scene_on_disks_of(32).await;
+        let scene = scene_on_disks_of(4).await;
         let (site, behind) = (&scene.first, follower(&scene.first));
         let (old, new) = (scene.circle(&[]).await, scene.circle(&[]).await);
         // Each retraction brings a checkpoint, after which the log lets go of its copy.
         let fill = async |stream| {
-            for _ in 0..6 {
-                write_mb(&scene, stream, 3).await;
+            while site.status(site.leader()).disk.room_bytes > 500_000 {
+                scene.repeat(stream, "hi", 768).await;
                 scene.owner.retract(scene.stream, scene.say("typo").await).await.unwrap();
                 sleep(seconds(30)).await;
             }

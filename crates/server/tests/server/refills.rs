@@ -1,7 +1,7 @@
 //! A refill that takes long, beside the replica's own checkpoints.
 
 use guildhall_protocol::{Policy, Slot};
-use guildhall_testhost::Uplink;
+use guildhall_testhost::{Uplink, World};
 
 use crate::harness::*;
 
@@ -56,4 +56,56 @@ fn a_refill_of_many_streams_ends_on_a_link_that_takes_long_over_each_part() {
         let once = seconds(8 * 40 * 30_000 * 8 / 2_000_000);
         within(once * 3 / 2, "the refill", || site.status(2).serving).await;
     });
+}
+
+/// Three disks of 32 MiB hold 18 MB. While one replica is down those go, and as many come.
+#[test]
+fn a_replica_catches_up_if_what_the_others_hold_fits_its_disk() {
+    for (is_erased, is_cut_short) in [(true, false), (false, false), (true, true)] {
+        run(async {
+            let (world, config) = (World::new(1), config("first", 3));
+            world.set_delay(ms(1), ms(2));
+            config.replicas.iter().for_each(|it| world.node(it).disk().set_capacity("/", 32 << 20));
+            let first = Site::new(&world, config, false).await;
+            let scene = Scene::on(world, first, Policy::Full).await;
+            let (site, behind) = (&scene.first, (scene.first.leader() + 1) % 3);
+            let (old, new) = (scene.circle(&[]).await, scene.circle(&[]).await);
+            // Each retraction brings a checkpoint, after which the log lets go of its copy.
+            let fill = async |stream, body: &str| {
+                let mut last = 0;
+                for _ in 0..6 {
+                    last = scene.repeat(stream, &body.repeat(10_000), 60).await;
+                    scene.owner.retract(stream, last).await.unwrap();
+                    sleep(seconds(30)).await;
+                }
+                last
+            };
+            let last = fill(old, "stale").await;
+            site.crash(behind);
+            match is_erased {
+                true => drop(scene.owner.leave(old).await.unwrap()),
+                false => drop(scene.owner.purge(old, Vec::from_iter(Some(1..last))).await.unwrap()),
+            }
+            sleep(seconds(360)).await;
+            fill(new, "fresh").await;
+            let goal = site.status(site.leader()).logs[0].applied_index;
+            let has_caught_up =
+                || site.status(behind).serving && site.status(behind).logs[0].applied_index >= goal;
+            if is_cut_short {
+                let slow = Uplink { bits_per_s: Some(8_000_000), ..Uplink::default() };
+                scene.world.set_uplink(&[site.node(behind).address()], slow);
+                site.start(behind).await;
+                let has_stored = || !site.files_with(b"freshfresh").iter().all(|it| it.0 != behind);
+                while !has_stored() {
+                    sleep(seconds(2)).await;
+                }
+                assert!(!has_caught_up());
+                site.crash(behind);
+            }
+            site.start(behind).await;
+            within(seconds(120), "it catches up", has_caught_up).await;
+            let read = history(&scene.through(site, behind), new).await;
+            assert_eq!(read.iter().filter(|it| it.entry().is_none()).count(), 6);
+        });
+    }
 }

@@ -225,6 +225,20 @@ impl Stream {
         }
     }
 
+    /// Notes the purges among `slots`, which begin at `start`, beyond its end. It is then good only
+    /// for [`Archive::shrink`].
+    pub fn foresee_purges(&mut self, start: u64, slots: &Slots) {
+        for (position, slot) in (start..).zip(slots.encoded().map(stored_slot)) {
+            note_purge(&slot, position, &mut self.purges, &mut self.expired);
+        }
+    }
+
+    /// As [`Self::foresee_purges`], for a stream that is going to be erased.
+    pub fn foresee_erasure(&mut self) {
+        let size = self.size();
+        self.purges.add(&(0..size), size);
+    }
+
     /// Whether a purge may have come after `position`.
     pub fn purged_since(&self, position: u64) -> bool {
         self.purges.latest() > position
