@@ -28,12 +28,24 @@ The test is `a_source_whose_target_has_handed_the_group_on_and_gone_keeps_no_pur
 But no later authority can tell a source that is cut off from one that has retired, so each would call every former one for good. That was not built.
 The expected failure is `a_source_whose_target_has_gone_keeps_no_purged_text_of_a_group_with_no_homes`, in `crates/server/tests/known/leftovers.rs`. The copy goes as soon as any client shows the source the chain.
 
-## A long copy: open, and no fix has been tried
+## A long copy: fixed
 
-Text that is purged 5 s into a slow copy is on the target's disks a minute later. A pass of a copy reads one view to its end, so a purge travels only in the next.
+Text that was purged 5 s into a slow copy was on the target's disks a minute later. A pass reads one view to its end, and a stream's commits are imported in order, so the purge came only with the next pass.
 
-The expected failure is `text_that_is_purged_during_a_long_copy_does_not_stay_at_the_target`, in `crates/server/tests/known/leftovers.rs`. With the purge before the order,
-the text is in no file.
+While a pass runs, the source now looks for new purges every 2 s and sends them ahead (`Foretold`, in `authority/src/handoff/foretelling.rs`). The target withholds what it has of those positions, and owes the purge,
+as for any withheld slot. So a copy whose purge never comes is refused. The old view may still bring text that is purged by now, so the target says how far it has come, and the source repeats the rest.
+
+| Option | Why not |
+|---|---|
+| Drop the copy and begin again | With retention, no long copy would ever end |
+| Have the target remember the ranges and apply them on arrival | A new stored field in every stream, and a check in the path of every import |
+| Send them at any time | A promise for a view from before the purge would fail, since the purge is owed. They stop before that view is taken. |
+
+The tests are `text_that_is_purged_during_a_long_copy_does_not_stay_at_the_target`, in `long_handoffs.rs`, whose first case was the expected failure, and
+`a_copy_is_refused_if_a_purge_that_was_foretold_does_not_come`, in `false_sources.rs`.
+
+It costs a checkpoint at the target for each 10 s with such purges, and a new leader reads the unsent part of a stream once more. It needs both servers upgraded: 0.3.0 refuses the request, and the copy goes on as before.
+A target that cannot be reached, or has promised the copy, learns of a purge with the pass that holds it.
 
 ## A failed checkpoint: fixed
 

@@ -1,22 +1,27 @@
 # K89: `--renew` needs room for a second copy
 
-**Open. No fix has been tried.** Found by the testers of the record and of the operator's procedures, both models, on real processes.
+Found by the testers of the record and of the operator's procedures, both models, on real processes.
 
 ## How it shows
 
-A group of 7 MB is on disks of 16 MiB, which are over half free. A renewal of its key ends with `NoRoom`, so a key that has leaked goes on
-signing. The testers saw the same with 39 MB on 100, and with 100 MB on 256. By reading, no group can renew once a server's groups take a
+A group of 7 MB was on disks of 16 MiB, which were over half free. A renewal of its key ended with `NoRoom`, so a key that had leaked went on
+signing. The testers saw the same with 39 MB on 100, and with 100 MB on 256. By reading, no group could renew once a server's groups took a
 quarter of its memory.
 
 ## Cause
 
-A renewal is a handoff to the same server. It copies the whole group into new spaces (`TenureState::space`), and asks for room as any copy
-does (`authority/src/handoff/target.rs`).
+A renewal was a handoff to the same server. It copied the whole group into new spaces, and asked for room as any copy does.
 
-## Expected failures
+## Fix
 
-- `a_tenure_key_is_renewed_on_a_disk_that_is_half_free`, in `crates/server/tests/known/renewals.rs`
+One command, `SourceStep::Renew`, seals the streams, ends the tenure and begins the next on the same streams. `TenureState::stored_as` keeps the name of their spaces. A checkpoint removes only the old
+tenure's table, which has the key, and a replica that missed the renewal refills from the streams that it has. The chain's record and the seals are as before, so readers see no difference.
 
-Also run once with the trigger left out. On disks of 64 MiB the key is renewed.
+Keeping the old tenure as released beside the new was not taken: both would write one stream's table. A renewal whose copy had begun before the upgrade ends as a handoff.
 
-The testers suggest that a renewal keep its spaces, and add only the seals.
+It costs one checkpoint that writes the group's rosters anew. Homes get no notice, since their trunks stay where they are.
+
+## Tests
+
+In `crates/server/tests/server/renewals.rs`. `a_tenure_key_is_renewed_on_a_disk_that_is_half_free` was the expected failure.
+`a_renewal_keeps_the_history_and_erases_the_old_key_and_what_is_purged_beside_it` guards the shared spaces through checkpoints, a refill, a restart and a handoff.

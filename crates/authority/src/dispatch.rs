@@ -139,6 +139,9 @@ impl Authority {
             PeerRequest::HasCommits { tenure, earlier, commits } => {
                 handoff::has_commits(&self.tenure(tenure), caller, earlier, commits).await?
             }
+            PeerRequest::Foretold { tenure, attempt, rows } => {
+                handoff::foretold(&self.tenure(tenure), caller, attempt, rows).await?
+            }
             PeerRequest::Settled { tenure } => handoff::settled(&self.tenure(tenure)).await?,
             PeerRequest::Fate { tenure, attempt } => {
                 handoff::fate(&self, caller, tenure, attempt).await?

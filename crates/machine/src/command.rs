@@ -6,7 +6,7 @@ use guildhall_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Checked, Halt, HomeStep, Incoming, Known, Misdated, Refused, TenureId};
+use super::{Checked, Foretold, Halt, HomeStep, Incoming, Known, Misdated, Refused, TenureId};
 
 /// Signatures, chains and links in a command were checked by the replica that proposed it. Any
 /// command may be applied twice. A `salt` seeds the entries that the tenure key signs.
@@ -100,6 +100,13 @@ pub enum SourceStep {
     Erase,
     /// A release that comes later than this time of the group's aborts instead.
     FreezeUntil(Time),
+    /// Releases the group to this server, and begins the next tenure under `key`.
+    Renew {
+        key: SecretKey,
+        succession: Signed<Succession>,
+        card: Signed<Card>,
+        salt: Salt,
+    },
 }
 
 /// The incoming server's steps. `tenure` is the one that begins.
@@ -136,6 +143,8 @@ pub enum TargetStep {
         key: SecretKey,
         incoming: Incoming,
     },
+    /// Purges that the copy has not come to.
+    Foretold(Vec<Foretold>),
 }
 
 /// What the target does after importing.

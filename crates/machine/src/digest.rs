@@ -46,7 +46,12 @@ impl Digest {
         let (no_streams, no_cards) = (OrdMap::new(), OrdMap::new());
         for (id, old, new) in diff(&old.groups, &new.groups) {
             for tenure in old.into_iter().chain(new).map(|group| &group.tenure) {
-                let progress = (tenure.arrival, tenure.attempt, tenure.chain.records().len());
+                let progress = (
+                    tenure.arrival,
+                    tenure.stored_as,
+                    tenure.attempt,
+                    tenure.chain.records().len(),
+                );
                 let times = (tenure.release_by, tenure.lapsed_offers.len(), &tenure.dating);
                 rows.push(row("tenure", id, (progress, tenure.key.public(), &tenure.phase, times)));
                 rows.extend(

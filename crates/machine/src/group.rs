@@ -34,6 +34,11 @@ impl TenureId {
     pub fn next(self) -> Self {
         Self { number: self.number.saturating_add(1), ..self }
     }
+
+    /// This tenure of its group, and all later ones.
+    pub fn onwards(self) -> std::ops::RangeInclusive<Self> {
+        self..=Self { number: u32::MAX, ..self }
+    }
 }
 
 /// All that is known of a tenure beside its streams.
@@ -59,6 +64,8 @@ pub struct TenureState {
     /// their time cannot show it. Each is its circle and position, with when it expires.
     pub lapsed_offers: OrdMap<(StreamId, u64), Time>,
     pub awaited: Awaited,
+    /// The tenure and the arrival that name its streams' spaces. A renewal keeps them.
+    pub stored_as: (u32, u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -163,12 +170,15 @@ impl TenureState {
             dating: Dating::default(),
             lapsed_offers: OrdMap::new(),
             awaited: Awaited::default(),
+            stored_as: (id.number, arrival),
         }
     }
 
     /// Where the store keeps a stream's blocks. No two copies share a space.
     pub fn space(&self, stream: StreamId) -> Space {
-        let digest = hash(Tag::Server, &("blocks", self.id, self.arrival, stream));
+        let (number, arrival) = self.stored_as;
+        let id = TenureId { number, ..self.id };
+        let digest = hash(Tag::Server, &("blocks", id, arrival, stream));
         std::array::from_fn(|index| digest.0[index])
     }
 

@@ -20,6 +20,7 @@ mod finality;
 #[cfg(any(test, feature = "fixture"))]
 pub mod fixture;
 pub mod footprint;
+mod foretold;
 mod format;
 mod format1;
 mod format2;
@@ -53,6 +54,7 @@ pub use diff::diff;
 pub use digest::{Digest, period};
 pub use directory::{Accounts, Directory, Known};
 pub use finality::{Finality, Sender};
+pub use foretold::{FORETOLD_MAX, Foretold};
 pub use format::FORMAT;
 pub use format::FORMAT as DATA_FORMAT;
 pub use group::{Aborted, Attempt, Group, Halt, Incoming, Phase, TenureId, TenureState};

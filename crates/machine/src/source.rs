@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use guildhall_protocol::limits::CHAIN_RECORDS_MAX;
-use guildhall_protocol::{Content, Handoff, HandoffOutcome, Record, Refusal, Salt, Time};
+use guildhall_protocol::{
+    Content, Handoff, HandoffOutcome, Record, Refusal, Salt, SecretKey, Time,
+};
 
-use super::{Aborted, Attempt, Changes, Known, Outcome, Phase, SourceStep, TenureId, View};
+use super::{Aborted, Attempt, Changes, Group, Known, Outcome, Phase, SourceStep, TenureId, View};
 
 /// So many outcomes are kept for the requests that still wait for them. No decision rests on them.
 const ABORTED_KEPT: usize = 16;
@@ -61,6 +63,13 @@ impl View {
             {
                 return self.release(id, now, salt, changes);
             }
+            (SourceStep::Renew { key, succession, card, salt }, Phase::Copying(now))
+                if now.accepted.is_none() && !self.groups.contains_key(&id.next()) =>
+            {
+                let accepted = Attempt { accepted: Some((succession, card)), ..now };
+                self.release(id, accepted, salt, changes)?;
+                return self.succeed(id, key, changes);
+            }
             (SourceStep::Abort { outcome, salt }, Phase::Copying(now) | Phase::Frozen(now)) => {
                 self.abort(id, &now, outcome, salt, changes)?;
                 Phase::Serving
@@ -108,6 +117,22 @@ impl View {
         Arc::make_mut(&mut sequencer.group.tenure).chain = chain.clone();
         self.set_phase(id, Phase::Released { attempt, activated: false }, changes);
         Some(self.learn(Known { chain, card: Some(card) }, changes))
+    }
+
+    /// Begins the tenure after `id`, which is released to this server, on the streams where they are.
+    fn succeed(&mut self, id: TenureId, key: SecretKey, changes: &mut Changes) -> Option<Outcome> {
+        let mut group = Group::clone(self.groups.get(&id)?);
+        self.erase(id, changes);
+        let tenure = Arc::make_mut(&mut group.tenure);
+        (tenure.id, tenure.key, tenure.phase) = (id.next(), key, Phase::Serving);
+        (tenure.arrival, tenure.attempt) = (tenure.attempt, 0);
+        tenure.aborted.clear();
+        self.offers.insert(id.group, (tenure.id.number, tenure.arrival));
+        group.homes.forget_telling();
+        self.groups.insert(id.next(), Arc::new(group));
+        changes.phases.insert(id.next());
+        changes.homes.insert(id.next());
+        Some(Outcome::Done)
     }
 
     fn abort(

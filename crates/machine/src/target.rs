@@ -131,6 +131,8 @@ impl View {
                 Arc::make_mut(&mut self.group_mut(id)?.tenure).dating.inherit(misdated);
                 Some(Outcome::Done)
             }
+            // Nothing may come to be owed that a release would not bring.
+            TargetStep::Foretold(rows) if incoming.ready.is_none() => self.foretell(id, &rows),
             TargetStep::Import { runs, then } => {
                 // Only this clone is changed, so a command that fails leaves nothing.
                 let (mut group, mut bytes) = ((**held).clone(), 0);

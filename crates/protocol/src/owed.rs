@@ -57,16 +57,21 @@ impl Owed {
             if purge <= position {
                 return Err(ReplayError::Unjustified(position));
             }
-            let runs = self.0.entry(purge).or_default();
-            match runs.back_mut() {
-                Some(run) if run.end == position => run.end += 1,
-                _ => {
-                    runs.push_back(position..position + 1);
-                    self.1 += 1;
-                }
-            }
+            self.expect(position..position + 1, purge);
         }
         Ok(())
+    }
+
+    /// Notes that the commit at `purge`, which is still to be read, must purge `positions`.
+    pub fn expect(&mut self, positions: Positions, purge: u64) {
+        let runs = self.0.entry(purge).or_default();
+        match runs.back_mut() {
+            Some(run) if run.end == positions.start => run.end = positions.end,
+            _ => {
+                runs.push_back(positions);
+                self.1 += 1;
+            }
+        }
     }
 
     /// Whether a purge is awaited at one of `positions`. If not, messages there need not be read.

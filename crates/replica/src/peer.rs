@@ -13,7 +13,7 @@ use guildhall_host::{Call, Frames, Host, Lane, NetError, Reply, Route};
 pub use guildhall_log::FOREIGN_LEAD_S_MAX;
 use guildhall_log::History;
 use guildhall_machine::history::{Block, ReadError, Reader};
-use guildhall_machine::{Hashed, Misdated, NextStep, Refused, Run, TenureId};
+use guildhall_machine::{Foretold, Hashed, Misdated, NextStep, Refused, Run, TenureId};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
     Card, ClockFault, DecodeError, Frame, Hash, Head, Hint, Opening, Order, Positions, PublicKey,
@@ -59,6 +59,8 @@ pub enum PeerRequest {
     Misdated { tenure: TenureId, attempt: u64, misdated: Vec<Misdated> },
     /// By the server of the tenure `earlier`, which has stopped: are these commits in the history?
     HasCommits { tenure: TenureId, earlier: u32, commits: Vec<Head> },
+    /// By a handoff's source, during a long pass: purges that the copy has not come to.
+    Foretold { tenure: TenureId, attempt: u64, rows: Vec<Foretold> },
 }
 
 #[doc(hidden)]
@@ -167,6 +169,8 @@ pub enum PeerFrame {
         held: Vec<bool>,
         sealed: Time,
     },
+    /// For each purge that was foretold, the size of its stream up to which the text is withheld.
+    Sizes(Vec<u64>),
 }
 
 #[doc(hidden)]

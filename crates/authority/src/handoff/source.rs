@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::clocks;
 use super::copy::CHUNK_BYTES;
 use super::courier::{Courier, Failure, Pace, again};
+use super::foretelling::Foreteller;
 use super::remainder::{LEFT_BYTES_MAX, STREAMS_MAX};
 use super::sender::{REQUESTS_MAX, Sender};
 use super::shares;
@@ -53,6 +54,7 @@ struct Driver {
     requests_max: usize,
     /// The replicas that can be given a share of the copy: all that have not failed with one.
     fellows: Vec<usize>,
+    foreteller: Foreteller,
     passes: u32,
     /// Its bytes, and how long they took.
     last_pass: Option<(usize, Duration)>,
@@ -71,6 +73,7 @@ pub async fn drive(local: LocalTenure, number: u64, attempt: Attempt, courier: A
         attempt,
         courier: courier.clone(),
         requests_max: REQUESTS_MAX,
+        foreteller: Foreteller::default(),
         passes: 0,
         last_pass: None,
         largest_pass: (0, Duration::ZERO),
@@ -336,7 +339,7 @@ impl Driver {
             bytes <= (brief as usize).clamp(LAG_BYTES, LAG_BYTES_MAX) || has_levelled(bytes)
         };
         let sent: Result<_, Failure> = async {
-            let (bytes, is_shared) = self.send_bulk(group.clone(), sender).await?;
+            let (bytes, is_shared) = self.send_bulk_and_purges(group.clone(), sender).await?;
             let is_level = !is_shared && is_level(bytes);
             // The latest view has every purge that the store has applied to what was read.
             if let Some(group) = self.group().filter(|_| is_level) {
@@ -413,6 +416,26 @@ impl Driver {
             }
             failure => failure,
         })
+    }
+
+    async fn send_bulk_and_purges(
+        &mut self,
+        group: Arc<Group>,
+        sender: &mut Sender,
+    ) -> Result<(usize, bool), Failure> {
+        let mut foreteller = match sender.held() {
+            Some(held) => Foreteller::new(&group, held),
+            None => std::mem::take(&mut self.foreteller),
+        };
+        let (local, attempt, target) =
+            (self.local.clone(), self.number, self.attempt.target.clone());
+        let sent = tokio::select! {
+            biased;
+            sent = self.send_bulk(group, sender) => sent,
+            never = foreteller.run(&local, attempt, &target) => match never {},
+        };
+        self.foreteller = foreteller;
+        sent
     }
 
     /// Sets off a pass, and returns its bytes. One that is shared with fellow replicas has also ended.

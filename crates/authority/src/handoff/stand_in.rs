@@ -16,7 +16,7 @@ use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest, ReplicaRequest, ask
 use tokio::time::{sleep, timeout};
 
 use super::courier::Courier;
-use super::{shares, source};
+use super::{renewal, shares, source};
 use crate::LocalTenure;
 
 /// The attempt `number`, while it is the tenure's present one.
@@ -100,6 +100,7 @@ impl Errand {
 
 /// On the leader: sees the attempt through, itself or by a fellow.
 pub async fn lead(local: LocalTenure, attempt: u64) {
+    renewal::renew(&local, attempt).await;
     let errand = Errand { local: local.clone(), number: attempt };
     while let Some(fellow) = errand.drive(async |courier| errand.find_fellow(courier).await).await {
         tracing::warn!(group = %local.id.group, fellow, "only a fellow reaches a handoff's target");

@@ -43,9 +43,11 @@ pub fn save(
 ) -> Result<Saved, StoreError> {
     let (blocks, tables, saved) = (archive.writer(), Batch::default(), Saved::default());
     let mut saver = Saver { archive, blocks, tables, saved };
-    for (_, old, new) in diff(&last.groups, &view.groups) {
+    for (_, old, _) in diff(&last.groups, &view.groups) {
         if let Some(old) = old {
-            saver.remove_lost(old, new.filter(|new| is_same_copy(old, new)));
+            let is_heir = |it: &&Arc<Group>| it.tenure.stored_as == old.tenure.stored_as;
+            let heir = view.groups.range(old.id().onwards()).map(|(_, it)| it).find(is_heir);
+            saver.remove_lost(old, heir);
         }
     }
     let (last, empty) = (Some(last).filter(|_| !rewrite), OrdMap::new());
@@ -75,14 +77,14 @@ impl Saver<'_> {
         (&*self.archive.store, &mut self.tables)
     }
 
-    /// Removes the spaces that `old` has and `new` lacks.
+    /// Removes the spaces that `old` has and `new` lacks, which is the same copy or its renewal.
     fn remove_lost(&mut self, old: &Group, new: Option<&Arc<Group>>) {
         let empty = OrdMap::new();
         let streams = diff(&old.streams, new.map_or(&empty, |new| &new.streams));
         let lost = streams.filter_map(|(_, old, new)| old.filter(|_| new.is_none()));
         let spaces = lost.flat_map(|stream| [stream.space, stream_table(stream.space)]);
-        for space in spaces.chain(new.is_none().then(|| tenure_table(old.id(), old.tenure.arrival)))
-        {
+        let is_over = new.is_none_or(|new| new.id() != old.id());
+        for space in spaces.chain(is_over.then(|| tenure_table(old.id(), old.tenure.arrival))) {
             self.tables.removals.push(space);
             self.saved.to_erase.insert(space);
         }

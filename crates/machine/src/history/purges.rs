@@ -65,6 +65,12 @@ impl Purges {
         self.latest = position;
     }
 
+    /// As [`Self::add`], for a purge beyond the stream's `head`. [`Self::latest`] never falls.
+    pub fn add_ahead(&mut self, range: &Positions, position: u64, head: u64) {
+        self.add(range, position);
+        self.latest = self.latest.min(head);
+    }
+
     /// The purge that withholds a message at `position`, unless the store reflects it.
     pub fn pending_at(&self, position: u64) -> Option<u64> {
         let (_, &(end, purge)) = self.pending.get_prev(&position)?;

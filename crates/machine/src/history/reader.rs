@@ -180,6 +180,21 @@ impl<'a> Reader<'a> {
         Ok((Slots(pieces.concat().into()), opening.transpose()?))
     }
 
+    /// Each range that one of the first slots of `positions` purges, with that slot's position, and
+    /// where those slots end.
+    pub fn purges(
+        &self,
+        positions: Positions,
+        bytes_max: usize,
+    ) -> Result<(Vec<(u64, Positions)>, u64), ReadError> {
+        let (slots, mut purges) = (self.slots(positions.clone(), bytes_max)?, Vec::new());
+        for (position, slot) in (positions.start..).zip(slots.encoded().map(stored_slot)) {
+            let ranges = slot.entry().map(|entry| entry.content.purged()).unwrap_or_default();
+            purges.extend(ranges.iter().map(|range| (position, range.clone())));
+        }
+        Ok((purges, positions.start + slots.count()))
+    }
+
     pub fn slot(&self, position: u64) -> Result<Slot, ReadError> {
         Ok(stored_slot(&self.slots(position..position + 1, 0)?.0[2..]))
     }

@@ -149,15 +149,16 @@ impl CatchUp {
     /// The longest start of the stream that this replica has: its own, or an earlier try's.
     fn base(&self, tenure: &TenureState, head: &Head, now: Time) -> Option<Stream> {
         let space = tenure.space(head.stream);
-        let own =
-            self.local.groups.get(&tenure.id).and_then(|group| group.streams.get(&head.stream));
+        // It may have been renewed since.
+        let own = self.local.groups.range(TenureId { number: 0, ..tenure.id }..=tenure.id);
+        let own = own.filter_map(|(_, group)| group.streams.get(&head.stream));
         let (applied, fetched) = &mut *self.state.checkpoints.refill.fetched.lock();
         if std::mem::replace(applied, self.applied) != self.applied {
             fetched.clear();
         }
         // A try that was made for a later time has forgotten retries that are still live.
         let tried = fetched.get(&space).filter(|(time, _)| *time <= now).map(|(_, tried)| tried);
-        let bases = own.map(|own| &**own).into_iter().chain(tried);
+        let bases = own.map(|own| &**own).chain(tried);
         let bases = bases.filter(|base| base.space == space && base.size() <= head.position + 1);
         bases.max_by_key(|base| base.size()).cloned()
     }

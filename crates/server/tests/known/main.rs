@@ -20,7 +20,6 @@ mod lagging_replicas;
 mod leaving;
 mod leftovers;
 mod missed_handoffs;
-mod renewals;
 mod rotten_backups;
 mod snapshots;
 mod stage;

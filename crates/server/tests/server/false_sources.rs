@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use guildhall_host::Route;
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::*;
-use guildhall_server::peers::{Heard, NextStep, PeerFrame, PeerRequest, Run, TenureId};
+use guildhall_server::peers::{Foretold, Heard, NextStep, PeerFrame, PeerRequest, Run, TenureId};
 
 use crate::harness::*;
 
@@ -99,14 +99,19 @@ impl Source {
         PeerRequest::Copy { tenure, attempt: 1, runs: runs.collect(), then }
     }
 
-    /// Has the target take the copy. Returns the request that activates it, and the seals.
-    async fn release(&mut self) -> (PeerRequest, Vec<Addressed>) {
-        let (server, source) = (self.scene.first.key(), config("source", 1).hint());
-        let order = key_of("owner").sign(self.chain.order(server));
+    async fn offer(&self) -> Signed<Succession> {
+        let source = config("source", 1).hint();
+        let order = key_of("owner").sign(self.chain.order(self.scene.first.key()));
         let records = self.chain.records().to_vec();
         self.scene.mandate(&self.chain, &self.scene.first, 1).await;
         let answer = self.step(PeerRequest::Offer { attempt: 1, records, order, source }).await;
         let PeerFrame::Accepted { succession, .. } = answer else { panic!("{answer:?}") };
+        succession
+    }
+
+    /// Has the target take the copy. Returns the request that activates it, and the seals.
+    async fn release(&mut self) -> (PeerRequest, Vec<Addressed>) {
+        let (server, succession) = (self.scene.first.key(), self.offer().await);
         let tips = Vec::from_iter(self.streams.values().map(|(ledger, _)| ledger.tip().clone()));
         let heads = Vec::from_iter(tips.iter().map(Tip::previous));
         let heads = hash(Tag::Server, &("heads", self.chain.group(), heads));
@@ -269,6 +274,38 @@ fn a_withheld_slot_answers_the_retry_of_a_message_and_of_nothing_else() {
             let answer = source.submit(sent).await;
             let [Verdict::Committed(header)] = verdicts(&answer) else { panic!("{answer:?}") };
             assert_eq!(header.tenure, tenure);
+        });
+    }
+}
+
+#[test]
+fn a_copy_is_refused_if_a_purge_that_was_foretold_does_not_come() {
+    // That commit purges the message, is another message, or is never sent.
+    for (is_purge, purge) in [(true, 2), (false, 2), (true, 9)] {
+        run(async {
+            let mut source = Source::new(0).await;
+            let (stream, tenure) = (source.wide(), TenureId::current(&source.chain).next());
+            source.commit("owner", stream, text("wanted"));
+            source.offer().await;
+            source.step(source.copy(usize::MAX, NextStep::Wait)).await;
+            let rows = vec![Foretold { stream, purge, positions: 1..2 }];
+            let answer = source.step(PeerRequest::Foretold { tenure, attempt: 1, rows }).await;
+            assert!(matches!(answer, PeerFrame::Sizes(sizes) if sizes == [2]));
+
+            let ranges = Vec::from_iter(Some(1..2));
+            source.commit(
+                "owner",
+                stream,
+                if is_purge { Content::Purge { ranges } } else { text("more") },
+            );
+            let heads = vec![source.streams[&stream].0.tip().previous()];
+            let heads = hash(Tag::Server, &("heads", source.chain.group(), heads));
+            let answer = source.step(source.copy(1, NextStep::Ready(heads))).await;
+            assert_eq!(
+                matches!(answer, PeerFrame::Ready { .. }),
+                is_purge && purge == 2,
+                "{answer:?}"
+            );
         });
     }
 }

@@ -62,3 +62,39 @@ fn a_handoff_outlasts_a_burst_that_makes_one_pass_grow() {
         assert_eq!(order.await.unwrap().map(|tenure| tenure.number), Ok(1));
     });
 }
+
+/// The text has arrived by the time of its purge, or is still on its way in a view from before.
+#[test]
+fn text_that_is_purged_during_a_long_copy_does_not_stay_at_the_target() {
+    for (mb_before, is_leader_lost) in [(0, false), (2, false), (0, true)] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let target = scene.site("second").await;
+            write_mb(&scene, scene.stream, mb_before).await;
+            let (first, last) =
+                (scene.say("REGRET").await, scene.repeat(scene.stream, "REGRET", 100).await);
+            write_mb(&scene, scene.stream, 12).await;
+            scene.world.set_uplink(&target.config.replicas, link_of(400_000));
+            let handed = order(&scene, &target);
+            sleep(seconds(5)).await;
+            scene.owner.retract(scene.stream, first).await.unwrap();
+            scene
+                .owner
+                .purge(scene.stream, Vec::from_iter(Some(first + 1..last + 1)))
+                .await
+                .unwrap();
+            if is_leader_lost {
+                scene.first.crash(scene.first.leader());
+            }
+            sleep(seconds(60 + 20 * mb_before as u64)).await;
+            assert!(target.is_in_phase("receiving"));
+            assert!(target.status(0).unsettled[0].commits > last, "the text has come");
+            assert_eq!(target.files_with(b"REGRET"), [], "{mb_before} MB, {is_leader_lost}");
+
+            scene.world.set_uplink(&target.config.replicas, <_>::default());
+            handed.await.unwrap().unwrap();
+            let commits = history(&scene.owner, scene.stream).await;
+            assert_eq!(commits.iter().filter(|it| it.entry().is_none()).count(), 101);
+        });
+    }
+}

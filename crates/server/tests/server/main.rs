@@ -58,6 +58,7 @@ mod refills;
 mod refusals;
 mod rejoins;
 mod released_groups;
+mod renewals;
 mod retiring;
 mod rival_branches;
 mod rival_homes;

@@ -60,6 +60,7 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         | PeerRequest::Fits { tenure, .. }
         | PeerRequest::Misdated { tenure, .. }
         | PeerRequest::HasCommits { tenure, .. }
+        | PeerRequest::Foretold { tenure, .. }
         | PeerRequest::Fate { tenure, .. } => Some(tenure.group),
     }
 }

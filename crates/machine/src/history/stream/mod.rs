@@ -166,15 +166,33 @@ impl Stream {
         assert_eq!(held, header.position % BLOCK_SLOTS + 1, "the open block ends at the head");
         self.retries.note(slot, header.position, now, || header.entry);
         note_purge(slot, header.position, &mut self.purges, &mut self.expired);
-        let (group, open) = (self.tip().group(), header.position / BLOCK_SLOTS * BLOCK_SLOTS);
-        if self.purges.latest() == header.position
-            && self.purges.meet(open..self.size())
-            && let Some(block) = self.open.block().purged(group, header.stream, &self.purges)
-        {
-            self.open = OpenBlock::of(&block, group, header.stream);
+        if self.purges.latest() == header.position {
+            self.purge_open_block();
         }
         if self.open.ids.len() as u64 == BLOCK_SLOTS {
             self.close_block(self.open.block());
+        }
+    }
+
+    fn purge_open_block(&mut self) {
+        let Header { stream, position, .. } = *self.head();
+        let (group, open) = (self.tip().group(), self.size() - self.open.ids.len() as u64);
+        if open <= position
+            && self.purges.meet(open..self.size())
+            && let Some(block) = self.open.block().purged(group, stream, &self.purges)
+        {
+            self.open = OpenBlock::of(&block, group, stream);
+        }
+    }
+
+    /// Withholds what it has of `positions`, for a purge that is still to be imported.
+    pub fn withhold_ahead(&mut self, positions: &Positions, purge: u64) {
+        let held = positions.start..positions.end.min(self.size());
+        if purge >= self.size() && !held.is_empty() {
+            self.purges.add_ahead(&held, purge, self.size() - 1);
+            self.owed.expect(held, purge);
+            self.purge_open_block();
+            self.memo = Memo::default();
         }
     }
 
