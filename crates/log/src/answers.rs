@@ -16,7 +16,7 @@ use crate::replica::Replica;
 use crate::timing::HEARTBEAT;
 use crate::wal::Progress;
 use crate::wire::{Answer, Append, Letter, Purpose, Request, Unreadable, frame_prefix};
-use crate::{follower_commit, proposals, reads, votes};
+use crate::{deltas, follower_commit, proposals, reads, votes};
 
 /// A replica with more entries than this left to apply would be a slow leader.
 const BACKLOG_ENTRIES_MAX: u64 = 256;
@@ -89,9 +89,13 @@ async fn answer(
         Request::ReadIndex { term } => {
             reads::read_index_in(replica, term).await.map(Answer::ReadIndex)
         }
-        Request::Manifest => {
+        request @ (Request::Manifest | Request::ManifestAfter(_)) => {
             let (mark, build) = replica.order(Order::Manifest).await?;
             replica.state.lock().followers[peer].begin_refill(count_through(mark.position));
+            let build = move || match request {
+                Request::ManifestAfter(names) => deltas::encode(&build(), &names),
+                _ => build(),
+            };
             let manifest = replica.host.threads.bulk(build).await;
             *rest = stream::iter([frame_prefix(manifest.len()).to_vec().into(), manifest]).boxed();
             Some(Answer::Manifest(mark))

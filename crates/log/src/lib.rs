@@ -24,6 +24,7 @@ mod applier;
 mod clocks;
 mod config;
 mod delays;
+mod deltas;
 mod echoes;
 mod election_timer;
 mod entry;

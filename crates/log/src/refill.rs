@@ -3,29 +3,46 @@
 //! The follower pulls, and the leader only keeps asking whether it has reached the oldest entry
 //! left. So no time limit of Raft's applies to the copy, and a repeated question restarts nothing.
 //! If the leader has trimmed further meanwhile there is another round, which has less to fetch.
+//! Its manifest comes as a difference, or a round could never be shorter than the list of all streams.
 
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
+use futures::TryFutureExt;
 use guildhall_flow::{CALL_LIMIT, RETRY_MAX, UPKEEP_PERIOD};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::entry::{Mark, count_through};
 use crate::orders::{Order, Staged};
 use crate::replica::Replica;
 use crate::wire::Request;
-use crate::{raft, timing};
+use crate::{deltas, raft, timing};
 
 pub async fn run(replica: Arc<Replica>) {
     let mut lacking = replica.lacking.subscribe();
-    while lacking.changed().await.is_ok() {
+    // The last round's manifest, while another round may follow.
+    let mut earlier = None;
+    loop {
+        let changed = match earlier {
+            Some(_) => timeout(CALL_LIMIT, lacking.changed()).await,
+            None => Ok(lacking.changed().await),
+        };
+        match changed {
+            Ok(Ok(())) => {}
+            Ok(Err(_)) => return,
+            Err(_) => {
+                earlier = None;
+                continue;
+            }
+        }
         let Some((source, count)) = *lacking.borrow_and_update() else { continue };
         if *replica.applied.borrow() >= count {
             continue;
         }
         tracing::info!(log = replica.config.number, source, "fetching a peer's state");
         replica.update(|state| state.refilling = true);
-        if let Err(error) = round(&replica, source, count).await {
+        if let Err(error) = round(&replica, source, count, &mut earlier).await {
             tracing::warn!(log = replica.config.number, source, %error, "cannot fetch the state");
             sleep(RETRY_MAX).await;
         }
@@ -35,13 +52,18 @@ pub async fn run(replica: Arc<Replica>) {
     }
 }
 
-async fn round(replica: &Replica, source: usize, count: u64) -> io::Result<()> {
+async fn round(
+    replica: &Replica,
+    source: usize,
+    count: u64,
+    earlier: &mut Option<Bytes>,
+) -> io::Result<()> {
     let mut applied = replica.applied.subscribe();
     let (mark, staged) = tokio::select! {
         biased;
         // A new leader still had the entries.
         _ = applied.wait_for(|applied| *applied >= count) => return Ok(()),
-        fetched = fetch(replica, source) => fetched?,
+        fetched = fetch(replica, source, earlier) => fetched?,
         () = until_gone(replica, source) => return Err(io::Error::other("the peer fell silent")),
     };
     // Committed state is the same everywhere, so it can be installed under any later leader.
@@ -62,8 +84,28 @@ async fn round(replica: &Replica, source: usize, count: u64) -> io::Result<()> {
     Err(io::Error::other("no leader is known"))
 }
 
-async fn fetch(replica: &Replica, source: usize) -> io::Result<(Mark, Staged)> {
-    let (mark, manifest) = replica.call_for_manifest(source).await.map_err(io::Error::other)?;
+async fn manifest(
+    replica: &Replica,
+    source: usize,
+    earlier: Option<Bytes>,
+) -> io::Result<(Mark, Bytes)> {
+    let call = |request| replica.call_for_manifest(source, request).map_err(io::Error::other);
+    let Some(earlier) = earlier else { return call(Request::Manifest).await };
+    let (threads, named) = (&replica.host.threads, earlier.clone());
+    let (mark, delta) =
+        call(Request::ManifestAfter(threads.bulk(move || deltas::names(&named)).await)).await?;
+    let manifest = threads.bulk(move || deltas::decode(&delta, &earlier)).await;
+    Ok((mark, manifest.ok_or_else(|| io::Error::other("the manifest does not decode"))?))
+}
+
+async fn fetch(
+    replica: &Replica,
+    source: usize,
+    earlier: &mut Option<Bytes>,
+) -> io::Result<(Mark, Staged)> {
+    // After a failure the next round asks for all of it, which an earlier release also understands.
+    let (mark, manifest) = manifest(replica, source, earlier.take()).await?;
+    *earlier = Some(manifest.clone());
     if count_through(mark.position) <= *replica.applied.borrow() {
         return Err(io::Error::other("the peer is no further than this replica"));
     }

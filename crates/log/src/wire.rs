@@ -73,6 +73,8 @@ pub enum Request {
     Ping,
     /// A leader answers, and then keeps the call open for each [`Answer::Synced`].
     Watch,
+    /// As its difference from a manifest that has these pieces.
+    ManifestAfter(Vec<crate::deltas::Name>),
 }
 
 #[derive(Serialize, Deserialize)]

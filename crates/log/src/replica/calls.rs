@@ -152,9 +152,12 @@ impl Replica {
     }
 
     /// A peer's current manifest, and how far it had applied. The caller sets the time limit.
-    pub async fn call_for_manifest(&self, peer: usize) -> Result<(Mark, Bytes), CallError> {
-        let (answer, mut rest) =
-            self.begin(peer, Lane::Copy, Request::Manifest, MANIFEST_BYTES_MAX).await?;
+    pub async fn call_for_manifest(
+        &self,
+        peer: usize,
+        request: Request,
+    ) -> Result<(Mark, Bytes), CallError> {
+        let (answer, mut rest) = self.begin(peer, Lane::Copy, request, MANIFEST_BYTES_MAX).await?;
         match (answer, rest.next().await?, rest.next().await?) {
             (Answer::Manifest(mark), Some(manifest), None) => Ok((mark, manifest)),
             _ => Err(CallError::Unfitting),

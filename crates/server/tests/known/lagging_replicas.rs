@@ -1,6 +1,5 @@
 //! A replica that has fallen behind must catch up, and say so until it has.
 
-use guildhall_host::Task;
 use guildhall_protocol::Policy;
 
 use crate::harness::*;
@@ -60,39 +59,5 @@ fn a_replica_catches_up_beside_short_messages_that_the_others_have_erased() {
             assert!(catches_up(site, behind, seconds(120)).await, "it fits an empty disk");
         }
         assert!(has_caught_up, "K50: after two minutes the replica has not caught up");
-    });
-}
-
-#[test]
-#[should_panic(expected = "K44: after ten minutes of purges the replica has not caught up")]
-fn a_refill_of_many_streams_on_a_slow_link_ends_although_purges_never_pause() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let (site, behind) = (&scene.first, follower(&scene.first));
-        for _ in 0..4 {
-            assert!(make_circles(&scene, &scene.member().await, 1000).await);
-        }
-        site.settle().await;
-        site.crash(behind);
-        let (owner, stream) = (scene.through(site, site.leader()), scene.stream);
-        let purges = Task::spawn(async move {
-            loop {
-                let typo = owner.send_text(stream, "typo").await.unwrap();
-                owner.retract(stream, typo.position()).await.unwrap();
-                sleep(seconds(5)).await;
-            }
-        });
-        sleep(seconds(60)).await;
-        // The list of the streams' heads alone takes a minute.
-        scene.world.set_uplink(&[site.node(behind).address()], link_of(40_000));
-        site.start(behind).await;
-        let keeps_up = || {
-            let applied = |replica| site.status(replica).logs[0].applied_index;
-            site.status(behind).serving && applied(behind) == applied(site.leader())
-        };
-        let has_caught_up = comes_true(seconds(600), keeps_up).await;
-        drop(purges);
-        within(seconds(300), "it catches up once they pause", keeps_up).await;
-        assert!(has_caught_up, "K44: after ten minutes of purges the replica has not caught up");
     });
 }

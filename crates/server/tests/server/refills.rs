@@ -1,9 +1,11 @@
 //! A refill that takes long, beside the replica's own checkpoints.
 
+use guildhall_host::Task;
 use guildhall_protocol::{Policy, Slot};
-use guildhall_testhost::{Uplink, World};
+use guildhall_testhost::Uplink;
 
 use crate::harness::*;
+use crate::stage::*;
 
 #[test]
 fn a_checkpoint_of_the_old_state_during_a_refill_brings_no_purged_text_back() {
@@ -63,11 +65,7 @@ fn a_refill_of_many_streams_ends_on_a_link_that_takes_long_over_each_part() {
 fn a_replica_catches_up_if_what_the_others_hold_fits_its_disk() {
     for (is_erased, is_cut_short) in [(true, false), (false, false), (true, true)] {
         run(async {
-            let (world, config) = (World::new(1), config("first", 3));
-            world.set_delay(ms(1), ms(2));
-            config.replicas.iter().for_each(|it| world.node(it).disk().set_capacity("/", 32 << 20));
-            let first = Site::new(&world, config, false).await;
-            let scene = Scene::on(world, first, Policy::Full).await;
+            let scene = scene_on_disks_of(32).await;
             let (site, behind) = (&scene.first, (scene.first.leader() + 1) % 3);
             let (old, new) = (scene.circle(&[]).await, scene.circle(&[]).await);
             // Each retraction brings a checkpoint, after which the log lets go of its copy.
@@ -92,7 +90,7 @@ fn a_replica_catches_up_if_what_the_others_hold_fits_its_disk() {
             let has_caught_up =
                 || site.status(behind).serving && site.status(behind).logs[0].applied_index >= goal;
             if is_cut_short {
-                let slow = Uplink { bits_per_s: Some(8_000_000), ..Uplink::default() };
+                let slow = link_of(8_000_000);
                 scene.world.set_uplink(&[site.node(behind).address()], slow);
                 site.start(behind).await;
                 let has_stored = || !site.files_with(b"freshfresh").iter().all(|it| it.0 != behind);
@@ -108,4 +106,37 @@ fn a_replica_catches_up_if_what_the_others_hold_fits_its_disk() {
             assert_eq!(read.iter().filter(|it| it.entry().is_none()).count(), 6);
         });
     }
+}
+
+#[test]
+fn a_refill_of_many_streams_on_a_slow_link_ends_although_purges_never_pause() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, behind) = (&scene.first, (scene.first.leader() + 1) % 3);
+        for _ in 0..4 {
+            assert!(make_circles(&scene, &scene.member().await, 1000).await);
+        }
+        site.settle().await;
+        site.crash(behind);
+        let (owner, stream) = (scene.through(site, site.leader()), scene.stream);
+        let purges = Task::spawn(async move {
+            loop {
+                let typo = owner.send_text(stream, "typo").await.unwrap();
+                owner.retract(stream, typo.position()).await.unwrap();
+                sleep(seconds(5)).await;
+            }
+        });
+        sleep(seconds(60)).await;
+        // The list of the streams' heads alone takes a minute.
+        scene.world.set_uplink(&[site.node(behind).address()], link_of(40_000));
+        site.start(behind).await;
+        let keeps_up = || {
+            let applied = |replica| site.status(replica).logs[0].applied_index;
+            site.status(behind).serving && applied(behind) == applied(site.leader())
+        };
+        let has_caught_up = comes_true(seconds(600), keeps_up).await;
+        drop(purges);
+        within(seconds(300), "it catches up once they pause", keeps_up).await;
+        assert!(has_caught_up, "after ten minutes of purges the replica has not caught up");
+    });
 }
