@@ -32,10 +32,18 @@ see, so it goes by `Net::progress` for that peer, as copies and trunks do. Heart
 When letters grew by 40 bytes, the test below no longer caught up even once the purges paused. The manifest filled the link, no whole letter came in time, and each round ended
 after 25 s with "the peer fell silent". Bytes from the peer now count as its being there. The test is unchanged.
 
-## Still open
+## Many streams, and purges that never pause
 
-A refill in which even an empty round takes over 20 s cannot end while purges never pause, since each purge trims the log within that time. No fix has been tried.
+A refill in which even an empty round took over 20 s could not end, since each purge trims the log within that time. An empty round carried the manifest, about 80 bytes for each stream.
+With 4,000 circles, 40 kbit/s and a retraction every 5 s, the replica had not caught up after ten minutes. With 2,000 circles it failed at 32 kbit/s, and caught up at 48, 64 and 100.
 
-The expected failure `a_refill_of_many_streams_on_a_slow_link_ends_although_purges_never_pause`, in `crates/server/tests/known/lagging_replicas.rs`, shows it. With 4,000 circles,
-40 kbit/s and a retraction every 5 s, the replica has not caught up after ten minutes, and does once the purges pause. An empty round carries about 80 bytes for each stream.
-With 2,000 circles it failed at 32 kbit/s, and caught up at 48, 64 and 100. So it takes a link that is very slow for the number of streams.
+A later round now gets its manifest as the difference from the last (`log/src/deltas.rs`). Both sides cut it into pieces of about 2 KiB where its content says, and the follower names its pieces by their hashes.
+Those names are about a seventieth of the manifest, so the same limit remains for a server with some fifty times as many streams on such a link. That figure is reckoned, not measured.
+
+| Option | Why not |
+|---|---|
+| Hold the trim for longer | Purged text would outstay its promised time in the log's files |
+| Leave out the streams that have not changed since a date | The directory and the accounts would still cross whole, and erased streams need a list of their own |
+| Have the leader keep the last manifest | Memory for each follower, and nothing to go on after an election |
+
+The test is `a_refill_of_many_streams_on_a_slow_link_ends_although_purges_never_pause`, in `server/refills.rs`, which was the expected failure.

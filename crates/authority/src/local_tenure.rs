@@ -2,6 +2,7 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::time::Duration;
 
 use guildhall_flow::WAIT_LIMIT;
 use guildhall_machine::{Command, Outcome, Phase, TenureId, TenureState, Write, Written};
@@ -12,6 +13,9 @@ use guildhall_protocol::{
 use guildhall_replica::{Answer, Replica, Reply, Shard, bad_request};
 
 use crate::{Authority, Cut};
+
+/// Between two looks at the time, while a user's return waits for the next second.
+const RETURN_PAUSE: Duration = Duration::from_millis(50);
 
 /// A tenure that this server may hold.
 #[derive(Clone)]
@@ -155,10 +159,18 @@ impl LocalTenure {
         }
         self.check_invites(&writes).await?;
         let salt = self.replica().host.random.bytes();
-        let command = Command::Write { tenure: self.id, writes, salt }.encode();
+        let command = Command::Write { tenure: self.id, writes, salt };
+        let (Command::Write { writes, .. }, encoded) = (&command, command.encode()) else {
+            unreachable!("it was just made")
+        };
         loop {
-            self.glance_when(TenureState::takes_writes).await?.ok_or(Problem::UnknownGroup)?;
-            if let Outcome::Written(written) = self.shard().log.propose(command.clone()).await? {
+            let is_too_soon = |cut: Cut| cut.group.is_too_soon(writes, cut.time);
+            let cut = self.glance_when(TenureState::takes_writes).await?;
+            if cut.map(is_too_soon).ok_or(Problem::UnknownGroup)? {
+                tokio::time::sleep(RETURN_PAUSE).await;
+            } else if let Outcome::Written(written) =
+                self.shard().log.propose(encoded.clone()).await?
+            {
                 return Ok((self.cut().await?, written));
             }
         }

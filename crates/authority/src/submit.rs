@@ -180,13 +180,15 @@ impl LocalTenure {
     }
 }
 
-/// How many of `writes` go in the next command.
+/// How many of `writes` go in the next command. A user's return is never in that of their removal.
 fn command_end(group_wide: StreamId, writes: &[Write]) -> usize {
-    let removes = |&at: &usize| {
-        let Addressed { stream, entry } = &writes[at].addressed;
-        *stream == group_wide && entry.removes().is_some()
+    let mut removed = Vec::new();
+    let is_left = |Write { addressed: Addressed { stream, entry }, .. }: &Write| {
+        let returns = entry.admits().is_some_and(|user| removed.contains(&user));
+        removed.extend(entry.removes().filter(|_| *stream == group_wide));
+        *stream == group_wide && returns || removed.len() > REMOVALS_MAX
     };
-    (0..writes.len()).filter(removes).nth(REMOVALS_MAX).unwrap_or(writes.len())
+    writes.iter().position(is_left).unwrap_or(writes.len())
 }
 
 /// The outcome of an entry that need not enter the log, where its text would outlast a purge.

@@ -52,7 +52,7 @@ impl Digest {
                     tenure.attempt,
                     tenure.chain.records().len(),
                 );
-                let times = (tenure.release_by, tenure.lapsed_offers.len(), &tenure.dating);
+                let times = (tenure.release_by, tenure.departed.len(), &tenure.dating);
                 rows.push(row("tenure", id, (progress, tenure.key.public(), &tenure.phase, times)));
                 rows.extend(
                     tenure.incoming().map(|_| row("awaited", id, tenure.awaited.heads.len())),

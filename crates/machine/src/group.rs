@@ -60,9 +60,8 @@ pub struct TenureState {
     /// The latest time that the seals of that attempt may bear, once it is frozen.
     pub release_by: Time,
     pub dating: Dating,
-    /// Offers whose user was out of the group in the very second in which they were made, so that
-    /// their time cannot show it. Each is its circle and position, with when it expires.
-    pub lapsed_offers: OrdMap<(StreamId, u64), Time>,
+    /// Who was removed from the group in the latest second in which anyone was, each with that time.
+    pub departed: OrdMap<PublicKey, Time>,
     pub awaited: Awaited,
     /// The tenure and the arrival that name its streams' spaces. A renewal keeps them.
     pub stored_as: (u32, u64),
@@ -168,7 +167,7 @@ impl TenureState {
             refusals: Refusals::default(),
             release_by: Time::MAX,
             dating: Dating::default(),
-            lapsed_offers: OrdMap::new(),
+            departed: OrdMap::new(),
             awaited: Awaited::default(),
             stored_as: (id.number, arrival),
         }

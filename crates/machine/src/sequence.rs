@@ -79,6 +79,9 @@ impl View {
         let tells_homes = self.format() >= 3;
         let mut sequencer =
             self.sequencer(id, salt, changes).filter(|it| it.group.tenure.takes_writes())?;
+        if sequencer.group.is_too_soon(&writes, sequencer.time) {
+            return None;
+        }
         let records = sequencer.group.tenure.chain.records().len();
         let mut writes = writes.into_iter();
         let mut written = Vec::with_capacity(writes.len());
@@ -200,7 +203,7 @@ impl Sequencer<'_> {
         }
         if let Some(user) = removed {
             if self.is_current {
-                self.group.lapse_offers(user, self.time);
+                self.group.note_departure(user, self.time);
             }
             for &circle in self.group.circles.take(&user).iter() {
                 let role = self.role_in(circle, &user);

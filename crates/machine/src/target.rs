@@ -169,7 +169,15 @@ impl View {
         }
         let imported =
             group.import_awaited(checked, &new, self.time, &mut self.erasures).and_then(|users| {
-                let head = group.streams[&stream].head();
+                let head = *group.streams[&stream].head();
+                if self.format() >= 3 && stream == group.id().group.stream() {
+                    // Some may have gone earlier in the run, which only makes a return wait a moment.
+                    for user in Vec::from_iter(users.iter().filter(|it| group.member(it).is_none()))
+                    {
+                        group.note_departure(*user, head.time);
+                    }
+                    group.forget_departures(head.time);
+                }
                 let is_ready =
                     group.tenure.incoming().is_some_and(|copy| copy.final_heads().is_some());
                 let is_crowded = |user| group.circles_of(user).len() > COPIED_CIRCLES_MAX;

@@ -16,7 +16,7 @@ async fn join(world: &Federation, user: &User) -> Group {
 
 #[test]
 fn an_offer_ends_when_its_user_is_out_of_the_group() {
-    // With no pause, the offer and the return bear the same second.
+    // With no pause, the return is asked for in the second of the offer.
     for (is_banned, pause_s, is_moved) in [(true, 0, false), (false, 0, false), (true, 5, true)] {
         run(async {
             let world = Federation::new(Policy::Full).await;
@@ -46,7 +46,6 @@ fn an_offer_ends_when_its_user_is_out_of_the_group() {
 }
 
 #[test]
-#[should_panic(expected = "K34: the offer is back after a handoff")]
 fn an_offer_that_ended_within_its_first_second_stays_ended_after_a_handoff() {
     run(async {
         let world = Federation::new(Policy::Full).await;
@@ -57,7 +56,23 @@ fn an_offer_that_ended_within_its_first_second_stays_ended_after_a_handoff() {
         owner.kick(world.stream, user.client.user()).await.unwrap();
         let group = join(&world, &user).await;
         owner.hand_off(&world.second).await.unwrap();
-        assert!(group.offers().await.unwrap().is_empty(), "K34: the offer is back after a handoff");
+        assert!(group.offers().await.unwrap().is_empty(), "the offer is back after a handoff");
+    });
+}
+
+#[test]
+fn an_offer_stays_ended_if_a_handoff_falls_between_the_removal_and_the_return() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (user, owner) = (world.homeless(), &world.owner);
+        let circle = owner.create_circle("staff", Policy::Full).await.unwrap();
+        join(&world, &user).await;
+        let offered = owner.add(circle, user.client.user()).await.unwrap();
+        owner.kick(world.stream, user.client.user()).await.unwrap();
+        owner.hand_off(&world.second).await.unwrap();
+        let moved = owner.send_text(world.stream, "moved").await.unwrap();
+        assert_eq!(moved.header().time, offered.header().time);
+        assert_eq!(join(&world, &user).await.offers().await, Ok(Vec::new()));
     });
 }
 

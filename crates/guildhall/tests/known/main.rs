@@ -8,5 +8,4 @@ mod fixture;
 mod servers;
 
 mod old_files;
-mod stale_lines;
 mod unread_logs;

@@ -22,6 +22,7 @@ mod leftovers;
 mod missed_handoffs;
 mod rotten_backups;
 mod snapshots;
+#[allow(dead_code)]
 mod stage;
 mod stranded_groups;
 mod swept_history;
