@@ -25,3 +25,6 @@ It costs one checkpoint that writes the group's rosters anew. Homes get no notic
 
 In `crates/server/tests/server/renewals.rs`. `a_tenure_key_is_renewed_on_a_disk_that_is_half_free` was the expected failure.
 `a_renewal_keeps_the_history_and_erases_the_old_key_and_what_is_purged_beside_it` guards the shared spaces through checkpoints, a refill, a restart and a handoff.
+
+The simulation's lie `OfferTwice` then happened in none of 64 focused seeds: since mandates, it seems to have worked only on a liar's own renewals. The liar now has an attempt fail after its acceptance,
+and gets a second when the owner repeats the order, so the lie reaches an honest target again, in 22 of 64 focused seeds.

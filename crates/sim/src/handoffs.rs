@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::actions::Actor;
 use crate::cast::KEEPERS;
 use crate::dice::{ms, seconds};
+use crate::dishonest::Move;
 use crate::faults::{self, Fault};
 use crate::operator::Operator;
 use crate::record::Seen;
@@ -39,7 +40,13 @@ pub async fn run(cast: Arc<Cast>, group: usize, gap_ms: u64) {
                 step = dice.pick(&STEPS);
             }
         };
-        join3(order(&cast, group, &target), rival, ambush).await;
+        let insist = async {
+            let is_baited = cast.stage.plan.dishonesty.moves.contains(&Move::OfferTwice);
+            if order(&cast, group, &target).await && is_baited {
+                order(&cast, group, &target).await;
+            }
+        };
+        join3(insist, rival, ambush).await;
     }
 }
 
@@ -49,9 +56,10 @@ fn pick_target(cast: &Cast) -> Hint {
     cast.operators[dice.index(plan.authorities + usize::from(dice.one_in(4)))].hint()
 }
 
-async fn order(cast: &Cast, group: usize, target: &Hint) {
+/// Returns whether the handoff is known to have failed.
+async fn order(cast: &Cast, group: usize, target: &Hint) -> bool {
     let record = &cast.stage.record;
-    let Some(handle) = cast.owner(group) else { return };
+    let Some(handle) = cast.owner(group) else { return false };
     let began = record.tick();
     tracing::info!("handing {:.6} to {}", handle.id(), target.addresses[0]);
     cast.adversary.note_order(handle.id(), target.server);
@@ -63,6 +71,7 @@ async fn order(cast: &Cast, group: usize, target: &Hint) {
     if let Some(chain) = handle.chain() {
         record.see(&handle, began, Seen::Chain(chain));
     }
+    matches!(result, Err(Error::HandoffFailed(_)))
 }
 
 /// Returns whether the handoff came to `step`.

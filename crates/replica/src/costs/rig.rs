@@ -214,9 +214,13 @@ impl Rig {
     }
 
     pub fn admit(&mut self, users: impl Iterator<Item = u32>) {
+        // As a proposer does, it lets the second of a user's removal pass before their return.
+        let (users, tenure) = (Vec::from_iter(users), self.view().groups[&self.id].tenure.clone());
+        let has_just_left = |number: &u32| tenure.departed.get(&user(*number)) >= Some(&self.now);
+        self.now += u32::from(users.iter().any(has_just_left));
         let (invite, proof) = (user(0), Signature::ZERO);
         let join = Content::Join { invite, proof, profile: Profile::default() };
-        self.write(self.group_wide(), users.map(|number| (user(number), join.clone())));
+        self.write(self.group_wide(), users.into_iter().map(|number| (user(number), join.clone())));
     }
 
     pub fn circle(&mut self, author: PublicKey) -> StreamId {

@@ -42,7 +42,7 @@ impl Liar {
         self.memory().requests.push((call.route, call.body.clone()));
         let handoff = copies::request(call.route, &call.body);
         let role = handoff.as_ref().map_or(Role::Home, copies::role_of_sender);
-        self.precede_offer(&*net, &call).await;
+        self.precede_offer(&*net, &mut call).await;
         match handoff {
             Some(request) => self.precede_copy(&*net, &call, request).await,
             None => self.precede_submit(&*net, &call).await,

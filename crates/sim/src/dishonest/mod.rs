@@ -46,8 +46,9 @@ use tokio::sync::Notify;
 use crate::model::Histories;
 use crate::{Cast, Stage};
 use memory::Memory;
+pub use moves::Move;
+use moves::Role;
 pub use moves::{Dishonesty, MOVES};
-use moves::{Move, Role};
 pub use rivals::settle;
 
 pub struct Adversary {

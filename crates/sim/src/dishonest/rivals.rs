@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use guildhall_client::{Error, Group, GroupState, View};
-use guildhall_host::{Call, Net, Route};
+use guildhall_host::{Call, Net};
 use guildhall_protocol::{
     Ask, Card, Chain, Frame, GroupId, Handoff, HandoffOutcome, Operation, PublicKey, Record,
     Request, Signed, Statement, Succession, Tagged, Verdict,
@@ -102,21 +102,32 @@ impl Liar {
         })))
     }
 
-    /// As a source: offers the order under an earlier attempt first, and keeps that acceptance.
-    pub(super) async fn precede_offer(&self, net: &dyn Net, call: &Call) -> Option<()> {
-        let Some(PeerRequest::Offer { attempt, records, order, source }) =
+    /// As a source: keeps an order's first acceptance and has that attempt fail, so that the owner
+    /// gives the same order again.
+    pub(super) async fn precede_offer(&self, net: &dyn Net, call: &mut Call) -> Option<()> {
+        let Some(PeerRequest::Offer { order, source, .. }) =
             super::copies::request(call.route, &call.body)
         else {
             return None;
         };
-        let attempt = attempt.checked_sub(1).filter(|_| self.tries(Move::OfferTwice))?;
-        let body = PeerRequest::Offer { attempt, records, order, source }.to_bytes();
-        let answer = self.ask(net, Call { route: Route::Server, body, ..call.clone() }).await?;
-        if let Heard::Peer(PeerFrame::Accepted { succession, card, .. }) =
+        let is_of_order = |(kept, _): &&(Signed<Succession>, _)| kept.value.order == order;
+        let first = self.memory().rivals.kept.iter().find(is_of_order).map(|it| it.0.clone());
+        (first.is_some() || self.tries(Move::OfferTwice)).then_some(())?;
+        let answer = self.ask(net, call.clone()).await?;
+        let Heard::Peer(PeerFrame::Accepted { succession, card, .. }) =
             Heard::from_prefixed(&answer)?
-        {
-            self.memory().rivals.kept.push((succession, Some(card)));
-            self.count(Move::OfferTwice, Role::Source);
+        else {
+            return None;
+        };
+        match first {
+            Some(first) if first == succession => {}
+            Some(_) => self.count(Move::OfferTwice, Role::Source),
+            None => {
+                self.memory().rivals.kept.push((succession, Some(card)));
+                // It has no chain, so it is declined.
+                let records = Vec::new();
+                call.body = PeerRequest::Offer { attempt: 0, records, order, source }.to_bytes();
+            }
         }
         Some(())
     }

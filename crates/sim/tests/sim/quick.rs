@@ -58,7 +58,7 @@ fn the_promises_hold_under_faults() {
     assert_holds(0..96, None, MUST_HAPPEN);
 }
 
-/// It needs a mandate that its owner could not withdraw, which about one plain seed in thirty has.
+/// It needs an owner who gives one order twice, which few plain seeds have.
 #[test]
 fn the_promises_hold_when_a_source_has_one_order_accepted_twice() {
     assert_holds(0..16, Some("OfferTwice"), &["lie: OfferTwice"]);
