@@ -33,7 +33,7 @@ The expected failure is `a_source_whose_target_has_gone_keeps_no_purged_text_of_
 Text that was purged 5 s into a slow copy was on the target's disks a minute later. A pass reads one view to its end, and a stream's commits are imported in order, so the purge came only with the next pass.
 
 While a pass runs, the source now looks for new purges every 2 s and sends them ahead (`Foretold`, in `authority/src/handoff/foretelling.rs`). The target withholds what it has of those positions, and owes the purge,
-as for any withheld slot. So a copy whose purge never comes is refused. The old view may still bring text that is purged by now, so the target says how far it has come, and the source repeats the rest.
+as for any withheld slot. So a copy whose purge never comes is refused. A pass now reads its slots from the latest view, since the script `handoff/08` showed text arriving 76 s after its purge. What is already on the way may still be purged, so the target says how far it has come, and the source repeats the rest.
 
 | Option | Why not |
 |---|---|

@@ -29,6 +29,8 @@ pub struct Pass {
     group: Arc<Group>,
     /// How many slots it leaves at the end of each stream.
     short_by: u64,
+    /// A later view, from which it reads, so that nothing is sent that has been purged since.
+    pub read_from: Option<Arc<Group>>,
     /// Streams with more to send, by how many slots that is. The longest goes first, so that it
     /// is not left to finish alone.
     left: BTreeSet<(u64, StreamId)>,
@@ -37,7 +39,7 @@ pub struct Pass {
 impl Pass {
     fn of(group: Arc<Group>, short_by: u64, mut left: BTreeSet<(u64, StreamId)>) -> Self {
         left.retain(|(count, _)| *count > 0);
-        Self { group, short_by, left }
+        Self { group, short_by, read_from: None, left }
     }
 
     pub fn new(group: Arc<Group>, sizes: &Sizes) -> Self {
@@ -84,7 +86,8 @@ impl Pass {
             && let Some((count, id)) = rest.left.pop_last()
         {
             let stream = &self.group.streams[&id];
-            let reader = Reader::new(stream, archive, reach);
+            let later = self.read_from.as_ref().and_then(|later| later.streams.get(&id));
+            let reader = Reader::new(later.unwrap_or(stream), archive, reach);
             let end = stream.size() - self.short_by;
             let part = part(&reader, id, end - count..end, CHUNK_BYTES - bytes)?;
             bytes += weight(std::slice::from_ref(&part));

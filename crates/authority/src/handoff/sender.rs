@@ -162,6 +162,9 @@ impl Sender {
         let has_step = !matches!(then, NextStep::Wait);
         let (mut bytes, mut is_done) = (0, pass.is_done() && !has_step && is_bulk);
         while !is_done {
+            // A step fails if a slot names a purge beyond the pass's own heads.
+            pass.read_from =
+                self.local.glance().map(|cut| cut.group).filter(|_| is_bulk && !has_step);
             let next = move |archive: &_, reach| pass.next(archive, reach);
             let (state, began) = (&self.local.shard().state, Instant::now());
             let read =
