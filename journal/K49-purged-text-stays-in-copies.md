@@ -33,7 +33,7 @@ The expected failure is `a_source_whose_target_has_gone_keeps_no_purged_text_of_
 Text that was purged 5 s into a slow copy was on the target's disks a minute later. A pass reads one view to its end, and a stream's commits are imported in order, so the purge came only with the next pass.
 
 While a pass runs, the source now looks for new purges every 2 s and sends them ahead (`Foretold`, in `authority/src/handoff/foretelling.rs`). The target withholds what it has of those positions, and owes the purge,
-as for any withheld slot. So a copy whose purge never comes is refused. A pass now reads its slots from the latest view, since the script `handoff/08` showed text arriving 76 s after its purge. What is already on the way may still be purged, so the target says how far it has come, and the source repeats the rest.
+as for any withheld slot. So a copy whose purge never comes is refused. A pass now reads its slots from the latest view, since the script `handoff/08` showed text arriving 76 s after its purge at the old program. What is already on the way may still be purged, so the target says how far it has come, and the source repeats the rest.
 
 | Option | Why not |
 |---|---|
@@ -42,7 +42,7 @@ as for any withheld slot. So a copy whose purge never comes is refused. A pass n
 | Send them at any time | A promise for a view from before the purge would fail, since the purge is owed. They stop before that view is taken. |
 
 The tests are `text_that_is_purged_during_a_long_copy_does_not_stay_at_the_target`, in `long_handoffs.rs`, whose first case was the expected failure, and
-`a_copy_is_refused_if_a_purge_that_was_foretold_does_not_come`, in `false_sources.rs`.
+`a_copy_is_refused_if_a_purge_that_was_foretold_does_not_come`, in `false_sources.rs`. `handoff/08` failed without the fix, and passes with and without its control: the text was last seen 8 s after its purge.
 
 It costs a checkpoint at the target for each 10 s with such purges, and a new leader reads the unsent part of a stream once more. It needs both servers upgraded: 0.3.0 refuses the request, and the copy goes on as before.
 A target that cannot be reached, or has promised the copy, learns of a purge with the pass that holds it.
