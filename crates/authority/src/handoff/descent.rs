@@ -61,8 +61,9 @@ impl LocalTenure {
             let (held, sealed) = self.ask_for_commits(known, heads).await?;
             let missing = streams.iter().zip(held).filter(|(_, is_held)| !is_held);
             let missing = Vec::from_iter(missing.map(|(stream, _)| Arc::clone(stream)));
-            // A circle from before the seal, of which nothing at all is there, was emptied and erased.
-            let is_old = |it: &Arc<Stream>| !it.tip().is_group_wide() && it.head().time < sealed;
+            // An empty circle from before the seal, of which nothing at all is there, has been erased.
+            // One with members may instead have been lost before the handoff.
+            let is_old = |it: &Arc<Stream>| it.state().roster.is_empty() && it.head().time < sealed;
             if !missing.iter().all(is_old) || self.has_any_of(known, missing).await? {
                 return Some(false);
             }
