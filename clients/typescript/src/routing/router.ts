@@ -112,10 +112,14 @@ export class Router {
     this.putOffCheck(step);
     route.homeMayHelp = outcome === "Waiting" || outcome === "Silent";
     const unlessOver = (it: Detour | null) => (it && !route.isStuck && step.now < it.until ? it : null);
-    if (outcome === "Answered") [this.away, route.detour] = [unlessOver(this.away), unlessOver(route.detour)];
-    // An outage of the authority is waited out at the home.
-    else if (outcome === "Waiting") this.away = route.isStuck ? null : this.away;
-    else if (this.away) step.decide({ type: "Close", way: "Home" });
+    if (outcome === "Answered") {
+      [this.away, route.detour] = [unlessOver(this.away), unlessOver(route.detour)];
+      // A check that came too early must not put the return off.
+      this.checkDue.regular = Math.min(this.checkDue.regular, (this.away ?? route.detour)?.until ?? Infinity);
+    } else if (outcome === "Waiting") {
+      // An outage of the authority is waited out at the home.
+      this.away = route.isStuck ? null : this.away;
+    } else if (this.away) step.decide({ type: "Close", way: "Home" });
   }
 
   private putOffCheck(step: Step): void {

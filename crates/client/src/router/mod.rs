@@ -116,7 +116,11 @@ impl Router {
                 let is_over = |it: &mut Detour| route.is_stuck || step.now >= it.until;
                 match outcome {
                     Outcome::Answered => {
-                        _ = (self.away.take_if(is_over), route.detour.take_if(is_over))
+                        _ = (self.away.take_if(is_over), route.detour.take_if(is_over));
+                        // A check that came too early must not put the return off.
+                        if let Some(detour) = self.away.or(route.detour) {
+                            self.check_due.1 = self.check_due.1.min(detour.until);
+                        }
                     }
                     // An outage of the authority is waited out at the home.
                     Outcome::Waiting => _ = self.away.take_if(|_| route.is_stuck),
