@@ -1,4 +1,19 @@
 # K73: the documents contradict each other or the program
 
-**Open.** Found by the reader of the manual, a model, who listed 14 places. Each mend has rewritten the passages that it outdated, but nobody has gone through that list, or followed the whole
-manual in a clean directory. There is no expected failure, since no program is at fault.
+**The listed places are mended. Nobody has yet followed the whole manual of this release in a clean directory.** Found by the reader of the manual, a model, who listed 14 places.
+There is no expected failure, since no program is at fault.
+
+| Place | Now |
+|---|---|
+| A message's body: 32 or 60 KiB | 60 KiB, and 32 in format 1, in both tables |
+| Hints are asked all at once, or one at a time | A join asks all, and a later search one at a time. The protocol says so. |
+| The opening tables say "never", and later pages take it back | Both tables point to where the promises end, and to the known issues |
+| Two disagreements with the first design notes | Those notes are no part of the manual |
+| A fork always leaves evidence; TypeScript's makes only some | Both libraries prove more forks ([K64](K64-held-heads-are-pushed-out.md)), and the README says which |
+| A refused entry is never saved, but three refusals are not final | Neither library reports those three as `Refused`. The promise says "refused for good". |
+| A former authority cannot use a request elsewhere, but a relay can submit an entry | The promise now tells reads from entries |
+| The order of writes has three scopes | Each library's page states its own, and they do differ |
+| A write to a stopped group is `OutcomeUnknown` or `Stopped` | The same: each page is true of its library |
+| A request ends at 20 s, or at twice that | All four pages give both |
+| An empty circle is erased at once, after 300 s or after 310 s | The command line's page points to the promise. The protocol's 300 s is when it may be erased. |
+| A home cannot keep a client from going direct, but a browser needs it | The promise names that exception |
