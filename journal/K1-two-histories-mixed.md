@@ -92,3 +92,7 @@ In the second world the gate must open. A checkpoint past the point of parting w
 **Cause.** A replica agreed to an offer and lost its disk. Its replacement took the peers' history, and then they went on to the new name on the old disk's word. It had no such offer, and differed until it was emptied again.
 
 **Fix.** An empty replica takes its peers' offers with their history, in one write. The test is unchanged, and then passed on 5,000 seeds.
+
+## What a second reader found
+
+The tester of the disks' fixes, a model, refuted the last argument in part. A leader had a vote, so a disk whose entries are of a later term than both other ballots is of another history. That check has not been tried.

@@ -1,6 +1,6 @@
 # K59: Ordinary set-ups fail
 
-**Fixed.** Found by testers, models, with their scripts `operator/11`, `older/31` and `older/32`, and by the independent check. All three scripts pass.
+**Partly fixed.** Found by testers, models, with their scripts `operator/11`, `older/31` and `older/32`, and by the independent check. All three scripts pass.
 Only the first has a control.
 
 | Set-up | Cause | Fix | Test, seen to fail without it |
@@ -24,3 +24,10 @@ Only the first has a control.
 
 Released clients still keep to one connection at a balancer. A read of history has a connection of its own, and waits 5 s if the balancer gives that to a frozen replica.
 A log too far apart to rest sends up to 24 pings a second.
+
+## Still open
+
+The tester of the limits, a model, found two faults. Neither has an expected failure yet.
+
+- A handoff to a server behind a balancer does not end once the round trip is 10 ms or more, 5 times of 5. 0.3.0 has that too. By reading, a request's fragments are spread over a pool of connections, which lead to different replicas. A port for each replica works.
+- On a kernel without IPv6, the `[::]` that `server init` now writes for a host name cannot be bound. The error names the address, and the manual says what to write.

@@ -67,3 +67,7 @@ It can also be asked for in error, if two replicas of the earlier release were l
 | An earlier release's backup is copied without its times within 70 minutes, or is of 0.1.0, or there is no time of birth | That release was started and stopped at the time of the copy. |
 
 The expected failures are in `crates/server/tests/known/snapshots.rs` and `crates/guildhall/tests/known/old_files.rs`. Such a server still stops a group once it is shown a head or a chain that it has lost.
+
+## What a second reader found
+
+The tester of the disks' fixes, a model, let the arguments for snapshots stand. That for plain copies of 0.3.0's backups does not, where files have a time of birth: in a copy all are new. That check has not been tried.

@@ -52,3 +52,7 @@ Nor does a target wait for the homes before it activates, which would put their 
 In one world the handoff succeeded and the owner has been away since. In the other it failed, and the two sign the record later. Every signature of the owner's that the member can be shown exists in both.
 A word of the owner after the activation would tell them apart, but the group would then be unserved until the owner came back, and no stored chain has one. The source needs no order for this harm: it can as well go on
 with its own tenure ([K61](K61-a-former-authority-gives-receipts.md)).
+
+## What a second reader found
+
+The tester of the handoff's fixes, a model, let both arguments stand, but showed a larger remainder. A source that is rolled back into a handoff which failed in mid-copy can finish it, although a home has the true chain: the target asks the homes only after its promise. Asking before it has not been tried.

@@ -46,3 +46,7 @@ The test's head is that young, so its case could be told apart, with the receipt
 **A refusal** (`a_refusal_holds_although_the_source_keeps_it_from_the_target`). In one world the source refused an entry and hid that. In the other the entry never reached the source, and its author
 retries at the target, which must save it. The target sees the same entry, and the owner knows of neither. An entry does not say when it was signed, so to refuse all that may be older than the handoff is to refuse
 every write for 300 s. Nor would it help: the source can commit the entry itself before its seal. The signed refusal and the receipt show that it lied.
+
+## What a second reader found
+
+The tester of the handoff's fixes, a model, let the arguments for unseen commits and for refusals stand. That for a whole circle does not: an honest source erases none during a handoff, so the mandate could carry a fresh snapshot. The target also ignores the heads of a repeated `handoff`. Neither has been tried.

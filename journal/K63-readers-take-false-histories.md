@@ -39,3 +39,7 @@ authority chooses the times. So sending 250 seals with each join would prove onl
 answers were seen to fail with those taken out. The expected failures are now `a_purge_that_a_stranger_signed_withholds_nothing_from_a_reader_with_a_floor` and `..._from_one_screen`, the latter also in TypeScript.
 
 **Cost.** One more read for a stream in each run, when a floor first cuts a request short and the join is not in its page. Up to 4,096 remembered entries for each `Group`, about 1 MB.
+
+## What a second reader found
+
+The tester of the clients' second fixes, a model, let the arguments for a purge and a seal stand. Two do not. An `Expire` can be held to the signed retention by any reader, and a false floor shows at the next change of policy. Neither has been tried.

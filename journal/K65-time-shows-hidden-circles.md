@@ -38,3 +38,5 @@ So the channel can be closed only by giving up the main job. These arguments sho
 - `a_handoffs_duration_does_not_tell_the_owner_how_busy_a_hidden_circle_is`, in `crates/server/tests/known/hidden_load.rs`
 
 No test shows the shared limits or the timing of joins and tails. `timing_channel` is a measurement, and is not run by default.
+
+Nobody has yet tried to refute these arguments, and the figures have not been measured again. [K119](K119-the-memory-share-counts-hidden-circles.md) shows that `Full` can tell more than the first table says.

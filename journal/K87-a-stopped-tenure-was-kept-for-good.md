@@ -56,3 +56,11 @@ The tests are in `crates/server/tests/server/superseded.rs`. `a_server_that_was_
 - A former authority can find out whether a circle that it held has since been erased.
 - A tenure with a commit that the authority lacks is kept whole, with any text that is purged elsewhere, and the log says so. It is the only copy of that branch. An expiry that it signed after the rollback counts too.
 - A server that nobody shows the longer chain keeps what it holds.
+
+## The third fix erased a circle, and is partly taken back
+
+The tester of the handoff's fixes, a model, restored a server from too old a snapshot, had it hand the group on, and restored it from the later snapshot. A circle that only that one held was erased, with right clocks.
+
+A missing circle now counts as erased only if it is empty here too. So the second option above is taken after all for circles with members, and **a group that has lost such a circle since the backup keeps its text**.
+`a_circle_that_was_never_handed_on_is_kept` was seen to fail before. The tester's script was not rerun. One case of the earlier test is now the expected failure
+`a_server_that_was_rolled_back_keeps_no_purged_text_although_a_circle_was_erased_since`.
