@@ -2,7 +2,10 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { type Answer, chainFrame, home, scene, signedAnswer, sleep } from "./scene.js";
+import { Client } from "../src/index.js";
+import { signEntry } from "../src/rules/entry.js";
+import { knownBug } from "./known.js";
+import { type Answer, chainFrame, home, id, scene, signedAnswer, sleep } from "./scene.js";
 
 /** Each server signs for its own tenure, and the home for the one that it is asked for. */
 function tenureOf(...[address, request]: Parameters<Answer>): 0 | 1 {
@@ -43,3 +46,20 @@ test("a silent hint costs one second, once", async (context) => {
     await settled(sleep(7000));
   }
 });
+
+knownBug("K123: the next run waited 1000 ms")(
+  "a hint that was silent in the last run costs the next run nothing",
+  async (context) => {
+    const source: Answer = (address) => (address[0] === "s" ? null : chainFrame(0));
+    const { key, transport, group, write, settled } = await scene(context, answer, {}, source);
+    assert.ok(Array.isArray(await settled(write(1))));
+    // Long enough for the question to the hint to end in silence.
+    await settled(sleep(11_000));
+    const restored = new Client({ key, transport }).restore(group.save());
+    const entry = signEntry(key, id, id, { kind: "Message", content_type: "", body: Uint8Array.of(2) }, 0);
+    const began = Date.now();
+    assert.ok(Array.isArray(await settled(restored.submit([entry]))));
+    const waitedMs = Date.now() - began;
+    assert.equal(waitedMs, 0, `K123: the next run waited ${waitedMs} ms`);
+  },
+);

@@ -141,5 +141,5 @@ export async function scene(
     const content = { kind: "Message", content_type: "", body: new Uint8Array(bytes).fill(position) } as const;
     return group.submit([signEntry(key, id, id, content, 0)]);
   };
-  return { client, group, settled, asked, times, addresses, located, connected, write };
+  return { key, transport, client, group, settled, asked, times, addresses, located, connected, write };
 }

@@ -1,12 +1,16 @@
 // What the requests for one user's writes hold, against a mock authority in virtual time.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
-import { Full, OutcomeUnknown } from "../src/index.js";
+import { type TestContext, test } from "node:test";
+import { Full, type Options, OutcomeUnknown } from "../src/index.js";
+import { signEntry } from "../src/rules/entry.js";
+import { hash } from "../src/rules/hashes.js";
 import type { Request } from "../src/wire/requests.js";
-import { home, scene, signedAnswer, sleep } from "./scene.js";
+import { knownBug } from "./known.js";
+import { type Answer, home, id, scene, signedAnswer, sleep, tenureKeys } from "./scene.js";
 
 const WAITING = { kind: "Status", value: { kind: "Waiting" } } as const;
+const EXPIRED = { kind: "Refused", value: "DeadlinePassed" } as const;
 
 /** The first byte of each message in a request. */
 function held({ request }: { request: Request }): unknown[] {
@@ -90,3 +94,43 @@ test("so are writes that first went direct, and together", async (context) => {
     ],
   );
 });
+
+/** Submits 30 entries that have 10 s left to an authority 600 ms away, and counts the results by kind. */
+async function submitMany(context: TestContext, options: Partial<Options>): Promise<Record<string, number>> {
+  const answer: Answer = (_, request) => {
+    const frame = signedAnswer(request);
+    const inner = request.kind === "ViaHome" ? request.request : request;
+    if (frame.kind !== "Verdicts" || inner.kind !== "Submit") return frame;
+    const time = Date.now();
+    const verdicts = frame.value.value.verdicts.map((verdict, index) =>
+      time > (inner.value.entries[index]?.entry.deadline ?? 0) ? EXPIRED : verdict,
+    );
+    return [
+      600,
+      { kind: "Verdicts", value: tenureKeys[0].signed(hash.statement, { ...frame.value.value, time, verdicts }) },
+    ];
+  };
+  const { key, group, settled } = await scene(context, answer, options);
+  const entries = [...Array(30).keys()].map((index) =>
+    signEntry(key, id, id, { kind: "Message", content_type: "", body: Uint8Array.of(index + 1) }, 10_000),
+  );
+  const results = await settled(group.submit(entries));
+  if (!Array.isArray(results)) throw results;
+  const counts: Record<string, number> = {};
+  for (const kind of results.map((it) => (typeof it === "string" ? it : "receipts")))
+    counts[kind] = (counts[kind] ?? 0) + 1;
+  return counts;
+}
+
+test("entries that are submitted together all commit in time, direct", async (context) => {
+  assert.deepEqual(await submitMany(context, {}), { receipts: 30 });
+});
+
+knownBug("K122: entries expired in the queue")(
+  "entries that are submitted together all commit in time, through an honest home",
+  async (context) => {
+    const counts = await submitMany(context, { home });
+    assert.ok(!counts.DeadlinePassed, `K122: entries expired in the queue: ${JSON.stringify(counts)}`);
+    assert.deepEqual(counts, { receipts: 30 });
+  },
+);
