@@ -2,11 +2,11 @@
 
 use guildhall_protocol::{
     Addressed, Card, EntryHashes, Facts, Handoff, HandoffOutcome, Hash, Header, Hint, Order,
-    PublicKey, Refusal, Salt, SecretKey, Signed, StreamId, Succession, Terms, Time,
+    Positions, PublicKey, Refusal, Salt, SecretKey, Signed, StreamId, Succession, Terms, Time,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Checked, Foretold, Halt, HomeStep, Incoming, Known, Misdated, Refused, TenureId};
+use super::{Checked, Halt, HomeStep, Incoming, Known, Misdated, Refused, TenureId};
 
 /// Signatures, chains and links in a command were checked by the replica that proposed it. Any
 /// command may be applied twice. A `salt` seeds the entries that the tenure key signs.
@@ -177,4 +177,13 @@ pub enum Written {
     /// A retry of the entry at this position.
     Earlier(u64),
     Refused(Refusal),
+}
+
+/// The commit at `purge` purges the messages at `positions`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[doc(hidden)]
+pub struct Foretold {
+    pub stream: StreamId,
+    pub purge: u64,
+    pub positions: Positions,
 }

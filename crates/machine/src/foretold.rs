@@ -3,22 +3,10 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::{Positions, StreamId};
-use serde::{Deserialize, Serialize};
-
-use crate::{Outcome, TenureId, View};
+use crate::{Foretold, Outcome, TenureId, View};
 
 /// The most of [`Foretold`] in one request.
 pub const FORETOLD_MAX: usize = 1024;
-
-/// The commit at `purge` purges the messages at `positions`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[doc(hidden)]
-pub struct Foretold {
-    pub stream: StreamId,
-    pub purge: u64,
-    pub positions: Positions,
-}
 
 impl View {
     /// Withholds what the copy has of `rows` so far.

@@ -48,13 +48,13 @@ mod view;
 
 pub use checked::{Checked, Flaw, Hashed, Run};
 pub use checkpoint::{Saved, load, remove_unused, save, unused};
-pub use command::{Command, NextStep, Outcome, SourceStep, TargetStep, Write, Written};
+pub use command::{Command, Foretold, NextStep, Outcome, SourceStep, TargetStep, Write, Written};
 pub use dating::{Dating, MISDATED_MAX, Misdated};
 pub use diff::diff;
 pub use digest::{Digest, period};
 pub use directory::{Accounts, Directory, Known};
 pub use finality::{Finality, Sender};
-pub use foretold::{FORETOLD_MAX, Foretold};
+pub use foretold::FORETOLD_MAX;
 pub use format::FORMAT;
 pub use format::FORMAT as DATA_FORMAT;
 pub use group::{Aborted, Attempt, Group, Halt, Incoming, Phase, TenureId, TenureState};
