@@ -1,0 +1,148 @@
+//! What the owner tells the target of a handoff arrives late, or is acted on too late.
+//! Also a retention that is set just before a handoff.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use guildhall_client::Error;
+use guildhall_host::{Handler, Incoming, Response, Route};
+use guildhall_protocol::{HandoffOutcome, Policy, Setting};
+use guildhall_server::Server;
+use guildhall_server::peers::{PeerFrame, PeerRequest};
+
+use crate::harness::*;
+use crate::stage::*;
+
+/// Orders a handoff over a slow link, and stops waiting for it while the copy is under way.
+async fn interrupt_mid_copy(scene: &Scene, target: &Site) {
+    write_mb(scene, scene.stream, 3).await;
+    scene.world.set_uplink(&scene.first.config.replicas, link_of(500_000));
+    let wait = order(scene, target);
+    within(seconds(30), "a copy", || target.is_in_phase("receiving")).await;
+    sleep(seconds(2)).await;
+    wait.abort();
+}
+
+#[test]
+#[should_panic(expected = "K117: a target that takes any group is said to have declined")]
+fn a_mandate_that_is_some_seconds_late_is_not_reported_as_declined() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let second = scene.site("second").await;
+        second.each(|node| scene.world.cut("owner:0", node.address()));
+        let wait = order(&scene, &second);
+        sleep(seconds(6)).await;
+        scene.world.heal();
+
+        let outcome = wait.await.unwrap();
+        assert!(
+            outcome != Err(Error::HandoffFailed(HandoffOutcome::Declined)),
+            "K117: a target that takes any group is said to have declined"
+        );
+        assert_eq!(outcome.unwrap().number, 1);
+    });
+}
+
+#[test]
+#[should_panic(
+    expected = "K62: the repeated order succeeded, and the banned member wrote in tenure 1"
+)]
+fn a_repeated_order_pins_a_ban_that_was_made_since_the_first() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (banned, second) = (scene.member().await, scene.site("second").await);
+        interrupt_mid_copy(&scene, &second).await;
+        let before = scene.first.back_up();
+        scene.owner.ban(scene.stream, banned.id).await.unwrap();
+        let wait = order(&scene, &second);
+        sleep(seconds(4)).await;
+        assert!(second.is_in_phase("receiving"));
+        scene.first.restore(&before).await;
+
+        match wait.await.unwrap() {
+            Ok(_) => {
+                if let Ok(receipt) = banned.group.send_text(scene.stream, "still here").await {
+                    panic!(
+                        "K62: the repeated order succeeded, and the banned member wrote in tenure {}",
+                        receipt.header().tenure
+                    );
+                }
+            }
+            Err(error) => assert_eq!(error, Error::HandoffFailed(HandoffOutcome::CopyFailed)),
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "K60: a copy that was never promised serves a second tenure 1")]
+fn a_target_drops_an_unpromised_copy_once_a_home_shows_that_the_group_has_gone_elsewhere() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, third) = (scene.home("home").await, scene.site("third").await);
+        scene.join(&scene.resident(&home).await).await;
+        sleep(seconds(60)).await;
+        interrupt_mid_copy(&scene, &third).await;
+        part(&scene, &scene.first, &third);
+        let with_the_order = scene.first.back_up();
+        scene.world.set_uplink(&scene.first.config.replicas, <_>::default());
+        within(seconds(300), "a failure", || !scene.first.is_in_phase("sending a copy")).await;
+        assert!(third.is_in_phase("receiving"));
+        let second = scene.hand_off("second").await;
+        sleep(seconds(60)).await;
+
+        // The source goes on from its old disks, and listens to nobody who knows better.
+        scene.first.crash_all();
+        scene.world.heal();
+        scene.first.each(|node| scene.world.cut("owner:0", node.address()));
+        part(&scene, &scene.first, &home);
+        part(&scene, &scene.first, &second);
+        scene.first.restore(&with_the_order).await;
+        let is_taken = comes_true(seconds(60), || third.status(third.leader()).groups == 1).await;
+        assert!(!is_taken, "K60: a copy that was never promised serves a second tenure 1");
+    });
+}
+
+/// A target that hears nothing of its source's dates, as from an earlier release.
+struct Untold(Arc<Server>, Bytes);
+
+impl Handler for Untold {
+    fn handle(self: Arc<Self>, request: Incoming) -> Response {
+        match PeerRequest::from_bytes(&request.body) {
+            Ok(PeerRequest::Misdated { .. }) if request.route == Route::Server => {
+                stream::iter([self.1.clone()]).boxed()
+            }
+            _ => self.0.clone().handle(request),
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "K127: a message is kept a minute past its retention")]
+fn a_retention_set_in_a_hidden_circle_just_before_a_handoff_delays_no_other() {
+    // Only the second case sets one.
+    for is_set in [false, true] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let (member, second) = (scene.member().await, scene.site("second").await);
+            for replica in second.replicas() {
+                let untold = Untold(second.server(replica), PeerFrame::Yes.to_bytes());
+                second.node(replica).serve(Arc::new(untold));
+            }
+            let hidden = member.group.create_circle("hidden", Policy::Full).await.unwrap();
+            member.group.send_text(hidden, "old").await.unwrap();
+            scene.owner.set(scene.stream, Setting::RetentionS(Some(240))).await.unwrap();
+            scene.say("expiring").await;
+            sleep(seconds(200)).await;
+            if is_set {
+                member.group.set(hidden, Setting::RetentionS(Some(60))).await.unwrap();
+            }
+            scene.owner.hand_off(&second.hint()).await.unwrap();
+            sleep(seconds(100)).await;
+
+            let is_purged = texts(&history(&scene.owner, scene.stream).await).is_empty();
+            assert!(is_purged || is_set, "it is kept late even without the setting");
+            assert!(is_purged, "K127: a message is kept a minute past its retention");
+        });
+    }
+}
