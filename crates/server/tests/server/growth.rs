@@ -265,3 +265,26 @@ fn a_home_that_is_full_of_chains_serves_a_new_group_and_files_an_old_ones_handof
         assert_eq!(records_known(&scene, &home, &[scene.owner.id()]).await, 2);
     });
 }
+
+#[test]
+#[should_panic(expected = "K119: a member counted 3 hidden circles")]
+fn the_room_that_is_left_does_not_tell_how_many_circles_are_hidden() {
+    let room_beside = |hidden| {
+        run(async move {
+            let scene = Scene::new(Policy::Full).await;
+            shrink(&scene.first, 2 * MIB).await;
+            let (wire, alice) = (scene.wire(None), scene.member().await);
+            let (mallory, mut made) = (scene.member().await, 0_i32);
+            for _ in 0..hidden {
+                assert!(are_taken(&scene, circles(&wire, &alice, 1)).await);
+            }
+            while are_taken(&scene, circles(&wire, &mallory, 1)).await {
+                made += 1;
+            }
+            assert!(made > 0);
+            made
+        })
+    };
+    let counted = room_beside(0) - room_beside(3);
+    assert_ne!(counted, 3, "K119: a member counted 3 hidden circles");
+}

@@ -119,3 +119,48 @@ fn two_clocks_that_start_days_ahead_of_the_third_purge_nothing() {
         assert!(site.statuses().iter().all(|it| it.logs[0].unconfirmed_time.is_some()));
     });
 }
+
+#[test]
+#[should_panic(expected = "K124: one slow clock expired a fresh invite")]
+fn after_an_outage_one_slow_clock_expires_no_invite() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let site = &scene.first;
+        sleep(seconds(3)).await;
+        site.crash_all();
+        // Two days pass, and the third clock resumes where it stopped.
+        (0..2).for_each(|replica| site.node(replica).set_clock_offset(2 * DAY_S));
+        site.start_all().await;
+        let link = invite(&scene, seconds(DAY_S as u64)).await;
+        site.node(2).set_clock_offset(2 * DAY_S);
+        sleep(seconds(10)).await;
+        let joined = join(&scene, &link).await;
+        let expired = Err(Refusal::InviteInvalid.into());
+        assert_ne!(joined, expired, "K124: one slow clock expired a fresh invite");
+        joined.unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "K126: the survivor's time stood still")]
+fn a_peers_short_start_does_not_stop_the_survivors_time() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let site = &scene.first;
+        // Each peer was last measured just after its start.
+        site.crash_all();
+        site.start_all().await;
+        sleep(seconds(3)).await;
+        (0..2).for_each(|replica| site.crash(replica));
+        sleep(seconds(60)).await;
+        site.start(1).await;
+        sleep(seconds(3)).await;
+        site.crash(1);
+        sleep(seconds(900)).await;
+        futures::future::join_all([0, 1].map(|replica| site.start(replica))).await;
+        sleep(seconds(10)).await;
+        let dated = scene.owner.send_text(scene.stream, "on time").await.unwrap().header().time;
+        let behind = scene.wire(None).now().saturating_sub(dated);
+        assert!(behind <= 1, "K126: the survivor's time stood still for {behind} s");
+    });
+}
