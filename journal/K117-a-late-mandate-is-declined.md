@@ -7,3 +7,5 @@
 **Cause.** The client lets the source begin at once, and the target waits only 5 s for the mandate.
 
 **Worth trying.** Have the target answer the mandate before the order is sent.
+
+**Expected failure.** `a_mandate_that_is_some_seconds_late_is_not_reported_as_declined`

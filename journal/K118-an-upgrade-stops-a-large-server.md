@@ -7,3 +7,5 @@
 **Cause.** The shares of [K52](K52-one-user-filled-the-memory.md) and [K57](K57-one-member-uses-up-the-disk.md) apply to what is already stored, and nothing shows the footprint beforehand. More memory or disk ends it.
 
 **Worth trying.** Show the footprint and its limit in `status`, fail `status` while a group is refused, and name the remedy in the error.
+
+**Expected failure.** None yet.

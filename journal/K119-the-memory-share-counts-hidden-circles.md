@@ -7,3 +7,5 @@
 **Cause.** A group's share of the memory counts all its circles exactly.
 
 **Worth trying.** Count in coarse steps, at an offset that members do not know.
+
+**Expected failure.** `the_room_that_is_left_does_not_tell_how_many_circles_are_hidden`

@@ -7,3 +7,5 @@
 **Cause.** By reading, `place_for_user` counts unpolled calls, and holds a fair mutex while it waits.
 
 **Worth trying.** Wait for a place without holding the mutex.
+
+**Expected failure.** None yet.

@@ -7,3 +7,5 @@
 **Cause.** `Names::hold_to` forgets every name at each new roster, and each frame waits for a lookup.
 
 **Worth trying.** Look up the authors of all waiting frames together.
+
+**Expected failure.** None yet.

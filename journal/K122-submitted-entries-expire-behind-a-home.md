@@ -7,3 +7,5 @@
 **Cause.** `submit` goes through the queue that gives a home one entry at a time, and cannot sign anew.
 
 **Worth trying.** Send one `submit`'s entries together, as Rust does.
+
+**Expected failure.** "entries that are submitted together all commit in time, through an honest home"

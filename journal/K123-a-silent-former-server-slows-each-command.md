@@ -7,3 +7,5 @@
 **Cause.** A hint's silence is not saved, and each command is a new run. TypeScript's question cannot be cancelled.
 
 **Worth trying.** Save the silence with the group's state.
+
+**Expected failure.** "a hint that was silent in the last run costs the next run nothing"

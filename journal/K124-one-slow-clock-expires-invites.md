@@ -7,3 +7,5 @@
 **Cause.** `with_dissent` lets that one clock set the time. Retention is shielded from the later leap, and invites are not.
 
 **Worth trying.** Let the dissent hold back purges alone, and date commits by the two that agree.
+
+**Expected failure.** `after_an_outage_one_slow_clock_expires_no_invite`

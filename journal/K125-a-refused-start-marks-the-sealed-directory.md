@@ -7,3 +7,5 @@
 **Cause.** `load` marks a sealed directory at opening if that log has no sealed pack yet.
 
 **Worth trying.** Mark it only once the replica is let in.
+
+**Expected failure.** `a_start_on_unconfirmed_copies_leaves_an_earlier_releases_sealed_directory_unmarked`

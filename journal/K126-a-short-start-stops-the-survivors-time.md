@@ -7,3 +7,5 @@
 **Cause.** `Paces::hear` subtracts the uptimes of two different processes, and gets a pace near zero.
 
 **Worth trying.** Forget a peer's pace when it has restarted.
+
+**Expected failure.** `a_peers_short_start_does_not_stop_the_survivors_time`

@@ -7,3 +7,5 @@
 **Cause.** `shows_leap` ignores how long the setting has been in force.
 
 **Worth trying.** Count from the commit that set it.
+
+**Expected failure.** `a_retention_set_in_a_hidden_circle_just_before_a_handoff_delays_no_other`

@@ -56,3 +56,5 @@ with its own tenure ([K61](K61-a-former-authority-gives-receipts.md)).
 ## What a second reader found
 
 The tester of the handoff's fixes, a model, let both arguments stand, but showed a larger remainder. A source that is rolled back into a handoff which failed in mid-copy can finish it, although a home has the true chain: the target asks the homes only after its promise. Asking before it has not been tried.
+
+**Expected failure.** For that, `a_target_drops_an_unpromised_copy_once_a_home_shows_that_the_group_has_gone_elsewhere`

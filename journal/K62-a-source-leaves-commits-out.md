@@ -50,3 +50,5 @@ every write for 300 s. Nor would it help: the source can commit the entry itself
 ## What a second reader found
 
 The tester of the handoff's fixes, a model, let the arguments for unseen commits and for refusals stand. That for a whole circle does not: an honest source erases none during a handoff, so the mandate could carry a fresh snapshot. The target also ignores the heads of a repeated `handoff`. Neither has been tried.
+
+**Expected failure.** For the repeat, `a_repeated_order_pins_a_ban_that_was_made_since_the_first`

@@ -12,3 +12,8 @@
 | A killed leader once paused writes for 289 ms, where 18 to 90 is usual | Unknown. It is near the 270 ms after which a silent leader is replaced. | Nothing. It is a measurement, on which no test rests. |
 
 None has an expected failure, since a test that fails only now and then cannot be one.
+
+## Found since, and not traced
+
+`shared_pages::a_gap_crosses…`, `retiring::a_home_that_was_down…` and `lost_links::users_join_and_follow…` failed in a build that made one more write at a start. The first then sent 22 MB for a gap of 3.4 MB.
+The simulation's quick set misses a rare ambush when a change shifts its draws. The story `keptOrder` fails with "the authority named no attempt", and CI does not run it.
