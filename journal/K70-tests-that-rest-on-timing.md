@@ -17,3 +17,5 @@ None has an expected failure, since a test that fails only now and then cannot b
 
 `shared_pages::a_gap_crosses…`, `retiring::a_home_that_was_down…` and `lost_links::users_join_and_follow…` failed in a build that made one more write at a start. The first then sent 22 MB for a gap of 3.4 MB.
 The simulation's quick set misses a rare ambush when a change shifts its draws. The story `keptOrder` fails with "the authority named no attempt", and CI does not run it.
+
+"a link that names a tenure which never was fails…" failed once, because the client took another replica's card, with the same content and a serial 2 ms later. It now compares all but the card's serial and signature. Nobody else has checked that change.

@@ -112,12 +112,17 @@ test("a link that names a tenure which never was fails, and leaves nothing behin
   const link = parseLink(fixture.read("links/after-handoff"));
   const group = client.group(link.group);
   (await group.join(link)).close();
-  const before = withoutStatements(group);
+  // Each replica dates and signs the same card for itself, and any of them may answer.
+  const kept = () => {
+    const { chain, ...saved } = readSaved(withoutStatements(group));
+    return { ...saved, chain: { ...chain, card: { ...chain.card?.value, serial: 0n } } };
+  };
+  const before = kept();
   const hints = [{ server: key.public, addresses: fixture.frost.addresses }];
   await assert.rejects(group.locate({ ...link, tenure: 9, hints }), Unreachable);
   await assert.rejects(group.join({ ...link, tenure: 9, hints }), Unreachable);
   await group.snapshot();
-  assert.equal(withoutStatements(group), before);
+  assert.deepEqual(kept(), before);
 });
 
 test("a member who only writes keeps a bounded state", limit, async () => {
