@@ -7,7 +7,7 @@ There is no expected failure, since no program is at fault.
 |---|---|
 | A message's body: 32 or 60 KiB | 60 KiB, and 32 in format 1, in both tables |
 | Hints are asked all at once, or one at a time | A join asks all, and a later search one at a time. The protocol says so. |
-| The opening tables say "never", and later pages take it back | Both tables point to where the promises end, and to the known issues |
+| The opening tables say "never", and later pages take it back | Both tables point to the known issues |
 | Two disagreements with the first design notes | Those notes are no part of the manual |
 | A fork always leaves evidence; TypeScript's makes only some | Both libraries prove more forks ([K64](K64-held-heads-are-pushed-out.md)), and the README says which |
 | A refused entry is never saved, but three refusals are not final | Neither library reports those three as `Refused`. The promise says "refused for good". |
