@@ -66,3 +66,6 @@ A source of the last release whose leap was shorter than the retention. Messages
 
 In one world a message was written on the 1st, and the group was silent until the 11th. In the other it was written on the 11th, and dated the 1st. The target is sent the same bytes, so it purges
 early in the second or late in the first. It could only refuse every group from such a source, or each with a retention anywhere. The first would keep groups at a server whose operator never upgrades, and the second would show hidden circles.
+
+Two more ways were looked at. In the code of 0.3.0 only the cutoff of retention reads the list of leaps, so no request to such a source gives it. And a leap does leave a gap of over 10 minutes in the dates of all streams, but so does every quiet night.
+To take each gap for a leap would keep the text of most groups late, by an amount that shows when their hidden circles were silent.

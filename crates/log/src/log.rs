@@ -128,7 +128,7 @@ impl<M: Machine> Log<M> {
     }
 
     /// The time that the clocks claim, while they are further ahead of [`Self::now`] than is
-    /// believed. The real time may be either.
+    /// believed, or while that is [disputed](Self::disputed). The real time may be either.
     pub fn unconfirmed_time(&self) -> Option<u32> {
         self.0.replica.time.lock().unconfirmed(self.0.replica.host.clock.wall())
     }
@@ -143,6 +143,12 @@ impl<M: Machine> Log<M> {
     /// bears a time within one may have been made as late as its end.
     pub fn leaps(&self) -> Vec<Range<u32>> {
         self.0.replica.time.lock().leaps()
+    }
+
+    /// What the time has leapt over against the word of a clock that could be right, up to the last
+    /// call of [`Self::now`]. Earlier commands may not have aged by that much.
+    pub fn disputed(&self) -> Option<Range<u32>> {
+        self.0.replica.time.lock().disputed(self.0.replica.host.clock.wall())
     }
 
     /// The latest time that something made by another server may bear.

@@ -17,20 +17,21 @@ pub struct Paces([Option<Window>; 3]);
 #[derive(Clone, Copy)]
 struct Window {
     began: Instant,
+    run: u32,
     uptime: Duration,
     /// That of the window before.
     pace: Option<f64>,
 }
 
 impl Paces {
-    /// Takes in how long `peer` has run, by its own clock.
-    pub fn hear(&mut self, peer: usize, uptime: Duration) {
-        let (last, began) = (self.0[peer], Instant::now());
+    /// Takes in how long the process `run` of `peer` has run, by its own clock.
+    pub fn hear(&mut self, peer: usize, run: u32, uptime: Duration) {
+        let (last, began) = (self.0[peer].filter(|last| last.run == run), Instant::now());
         if last.is_none_or(|last| began - last.began >= WINDOW) {
             let measure = |last: Window| {
                 Some(uptime.checked_sub(last.uptime)?.div_duration_f64(began - last.began))
             };
-            self.0[peer] = Some(Window { began, uptime, pace: last.and_then(measure) });
+            self.0[peer] = Some(Window { began, run, uptime, pace: last.and_then(measure) });
         }
     }
 

@@ -2,8 +2,8 @@
 //!
 //! It moves up to the second that two clocks have reached, unless that is a leap far beyond the
 //! time that has really passed. Then it runs on as it was, until the clocks come back or the
-//! operator confirms them. After all replicas were stopped it goes no further than the third clock,
-//! unless that is known to be wrong. It never falls: when it is a little ahead of the clocks, it runs slower.
+//! operator confirms them. After all replicas were stopped the third clock can dispute their leap,
+//! by which nothing then ages. It never falls: when it is a little ahead of the clocks, it runs slower.
 //!
 //! A monotonic clock can leap too. The time is read every second, so a long step between two readings
 //! is either that or a stall. It is not counted, and if it was real the clocks make up for it.
@@ -47,6 +47,7 @@ struct Doubts {
     /// Since when the time has been out of step with the clocks.
     since: Option<u32>,
     /// The latest of those spans that ended in a leap: their starts, and the times leapt to.
+    /// An empty span marks the start of a leap that one clock disputed.
     leaps: BTreeSet<(u32, u32)>,
 }
 
@@ -76,6 +77,8 @@ pub struct Reading {
     wall_ms: u64,
     median_ms: Option<u64>,
     time_ms: u64,
+    /// Tells the sender's process from its earlier ones.
+    run: u32,
     /// It wraps.
     uptime_ms: u32,
     basis: Basis,
@@ -86,6 +89,7 @@ pub struct AgreedTime {
     pub clocks: Clocks,
     paces: Paces,
     began: Instant,
+    run: Option<u32>,
     /// A step was not counted, and no other clock has been heard since.
     has_skipped: bool,
     /// The time as of `at`, or zero until anything is known.
@@ -115,6 +119,7 @@ impl AgreedTime {
             clocks: Clocks::new(alone),
             paces: Paces::default(),
             began: Instant::now(),
+            run: None,
             has_skipped: false,
             time: Duration::from_secs(time.into()),
             at: Instant::now(),
@@ -132,8 +137,8 @@ impl AgreedTime {
     }
 
     pub fn hear(&mut self, peer: usize, reading: Reading) {
-        let Reading { wall_ms, median_ms, time_ms, uptime_ms, basis, doubts } = reading;
-        self.paces.hear(peer, Duration::from_millis(uptime_ms.into()));
+        let Reading { wall_ms, median_ms, time_ms, run, uptime_ms, basis, doubts } = reading;
+        self.paces.hear(peer, run, Duration::from_millis(uptime_ms.into()));
         self.clocks.hear(
             peer,
             Duration::from_millis(wall_ms),
@@ -157,7 +162,7 @@ impl AgreedTime {
         self.raise(Duration::ZERO);
         self.excess = Duration::ZERO;
         if let Some(bounds) = self.bounds(wall) {
-            self.correct(self.with_dissent(wall, bounds));
+            self.correct(wall, bounds);
             self.has_skipped = false;
         }
         seconds(self.time)
@@ -175,13 +180,14 @@ impl AgreedTime {
             wall_ms: ms(wall),
             median_ms: self.clocks.median(wall).map(ms),
             time_ms: ms(self.time),
+            run: *self.run.get_or_insert(wall.as_micros() as u32),
             uptime_ms: ms(self.began.elapsed()) as u32,
             basis: self.basis,
             doubts: self.doubts.clone(),
         }
     }
 
-    /// What the clocks claim, if that is a leap which is not believed.
+    /// What the clocks claim, if that is a leap which is not believed, or is disputed.
     pub fn unconfirmed(&mut self, wall: Duration) -> Option<u32> {
         self.now(wall);
         let Some(Bounds { earliest, latest }) = self.bounds(wall) else {
@@ -195,32 +201,51 @@ impl AgreedTime {
         };
         // After an outage, nothing speaks against the later of two clocks that differ.
         let claimed = if self.basis == Basis::Running { earliest } else { latest };
-        (claimed > self.time + LEAP_MAX).then(|| seconds(claimed))
+        let certain = self.dissent(wall).unwrap_or(self.time);
+        (claimed > certain + LEAP_MAX).then(|| seconds(claimed))
     }
 
     pub fn confirm(&mut self, wall: Duration, time: u32) -> bool {
         self.now(wall);
         let time = Duration::from_secs(time.into());
         let fits = |bounds: &Bounds| bounds.earliest.abs_diff(time) <= CONFIRMATION_ERROR_MAX;
-        self.bounds(wall).filter(fits).map(|bounds| self.leap(bounds.earliest)).is_some()
+        let Some(bounds) = self.bounds(wall).filter(fits) else { return false };
+        if bounds.latest - bounds.earliest <= LEAP_MAX && self.time <= bounds.latest + LEAP_MAX {
+            self.basis = Basis::Running;
+        }
+        self.leap(bounds.earliest);
+        true
     }
 
     pub fn leaps(&self) -> Vec<Range<u32>> {
-        self.doubts.leaps.iter().map(|&(start, end)| start..end).collect()
+        let spans = self.doubts.leaps.iter().map(|&(start, end)| start..end);
+        spans.filter(|span| !span.is_empty()).collect()
+    }
+
+    pub fn disputed(&self, wall: Duration) -> Option<Range<u32>> {
+        let (since, clock) = self.doubts.since.zip(self.dissent(wall))?;
+        Some(since..since.saturating_add(seconds(self.time) - seconds(clock)))
     }
 
     fn bounds(&self, wall: Duration) -> Option<Bounds> {
         self.clocks.bounds(wall).filter(|_| self.has_heard_both || self.basis == Basis::Running)
     }
 
-    /// After a stop, two clocks that are ahead look just like an outage and one that is behind. Only
-    /// a clock that is before the time already reached is surely wrong, and a purge cannot be undone.
-    fn with_dissent(&self, wall: Duration, bounds: Bounds) -> Bounds {
-        let dissent = self.clocks.earliest_from(wall, self.time.saturating_sub(LEAP_MAX));
-        match dissent.filter(|clock| *clock + LEAP_MAX < bounds.earliest) {
-            Some(earliest) if self.basis == Basis::Saved => Bounds { earliest, ..bounds },
-            _ => bounds,
-        }
+    /// The clock that disputes the last leap, while one does.
+    ///
+    /// After a stop, two clocks that are ahead look just like an outage and one that is behind. One
+    /// clock must not date anything, so the time follows the two. But a purge cannot be undone.
+    fn dissent(&self, wall: Duration) -> Option<Duration> {
+        let since = self.doubts.since.filter(|&it| self.doubts.leaps.contains(&(it, it)))?;
+        self.clock_between(wall, since, self.time)
+    }
+
+    /// After a stop, the earliest clock that is far short of `end`. One that is far before `start`,
+    /// which the time had reached, is surely wrong.
+    fn clock_between(&self, wall: Duration, start: u32, end: Duration) -> Option<Duration> {
+        let floor = Duration::from_secs(start.into()).saturating_sub(LEAP_MAX);
+        let clock = self.clocks.earliest_from(wall, floor)?;
+        (self.basis == Basis::Saved && clock + LEAP_MAX < end).then_some(clock)
     }
 
     /// Lets the time that has really passed pass, and makes the time at least `floor`.
@@ -238,14 +263,19 @@ impl AgreedTime {
         self.time = self.time.max(floor);
     }
 
-    fn correct(&mut self, Bounds { earliest, latest }: Bounds) {
+    fn correct(&mut self, wall: Duration, Bounds { earliest, latest }: Bounds) {
         let leap_max = match self.basis {
             Basis::Nothing => Duration::MAX,
             Basis::Saved => OUTAGE_MAX,
             Basis::Running => LEAP_MAX,
         };
         if earliest.saturating_sub(self.time) <= leap_max {
+            let (start, is_long) = (seconds(self.time), earliest > self.time + LEAP_MAX);
             self.leap(earliest);
+            if is_long && self.clock_between(wall, start, earliest).is_some() {
+                let since = *self.doubts.since.get_or_insert(start);
+                self.note_leap((since, since));
+            }
         }
         // Clocks that are further behind than that were reset, so time does not slow down to meet them.
         let excess = self.time.saturating_sub(latest);
@@ -254,7 +284,8 @@ impl AgreedTime {
         if agree {
             self.basis = self.basis.max(Basis::Saved);
         }
-        if earliest <= self.time && excess <= LEAP_MAX && (agree || self.basis == Basis::Running) {
+        let is_settled = self.basis == Basis::Running || agree && self.dissent(wall).is_none();
+        if earliest <= self.time && excess <= LEAP_MAX && is_settled {
             (self.basis, self.doubts.since) = (Basis::Running, None);
         } else {
             self.doubts.since.get_or_insert(seconds(self.time));
@@ -303,7 +334,7 @@ mod tests {
     fn right(passed: Duration) -> Reading {
         let (ms, doubts) = ((START + passed).as_millis() as u64, Doubts::default());
         let (uptime_ms, basis) = (passed.as_millis() as u32, Basis::Running);
-        Reading { wall_ms: ms, median_ms: None, time_ms: ms, uptime_ms, basis, doubts }
+        Reading { wall_ms: ms, median_ms: None, time_ms: ms, run: 0, uptime_ms, basis, doubts }
     }
 
     #[test]

@@ -18,6 +18,7 @@ pub async fn run(replica: Arc<Replica>) {
 /// Must come before each append. An entry's time outlasts a crash, and without the doubts that go
 /// with it, a leap would pass for time in which earlier commands have aged.
 pub fn save_doubts(replica: &Replica) {
+    replica.now();
     if replica.time.lock().has_unsaved_doubts() {
         save(replica);
     }

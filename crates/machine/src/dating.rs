@@ -3,8 +3,6 @@
 //! Dates travel with a group, but the log whose time they were does not. So a tenure keeps what it
 //! needs to read them: how far the group was ahead when it came, and which dates are too early.
 
-use std::ops::Range;
-
 use guildhall_protocol::Time;
 use serde::{Deserialize, Serialize};
 
@@ -74,12 +72,12 @@ impl Dating {
         time.saturating_add(self.lead_s(time))
     }
 
-    /// The dates that are too early, latest first, if the log's were in the spans `leaps`.
-    pub fn misdated(&self, leaps: &[Range<Time>]) -> Vec<Misdated> {
+    /// The dates that are too early, latest first, if `leaps` are those of the log.
+    pub fn misdated(&self, leaps: &[Misdated]) -> Vec<Misdated> {
         let own = leaps.iter().filter(|leap| leap.end > self.began).map(|leap| Misdated {
             start: self.date(leap.start),
             end: self.date(leap.end),
-            by_s: u32::MAX,
+            by_s: leap.by_s,
         });
         let mut all = Vec::from_iter(own.chain(self.inherited.iter().copied()));
         all.sort_by_key(|it| std::cmp::Reverse(it.end));
@@ -95,7 +93,7 @@ impl Dating {
     }
 
     /// The latest date that is certainly `age_s` old at the log's time `now`.
-    pub fn cutoff(&self, now: Time, leaps: &[Range<Time>], age_s: u32) -> Option<Time> {
+    pub fn cutoff(&self, now: Time, leaps: &[Misdated], age_s: u32) -> Option<Time> {
         let cutoff = self.date(now).checked_sub(age_s)?;
         self.misdated(leaps).iter().try_fold(cutoff, |cutoff, &Misdated { start, end, by_s }| {
             match (start..end).contains(&cutoff) {

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use guildhall_flow::TIMEOUT_MIN;
 use guildhall_log::{Log, Phase, Status, Unavailable};
-use guildhall_machine::{Command, Outcome, View};
+use guildhall_machine::{Command, Misdated, Outcome, View};
 use tokio::time::sleep;
 
 use crate::driver::Machine;
@@ -45,6 +45,14 @@ impl Shard {
             }
         }
         status
+    }
+
+    /// The log's times that may be younger than they seem, up to the last look at its time.
+    pub fn misdated(&self) -> Vec<Misdated> {
+        let row = |start, end, by_s| Misdated { start, end, by_s };
+        let disputed = self.log.disputed().map(|it| row(0, it.end, it.end - it.start));
+        let leaps = self.log.leaps().into_iter().map(|it| row(it.start, it.end, u32::MAX));
+        leaps.chain(disputed).collect()
     }
 
     pub async fn propose(&self, command: &Command) -> Result<Outcome, Unavailable> {

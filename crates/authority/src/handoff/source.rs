@@ -392,7 +392,7 @@ impl Driver {
         let log = &self.local.shard().log;
         let terms = clocks::terms(group.time(log.now()), time_limit)
             .map_err(|fault| Failure::Final(HandoffOutcome::Clocks(fault)))?;
-        let mut misdated = group.tenure.dating.misdated(&log.leaps());
+        let mut misdated = group.tenure.dating.misdated(&self.local.shard().misdated());
         misdated
             .extend((terms.target_lead_s > 0).then(|| Misdated::everything(terms.target_lead_s)));
         // Also with none, or the target would take a delay of the seals for a lead of its own.

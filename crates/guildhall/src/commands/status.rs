@@ -209,9 +209,13 @@ fn describe_copies(log: &guildhall_log::Status) -> Option<String> {
 
 fn describe_leap(log: &guildhall_log::Status) -> Option<String> {
     let (claimed, believed) = (timestamp(log.unconfirmed_time?), timestamp(log.time));
+    let doubt = match log.unconfirmed_time?.abs_diff(log.time) < 60 {
+        true => format!("two clocks say {claimed}, and purges wait for the third, which is behind"),
+        false => format!("the clocks say {claimed}, and the server goes by {believed}"),
+    };
     Some(format!(
-        "  TIME NOT CONFIRMED: the clocks say {claimed}, and the server goes by {believed}. Set \
-         them right, or if they are, run `guildhall server confirm-time {claimed}`"
+        "  TIME NOT CONFIRMED: {doubt}. Set them right, or if that is the time, run `guildhall server \
+         confirm-time {claimed}`"
     ))
 }
 

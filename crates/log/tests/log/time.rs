@@ -86,14 +86,15 @@ impl Timed {
         sleep(seconds(5)).await;
     }
 
-    /// Checks how far each replica's time, and a command's, is from the time that has passed.
+    /// Checks how far each replica's undisputed time, and a command's, is from the time that has passed.
     async fn assert_time(&self, offsets: std::ops::RangeInclusive<i64>, unconfirmed: Option<i64>) {
         for replica in self.cluster.replicas() {
             let (_, stamped) = self.cluster.propose(replica, b"").await.unwrap();
             let truth = (START_UNIX_SECONDS + self.began.elapsed().as_secs()) as i64;
             let status = self.cluster.status(replica);
+            let disputed = self.cluster.log(replica).disputed().map_or(0, |span| span.len() as i64);
             for time in [stamped, status.time] {
-                let offset = i64::from(time) - truth;
+                let offset = i64::from(time) - disputed - truth;
                 assert!(offsets.contains(&offset), "replica {replica} is off by {offset}");
             }
             let claimed = status.unconfirmed_time.map(|time| i64::from(time) - truth);
@@ -142,7 +143,7 @@ fn a_leap_is_not_believed_after_restarts_either() {
 }
 
 #[test]
-fn two_clocks_that_start_ahead_of_the_third_are_not_believed() {
+fn two_clocks_that_start_ahead_of_the_third_are_disputed() {
     for (third, is_third_right) in (0..3).flat_map(|it| [(it, true), (it, false)]) {
         run(async {
             let (log, others) = (Timed::new(3).await, [(third + 1) % 3, (third + 2) % 3]);

@@ -12,7 +12,7 @@ use std::time::Duration;
 use guildhall_flow::UPKEEP_PERIOD;
 use guildhall_machine::history::{BLOCK_SLOTS, Reader};
 
-pub use self::retention::first_message;
+pub use self::retention::{first_message, last_before};
 use crate::Replica;
 use crate::answer::Answer;
 use crate::peer::{PeerFrame, ReplicaRequest, part};

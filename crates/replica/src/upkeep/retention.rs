@@ -7,7 +7,7 @@ use futures::future::join_all;
 use guildhall_flow::UPKEEP_PERIOD;
 
 use self::schedule::Schedule;
-pub use self::search::first_message;
+pub use self::search::{first_message, last_before};
 use crate::shard::Shard;
 
 /// Only the leader keeps a schedule. Its rounds run at the live priority, so no load starves them.
@@ -18,11 +18,11 @@ pub async fn enforce(shard: Shard) {
         while *leads.borrow() {
             let (view, log, host) = (shard.view(), shard.log.clone(), shard.state.host.clone());
             if schedule.has_work(&view, log.now()) {
-                let state = shard.state.clone();
+                let shared = shard.clone();
                 let round = move || {
-                    let (now, leaps) = (log.now(), log.leaps());
+                    let (now, leaps) = (log.now(), shared.misdated());
                     schedule.follow(view, now);
-                    let commands = schedule.round(&state, now, &leaps);
+                    let commands = schedule.round(&shared.state, now, &leaps);
                     (schedule, commands)
                 };
                 let commands;

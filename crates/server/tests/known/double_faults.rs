@@ -1,6 +1,6 @@
 //! Two faults at once may cost service, but nothing may go missing without a sign.
 
-use guildhall_protocol::{Policy, Setting};
+use guildhall_protocol::{Policy, Refusal, Setting};
 
 use crate::harness::*;
 
@@ -50,5 +50,24 @@ fn three_clocks_that_start_days_ahead_purge_nothing() {
         sleep(seconds(60)).await;
         let said = texts(&history(&scene.owner, scene.stream).await);
         assert!(said == ["fresh"], "K67: of a message that is a minute old, {said:?} is left");
+    });
+}
+
+#[test]
+#[should_panic(expected = "K67: an invite of three days has ended within a minute")]
+fn two_clocks_that_start_days_ahead_end_no_invite() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, lifetime) = (&scene.first, seconds((3 * DAY_S).into()));
+        let link = scene.owner.invite(&[scene.stream], lifetime, None).await.unwrap();
+        site.crash_all();
+        (0..2).for_each(|it| site.node(it).set_clock_offset((6 * DAY_S).into()));
+        site.start_all().await;
+        (0..2).for_each(|it| site.node(it).set_clock_offset(0));
+        sleep(seconds(10)).await;
+        let joined = scene.user().group.join(&link, &Default::default()).await.map(drop);
+        let ended = Err(Refusal::InviteInvalid.into());
+        assert!(joined != ended, "K67: an invite of three days has ended within a minute");
+        joined.unwrap();
     });
 }

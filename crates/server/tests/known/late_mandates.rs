@@ -1,15 +1,7 @@
 //! What the owner tells the target of a handoff arrives late, or is acted on too late.
-//! Also a retention that is set just before a handoff.
 
-use std::sync::Arc;
-
-use bytes::Bytes;
-use futures::{StreamExt, stream};
 use guildhall_client::Error;
-use guildhall_host::{Handler, Incoming, Response, Route};
-use guildhall_protocol::{HandoffOutcome, Policy, Setting};
-use guildhall_server::Server;
-use guildhall_server::peers::{PeerFrame, PeerRequest};
+use guildhall_protocol::{HandoffOutcome, Policy};
 
 use crate::harness::*;
 use crate::stage::*;
@@ -101,48 +93,4 @@ fn a_target_drops_an_unpromised_copy_once_a_home_shows_that_the_group_has_gone_e
         let is_taken = comes_true(seconds(60), || third.status(third.leader()).groups == 1).await;
         assert!(!is_taken, "K60: a copy that was never promised serves a second tenure 1");
     });
-}
-
-/// A target that hears nothing of its source's dates, as from an earlier release.
-struct Untold(Arc<Server>, Bytes);
-
-impl Handler for Untold {
-    fn handle(self: Arc<Self>, request: Incoming) -> Response {
-        match PeerRequest::from_bytes(&request.body) {
-            Ok(PeerRequest::Misdated { .. }) if request.route == Route::Server => {
-                stream::iter([self.1.clone()]).boxed()
-            }
-            _ => self.0.clone().handle(request),
-        }
-    }
-}
-
-#[test]
-#[should_panic(expected = "K127: a message is kept a minute past its retention")]
-fn a_retention_set_in_a_hidden_circle_just_before_a_handoff_delays_no_other() {
-    // Only the second case sets one.
-    for is_set in [false, true] {
-        run(async {
-            let scene = Scene::new(Policy::Full).await;
-            let (member, second) = (scene.member().await, scene.site("second").await);
-            for replica in second.replicas() {
-                let untold = Untold(second.server(replica), PeerFrame::Yes.to_bytes());
-                second.node(replica).serve(Arc::new(untold));
-            }
-            let hidden = member.group.create_circle("hidden", Policy::Full).await.unwrap();
-            member.group.send_text(hidden, "old").await.unwrap();
-            scene.owner.set(scene.stream, Setting::RetentionS(Some(240))).await.unwrap();
-            scene.say("expiring").await;
-            sleep(seconds(200)).await;
-            if is_set {
-                member.group.set(hidden, Setting::RetentionS(Some(60))).await.unwrap();
-            }
-            scene.owner.hand_off(&second.hint()).await.unwrap();
-            sleep(seconds(100)).await;
-
-            let is_purged = texts(&history(&scene.owner, scene.stream).await).is_empty();
-            assert!(is_purged || is_set, "it is kept late even without the setting");
-            assert!(is_purged, "K127: a message is kept a minute past its retention");
-        });
-    }
 }

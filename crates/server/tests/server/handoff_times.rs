@@ -373,3 +373,19 @@ fn a_target_keeps_what_an_earlier_release_dated_before_a_leap_within_the_retenti
         assert!(is_kept, "K4: a message is purged as early as an untold leap was long");
     });
 }
+
+#[test]
+fn a_retention_set_in_a_hidden_circle_just_before_a_handoff_delays_no_other() {
+    run(async {
+        let scene = retaining(240).await;
+        let member = scene.member().await;
+        let second = untold_site_at(&scene, 0, PeerFrame::Yes.to_bytes()).await;
+        let hidden = member.group.create_circle("hidden", Policy::Full).await.unwrap();
+        member.group.send_text(hidden, "old").await.unwrap();
+        scene.say("expiring").await;
+        sleep(seconds(200)).await;
+        member.group.set(hidden, Setting::RetentionS(Some(60))).await.unwrap();
+        scene.owner.hand_off(&second.hint()).await.unwrap();
+        assert_purged_after(&scene, 30, 45).await;
+    });
+}

@@ -121,7 +121,6 @@ fn two_clocks_that_start_days_ahead_of_the_third_purge_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "K124: one slow clock expired a fresh invite")]
 fn after_an_outage_one_slow_clock_expires_no_invite() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
@@ -132,17 +131,14 @@ fn after_an_outage_one_slow_clock_expires_no_invite() {
         (0..2).for_each(|replica| site.node(replica).set_clock_offset(2 * DAY_S));
         site.start_all().await;
         let link = invite(&scene, seconds(DAY_S as u64)).await;
+        join(&scene, &link).await.unwrap();
         site.node(2).set_clock_offset(2 * DAY_S);
         sleep(seconds(10)).await;
-        let joined = join(&scene, &link).await;
-        let expired = Err(Refusal::InviteInvalid.into());
-        assert_ne!(joined, expired, "K124: one slow clock expired a fresh invite");
-        joined.unwrap();
+        join(&scene, &link).await.unwrap();
     });
 }
 
 #[test]
-#[should_panic(expected = "K126: the survivor's time stood still")]
 fn a_peers_short_start_does_not_stop_the_survivors_time() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
@@ -161,6 +157,49 @@ fn a_peers_short_start_does_not_stop_the_survivors_time() {
         sleep(seconds(10)).await;
         let dated = scene.owner.send_text(scene.stream, "on time").await.unwrap().header().time;
         let behind = scene.wire(None).now().saturating_sub(dated);
-        assert!(behind <= 1, "K126: the survivor's time stood still for {behind} s");
+        assert!(behind <= 1, "the survivor's time stood still for {behind} s");
     });
+}
+
+#[test]
+fn a_disputed_leap_ages_nothing_until_the_dispute_ends_in_its_favour() {
+    for (third, end) in (0..3).flat_map(|it| ["one", "two", "word"].map(|end| (it, end))) {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let (site, others) = (&scene.first, [(third + 1) % 3, (third + 2) % 3]);
+            scene.owner.set(scene.stream, Setting::RetentionS(Some(300))).await.unwrap();
+            scene.say("old").await;
+            for _ in 0..2 {
+                site.crash_all();
+                others.iter().for_each(|it| site.node(*it).set_clock_offset(2 * DAY_S));
+                site.start_all().await;
+                sleep(seconds(5)).await;
+            }
+            assert_eq!(said(&scene).await, ["old"]);
+            scene.say("new").await;
+            site.crash(third);
+            sleep(seconds(20)).await;
+            site.start(third).await;
+            sleep(seconds(5)).await;
+            assert_eq!(said(&scene).await, ["old", "new"]);
+
+            match end {
+                "one" => site.node(third).set_clock_offset(2 * DAY_S),
+                "two" => others.iter().for_each(|it| site.node(*it).set_clock_offset(0)),
+                _ => {
+                    let claimed = site.status(third).logs[0].unconfirmed_time.unwrap();
+                    site.server(third).confirm_time(claimed).await.unwrap();
+                }
+            }
+            for _ in 0..2 {
+                sleep(seconds(10)).await;
+                assert!(site.statuses().iter().all(|it| it.logs[0].unconfirmed_time.is_none()));
+                assert_eq!(said(&scene).await, ["old", "new"][usize::from(end != "two")..]);
+                site.crash_all();
+                site.start_all().await;
+            }
+            sleep(seconds(360)).await;
+            assert!(said(&scene).await.is_empty(), "{third}, {end}");
+        });
+    }
 }

@@ -2,11 +2,10 @@
 //! views, so a stream that is neither written nor due costs nothing.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
 use std::sync::Arc;
 
 use guildhall_machine::history::{Reach, ReadError, Reader, Stream};
-use guildhall_machine::{Command, Group, TenureId, View, diff};
+use guildhall_machine::{Command, Group, Misdated, TenureId, View, diff};
 use guildhall_protocol::{StreamId, Time};
 use imbl::OrdMap;
 
@@ -119,7 +118,7 @@ impl Schedule {
 
     /// Looks at some of the streams that are due, and returns their purges. Blocks. `now` and `leaps`
     /// are the log's.
-    pub fn round(&mut self, state: &ShardState, now: Time, leaps: &[Range<Time>]) -> Vec<Command> {
+    pub fn round(&mut self, state: &ShardState, now: Time, leaps: &[Misdated]) -> Vec<Command> {
         let (view, mut commands) = (self.view.clone(), Vec::new());
         let ids = Vec::from_iter(std::iter::from_fn(|| self.next_due()).take(ROUND_STREAMS));
         for id in ids {
