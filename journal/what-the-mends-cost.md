@@ -16,6 +16,31 @@ Later mends are not in these figures. Each bug's own file has its cost in availa
 
 A join costs the authority about 7% more, which is outside the earlier range. Commits under the rush missed their budget twice. Neither was traced to one mend.
 
+## Asking the hints
+
+`2f16cb8` against `f60af21`, by the same method. `smoke` was unchanged: a calm join p99 of 8.8 to 10.0 ms against 9.3 to 10.0. `stampede-direct` had become void.
+My first guess was [K61](K61-a-former-authority-gives-receipts.md)'s questions to the hints, so a second series set `f60af21` beside a build of it that asks none.
+
+| `stampede-direct`, 2,500 joins a second | `2f16cb8` | `f60af21` | `f60af21`, asking no hint |
+|---|---|---|---|
+| Requests for a join | | 6.1 | 2.0 |
+| The generator's lag at p99, ms | 3.2, 3.3, 3.2 | **10,827, 9,396, 10,112** | 3.6, 3.2, 3.5 |
+| Calm join p99, ms (budget 50) | 36, **64**, 40 | void | 33, 49, 50 |
+| Commit p99, ms (budget 25) | 18, **37**, 23 | void | 17, **26, 29** |
+| Authority's processor time for a join, µs | 4,441, 4,510, 4,332 | void | 4,713, 4,773, 4,649 |
+
+| The same with `count = 10_000`, so 1,000 a second | `f60af21` | `f60af21`, asking no hint |
+|---|---|---|
+| Calm join p99, ms | 31, 35, 35 | 25, 27, 30 |
+| Join p99 at the switch, ms | 52, 43, 52 | 36, 36, 43 |
+| Commit p99, ms | 22, 22, 21 | 16, 23, 20 |
+
+So the questions are the whole cause. The clients and the hints share the 14 cores that the two authorities leave, and those cannot make that many handshakes. The fix is kept,
+since without it a newcomer with an old link can get a false first screen. Every gate and budget held in the six runs at the lower rate.
+
+`stampede` was void in all six runs of the first series: the generator was 4.3 to 4.7 s behind at `2f16cb8`, and 15 to 19 s at `f60af21`. The run that was 19 s behind also broke a gate. Its output was cut before the gate's name;
+joins took up to 20 s there, which is their deadline.
+
 ## Connections at a start
 
 After a start of all three replicas, each asks the largest homes of every group for its chain. At first those connections stayed until they were idle. The lab relays all of a federation's
