@@ -6,7 +6,6 @@ import { type Call, Client, parseLink, SecretKey } from "../src/index.js";
 import { decode } from "../src/wire/bcs.js";
 import { Request } from "../src/wire/requests.js";
 import { type Cluster, startCluster } from "./cluster.js";
-import { knownBug } from "./known.js";
 import { pinned, resident } from "./resident.js";
 
 let cluster: Cluster;
@@ -43,7 +42,27 @@ test("a write does not overtake a leave after a join that got no answer", { time
   assert.equal(sent.status, "rejected", "the message was saved ahead of the leave");
 });
 
-knownBug("K102: the leave gave Unreachable")(
+test("a join that one device gave up does not undo another's leave", { timeout: 120_000 }, async ({ signal }) => {
+  const [link, key, kept, giveUp] = [await cluster.found("Twice"), new SecretKey(), [] as Call[], new AbortController()];
+  async function* call(call: Call) {
+    const request = decode(Request, call.body.subarray(1));
+    const operation = request.kind === "Ask" && request.value.value.operation;
+    if (operation && operation.kind === "Open" && operation.joins.length > 0) {
+      kept.push(call);
+      giveUp.abort();
+    } else yield* pinned.call(call);
+  }
+  const first = new Client({ key, transport: { addresses: pinned.addresses, call } });
+  await assert.rejects(first.join(link, { signal: giveUp.signal }));
+  const { group, session } = await new Client({ key, transport: pinned }).join(link, { signal });
+  session.close();
+  await group.write(group.id, { kind: "Leave" });
+  for (const call of kept) for await (const _ of pinned.call({ ...call, signal })) if ((await group.snapshot()).streams.length > 0) break;
+  assert.deepEqual([kept.length, (await group.snapshot()).streams.length], [1, 0]);
+  (await group.join(parseLink(link), { signal })).close();
+});
+
+test(
   "a member with no way but a home can leave a full server just after a join has failed",
   { timeout: 120_000 },
   async ({ signal }) => {

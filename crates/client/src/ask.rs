@@ -1,5 +1,6 @@
 //! Signed requests, and what their answers have in common.
 
+pub(crate) use guildhall_protocol::limits::LIFETIME_S;
 use guildhall_protocol::verify::{Lie, Verifier};
 use guildhall_protocol::{
     Ask, Frame, Open, Operation, PublicKey, Refusal, Relayed, Request, Time, Verdict,
@@ -8,9 +9,6 @@ use guildhall_protocol::{
 use crate::question::{Question, Routing, Setback};
 use crate::{Error, Fault, Group};
 
-/// How long a request or an entry stays good. The authority allows 300 s, so a guess at its time
-/// may be two minutes slow or three fast.
-pub(crate) const LIFETIME_S: Time = 120;
 /// Corrections of the time that one request takes. A fast clock needs three: for the ask, for the
 /// join to the group, and for those to circles.
 const CORRECTIONS_MAX: u32 = 5;

@@ -1,5 +1,5 @@
-//! Joins that got no verdict. A home may still deliver one, and it would undo a later leave. So it
-//! is sent again once the user is in, which has it refused for good.
+//! Joins that got no verdict. A home may still deliver one, and at an authority of 0.3.0 it
+//! would undo a later leave. So it is sent again once the user is in, which has it refused for good.
 
 use guildhall_protocol::limits::ENTRIES_MAX;
 use guildhall_protocol::{Addressed, Refusal, StreamId};

@@ -4,14 +4,14 @@ use bytes::Bytes;
 use guildhall_flow::WAIT_LIMIT;
 use guildhall_protocol::verify::Receipt;
 use guildhall_protocol::{
-    Addressed, Content, Entry, Policy, Positions, Profile, PublicKey, Refusal, Role, Setting,
-    StreamId, Time, Window,
+    Addressed, Content, Entry, Policy, Positions, Problem, Profile, PublicKey, Refusal, Role,
+    Setting, StreamId, Time, Window,
 };
 
 use crate::ask::LIFETIME_S;
 use crate::outbox::Signer;
 use crate::router::Event;
-use crate::{Error, Group, Writer};
+use crate::{Error, Fault, Group, Writer};
 
 impl Group {
     /// Signs `content` with a deadline by the authority's time, for [`Group::submit`].
@@ -100,6 +100,11 @@ impl Group {
             match group.settle_joins(|joined| joined == stream).await {
                 // A full server takes no join, and must still let its members leave.
                 Ok(()) | Err(Error::Full { .. }) => Ok(Content::Leave),
+                Err(Error::Unreachable { tried })
+                    if tried.iter().any(|it| it.fault == Fault::Problem(Problem::Full)) =>
+                {
+                    Ok(Content::Leave)
+                }
                 Err(error) => Err(error),
             }
         };

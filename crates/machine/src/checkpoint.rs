@@ -137,7 +137,7 @@ fn load_group(
     for ((deadline, entry), (refusal, account)) in fold(refusals) {
         tenure.refusals.insert(Refused { deadline, entry, refusal, account });
     }
-    let stream = |(id, ())| Ok((id, Arc::new(load_stream(archive, &tenure, id, time)?)));
+    let stream = |(id, ())| Ok((id, Arc::new(load_stream(archive, &tenure, id, (format, time))?)));
     let streams = fold(streams).map(stream).collect::<Result<_, StoreError>>()?;
     Ok(Group::with_streams(Arc::new(tenure), streams).with_cards(fold(cards).collect()))
 }
@@ -147,7 +147,7 @@ fn load_stream(
     archive: &Archive,
     tenure: &TenureState,
     id: StreamId,
-    time: Time,
+    (format, time): (u32, Time),
 ) -> Result<Stream, StoreError> {
     let (mut saved, changes): (SavedStream, Vec<StreamChanges>) =
         table::load(&*archive.store, stream_table(tenure.space(id)))?;
@@ -157,5 +157,5 @@ fn load_stream(
     saved.state.bans = fold(bans).collect();
     saved.state.invites = fold(invites).collect();
     saved.purged = fold(purged).collect();
-    restore(archive, tenure, saved, time)
+    restore(archive, tenure, (saved, format), time)
 }

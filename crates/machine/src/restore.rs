@@ -14,12 +14,12 @@ pub fn damaged(error: impl ToString) -> StoreError {
 pub fn restore(
     archive: &Archive,
     tenure: &TenureState,
-    saved: SavedStream,
+    (saved, format): (SavedStream, u32),
     time: Time,
 ) -> Result<Stream, StoreError> {
     let (space, retries_from) = (tenure.space(saved.head.stream), saved.retries_from);
     let mut stream = Stream::restore((archive, space), tenure.id.group, saved).map_err(damaged)?;
     stream.recall_makers(archive).map_err(damaged)?;
-    stream.recall_retries(archive, retries_from, time).map_err(damaged)?;
+    stream.recall_retries(archive, (retries_from, format), time).map_err(damaged)?;
     Ok(stream)
 }

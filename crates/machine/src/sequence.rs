@@ -171,6 +171,10 @@ impl Sequencer<'_> {
         if entry.version != self.format {
             return Err(Refusal::Misplaced);
         }
+        if self.is_current && self.is_outdated_join(*stream, entry) {
+            // On this refusal a client of any release signs its join anew, if it still wants to.
+            return Err(Refusal::DeadlineTooFar);
+        }
         if self.format > FORMAT_1 && !self.group.has_room_for_row(*stream, entry, self.time) {
             return Err(Refusal::TooLarge);
         }
@@ -213,6 +217,15 @@ impl Sequencer<'_> {
             }
         }
         Ok(header)
+    }
+
+    /// Whether `entry` is a join that would undo a later leave, of its stream or of the whole group.
+    fn is_outdated_join(&self, stream: StreamId, entry: &Entry) -> bool {
+        let outdates =
+            |id| self.group.streams.get(&id).is_some_and(|it| it.outdates(entry, self.time));
+        matches!(entry.content, Content::Join { .. })
+            && (outdates(stream) || outdates(self.group.id().group.stream()))
+            && self.role_in(stream, &entry.author).is_none()
     }
 
     /// Moves a stream to the format of `entry`, if that is the first of its format from a member or

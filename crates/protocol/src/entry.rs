@@ -14,6 +14,9 @@ use crate::{
 /// Random bytes that make an entry unique, and its hash unguessable once it is purged.
 pub type Salt = [u8; 16];
 
+/// See [`Entry::is_undated`].
+const UNDATED: &[u8; 4] = b"time";
+
 /// Stream positions from `start` up to, not including, `end`.
 pub type Positions = Range<u64>;
 
@@ -298,6 +301,17 @@ impl Entry {
             _ => None,
         };
         std::iter::once(self.author_claim(hashes)).chain(inner)
+    }
+
+    /// Makes `salt` that of an [undated](Self::is_undated) join.
+    pub fn undated_salt(mut salt: Salt) -> Salt {
+        salt[..UNDATED.len()].copy_from_slice(UNDATED);
+        salt
+    }
+
+    /// Whether a join says that its deadline is a guess, which does not show when it was signed.
+    pub fn is_undated(&self) -> bool {
+        self.salt.starts_with(UNDATED)
     }
 
     /// Who this entry takes out of its stream, if they were in it.

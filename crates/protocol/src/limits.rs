@@ -4,6 +4,8 @@ use std::time::Duration;
 
 /// How far past the authority's time an entry's deadline or a request's expiry may lie.
 pub const DEADLINE_S_MAX: u32 = 300;
+/// How far past it clients set them. A guess at that time may thus be two minutes slow or three fast.
+pub const LIFETIME_S: u32 = 120;
 /// A message's body.
 pub const MESSAGE_BYTES_MAX: usize = 60 << 10;
 /// The same, in a stream of format 1.

@@ -35,8 +35,11 @@ pub enum Refusal {
     /// An earlier copy of the entry may have been committed.
     #[error("the deadline has passed, so the outcome is unknown: read the stream")]
     DeadlinePassed,
-    /// The sender's clock is ahead. The statement carries the authority's time.
-    #[error("the deadline is too far ahead of the authority's time")]
+    /// The sender's clock is ahead, or a join may have been signed before its author last left. The
+    /// statement carries the authority's time.
+    #[error(
+        "the deadline is too far ahead of the authority's time, or dates a join before a leave"
+    )]
     DeadlineTooFar,
     /// A signature that the request covers is not valid: an entry's, or an order's.
     #[error("a signature is not valid")]

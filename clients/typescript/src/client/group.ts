@@ -1,4 +1,4 @@
-import { signEntry } from "../rules/entry.js";
+import { signEntry, undatedSalt } from "../rules/entry.js";
 import { hash } from "../rules/hashes.js";
 import { SecretKey } from "../rules/keys.js";
 import { contentFits, LIMITS } from "../rules/limits.js";
@@ -19,7 +19,7 @@ import { Hash, type Signed } from "../wire/state.js";
 import { servedAfter, takeChain } from "./branches.js";
 import { Cursors } from "./cursors.js";
 import { Directory, type User } from "./directory.js";
-import { errorForEntry, Full, Incompatible, OutcomeUnknown, Refused, Stopped, Unreachable } from "./errors.js";
+import { errorForEntry, Full, Incompatible, isSaidToBeFull, OutcomeUnknown, Refused, Stopped, Unreachable } from "./errors.js";
 import { GroupReader } from "./reader.js";
 import { isAboutTime, Requester } from "./requester.js";
 import { GroupRouter } from "./router.js";
@@ -118,7 +118,7 @@ export class Group {
   async join(link: InviteLink, view: View = {}): Promise<Session> {
     await this.reachTenureOf(link, (copy) => copy.parts.reader.probe(view.signal ?? never()), true);
     const { user, requester } = this.parts;
-    const joins = () =>
+    const joins = (isDated: boolean) =>
       link.invites.map(([stream, seed]) => {
         const invite = new SecretKey(seed);
         const proof = invite.sign(hash.admission({ group: this.id, stream, user: user.key.public }));
@@ -130,6 +130,7 @@ export class Group {
           stream,
           { kind: "Join", invite: invite.public, proof, profile },
           requester.deadline(),
+          isDated ? undefined : undatedSalt(),
         );
       });
     const session = await this.follow(view, joins);
@@ -191,7 +192,7 @@ export class Group {
     };
     const sign = () => this.sign(stream, content).then((entry) => [entry]);
     // A full server takes no join, and must still let its members leave.
-    const signIfFull = (error: unknown) => (error instanceof Full ? sign() : Promise.reject(error));
+    const signIfFull = (error: unknown) => (isSaidToBeFull(error) ? sign() : Promise.reject(error));
     const mustSettle = content.kind === "Leave" && user.joins.has(this.id);
     const signed = mustSettle ? this.settleJoins([stream]).then(sign, signIfFull) : sign();
     const [result = "Misplaced"] = await this.commit(signed, leaving, sent);
@@ -268,7 +269,7 @@ export class Group {
     if (joins?.length) noteVerdicts(user, this.id, joins, await requester.submit(joins, { signal: never() }));
   }
 
-  private async follow(view: View, joins: () => Addressed[]): Promise<Session> {
+  private async follow(view: View, joins: (isDated: boolean) => Addressed[]): Promise<Session> {
     const follower = new Follower(this.parts, view);
     if (this.areCursorsCleared) this.parts.cursors.clear();
     this.areCursorsCleared = false;
@@ -279,12 +280,12 @@ export class Group {
       return opened;
     };
     try {
-      let sent = joins();
+      let sent = joins(false);
       let opened = await open(sent);
       // The answer has set the clock. A fast one takes a round for the group, and one for its circles.
       for (let round = 0; round < 2 && opened.value.answer.refusals.some(isAboutTime); round++) {
         // A join that could still land is never replaced: a home could use it after the user had left.
-        const [{ refusals }, anew] = [opened.value.answer, joins()];
+        const [{ refusals }, anew] = [opened.value.answer, joins(true)];
         sent = sent.map((join, index) => (isAboutTime(refusals[index] ?? null) && anew[index]) || join);
         opened = await open(sent);
       }

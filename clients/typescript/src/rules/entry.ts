@@ -18,8 +18,13 @@ export function authorHash(entry: Entry): Hash {
   return hash.author([entry.author, hash.salt(entry.salt)]);
 }
 
-export function signEntry(key: SecretKey, group: Hash, stream: Hash, content: Content, deadline: number): Addressed {
-  const unsigned = { version: FORMAT_VERSION, author: key.public, salt: randomHex(16), deadline, content };
+/** The salt of a join whose deadline is a guess, which does not show when it was signed. */
+export function undatedSalt(): string {
+  return `74696d65${randomHex(12)}`;
+}
+
+export function signEntry(key: SecretKey, group: Hash, stream: Hash, content: Content, deadline: number, salt = randomHex(16)): Addressed {
+  const unsigned = { version: FORMAT_VERSION, author: key.public, salt, deadline, content };
   return { stream, entry: { ...unsigned, signature: key.sign(entryDigest(group, stream, unsigned)) } };
 }
 

@@ -1,5 +1,7 @@
 //! A founding or a join that gets no answer may still have arrived, or arrive later.
 
+use std::time::Duration;
+
 use guildhall_client::{Error, Options, View};
 use guildhall_protocol::{Addressed, Frame, Operation, Policy, Refusal, Request};
 use guildhall_testhost::run;
@@ -71,17 +73,37 @@ fn an_abandoned_join_does_not_undo_a_leave() {
     }
 }
 
+/// The verdict on an abandoned join of a device whose clock is `ahead_s`, when it comes `late_s`
+/// after another device has joined and left.
+async fn after_another_devices_leave(ahead_s: i64, late_s: u64) -> Option<Refusal> {
+    let world = Federation::new(Policy::Full).await;
+    let user = world.resident().await;
+    user.node.set_clock_offset(ahead_s);
+    let kept = abandon_join(&world, &user).await;
+    let other = world.device(user.key.clone(), Options::default());
+    let session = other.client.join(&world.link, &View::default()).await.unwrap();
+    session.group().leave(world.stream).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(late_s)).await;
+    let refusal = outcome(&world, kept).await;
+    user.client.join(&world.link, &View::default()).await.unwrap();
+    refusal
+}
+
 #[test]
-#[should_panic(expected = "K80: another device's join has landed after the leave")]
 fn an_abandoned_join_does_not_undo_another_devices_join_and_leave() {
+    for (ahead_s, late_s) in [(0, 0), (-60, 0), (170, 0), (170, 250), (400, 290)] {
+        run(async move {
+            let refusal = after_another_devices_leave(ahead_s, late_s).await;
+            assert_eq!(refusal, Some(Refusal::DeadlineTooFar), "{ahead_s} {late_s}");
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "K80: a join from the future has landed after the leave")]
+fn an_abandoned_join_that_was_dated_far_ahead_does_not_undo_a_leave() {
     run(async move {
-        let world = Federation::new(Policy::Full).await;
-        let user = world.resident().await;
-        let kept = abandon_join(&world, &user).await;
-        let other = world.device(user.key.clone(), Options::default());
-        let session = other.client.join(&world.link, &View::default()).await.unwrap();
-        session.group().leave(world.stream).await.unwrap();
-        let refusal = outcome(&world, kept).await;
-        assert!(refusal.is_some(), "K80: another device's join has landed after the leave");
+        let refusal = after_another_devices_leave(600, 500).await;
+        assert!(refusal.is_some(), "K80: a join from the future has landed after the leave");
     });
 }

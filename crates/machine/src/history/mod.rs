@@ -2,6 +2,7 @@
 
 mod archive;
 mod block;
+mod leaves;
 mod links;
 mod open_block;
 mod page;

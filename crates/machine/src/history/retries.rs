@@ -4,6 +4,8 @@ use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{Class, Entry, EntryHashes, Hash, Slot, Tag, Time, hash};
 use imbl::OrdMap;
 
+use super::leaves::Leaves;
+
 /// Entries by deadline, and then by hash. A clone shares nothing that either can change. Entries
 /// that arrive together have about the same deadline, so a write copies few nodes.
 ///
@@ -13,6 +15,8 @@ use imbl::OrdMap;
 pub struct Retries {
     buckets: OrdMap<Time, Bucket>,
     count: usize,
+    /// They are kept, forgotten and recalled with the entries.
+    pub leaves: Leaves,
 }
 
 #[derive(Clone, Debug)]
@@ -58,6 +62,7 @@ impl Retries {
     pub fn note(&mut self, slot: &Slot, position: u64, now: Time, entry: impl FnOnce() -> Hash) {
         let now = now.max(slot.time());
         self.forget(now);
+        self.leaves.note(slot, position, now);
         let deadline = slot.entry().map(|entry| entry.deadline);
         let latest = deadline.unwrap_or(slot.time().saturating_add(DEADLINE_S_MAX));
         if latest >= now {
@@ -73,6 +78,7 @@ impl Retries {
     }
 
     pub fn forget(&mut self, now: Time) {
+        self.leaves.forget(now);
         while let Some(&(expired, _)) = self.buckets.get_min().filter(|(at, _)| *at < now) {
             self.count -= self.buckets.remove(&expired).map_or(0, |bucket| bucket.entries.len());
         }
@@ -80,15 +86,16 @@ impl Retries {
 
     pub fn has_expired(&self, now: Time) -> bool {
         self.buckets.get_min().is_some_and(|(deadline, _)| *deadline < now)
+            || self.leaves.first_expired(now).is_some()
     }
 
     /// How many entries are remembered, and under how many deadlines.
     pub fn counts(&self) -> (usize, usize) {
-        (self.count, self.buckets.len())
+        (self.count + self.leaves.rows(), self.buckets.len())
     }
 
     /// The first position that is remembered.
     pub fn oldest(&self) -> Option<u64> {
-        self.buckets.values().map(|bucket| bucket.first_position).min()
+        self.buckets.values().map(|bucket| bucket.first_position).chain(self.leaves.oldest()).min()
     }
 }

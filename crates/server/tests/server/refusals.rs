@@ -2,8 +2,8 @@
 
 use guildhall_client::{Error, View};
 use guildhall_protocol::{
-    Addressed, Content, Operation, Policy, Profile, Refusal, Request, Role, Setting, StreamId,
-    Verdict,
+    Addressed, Content, Entry, Operation, Policy, Profile, Refusal, Request, Role, Setting,
+    StreamId, Verdict,
 };
 
 use crate::harness::*;
@@ -86,6 +86,39 @@ fn a_join_that_was_signed_anew_for_a_fast_clock_cannot_land_as_well() {
             assert_eq!(replay(&scene, at, &first.joins[0]).await, void);
         });
     }
+}
+
+#[test]
+fn a_leave_outdates_earlier_joins_through_a_handoff_and_a_restart() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let circle = scene.circle(&[]).await;
+        let link =
+            scene.owner.invite(&[scene.stream, circle], seconds(YEAR_S), None).await.unwrap();
+        let (user, view) = (scene.user(), View { tail: None, ..View::default() });
+        let (group, deadline) = (link.group, scene.owner.time().await.unwrap() + 290);
+        let kept = Vec::from_iter(link.invites.iter().map(|&(stream, ref invite)| {
+            let join = Content::join(group, stream, invite, user.id, Profile::default());
+            let salt = Entry::undated_salt([0; 16]);
+            Addressed { stream, entry: Entry::sign(&user.key, group, stream, salt, deadline, join) }
+        }));
+        user.group.join(&link, &view).await.unwrap();
+        user.group.leave(scene.stream).await.unwrap();
+        // The leave's own deadline passes.
+        sleep(seconds(130)).await;
+        let second = scene.hand_off("second").await;
+        // A purge brings a checkpoint.
+        let sent = scene.owner.send_text(scene.stream, "gone").await.unwrap();
+        scene.owner.retract(scene.stream, sent.position()).await.unwrap();
+        sleep(seconds(40)).await;
+        second.crash_all();
+        second.start_all().await;
+        for join in &kept {
+            let verdict = replay(&scene, (&second, 1), join).await;
+            assert_eq!(verdict, Verdict::Refused(Refusal::DeadlineTooFar));
+        }
+        assert_eq!(user.group.join(&link, &view).await.unwrap().snapshot().streams().len(), 2);
+    });
 }
 
 #[test]

@@ -143,6 +143,11 @@ impl Stream {
         self.retries.find(entry, hashes).filter(|_| entry.deadline >= self.tip().time())
     }
 
+    /// Whether the author of `join` has left this stream, and may have signed it before that.
+    pub fn outdates(&self, join: &Entry, now: Time) -> bool {
+        self.retries.leaves.outdate(join, now)
+    }
+
     pub fn commit(
         &mut self,
         chain: &Chain,
@@ -332,14 +337,22 @@ impl Stream {
     }
 
     /// Rebuilds the retry index of a restored stream, from the position that was saved for it.
+    /// Earlier formats saved one that may lie past a leave, so theirs is found by the blocks' times.
     pub fn recall_retries(
         &mut self,
         archive: &Archive,
-        from: u64,
+        (mut from, format): (u64, u32),
         now: Time,
     ) -> Result<(), ReadError> {
         if self.tip().time().saturating_add(DEADLINE_S_MAX) < now {
             return Ok(());
+        }
+        while format < 3 && from > 0 {
+            let block = Reader::new(self, archive, Reach::Bulk).block((from - 1) / BLOCK_SLOTS)?;
+            from = block.start();
+            if block.opening.time.saturating_add(DEADLINE_S_MAX) < now {
+                break;
+            }
         }
         let (mut retries, mut positions) = (Retries::default(), from..self.size());
         for piece in Reader::new(self, archive, Reach::Bulk).pieces(positions.clone()) {
