@@ -185,6 +185,23 @@ test("a return skips no stay that was not delivered, be it the first or a later 
   await stayUnseen(60);
 });
 
+test("stays that no session saw are delivered from the first, however long", limit, async () => {
+  const { client, group, session, app, circle, enter, kick, post } = await scene("full");
+  session.close();
+  const before = await post(circle, 3);
+  let kicked = 0n;
+  for (const count of [60, 90]) {
+    await enter(circle);
+    await post(circle, count);
+    kicked = await kick(circle);
+  }
+  await enter(circle);
+  const next = await client.restore(group.save()).resume();
+  await app.catchUp(next);
+  next.close();
+  assert.equal(app.positions.get(circle)?.length, Number(kicked - before) + 1);
+});
+
 test("a closed session delivers nothing more, and moves no cursor", limit, async () => {
   const { group, session, app, post } = await scene("full");
   session.close();

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{StreamId, TailMode};
+use guildhall_protocol::{StreamId, TailMode, Time};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// A place in one stream. Only delivery moves it, so it stays before what a light tail skips.
@@ -125,11 +125,14 @@ impl Progress {
 /// format 1: a map from stream to position. The position is `messages`. Where `commits` is less,
 /// it is in a second row, under the stream's id with every bit inverted. A stream that was left has
 /// a second row too, under its [`mark`], which holds its place in the order of leaving.
+/// `looked` is under the id of zeros.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Cursors {
     streams: BTreeMap<StreamId, Cursor>,
     /// In the order of leaving. None of them is in `streams`.
     left: Vec<(StreamId, u64)>,
+    /// See [`crate::Group::looked`].
+    pub looked: Option<Time>,
 }
 
 impl Cursors {
@@ -185,6 +188,7 @@ impl Cursors {
     /// Takes what `other` has changed since `base`. Where both have changed a cursor, a step back
     /// of this one stands, and otherwise the further of the two.
     pub fn merge(&mut self, other: &Self, base: &Self) {
+        self.looked = self.looked.max(other.looked.filter(|_| other.looked != base.looked));
         for stream in other.known().chain(base.known()) {
             let merged = match [base, self, other].map(|cursors| cursors.progress(stream)) {
                 [base, _, theirs] if theirs == base => continue,
@@ -196,7 +200,8 @@ impl Cursors {
         }
     }
 
-    fn known(&self) -> impl Iterator<Item = StreamId> {
+    /// The streams that are not unread.
+    pub fn known(&self) -> impl Iterator<Item = StreamId> {
         self.streams.keys().copied().chain(self.left.iter().map(|(stream, _)| *stream))
     }
 }
@@ -221,6 +226,7 @@ impl Serialize for Cursors {
         for (order, &(stream, next)) in (0..).zip(&self.left) {
             rows.extend([(stream, next), (mark(stream), order)]);
         }
+        rows.extend(self.looked.map(|time| (StreamId::ZERO, time.into())));
         rows.serialize(serializer)
     }
 }
@@ -228,7 +234,8 @@ impl Serialize for Cursors {
 impl<'de> Deserialize<'de> for Cursors {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let rows = BTreeMap::<StreamId, u64>::deserialize(deserializer)?;
-        let mut cursors = Self::default();
+        let looked = rows.get(&StreamId::ZERO).and_then(|&time| time.try_into().ok());
+        let mut cursors = Self { looked, ..Self::default() };
         for (&stream, &messages) in rows.iter().filter(|(id, _)| mark(**id) != **id) {
             let commits = rows.get(&inverted(stream)).copied().unwrap_or(messages);
             if rows.contains_key(&mark(stream)) {

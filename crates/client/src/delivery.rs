@@ -1,9 +1,9 @@
 //! A session's events on their way to the application. Only handing one over moves a cursor.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{Head, StreamId, TailMode};
+use guildhall_protocol::{Head, StreamId, TailMode, Time};
 
 use crate::cursor::{Cursors, Progress};
 use crate::start::Start;
@@ -46,6 +46,22 @@ impl Delivery {
     /// See [`Cursors::is_resumed`].
     pub fn is_resumed(&self) -> bool {
         self.cursors.is_resumed()
+    }
+
+    /// See [`Group::looked`]. It comes with the streams that have been read.
+    pub fn last_look(&self) -> Option<(Time, BTreeSet<StreamId>)> {
+        Some((self.cursors.looked?, self.cursors.known().collect()))
+    }
+
+    /// Notes that the user was in `streams` at `time`, if each of them has begun.
+    pub fn look(&mut self, time: Time, mut streams: impl Iterator<Item = StreamId>) {
+        if self.cursors.looked < Some(time) && streams.all(|it| self.cursors.get(it).is_some()) {
+            self.cursors.looked = Some(time);
+            let knowledge = &mut *self.group.knowledge();
+            if knowledge.clearings == self.clearings {
+                knowledge.cursors.looked = knowledge.cursors.looked.max(Some(time));
+            }
+        }
     }
 
     /// The next position that is wanted of each stream.

@@ -87,6 +87,7 @@ impl Group {
             opener.windows.entry(stream).or_insert(Window::newest(view.first_screen));
         }
         opener.invites = invites;
+        opener.last_look = delivery.last_look();
         let opened = opener.run(self.clone()).await?;
         if opened.snapshot.streams().is_empty() {
             return Err(Error::NotMember);

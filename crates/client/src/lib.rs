@@ -75,6 +75,7 @@ mod signed_head;
 mod spot_check;
 mod start;
 mod state;
+mod stays;
 mod submit;
 mod tail;
 mod time;

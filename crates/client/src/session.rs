@@ -135,6 +135,10 @@ impl Session {
     pub async fn next(&mut self) -> Result<Option<Event>, Error> {
         loop {
             if let Some(event) = self.delivery.next() {
+                if matches!(event, Event::Snapshot(_) | Event::CaughtUp) {
+                    let streams = self.snapshot.streams().iter().map(VerifiedStream::id);
+                    self.delivery.look(self.snapshot.statement().value.time, streams);
+                }
                 return Ok(Some(event));
             }
             if let Some(opening) = &mut self.opening {
@@ -168,7 +172,12 @@ impl Session {
                     Ok(News::Chain) => self.announce_tenures(u32::MAX),
                     Ok(News::Offers) => self.delivery.tell(Event::Offers),
                     Ok(News::Status(status)) => self.set_upstream_down(status.is_down()),
-                    Ok(News::Checked) => self.tell_reachable(),
+                    Ok(News::Checked) => {
+                        if let Some(shown) = self.spot_checks.owed() {
+                            self.delivery.look(shown.time, shown.heads.iter().map(|it| it.stream));
+                        }
+                        self.tell_reachable();
+                    }
                     Err(end) => self.ended(end)?,
                 }
             } else {
@@ -194,7 +203,7 @@ impl Session {
     }
 
     /// Turns a new snapshot into events and gaps.
-    fn absorb(&mut self, pages: Vec<Vec<Commit>>) {
+    fn absorb(&mut self, pages: Vec<(Vec<Commit>, u64)>) {
         let snapshot = self.snapshot.clone();
         let mut before = std::mem::take(&mut self.cursors);
         // It names every stream's head, so all gaps share one copy.
@@ -215,11 +224,16 @@ impl Session {
     }
 
     /// `page` is what follows `next`, or else any first screen.
-    fn absorb_stream(&mut self, stream: &VerifiedStream, mut page: Vec<Commit>, next: Option<u64>) {
+    fn absorb_stream(
+        &mut self,
+        stream: &VerifiedStream,
+        (mut page, joined): (Vec<Commit>, u64),
+        next: Option<u64>,
+    ) {
         let (id, head, member) = (stream.id(), stream.head(), stream.member());
         let end = head.position + 1;
         let screen = page.first().map_or(end, Commit::position);
-        let admission = Admission { floor: member.floor, joined: member.joined, end };
+        let admission = Admission { floor: member.floor, joined, end };
         let (progress, is_resumed) = (self.delivery.progress(id), self.delivery.is_resumed());
         let start = Start::of(admission, progress, is_resumed, screen);
         self.delivery.begin(id, start);
@@ -320,6 +334,7 @@ impl Session {
         let (group, pace) = (self.group.clone(), self.group.client().pace());
         let mut opener = Opener::resuming(&self.cursors, self.mode, pace);
         opener.routing = Routing::Reopen;
+        opener.last_look = self.delivery.last_look();
         self.opening = Some(spawn(opener.run(group)));
     }
 }

@@ -158,6 +158,11 @@ impl SpotChecks {
         self.under_way.clear();
     }
 
+    /// What a check has shown, until the tail is seen to have brought it.
+    pub fn owed(&self) -> Option<&Statement> {
+        self.owed.as_ref().map(|(shown, _)| shown)
+    }
+
     /// If `tail` still owes anything, until when.
     pub fn behind(&mut self, tail: &Tail) -> Option<Instant> {
         self.owed.take_if(|(shown, _)| tail.has_reached(shown));

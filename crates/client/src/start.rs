@@ -8,6 +8,7 @@ use crate::cursor::Progress;
 #[derive(Clone, Copy)]
 pub(crate) struct Admission {
     pub floor: u64,
+    /// In a new stream, that of the first stay which no session has seen.
     pub joined: u64,
     /// The position after the head.
     pub end: u64,

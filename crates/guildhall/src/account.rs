@@ -11,7 +11,7 @@ use guildhall_host::{NetError, SystemClock, SystemRandom};
 use guildhall_net::{HttpNet, NetOptions};
 use guildhall_protocol::verify::VerifiedSnapshot;
 use guildhall_protocol::{
-    Addressed, Card, Evidence, GroupId, Hint, Problem, SecretKey, StreamId, encode,
+    Addressed, Card, Evidence, GroupId, Hint, Problem, SecretKey, StreamId, Time, encode,
 };
 
 use crate::failure::{Failure, Outcome};
@@ -27,6 +27,8 @@ struct Opened {
     name: Option<(String, u64)>,
     /// How far this run's `tail` has got, in order. A stream that it has seen end has no cursor.
     unread: Vec<(StreamId, Option<Cursor>)>,
+    /// When it last had all of the user's streams.
+    looked: Option<Time>,
     /// The saved state that this run builds on, to tell whether another has saved since.
     basis: Option<GroupState>,
     /// The authority's, at the last load or save.
@@ -133,6 +135,7 @@ impl Account {
             group: group.clone(),
             name: None,
             unread: Vec::new(),
+            looked: None,
             basis,
             card: group.card(),
         });
@@ -196,11 +199,19 @@ impl Account {
         Ok(self.store.group(group)?.map(|saved| saved.cursors()).unwrap_or_default())
     }
 
-    /// Has each stream that `tail` saw the user leave go on from there, if they have returned.
+    /// Has each stream that `tail` saw the user leave go on from there, if they have returned, and
+    /// any that they have left unseen from where they entered it.
     pub fn restore_left(&self, group: &Group) -> Outcome {
-        let left = self.store.group(group.id())?.into_iter().flat_map(|saved| saved.left);
-        left.for_each(|(stream, next)| group.restore_left(stream, next));
+        if let Some(SavedGroup { left, looked, .. }) = self.store.group(group.id())? {
+            left.into_iter().for_each(|(stream, next)| group.restore_left(stream, next));
+            looked.into_iter().for_each(|time| group.restore_looked(time));
+        }
         Ok(())
+    }
+
+    /// Notes that each stream which the user was in at `time` has been [shown](Self::shown).
+    pub fn shown_all(&mut self, time: Option<Time>) {
+        self.opened.last_mut().into_iter().for_each(|it| it.looked = it.looked.max(time));
     }
 
     /// Notes that a stream of the group opened last has been shown up to its cursor, or to its end.
@@ -311,13 +322,15 @@ impl Opened {
                 Some(basis) => state.merge_since(basis, saved.state),
                 None => state.merge(saved.state),
             }
+            self.looked = self.looked.max(saved.looked);
             named = (saved.name, saved.named_at);
             (unread, skipped, left) = (saved.unread, saved.skipped, saved.left);
         }
         self.basis = Some(own);
         // Another command may have saved a later name since this one looked.
         let (name, named_at) = self.name.clone().filter(|own| own.1 >= named.1).unwrap_or(named);
-        let mut saved = SavedGroup { name, named_at, unread, skipped, left, state };
+        let mut saved =
+            SavedGroup { name, named_at, unread, skipped, left, looked: self.looked, state };
         let shown = std::mem::take(&mut self.unread);
         shown.into_iter().for_each(|(stream, cursor)| saved.set_cursor(stream, cursor));
         for (stream, position) in self.group.rewinds() {

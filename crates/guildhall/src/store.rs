@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use guildhall_client::{Cursor, GroupState, LEFT_STREAMS_MAX};
 use guildhall_host::{Disk, SystemDisk};
-use guildhall_protocol::{Evidence, GroupId, Hint, StreamId, Tag, hash};
+use guildhall_protocol::{Evidence, GroupId, Hint, StreamId, Tag, Time, hash};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +42,9 @@ pub struct SavedGroup {
     /// The last `unread` of the streams that `tail` has seen the user leave, in that order.
     #[serde(default)]
     pub left: Vec<(StreamId, u64)>,
+    /// When `tail` last had all of the user's streams.
+    #[serde(default)]
+    pub looked: Option<Time>,
     pub state: GroupState,
 }
 

@@ -21,6 +21,13 @@ export class Cursors extends Map<Hash, Cursor> {
   isResumed = false;
   /** The last `messages` of each stream whose cursor went with the user's removal, in the order of leaving. */
   readonly left = new Map<Hash, bigint>();
+  /** The authority's time when a session last had all of the user's streams, or 0 if that is not known. */
+  looked = 0;
+
+  /** Notes that the user was in the streams of `heads` at `time`, if each of them has begun. */
+  look(time: number, heads: readonly { readonly stream: Hash }[]): void {
+    if (time > this.looked && heads.every(({ stream }) => this.has(stream))) this.looked = time;
+  }
 
   override set(stream: Hash, cursor: Cursor): this {
     this.isResumed = true;
@@ -46,6 +53,7 @@ export class Cursors extends Map<Hash, Cursor> {
   override clear(): void {
     this.isResumed = false;
     this.left.clear();
+    this.looked = 0;
     super.clear();
   }
 }

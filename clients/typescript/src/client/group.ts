@@ -75,6 +75,7 @@ export class Group {
     for (const [stream, cursor] of saved.cursors) cursors.set(stream, cursor);
     for (const [stream, next] of saved.left) cursors.left.set(stream, next);
     cursors.isResumed = saved.isResumed;
+    cursors.looked = saved.looked;
     return group;
   }
 
@@ -90,6 +91,7 @@ export class Group {
       cursors: [...cursors],
       isResumed: cursors.isResumed,
       left: [...cursors.left],
+      looked: cursors.looked,
     });
   }
 

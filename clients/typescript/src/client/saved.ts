@@ -1,7 +1,7 @@
 // What `Group.save` writes.
 
 import { base64urlnopad } from "@scure/base";
-import { bool, decode, encode, type Infer, list, pair, struct, u8, u64 } from "../wire/bcs.js";
+import { bool, decode, encode, type Infer, list, pair, struct, u8, u32, u64 } from "../wire/bcs.js";
 import { Head } from "../wire/entries.js";
 import { Statement } from "../wire/frames.js";
 import { ChainPart, Hint } from "../wire/records.js";
@@ -14,7 +14,7 @@ const common = { group: Hash, chain: ChainPart, hints: list(Hint) };
 const held = { ...common, heads: list(Held), receipts: list(Held), cursors: list(pair(Hash, Cursor)) };
 const resumed = { ...held, isResumed: bool, left: list(pair(Hash, u64)) };
 /** `own` has the ids of the receipts for the user's writes, and `statements` prove heads to others. */
-const Saved = struct({ ...resumed, own: list(Hash), statements: list(signed(Statement)) });
+const Saved = struct({ ...resumed, own: list(Hash), statements: list(signed(Statement)), looked: u32 });
 type Saved = Infer<typeof Saved>;
 export type SavedHeads = Pick<Saved, "heads" | "receipts" | "own" | "statements">;
 const Version3 = struct(resumed);
@@ -51,5 +51,5 @@ export function readSaved(text: string): Saved {
 }
 
 function withoutStatements(old: Infer<typeof Version3>): Saved {
-  return { ...old, own: old.receipts.map(({ id }) => id), statements: [] };
+  return { ...old, own: old.receipts.map(({ id }) => id), statements: [], looked: 0 };
 }

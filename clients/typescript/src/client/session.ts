@@ -19,6 +19,7 @@ import { type GroupReader, newest } from "./reader.js";
 import type { Reply, Requester } from "./requester.js";
 import { SpotChecks } from "./spot-check.js";
 import { type Start, startOf } from "./start.js";
+import { firstAdmission } from "./stays.js";
 import { backoffMs, sleep, within } from "./timing.js";
 
 /** Of each stream's gap, with the snapshot. The rest is paged, since a snapshot is of no use until all of it has come. */
@@ -50,7 +51,7 @@ export type Event =
 export interface View {
   /**
    * How many of the newest slots a stream starts with, unless it has a cursor. The default is 50. In a group that has
-   * been read before, a new stream also gets all since the user's admission, and nothing of an earlier stay.
+   * been read before, a new stream also gets all from the user's first admission since then.
    */
   readonly screen?: number;
   /** `Messages` skips state changes with proof, and `Heads` delivers no commits. The default is `Full`. */
@@ -259,7 +260,8 @@ export class Follower {
     this.followed.clear();
     for (const { state } of snapshot.streams) this.followed.set(state.head.stream, state);
     for (const stream of [...cursors.keys()]) if (!this.followed.has(stream)) yield () => this.remove(stream);
-    const starts = snapshot.streams.map((view) => ({ view, ...this.start(view) }));
+    const starts: (Start & { readonly view: StreamView })[] = [];
+    for (const view of snapshot.streams) starts.push({ view, ...this.start(view, await this.admissionTo(view)) });
     // The cursor is taken as it is by then, since another call may set it back.
     const place = ({ view, cursor }: (typeof starts)[number]) => {
       const { stream } = view.state.head;
@@ -273,6 +275,7 @@ export class Follower {
     }
     yield () => {
       starts.forEach(place);
+      cursors.look(snapshot.statement.value.time, []);
       return { kind: "Snapshot", snapshot };
     };
     yield* this.announce();
@@ -292,7 +295,15 @@ export class Follower {
     return true;
   }
 
-  private start({ state: { head }, member: { floor, joined } }: StreamView): Start {
+  /** In a new stream, that of the first stay which no session has seen. */
+  private async admissionTo(view: StreamView): Promise<bigint> {
+    const [{ cursors, reader, user }, { stream }] = [this.parts, view.state.head];
+    if (!cursors.looked || cursors.has(stream) || cursors.left.has(stream)) return view.member.joined;
+    return firstAdmission(view, user.key.public, cursors.looked, (window) => reader.read(stream, window, this.round.signal, true));
+  }
+
+  private start({ state: { head }, member }: StreamView, joined = member.joined): Start {
+    const { floor } = member;
     const [{ cursors }, { stream }, end] = [this.parts, head, head.position + 1n];
     const { start } = windowRange(this.screen, floor, end);
     return startOf({ floor, joined, end }, cursors.get(stream), cursors.isResumed, start, cursors.left.get(stream));

@@ -136,6 +136,53 @@ fn a_return_skips_no_stay_that_was_not_delivered() {
 }
 
 #[test]
+fn stays_that_no_session_saw_are_delivered_from_the_first() {
+    for (is_open, policy) in
+        [(false, Policy::Full), (true, Policy::Full), (false, Policy::SinceJoin)]
+    {
+        run(async move {
+            let world = Federation::new(Policy::Full).await;
+            let (user, mut session) = world.member(false).await;
+            let (group, me) = (session.group().clone(), user.client.user());
+            let circle = world.owner.create_circle("Inner", policy).await.unwrap();
+            let mut first = world.post_sized(circle, 100, 8).await + 2;
+            for stay in 0..2 {
+                admit(&world, &group, circle).await;
+                if (stay, policy) == (0, Policy::SinceJoin) {
+                    let full = guildhall_protocol::Setting::History(Policy::Full);
+                    first = world.owner.set(circle, full).await.unwrap().position();
+                }
+                world.post_sized(circle, 60, 8).await;
+                world.owner.kick(circle, me).await.unwrap();
+            }
+            let last = world.post_sized(circle, 300, 8).await + 2;
+            admit(&world, &group, circle).await;
+            if !is_open {
+                let group = user.client.restore(decode(&encode(&group.state())).unwrap());
+                session = group.resume(&NO_TAIL).await.unwrap();
+            }
+            assert_eq!(positions(&catch_up(&mut session).await, circle), span(first..=last));
+        });
+    }
+}
+
+#[test]
+fn a_new_circle_is_searched_no_further_back_than_the_last_spot_check() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (_user, mut session) = world.member(false).await;
+        let group = session.group().clone();
+        let circle = world.owner.create_circle("Inner", Policy::Full).await.unwrap();
+        let last = world.post_sized(circle, 1000, 1000).await;
+        let _ = tokio::time::timeout(HOUR / 20, session.next()).await;
+        let before = group.counts().received_bytes;
+        admit(&world, &group, circle).await;
+        assert_eq!(positions(&catch_up(&mut session).await, circle), [last + 2]);
+        assert!(group.counts().received_bytes - before < 100_000);
+    });
+}
+
+#[test]
 fn a_session_that_reads_on_after_a_return_restores_the_cursor_that_another_dropped() {
     run(async {
         let world = Federation::new(Policy::Full).await;

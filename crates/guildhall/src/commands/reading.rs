@@ -84,6 +84,7 @@ impl Screen {
         if stream.is_none_or(|stream| self.shows(stream)) {
             output::print_aside(self.text(event).await?).await?;
             stream.into_iter().for_each(|stream| account.shown(stream));
+            account.shown_all(self.group.looked().filter(|_| self.only.is_none()));
         } else if let (Event::Commits { commits, .. }, false) = (event, self.output.json) {
             commits.iter().for_each(|commit| self.names.note(commit));
         }
@@ -208,6 +209,7 @@ impl Tail {
                 group.set_cursor(id, Some(PAST_THE_HEAD));
             }
         }
+        account.shown_all(saved.is_empty().then_some(visit.snapshot.statement().value.time));
         let mode = if self.light { TailMode::Messages } else { TailMode::Full };
         // Only a tail has a mode.
         let tail = (self.light || !self.no_follow).then_some(mode);

@@ -24,6 +24,7 @@ pub async fn offer(
     let store = Store::at(Some(directory.join("owner")))?;
     files::save_key(&store.key_file(), &owner.key)?;
     let saved = SavedGroup {
+        looked: None,
         named_at: 0,
         left: Vec::new(),
         name: GROUP_NAME.into(),

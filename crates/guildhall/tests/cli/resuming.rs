@@ -117,7 +117,6 @@ fn a_stay_between_two_runs_is_shown_once() {
 }
 
 #[test]
-#[should_panic(expected = "K20: a first stay before the screen is only pointed to")]
 fn a_first_stay_is_shown_although_it_ended_before_the_screen() {
     let world = World::new();
     let server = world.server("ember", 3);
@@ -125,8 +124,28 @@ fn a_first_stay_is_shown_although_it_ended_before_the_screen() {
     let bob = world.member("bob", &link);
     ada.ok("circle create Guild Plans --history full");
     stay_unseen(&ada, &bob, 0..1);
+    assert_eq!(shown(&bob, "tail Guild --resume --no-follow -n 1"), ["added", "0"]);
+}
+
+#[test]
+#[should_panic(expected = "K20: a stay that ended before the last run is only pointed to")]
+fn a_first_stay_is_shown_although_a_run_came_between_it_and_the_return() {
+    let world = World::new();
+    let server = world.server("ember", 1);
+    let (ada, link) = world.guild(&server);
+    let bob = world.member("bob", &link);
+    ada.ok("circle create Guild Plans --history full");
+    stay_unseen(&ada, &bob, 0..1);
+    bob.ok("leave Guild/Plans");
+    let time_of = |place| ada.column(&format!("history {place}"), "time").pop().unwrap();
+    eventually("the authority's time moves on", || {
+        ada.ok("send Guild later");
+        time_of("Guild") != time_of("Guild/Plans")
+    });
+    resume(&bob, "Guild");
+    drop((ada.ok("add Guild/Plans bob"), bob.ok("accept Guild/Plans")));
     let lines = bob.json("tail Guild --resume --no-follow -n 1");
     let is_shown = lines.iter().any(|line| line["text"] == "0");
-    assert!(is_shown || lines.iter().any(|line| line["event"] == "added" && line["from"] == 6));
-    assert!(is_shown, "K20: a first stay before the screen is only pointed to");
+    assert!(is_shown || lines.iter().any(|line| line["event"] == "added" && line["from"] == 9));
+    assert!(is_shown, "K20: a stay that ended before the last run is only pointed to");
 }
