@@ -6,7 +6,6 @@ import { Full, type Options, OutcomeUnknown } from "../src/index.js";
 import { signEntry } from "../src/rules/entry.js";
 import { hash } from "../src/rules/hashes.js";
 import type { Request } from "../src/wire/requests.js";
-import { knownBug } from "./known.js";
 import { type Answer, home, id, scene, signedAnswer, sleep, tenureKeys } from "./scene.js";
 
 const WAITING = { kind: "Status", value: { kind: "Waiting" } } as const;
@@ -126,7 +125,7 @@ test("entries that are submitted together all commit in time, direct", async (co
   assert.deepEqual(await submitMany(context, {}), { receipts: 30 });
 });
 
-knownBug("K122: entries expired in the queue")(
+test(
   "entries that are submitted together all commit in time, through an honest home",
   async (context) => {
     const counts = await submitMany(context, { home });

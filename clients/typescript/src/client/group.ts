@@ -57,7 +57,7 @@ export class Group {
     this.writes = new Writes(
       {
         makeRoom: (stream, signal, since) => this.parts.reader.makeRoomForReceipt(stream, signal, since),
-        send: (entries, signal, limitMs) => requester.submit(entries, { signal, limitMs }, true),
+        send: (entries, signal, limitMs, relayed) => requester.submit(entries, { signal, limitMs }, relayed),
         isRelayed: () => router.isRelayed,
       },
       user.timeLimitMs,

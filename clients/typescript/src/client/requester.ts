@@ -119,10 +119,10 @@ export class Requester {
     }
   }
 
-  /** A relay could have entries that are `inOrder` committed in any, so it gets only the first, and only that gets a result. */
-  async submit(all: readonly Addressed[], terms: Terms, inOrder = false) {
+  /** A relay could have entries committed in any order, so it gets only the first `relayed`, and only those get results. */
+  async submit(all: readonly Addressed[], terms: Terms, relayed = all.length) {
     const { value, hangUp } = await this.exchange("live", terms, (via) => {
-      const entries = inOrder && this.directory.isRelay(via) ? all.slice(0, 1) : all;
+      const entries = this.directory.isRelay(via) ? all.slice(0, relayed) : all;
       const submit = { ...this.address(via), nonce: randomHex(16), entries };
       return {
         request: { kind: "Submit", value: submit },

@@ -1,8 +1,8 @@
 // One user's writes to a group, which commit in the order of their calls.
 //
 // A request repeats the unanswered entries first, and those commit only once, so whichever request the authority takes
-// first puts them in order. A home could take such a request apart, so it is given each entry only once the one before
-// has ended.
+// first puts them in order. A home could take such a request apart, so it is given each call's entries only once those
+// before have ended.
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
@@ -25,8 +25,8 @@ export type Result = Receipt | Refusal;
 export interface Carrier {
   /** Checks receipts until `stream` has room for more, and says whether that took any. The time limit began `since`. */
   makeRoom(stream: Hash, signal: AbortSignal, since: number): Promise<boolean>;
-  /** Gives the results of all, or of the first alone if a relay carried it. */
-  send(entries: readonly Addressed[], signal: AbortSignal, limitMs: number): Promise<Result[]>;
+  /** Gives the results of all, or only of the first `relayed` if a relay carried it. */
+  send(entries: readonly Addressed[], signal: AbortSignal, limitMs: number, relayed: number): Promise<Result[]>;
   isRelayed(): boolean;
 }
 
@@ -35,6 +35,8 @@ export type Leaving = (entry: Addressed) => Addressed;
 
 interface Write {
   readonly name: string;
+  /** Stands for the call that first brought it. */
+  readonly call: object;
   entry: Addressed;
   /** Null once it has left. */
   leaving: Leaving | null;
@@ -74,18 +76,19 @@ export class Writes {
         queueMicrotask(() => this.flush());
       };
       prepared.then(
-        (entries) => ready((now) => resolve(Promise.all(entries.map((entry) => this.add(entry, leaving, now))))),
+        (entries) => ready((now) => resolve(Promise.all(entries.map((entry) => this.add(entry, call, leaving, now))))),
         (error) => ready(() => reject(error)),
       );
     });
   }
 
-  private add(entry: Addressed, leaving: Leaving, now: number): Promise<Result> {
+  private add(entry: Addressed, call: object, leaving: Leaving, now: number): Promise<Result> {
     return new Promise((resolve, reject) => {
       const encoded = encode(Addressed, entry);
       const name = bytesToHex(sha256(encoded));
       const write = this.unanswered.get(name) ?? {
         name,
+        call,
         entry,
         leaving,
         bytes: encoded.length,
@@ -104,12 +107,13 @@ export class Writes {
     while (this.calls[0]?.enter) this.calls.shift()?.enter?.(now);
     if (this.requests.size >= REQUESTS_MAX) return;
     const roomBytes = [...this.requests].reduce((room, { bytes }) => room - bytes, this.windowBytes);
-    const most = this.carrier.isRelayed() ? 1 : LIMITS.entries;
+    const isRelayed = this.carrier.isRelayed();
     const writes: Write[] = [];
     let bytes = 0;
     for (const write of this.unanswered.values()) {
       const isAlone = writes.length === 0 && this.requests.size === 0;
-      if (writes.length === most || (bytes + write.bytes > roomBytes && !isAlone)) break;
+      if (isRelayed && write.call !== (writes[0] ?? write).call) break;
+      if (writes.length === LIMITS.entries || (bytes + write.bytes > roomBytes && !isAlone)) break;
       writes.push(write);
       bytes += write.bytes;
     }
@@ -147,6 +151,7 @@ export class Writes {
         writes.map(({ entry }) => entry),
         cancel.signal,
         since + this.timeLimitMs - began + 1,
+        writes.filter(({ call }) => call === writes[0]?.call).length,
       );
       for (const [index, write] of writes.slice(0, results.length).entries())
         for (const { resolve } of this.take(write)) resolve(results[index] as Result);
