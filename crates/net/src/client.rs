@@ -23,7 +23,7 @@ use crate::gather::{EarlyStripes, Gathering};
 use crate::link::{Dialler, Kind, Link};
 use crate::path::Path;
 use crate::pieces::{BACKLOG, PIECES};
-use crate::{Identity, Resolver, path};
+use crate::{Identity, Resolver, path, unattended};
 
 /// How an [`HttpNet`] calls. Start from [`NetOptions::user`] or [`NetOptions::server`].
 #[derive(Clone)]
@@ -106,15 +106,23 @@ impl HttpNet {
         let (links, paths) = Default::default();
         Self(Arc::new(Links { dialler, links, paths }))
     }
+
+    fn begin(&self, call: Call, is_wide: bool) -> BoxFuture<'static, Result<Reply, NetError>> {
+        let call = Box::pin(self.0.clone().call(call, is_wide));
+        match self.0.dialler.options.identity {
+            Some(_) => call,
+            None => Box::pin(unattended::run(call)),
+        }
+    }
 }
 
 impl Net for HttpNet {
     fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
-        Box::pin(self.0.clone().call(call, false))
+        self.begin(call, false)
     }
 
     fn call_wide(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
-        Box::pin(self.0.clone().call(call, true))
+        self.begin(call, true)
     }
 
     fn forget_connections(&self) {

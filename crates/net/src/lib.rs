@@ -36,6 +36,7 @@ mod spare;
 mod stripes;
 mod tcp;
 mod threads;
+mod unattended;
 mod unsent;
 mod watch;
 mod web;

@@ -243,6 +243,19 @@ async fn a_user_who_opens_more_tails_at_once_than_a_connection_holds_gets_them_a
 }
 
 #[tokio::test]
+async fn a_users_call_does_not_wait_for_calls_that_nobody_polls() {
+    for (request, dialled) in [("short", 1..=1), ("hold", 3..=6)] {
+        let (server, tap) = (Server::start(Limits::default()), Tap::default());
+        let net = tap.net(NetOptions::user());
+        let mut parked = Vec::from_iter((0..700).map(|_| net.call(server.call(request))));
+        parked.iter_mut().for_each(|call| assert!(call.now_or_never().is_none()));
+        assert!(soon(fetch(&net, server.call("another"))).await.is_ok());
+        assert!(soon(futures::future::try_join_all(parked)).await.is_ok());
+        assert!(dialled.contains(&tap.dialled()), "{request}: {}", tap.dialled());
+    }
+}
+
+#[tokio::test]
 async fn a_users_further_calls_wait_for_a_place() {
     let server = Server::start(Limits { anonymous_calls_max: 100, ..Limits::default() });
     let net = user();
