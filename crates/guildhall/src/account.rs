@@ -221,6 +221,11 @@ impl Account {
         }
     }
 
+    /// The same for a cursor that it had earlier.
+    pub fn shown_to(&mut self, stream: StreamId, cursor: Option<Cursor>) {
+        self.opened.last_mut().into_iter().for_each(|it| it.unread.push((stream, cursor)));
+    }
+
     /// Saves what has been verified, and warns of what was worked around and will not mend itself.
     /// A file that cannot be written holds back no warning, and no other group.
     pub fn save(&mut self) -> Outcome {

@@ -25,6 +25,8 @@ pub struct Names {
     has_begun: bool,
     /// See [`Self::hold_to`].
     roster: Option<Hash>,
+    /// Those whom the next lookup finds too.
+    expected: BTreeSet<PublicKey>,
 }
 
 impl Names {
@@ -37,12 +39,25 @@ impl Names {
     /// Knows nobody yet.
     pub fn new(group: &Group) -> Self {
         let pages = group.list(group.id().stream(), MapName::Roster, LISTING_ROWS_MAX);
-        Self { group: group.clone(), known: BTreeMap::new(), pages, has_begun: false, roster: None }
+        Self {
+            group: group.clone(),
+            known: BTreeMap::new(),
+            pages,
+            has_begun: false,
+            roster: None,
+            expected: BTreeSet::new(),
+        }
+    }
+
+    /// Has the next lookup find `users` too.
+    pub fn expect(&mut self, users: impl Iterator<Item = PublicKey>) {
+        self.expected.extend(users);
     }
 
     /// Finds the names of those `users` who are not known. In most groups one page has them all.
     pub async fn look_up(&mut self, users: impl Iterator<Item = PublicKey>) -> Result<(), Error> {
         let mut missing = BTreeSet::from_iter(users);
+        missing.append(&mut self.expected);
         loop {
             missing.retain(|user| !self.known.contains_key(user));
             if missing.is_empty() || self.has_begun && missing.len() <= LOOKUPS_MAX {
@@ -58,7 +73,7 @@ impl Names {
         let group = &self.group;
         let lookups = stream::iter(missing)
             .map(|user| async move { (user, group.member(group.id().stream(), user).await) });
-        let mut lookups = lookups.buffer_unordered(READS_MAX / 4);
+        let mut lookups = lookups.buffer_unordered(READS_MAX / 2);
         while let Some((user, member)) = lookups.next().await {
             self.known.insert(user, member?.map(|member| member.profile.name));
         }
@@ -69,6 +84,7 @@ impl Names {
     pub fn hold_to(&mut self, roster: Hash) {
         if self.roster.replace(roster) != Some(roster) {
             self.known.clear();
+            self.pages = Self::new(&self.group).pages;
         }
     }
 

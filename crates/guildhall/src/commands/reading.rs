@@ -1,15 +1,16 @@
 //! `tail` and `history`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::identity;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::TryStreamExt;
-use guildhall_client::{Error, Event, Group, Session, View};
+use futures::{FutureExt, TryStreamExt};
+use guildhall_client::{Cursor, Error, Event, Group, Session, View};
 use guildhall_protocol::verify::Commit;
 use guildhall_protocol::{StreamId, TailMode, Tenure};
 use serde_json::json;
+use tokio::task::unconstrained;
 use tokio::time::timeout;
 
 use super::light::Light;
@@ -24,8 +25,13 @@ use crate::visit::Place;
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
 const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
+/// About how many commits are taken ahead of their turn, to share one lookup of names.
+const AHEAD_COMMITS: usize = 1024;
 /// As a cursor, it spares a session the reading of a stream that is not shown.
 pub const PAST_THE_HEAD: u64 = u64::MAX;
+
+/// An event that is yet to be shown, with the cursor that its stream had just after it.
+struct Taken(Event, Option<(StreamId, Option<Cursor>)>);
 
 /// Prints a session's events.
 pub struct Screen {
@@ -40,6 +46,8 @@ pub struct Screen {
     /// The stream whose commits were printed last.
     current: Option<StreamId>,
     light: Option<Light>,
+    /// What the session has given ahead of its turn. All but the last are commits.
+    ahead: VecDeque<Result<Option<Taken>, Error>>,
 }
 
 impl Screen {
@@ -56,6 +64,7 @@ impl Screen {
             only: None,
             current: None,
             light: None,
+            ahead: VecDeque::new(),
         }
     }
 
@@ -69,21 +78,56 @@ impl Screen {
     }
 
     /// If this is cancelled, the event does not count as shown.
-    pub async fn show(&mut self, account: &mut Account, mut event: Event) -> Outcome {
+    pub async fn show(&mut self, account: &mut Account, event: Event) -> Outcome {
+        let taken = self.take(event);
+        self.show_taken(account, taken).await
+    }
+
+    fn take(&mut self, mut event: Event) -> Taken {
         self.light.iter_mut().for_each(|light| light.thin(&mut event));
         let stream = match &event {
             Event::Commits { stream, .. }
             | Event::StreamAdded(stream)
             | Event::StreamRemoved(stream) => Some(*stream),
-            Event::Snapshot(snapshot) => {
-                account.saw(snapshot);
-                None
-            }
             _ => None,
         };
-        if stream.is_none_or(|stream| self.shows(stream)) {
+        Taken(event, stream.map(|stream| (stream, self.group.cursor(stream))))
+    }
+
+    /// The session's next event. A light tail may have to ask for names at every frame, so it also
+    /// takes the commits that have come already, and asks for theirs at once. Safe to cancel.
+    async fn next(&mut self, session: &mut Session) -> Result<Option<Taken>, Error> {
+        if self.light.is_none() || self.output.json {
+            return Ok(session.next().await?.map(|event| self.take(event)));
+        }
+        let mut next = if self.ahead.is_empty() { Some(session.next().await) } else { None };
+        let mut count = 0;
+        while let Some(outcome) = next.take() {
+            let taken = outcome.map(|event| event.map(|event| self.take(event)));
+            if let Some(wide) = session.follower(self.group.id().stream()) {
+                self.names.hold_to(wide.tip().roots().roster);
+            }
+            if let Ok(Some(Taken(Event::Commits { stream, commits, .. }, _))) = &taken {
+                if self.shows(*stream) {
+                    self.names.expect(commits.iter().flat_map(commits::mentioned));
+                }
+                count += commits.len().max(1);
+                if count < AHEAD_COMMITS {
+                    next = unconstrained(session.next()).now_or_never();
+                }
+            }
+            self.ahead.push_back(taken);
+        }
+        self.ahead.pop_front().expect("one was taken")
+    }
+
+    async fn show_taken(&mut self, account: &mut Account, Taken(event, moved): Taken) -> Outcome {
+        if let Event::Snapshot(snapshot) = &event {
+            account.saw(snapshot);
+        }
+        if moved.is_none_or(|(stream, _)| self.shows(stream)) {
             output::print_aside(self.text(event).await?).await?;
-            stream.into_iter().for_each(|stream| account.shown(stream));
+            moved.into_iter().for_each(|(stream, cursor)| account.shown_to(stream, cursor));
             account.shown_all(self.group.looked().filter(|_| self.only.is_none()));
         } else if let (Event::Commits { commits, .. }, false) = (event, self.output.json) {
             commits.iter().for_each(|commit| self.names.note(commit));
@@ -232,7 +276,7 @@ async fn follow(
     let (mut unsaved, mut connected) = (false, true);
     loop {
         let next = tokio::select! {
-            next = session.next() => next,
+            next = screen.next(&mut session) => next,
             _ = saves.tick(), if unsaved => {
                 account.save()?;
                 unsaved = false;
@@ -242,17 +286,13 @@ async fn follow(
         };
         match next {
             Ok(None) => return Ok(()),
-            Ok(Some(event)) => {
+            Ok(Some(taken)) => {
                 // A stream that the user has come back to keeps its cursor.
                 let is_over = |id| screen.shows(id) && session.group().cursor(id).is_none();
                 let is_last = screen.only.is_some()
-                    && matches!(event, Event::StreamRemoved(id) if is_over(id));
-                let is_last = is_last || !follows && matches!(event, Event::CaughtUp);
-                let wide = session.follower(session.group().id().stream());
-                if let Some(wide) = wide.filter(|_| screen.light.is_some()) {
-                    screen.names.hold_to(wide.tip().roots().roster);
-                }
-                let mut showing = pin!(screen.show(account, event));
+                    && matches!(taken.0, Event::StreamRemoved(id) if is_over(id));
+                let is_last = is_last || !follows && matches!(taken.0, Event::CaughtUp);
+                let mut showing = pin!(screen.show_taken(account, taken));
                 tokio::select! {
                     biased;
                     shown = &mut showing => shown?,

@@ -1,0 +1,88 @@
+//! A light tail asks for names whenever the roster has changed, and still keeps up.
+
+use std::io::{BufRead, BufReader};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use guildhall_client::{Client, Environment, Options};
+use guildhall_net::{NetOptions, system_host};
+use guildhall_protocol::{InviteLink, Profile, SecretKey};
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Runtime;
+
+use crate::fixture::{World, edit_config, start};
+
+const MESSAGES: usize = 60;
+/// A signed request takes more.
+const REQUEST_BYTES: usize = 200;
+
+/// Passes bytes on, and counts those that callers send on the lane for history.
+async fn relay(listener: TcpListener, to: String, asked: Arc<AtomicUsize>) {
+    while let Ok((mut near, _)) = listener.accept().await {
+        let (Ok(mut far), asked) = (TcpStream::connect(&to).await, asked.clone()) else { continue };
+        [&near, &far].iter().for_each(|end| end.set_nodelay(true).unwrap());
+        tokio::spawn(async move {
+            // The handshake names the lane.
+            let mut bytes = [0; 4096];
+            let _ = near.peek(&mut bytes).await;
+            let is_for_history = bytes.windows(7).any(|it| it == b"history");
+            let ((mut requests, mut caller), (mut replies, mut server)) =
+                (near.split(), far.split());
+            let up = async {
+                while let Ok(count @ 1..) = requests.read(&mut bytes).await {
+                    asked.fetch_add(count * usize::from(is_for_history), Relaxed);
+                    let _ = server.write_all(&bytes[..count]).await;
+                }
+            };
+            tokio::select! {
+                () = up => {}
+                _ = tokio::io::copy(&mut replies, &mut caller) => {}
+            }
+        });
+    }
+}
+
+#[test]
+fn messages_that_wait_share_a_lookup_of_names() {
+    let (world, runtime, asked) = (World::new(), Runtime::new().unwrap(), Arc::default());
+    let mut server = world.stopped_server("ember", 1);
+    let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+    let public = listener.local_addr().unwrap().to_string();
+    edit_config(&server, "# public_addresses", &format!("public_addresses = [{public:?}] #"));
+    let own = std::mem::replace(&mut server.hint.addresses[0], public);
+    runtime.spawn(relay(listener, own, Arc::clone(&asked)));
+    start(&mut server);
+    let (ada, link) = world.guild(&server);
+    let link: InviteLink = link.parse().unwrap();
+    ada.ok("send Guild first");
+    let mut tail = ada.command("tail Guild --light").spawn().unwrap();
+    let mut lines = BufReader::new(tail.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.ends_with(": first")));
+
+    kill_process(Pid::from_child(&tail), Signal::STOP).unwrap();
+    runtime.block_on(async {
+        let environment = Environment::from(&system_host(NetOptions::user()));
+        let bob = Client::new(SecretKey::from_seed([2; 32]), environment, Options::default());
+        let mut session = bob.join(&link, &<_>::default()).await.unwrap();
+        let (group, stream) = (session.group().clone(), link.group.stream());
+        for number in 1..=MESSAGES {
+            group.set_profile(Profile { name: format!("bob{number}"), home: None }).await.unwrap();
+            let sent = group.send_text(stream, &number.to_string()).await.unwrap();
+            // So each has a frame of its own.
+            while session.follower(stream).is_none_or(|it| it.head().position < sent.position()) {
+                session.next().await.unwrap();
+            }
+        }
+    });
+    asked.store(0, Relaxed);
+    kill_process(Pid::from_child(&tail), Signal::CONT).unwrap();
+    let shown = Vec::from_iter(lines.filter(|line| line.contains("\": ")).take(MESSAGES));
+    drop((tail.kill(), tail.wait()));
+    for (line, number) in shown.iter().zip(1..) {
+        assert!(line.ends_with(&format!("\"bob{MESSAGES}\": {number}")), "{line}");
+    }
+    let lookups = asked.load(Relaxed) / REQUEST_BYTES;
+    assert!(shown.len() == MESSAGES && lookups < MESSAGES / 2, "about {lookups} lookups");
+}
