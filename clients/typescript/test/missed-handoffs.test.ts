@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client } from "../src/index.js";
 import { signEntry } from "../src/rules/entry.js";
-import { knownBug } from "./known.js";
 import { type Answer, chainFrame, home, id, scene, signedAnswer, sleep } from "./scene.js";
 
 /** Each server signs for its own tenure, and the home for the one that it is asked for. */
@@ -47,7 +46,7 @@ test("a silent hint costs one second, once", async (context) => {
   }
 });
 
-knownBug("K123: the next run waited 1000 ms")(
+test(
   "a hint that was silent in the last run costs the next run nothing",
   async (context) => {
     const source: Answer = (address) => (address[0] === "s" ? null : chainFrame(0));
@@ -63,3 +62,16 @@ knownBug("K123: the next run waited 1000 ms")(
     assert.equal(waitedMs, 0, `K123: the next run waited ${waitedMs} ms`);
   },
 );
+
+test("a later run waits again for a hint that was silent, and hears of a handoff", async (context) => {
+  let isBack = false;
+  const source: Answer = (address) => (address[0] !== "s" ? chainFrame(0) : isBack ? [200, chainFrame(1)] : null);
+  const { key, transport, group, write, settled } = await scene(context, answer, {}, source);
+  assert.ok(Array.isArray(await settled(write(1))));
+  const restored = new Client({ key, transport }).restore(group.save());
+  await settled(sleep(30_000));
+  isBack = true;
+  const entry = signEntry(key, id, id, { kind: "Message", content_type: "", body: Uint8Array.of(2) }, 0);
+  assert.ok(Array.isArray(await settled(restored.submit([entry]))));
+  assert.equal(restored.chain?.current.number, 1);
+});

@@ -1,10 +1,13 @@
 //! When each source was last asked for the chain, and what came of it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::{BoxFuture, Shared};
 use guildhall_link::Link;
+use guildhall_protocol::PublicKey;
 
+use crate::Silence;
 use crate::time::Moment;
 
 #[derive(Default)]
@@ -12,6 +15,7 @@ pub(crate) struct AskedSources {
     pub asked: Vec<Asked>,
     /// When an answer was last let through.
     pub answered: Option<Moment>,
+    pub silences: BTreeMap<PublicKey, Silence>,
 }
 
 /// The last question to one source.
@@ -30,6 +34,9 @@ impl AskedSources {
 
     /// Notes how a request for the chain, which was made `at` that moment, stands.
     pub fn note(&mut self, source: &Arc<Link>, at: Moment, is_silent: bool) {
+        if !is_silent {
+            self.silences.remove(&source.server());
+        }
         self.set(Asked { source: source.clone(), at, is_silent, awaited: None });
     }
 

@@ -1,6 +1,7 @@
 //! Asking every other source for the chain before an answer is believed. The server that answers
 //! may be a former authority, which would never tell of its successor.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,13 +9,14 @@ use futures::FutureExt;
 use futures::future::join_all;
 use guildhall_flow::CALL_LIMIT;
 use guildhall_link::{Hedge, Link};
+use guildhall_protocol::{PublicKey, Time};
 use tokio::time::{Instant, timeout};
 
 use crate::asked::Asked;
 use crate::question::Routing;
 use crate::router::Way;
 use crate::time::Moment;
-use crate::{Fault, Group};
+use crate::{Fault, Group, Silence};
 
 /// How long a source's word stands if nobody but the authority's own server carries the answer,
 const FRESH_ALONE: Duration = Duration::from_secs(10);
@@ -24,6 +26,16 @@ const FRESH_RELAYED: Duration = Duration::from_secs(600);
 const PATIENCE: Duration = Duration::from_secs(1);
 
 impl Group {
+    /// The hints that answers have waited for in vain. [`Group::state`] does not have them.
+    pub fn silences(&self) -> BTreeMap<PublicKey, Silence> {
+        self.knowledge().sources.silences.clone()
+    }
+
+    /// Puts back what [`Group::silences`] gave, which spares this run's first answer that wait.
+    pub fn restore_silences(&self, silences: BTreeMap<PublicKey, Silence>) {
+        self.knowledge().sources.silences = silences;
+    }
+
     /// Asks each source whose word is too old for an answer that comes by `way`. Returns whether
     /// that answer needs their word at all.
     pub(crate) fn ask_sources(&self, way: Way, routing: Routing) -> bool {
@@ -56,7 +68,9 @@ impl Group {
             let last = known.of(&source);
             if last.is_none_or(|last| last.at.elapsed(&*clock) >= fresh) {
                 let question = tokio::spawn(self.clone().question(source.clone()));
-                let is_awaited = last.is_none_or(|last| !last.is_silent);
+                let silence = known.silences.get(&source.server());
+                let is_awaited = last.is_none_or(|last| !last.is_silent)
+                    && !silence.is_some_and(|it| it.is_expected(clock.wall().as_secs() as Time));
                 let awaited = is_awaited.then(|| question.map(drop).boxed().shared());
                 known.set(Asked { source, at: Moment::now(&*clock), is_silent: true, awaited });
             }
@@ -72,8 +86,14 @@ impl Group {
             let ends = Vec::from_iter(self.knowledge().sources.asked.iter().filter_map(awaited));
             let left = deadline.map_or(PATIENCE, |at| at.duration_since(Instant::now()) / 2);
             if timeout(PATIENCE.min(left), join_all(ends.clone())).await.is_err() {
-                for asked in &mut self.knowledge().sources.asked {
-                    asked.awaited.take_if(|own| ends.iter().any(|end| end.ptr_eq(own)));
+                let now = self.client().clock().wall().as_secs() as Time;
+                let known = &mut self.knowledge().sources;
+                for asked in &mut known.asked {
+                    if asked.awaited.take_if(|own| ends.iter().any(|end| end.ptr_eq(own))).is_some()
+                    {
+                        let silence = known.silences.entry(asked.source.server());
+                        silence.or_insert(Silence { first: now, last: now }).last = now;
+                    }
                 }
             }
         }

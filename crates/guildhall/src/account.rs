@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use guildhall_client::{
-    CallError, Client, Cursor, Environment, Fault, Group, GroupState, JoinLog, Options,
+    CallError, Client, Cursor, Environment, Fault, Group, GroupState, JoinLog, Options, Silence,
 };
 use guildhall_host::{NetError, SystemClock, SystemRandom};
 use guildhall_net::{HttpNet, NetOptions};
 use guildhall_protocol::verify::VerifiedSnapshot;
 use guildhall_protocol::{
-    Addressed, Card, Evidence, GroupId, Hint, Problem, SecretKey, StreamId, Time, encode,
+    Addressed, Card, Evidence, GroupId, Hint, Problem, PublicKey, SecretKey, StreamId, Time, encode,
 };
 
 use crate::failure::{Failure, Outcome};
@@ -33,6 +33,8 @@ struct Opened {
     basis: Option<GroupState>,
     /// The authority's, at the last load or save.
     card: Option<Card>,
+    /// The group's, at the last load or save.
+    silences: BTreeMap<PublicKey, Silence>,
 }
 
 /// A join is saved before it is sent, since a signal may end the command at any time.
@@ -126,9 +128,10 @@ impl Account {
         id: GroupId,
         fresh: impl FnOnce() -> Group,
     ) -> Outcome<Group> {
-        let state = self.store.group(id)?.map(|saved| saved.state);
+        let (state, silences) = self.store.group(id)?.map(|it| (it.state, it.silences)).unzip();
         let basis = state.clone();
         let group = state.map_or_else(fresh, |state| client.restore(state));
+        group.restore_silences(silences.unwrap_or_default());
         // Read positions are kept in `unread`, because a session moves those of every stream.
         group.clear_cursors();
         self.opened.push(Opened {
@@ -138,6 +141,7 @@ impl Account {
             looked: None,
             basis,
             card: group.card(),
+            silences: group.silences(),
         });
         Ok(group)
     }
@@ -321,7 +325,12 @@ impl Opened {
         let mut named = (String::new(), 0);
         let (mut unread, mut skipped, mut left) = Default::default();
         let own = state.clone();
+        let mut silences = self.group.silences();
+        let is_unchanged = std::mem::replace(&mut self.silences, silences.clone()) == silences;
         if let Some(saved) = saved {
+            if is_unchanged {
+                silences = saved.silences;
+            }
             match &self.basis {
                 Some(basis) if encode(basis) == encode(&saved.state) => {}
                 Some(basis) => state.merge_since(basis, saved.state),
@@ -334,8 +343,16 @@ impl Opened {
         self.basis = Some(own);
         // Another command may have saved a later name since this one looked.
         let (name, named_at) = self.name.clone().filter(|own| own.1 >= named.1).unwrap_or(named);
-        let mut saved =
-            SavedGroup { name, named_at, unread, skipped, left, looked: self.looked, state };
+        let mut saved = SavedGroup {
+            name,
+            named_at,
+            unread,
+            skipped,
+            left,
+            looked: self.looked,
+            silences,
+            state,
+        };
         let shown = std::mem::take(&mut self.unread);
         shown.into_iter().for_each(|(stream, cursor)| saved.set_cursor(stream, cursor));
         for (stream, position) in self.group.rewinds() {

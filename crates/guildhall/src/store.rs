@@ -7,9 +7,9 @@ use std::fmt::Display;
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 
-use guildhall_client::{Cursor, GroupState, LEFT_STREAMS_MAX};
+use guildhall_client::{Cursor, GroupState, LEFT_STREAMS_MAX, Silence};
 use guildhall_host::{Disk, SystemDisk};
-use guildhall_protocol::{Evidence, GroupId, Hint, StreamId, Tag, Time, hash};
+use guildhall_protocol::{Evidence, GroupId, Hint, PublicKey, StreamId, Tag, Time, hash};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,9 @@ pub struct SavedGroup {
     /// When `tail` last had all of the user's streams.
     #[serde(default)]
     pub looked: Option<Time>,
+    /// The hints that commands have waited for in vain.
+    #[serde(default)]
+    pub silences: BTreeMap<PublicKey, Silence>,
     pub state: GroupState,
 }
 

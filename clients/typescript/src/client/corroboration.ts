@@ -2,8 +2,11 @@
 // authority, which would never tell of its successor.
 
 import type { Way } from "../routing/step.js";
+import { type Infer, struct, u32 } from "../wire/bcs.js";
+import type { Key } from "../wire/state.js";
 import type { Directory, User } from "./directory.js";
 import { type Errand, type Link, runErrand } from "./link.js";
+import { wallTime } from "./time.js";
 import { never, within } from "./timing.js";
 
 /** How long a source's word stands if only the authority's own server carries the answer, and if a home elsewhere does. */
@@ -11,6 +14,21 @@ const FRESH_MS = { alone: 10_000, relayed: 600_000 };
 /** How long an answer waits for sources that have yet to speak. */
 const PATIENCE_MS = 1000;
 const QUESTION_LIMIT_MS = 10_000;
+/** How long a silence is expected to go on. */
+const EXPECTED_S = { least: 30, most: 3600 };
+
+/** When an answer first and last waited in vain for a source, by the user's clock. */
+export const Silence = struct({ first: u32, last: u32 });
+export type Silence = Infer<typeof Silence>;
+
+/**
+ * It is expected to last as long again. Then the source is waited for once more, since a short run would never hear one
+ * that is back and slower than the authority.
+ */
+function isExpected({ first, last }: Silence): boolean {
+  const sinceS = wallTime() - last;
+  return sinceS >= 0 && sinceS < Math.min(Math.max(last - first, EXPECTED_S.least), EXPECTED_S.most);
+}
 
 /** A moment by each of the machine's clocks. The steady one stands still in a suspend. */
 class Moment {
@@ -24,6 +42,7 @@ class Moment {
 
 /** The last question to one source. */
 interface Asked {
+  readonly server: Key;
   readonly at: Moment;
   isSilent: boolean;
   /** Null once no answer waits for it. */
@@ -57,7 +76,8 @@ export class Corroboration {
     return sources.map((source) => {
       const last = this.asked.get(source);
       const isFresh = last && last.at.elapsedMs < FRESH_MS[isRelayed ? "relayed" : "alone"];
-      return isFresh ? last : this.question(source, !last?.isSilent);
+      const silence = directory.silences.get(source.server);
+      return isFresh ? last : this.question(source, !last?.isSilent && !(silence && isExpected(silence)));
     });
   }
 
@@ -66,16 +86,21 @@ export class Corroboration {
     const open = this.ask(way, isRoutine).filter(({ awaited }) => awaited);
     if (open.length > 0)
       await within(Promise.all(open.map(({ awaited }) => awaited)), Math.min(PATIENCE_MS, timeLeftMs / 2), signal);
-    for (const asked of open) asked.awaited = null;
+    const [{ silences }, last] = [this.directory, wallTime()];
+    for (const asked of open.filter(({ awaited }) => awaited)) {
+      asked.awaited = null;
+      silences.set(asked.server, { first: silences.get(asked.server)?.first ?? last, last });
+    }
     this.answered = new Moment();
   }
 
   private question(source: Link, isAwaited: boolean): Asked {
     const { directory } = this;
-    const asked: Asked = { at: new Moment(), isSilent: true, awaited: null };
+    const asked: Asked = { server: source.server, at: new Moment(), isSilent: true, awaited: null };
     const ask: Errand = (options) => directory.ask(source, { ...options, isErrand: false, isUrgent: true });
     const ended = runErrand(ask, QUESTION_LIMIT_MS, never(), source).then(({ outcome }) => {
       [asked.isSilent, asked.awaited] = [outcome === "Silent", null];
+      if (outcome === "Answered") directory.silences.delete(source.server);
       if (source.server !== directory.chain?.current.server) source.disconnect();
     });
     if (isAwaited) asked.awaited = ended;

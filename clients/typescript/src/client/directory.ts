@@ -1,5 +1,6 @@
 // Who governs a group, and where they are.
 
+import type { Silence } from "./corroboration.js";
 import { check, Lie } from "../lie.js";
 import type { Server } from "../net/transport.js";
 import { hash } from "../rules/hashes.js";
@@ -39,6 +40,8 @@ export const SOURCE_LIMIT_MS = 5000;
 const CARD_FRESH_MS = 2000;
 
 export class Directory {
+  /** The hints that answers have waited for in vain. */
+  readonly silences = new Map<Key, Silence>();
   chain: Chain | null = null;
   hints: readonly Hint[] = [];
   /** A chain must reach this tenure to be of use. */

@@ -71,6 +71,7 @@ export class Group {
     const group = new Group(user, saved.group, saved.hints);
     const { directory, reader, cursors } = group.parts;
     if (saved.chain.records.length > 0) directory.learn(saved.chain);
+    for (const [server, silence] of saved.silences) directory.silences.set(server, silence);
     reader.restore(saved);
     for (const [stream, cursor] of saved.cursors) cursors.set(stream, cursor);
     for (const [stream, next] of saved.left) cursors.left.set(stream, next);
@@ -87,6 +88,7 @@ export class Group {
       group: this.id,
       chain: directory.known,
       hints: directory.savedHints,
+      silences: [...directory.silences],
       ...reader.saved(),
       cursors: [...cursors],
       isResumed: cursors.isResumed,

@@ -1,7 +1,7 @@
 // Calls to a server, by way of whichever of its replicas works.
 
 import { concatBytes } from "@noble/hashes/utils.js";
-import type { Call, Lane, Server, Transport } from "../net/transport.js";
+import { type Call, type Lane, type Server, type Transport, TransportClosed } from "../net/transport.js";
 import type { Outcome } from "../routing/step.js";
 import { LIMITS } from "../rules/limits.js";
 import { encode } from "../wire/bcs.js";
@@ -143,7 +143,7 @@ export class Link {
         if (!(outcome instanceof CallFailed)) return this.win(outcome, running);
         this.avoid(done.address);
         failed.set(done.address, outcome);
-        if (isErrand && outcome.wasHeard) throw new Unreachable([...failed.values()]);
+        if ((isErrand && outcome.wasHeard) || outcome.cause instanceof TransportClosed) throw new Unreachable([...failed.values()]);
       } else if (address !== undefined) {
         [newest.isLate, silences] = [true, silences + 1];
         this.avoid(address);

@@ -5,7 +5,8 @@ import { bool, decode, encode, type Infer, list, pair, struct, u8, u32, u64 } fr
 import { Head } from "../wire/entries.js";
 import { Statement } from "../wire/frames.js";
 import { ChainPart, Hint } from "../wire/records.js";
-import { Hash, signed } from "../wire/state.js";
+import { Hash, Key, signed } from "../wire/state.js";
+import { Silence } from "./corroboration.js";
 import { Cursor, cursorAt } from "./cursors.js";
 import { Held } from "./receipts.js";
 
@@ -14,7 +15,7 @@ const common = { group: Hash, chain: ChainPart, hints: list(Hint) };
 const held = { ...common, heads: list(Held), receipts: list(Held), cursors: list(pair(Hash, Cursor)) };
 const resumed = { ...held, isResumed: bool, left: list(pair(Hash, u64)) };
 /** `own` has the ids of the receipts for the user's writes, and `statements` prove heads to others. */
-const Saved = struct({ ...resumed, own: list(Hash), statements: list(signed(Statement)), looked: u32 });
+const Saved = struct({ ...resumed, own: list(Hash), statements: list(signed(Statement)), looked: u32, silences: list(pair(Key, Silence)) });
 type Saved = Infer<typeof Saved>;
 export type SavedHeads = Pick<Saved, "heads" | "receipts" | "own" | "statements">;
 const Version3 = struct(resumed);
@@ -51,5 +52,5 @@ export function readSaved(text: string): Saved {
 }
 
 function withoutStatements(old: Infer<typeof Version3>): Saved {
-  return { ...old, own: old.receipts.map(({ id }) => id), statements: [], looked: 0 };
+  return { ...old, own: old.receipts.map(({ id }) => id), statements: [], looked: 0, silences: [] };
 }

@@ -17,10 +17,15 @@ export class AuthorityTime {
     return last !== null && Math.abs(Date.now() - last.wallMs - (performance.now() - last.steadyMs)) < DRIFT_MAX_MS;
   }
 
-  /** In seconds. Until a time has been signed it is the wall clock's, as far as the protocol can say that. */
+  /** In seconds. Until a time has been signed it is the wall clock's. */
   guess(): number {
     const { last } = this;
     if (last) return Math.floor(last.time + (performance.now() - last.steadyMs) / 1000);
-    return Math.min(Math.max(Math.floor(Date.now() / 1000), 0), 2 ** 31);
+    return wallTime();
   }
+}
+
+/** The wall clock's seconds, as far as the protocol can say them. */
+export function wallTime(): number {
+  return Math.min(Math.max(Math.floor(Date.now() / 1000), 0), 2 ** 31);
 }

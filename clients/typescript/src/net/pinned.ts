@@ -5,7 +5,7 @@ import * as http2 from "node:http2";
 import * as tls from "node:tls";
 import { splitAddress } from "../rules/link.js";
 import { dial } from "./dial.js";
-import { CALL_PATH, type Call, type Server, type Transport } from "./transport.js";
+import { CALL_PATH, type Call, type Server, type Transport, TransportClosed } from "./transport.js";
 
 const ED25519_SPKI_PREFIX = "302a300506032b6570032100";
 const CONNECT_LIMIT_MS = 5000;
@@ -34,6 +34,15 @@ export class PinnedTransport implements Transport {
   async *call(call: Call): AsyncIterable<Uint8Array> {
     call.signal.throwIfAborted();
     const connection = this.connection(call);
+    try {
+      yield* this.callOn(connection, call);
+    } catch (error) {
+      const { reason } = connection.closing.signal;
+      throw reason instanceof TransportClosed ? reason : error;
+    }
+  }
+
+  private async *callOn(connection: Connection, call: Call): AsyncIterable<Uint8Array> {
     // Tied to the call and its stream, and not to this generator, which a caller may abandon.
     const over = new AbortController();
     call.signal.addEventListener("abort", () => over.abort(), { signal: over.signal });
@@ -84,7 +93,7 @@ export class PinnedTransport implements Transport {
 
   /** Closes every connection, which fails the calls on it. */
   close(): void {
-    for (const { closing } of this.connections.values()) closing.abort();
+    for (const { closing } of this.connections.values()) closing.abort(new TransportClosed("the transport was closed"));
   }
 
   private connection(call: Call, index = 0): Connection {

@@ -26,6 +26,9 @@ export interface Call {
   connected?(roundTripMs: number): void;
 }
 
+/** The application has closed the transport under a call, so no other replica is tried in its place. */
+export class TransportClosed extends Error {}
+
 /** Carries bytes to a server and back. */
 export interface Transport {
   /** Those of the server's addresses that this transport can call. */

@@ -25,6 +25,7 @@ pub async fn offer(
     files::save_key(&store.key_file(), &owner.key)?;
     let saved = SavedGroup {
         looked: None,
+        silences: Default::default(),
         named_at: 0,
         left: Vec::new(),
         name: GROUP_NAME.into(),
