@@ -43,7 +43,12 @@ test("a write does not overtake a leave after a join that got no answer", { time
 });
 
 test("a join that one device gave up does not undo another's leave", { timeout: 120_000 }, async ({ signal }) => {
-  const [link, key, kept, giveUp] = [await cluster.found("Twice"), new SecretKey(), [] as Call[], new AbortController()];
+  const [link, key, kept, giveUp] = [
+    await cluster.found("Twice"),
+    new SecretKey(),
+    [] as Call[],
+    new AbortController(),
+  ];
   async function* call(call: Call) {
     const request = decode(Request, call.body.subarray(1));
     const operation = request.kind === "Ask" && request.value.value.operation;
@@ -57,30 +62,28 @@ test("a join that one device gave up does not undo another's leave", { timeout: 
   const { group, session } = await new Client({ key, transport: pinned }).join(link, { signal });
   session.close();
   await group.write(group.id, { kind: "Leave" });
-  for (const call of kept) for await (const _ of pinned.call({ ...call, signal })) if ((await group.snapshot()).streams.length > 0) break;
+  for (const call of kept)
+    for await (const _ of pinned.call({ ...call, signal })) if ((await group.snapshot()).streams.length > 0) break;
   assert.deepEqual([kept.length, (await group.snapshot()).streams.length], [1, 0]);
   (await group.join(parseLink(link), { signal })).close();
 });
 
-test(
-  "a member with no way but a home can leave a full server just after a join has failed",
-  { timeout: 120_000 },
-  async ({ signal }) => {
-    let isFull = false;
-    const user = await resident(cluster, "Packed", signal, { isConfined: true }, async function* (frames, { body }) {
-      const request = decode(Request, body.subarray(1));
-      const inner = request.kind === "ViaHome" ? request.request : null;
-      const operation = inner?.kind === "Ask" ? inner.ask.value.operation : null;
-      const entries =
-        inner?.kind === "Submit" ? inner.value.entries : operation?.kind === "Open" ? operation.joins : [];
-      const isJoin = entries.some(({ entry }) => entry.content.kind === "Join");
-      for await (const frame of frames) yield isFull && isJoin ? { kind: "Problem", value: { kind: "Full" } } : frame;
-    });
-    const link = parseLink((await user.owner("invite", "create", "Packed")).link);
-    user.session.close();
-    isFull = true;
-    await assert.rejects(user.group.join(link, { signal }));
-    const left = await user.group.write(user.group.id, { kind: "Leave" }).catch((error: Error) => error);
-    assert.ok(!(left instanceof Error), `K102: the leave gave ${(left as Error).name}`);
-  },
-);
+test("a member with no way but a home can leave a full server just after a join has failed", {
+  timeout: 120_000,
+}, async ({ signal }) => {
+  let isFull = false;
+  const user = await resident(cluster, "Packed", signal, { isConfined: true }, async function* (frames, { body }) {
+    const request = decode(Request, body.subarray(1));
+    const inner = request.kind === "ViaHome" ? request.request : null;
+    const operation = inner?.kind === "Ask" ? inner.ask.value.operation : null;
+    const entries = inner?.kind === "Submit" ? inner.value.entries : operation?.kind === "Open" ? operation.joins : [];
+    const isJoin = entries.some(({ entry }) => entry.content.kind === "Join");
+    for await (const frame of frames) yield isFull && isJoin ? { kind: "Problem", value: { kind: "Full" } } : frame;
+  });
+  const link = parseLink((await user.owner("invite", "create", "Packed")).link);
+  user.session.close();
+  isFull = true;
+  await assert.rejects(user.group.join(link, { signal }));
+  const left = await user.group.write(user.group.id, { kind: "Leave" }).catch((error: Error) => error);
+  assert.ok(!(left instanceof Error), `K102: the leave gave ${(left as Error).name}`);
+});

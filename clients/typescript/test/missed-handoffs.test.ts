@@ -46,22 +46,19 @@ test("a silent hint costs one second, once", async (context) => {
   }
 });
 
-test(
-  "a hint that was silent in the last run costs the next run nothing",
-  async (context) => {
-    const source: Answer = (address) => (address[0] === "s" ? null : chainFrame(0));
-    const { key, transport, group, write, settled } = await scene(context, answer, {}, source);
-    assert.ok(Array.isArray(await settled(write(1))));
-    // Long enough for the question to the hint to end in silence.
-    await settled(sleep(11_000));
-    const restored = new Client({ key, transport }).restore(group.save());
-    const entry = signEntry(key, id, id, { kind: "Message", content_type: "", body: Uint8Array.of(2) }, 0);
-    const began = Date.now();
-    assert.ok(Array.isArray(await settled(restored.submit([entry]))));
-    const waitedMs = Date.now() - began;
-    assert.equal(waitedMs, 0, `K123: the next run waited ${waitedMs} ms`);
-  },
-);
+test("a hint that was silent in the last run costs the next run nothing", async (context) => {
+  const source: Answer = (address) => (address[0] === "s" ? null : chainFrame(0));
+  const { key, transport, group, write, settled } = await scene(context, answer, {}, source);
+  assert.ok(Array.isArray(await settled(write(1))));
+  // Long enough for the question to the hint to end in silence.
+  await settled(sleep(11_000));
+  const restored = new Client({ key, transport }).restore(group.save());
+  const entry = signEntry(key, id, id, { kind: "Message", content_type: "", body: Uint8Array.of(2) }, 0);
+  const began = Date.now();
+  assert.ok(Array.isArray(await settled(restored.submit([entry]))));
+  const waitedMs = Date.now() - began;
+  assert.equal(waitedMs, 0, `K123: the next run waited ${waitedMs} ms`);
+});
 
 test("a later run waits again for a hint that was silent, and hears of a handoff", async (context) => {
   let isBack = false;

@@ -1,6 +1,5 @@
 // Who governs a group, and where they are.
 
-import type { Silence } from "./corroboration.js";
 import { check, Lie } from "../lie.js";
 import type { Server } from "../net/transport.js";
 import { hash } from "../rules/hashes.js";
@@ -13,6 +12,7 @@ import type { Addressed } from "../wire/entries.js";
 import type { Card, ChainPart, Hint } from "../wire/records.js";
 import type { Lookup, Request } from "../wire/requests.js";
 import type { Hash, Key, Signed } from "../wire/state.js";
+import type { Silence } from "./corroboration.js";
 import type { Dispatcher } from "./dispatcher.js";
 import { Behind, errorFor, OtherBranch } from "./errors.js";
 import { type CallOptions, type Link, type Links, runErrand, unlessProblem } from "./link.js";

@@ -19,7 +19,16 @@ import { Hash, type Signed } from "../wire/state.js";
 import { servedAfter, takeChain } from "./branches.js";
 import { Cursors } from "./cursors.js";
 import { Directory, type User } from "./directory.js";
-import { errorForEntry, Full, Incompatible, isSaidToBeFull, OutcomeUnknown, Refused, Stopped, Unreachable } from "./errors.js";
+import {
+  errorForEntry,
+  Full,
+  Incompatible,
+  isSaidToBeFull,
+  OutcomeUnknown,
+  Refused,
+  Stopped,
+  Unreachable,
+} from "./errors.js";
 import { GroupReader } from "./reader.js";
 import { isAboutTime, Requester } from "./requester.js";
 import { GroupRouter } from "./router.js";

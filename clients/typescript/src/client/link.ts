@@ -143,7 +143,8 @@ export class Link {
         if (!(outcome instanceof CallFailed)) return this.win(outcome, running);
         this.avoid(done.address);
         failed.set(done.address, outcome);
-        if ((isErrand && outcome.wasHeard) || outcome.cause instanceof TransportClosed) throw new Unreachable([...failed.values()]);
+        if ((isErrand && outcome.wasHeard) || outcome.cause instanceof TransportClosed)
+          throw new Unreachable([...failed.values()]);
       } else if (address !== undefined) {
         [newest.isLate, silences] = [true, silences + 1];
         this.avoid(address);

@@ -15,7 +15,13 @@ const common = { group: Hash, chain: ChainPart, hints: list(Hint) };
 const held = { ...common, heads: list(Held), receipts: list(Held), cursors: list(pair(Hash, Cursor)) };
 const resumed = { ...held, isResumed: bool, left: list(pair(Hash, u64)) };
 /** `own` has the ids of the receipts for the user's writes, and `statements` prove heads to others. */
-const Saved = struct({ ...resumed, own: list(Hash), statements: list(signed(Statement)), looked: u32, silences: list(pair(Key, Silence)) });
+const Saved = struct({
+  ...resumed,
+  own: list(Hash),
+  statements: list(signed(Statement)),
+  looked: u32,
+  silences: list(pair(Key, Silence)),
+});
 type Saved = Infer<typeof Saved>;
 export type SavedHeads = Pick<Saved, "heads" | "receipts" | "own" | "statements">;
 const Version3 = struct(resumed);

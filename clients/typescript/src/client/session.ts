@@ -299,7 +299,9 @@ export class Follower {
   private async admissionTo(view: StreamView): Promise<bigint> {
     const [{ cursors, reader, user }, { stream }] = [this.parts, view.state.head];
     if (!cursors.looked || cursors.has(stream) || cursors.left.has(stream)) return view.member.joined;
-    return firstAdmission(view, user.key.public, cursors.looked, (window) => reader.read(stream, window, this.round.signal, true));
+    return firstAdmission(view, user.key.public, cursors.looked, (window) =>
+      reader.read(stream, window, this.round.signal, true),
+    );
   }
 
   private start({ state: { head }, member }: StreamView, joined = member.joined): Start {

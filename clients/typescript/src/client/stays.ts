@@ -27,7 +27,8 @@ export async function firstAdmission(
       if (admitterOf(commit, user)) [first, isInside] = [end, false];
       else if (commit.entry && removedBy(commit.entry) === user) isInside = true;
     }
-    page = end > floor ? (await read({ kind: "Before", end, count })).page.filter(({ position }) => position < end) : [];
+    page =
+      end > floor ? (await read({ kind: "Before", end, count })).page.filter(({ position }) => position < end) : [];
     // A stay may have begun below the floor. With nothing there, it was an outsider's ban.
     if (page.length === 0) return isInside && end > 0n ? end : first;
   }

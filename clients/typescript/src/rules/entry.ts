@@ -23,7 +23,14 @@ export function undatedSalt(): string {
   return `74696d65${randomHex(12)}`;
 }
 
-export function signEntry(key: SecretKey, group: Hash, stream: Hash, content: Content, deadline: number, salt = randomHex(16)): Addressed {
+export function signEntry(
+  key: SecretKey,
+  group: Hash,
+  stream: Hash,
+  content: Content,
+  deadline: number,
+  salt = randomHex(16),
+): Addressed {
   const unsigned = { version: FORMAT_VERSION, author: key.public, salt, deadline, content };
   return { stream, entry: { ...unsigned, signature: key.sign(entryDigest(group, stream, unsigned)) } };
 }

@@ -77,6 +77,32 @@ fn a_hint_that_knew_of_no_handoff_ten_seconds_ago_is_asked_again() {
 }
 
 #[test]
+fn a_later_run_waits_for_a_silent_hint_only_once_it_may_be_back() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let member = scene.member().await;
+        let second = hand_off_and_pretend(&scene, seconds(600), &[]).await;
+        second.each(|node| node.pause());
+        member.group.add_hint(second.hint());
+        member.group.snapshot().await.unwrap();
+        let (state, silences) = (member.group.state(), member.group.silences());
+        let restore = || {
+            let group = member.group.client().restore(state.clone());
+            group.restore_silences(silences.clone());
+            group
+        };
+        assert!(tokio::time::timeout(ms(500), restore().snapshot()).await.is_ok());
+        sleep(seconds(20)).await;
+        second.each(|node| node.resume());
+        sleep(seconds(10)).await;
+        second.each(|node| scene.world.set_queue(node.address(), ms(50)));
+        let group = restore();
+        assert_saved(&scene, &group).await;
+        assert!(group.silences().is_empty());
+    });
+}
+
+#[test]
 fn a_hint_is_heard_although_the_home_has_missed_the_handoff_too() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
