@@ -47,12 +47,14 @@ async fn relay(listener: TcpListener, to: String, asked: Arc<AtomicUsize>) {
 #[test]
 fn messages_that_wait_share_a_lookup_of_names() {
     let (world, runtime, asked) = (World::new(), Runtime::new().unwrap(), Arc::default());
-    let mut server = world.stopped_server("ember", 1);
-    let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
-    let public = listener.local_addr().unwrap().to_string();
-    edit_config(&server, "# public_addresses", &format!("public_addresses = [{public:?}] #"));
-    let own = std::mem::replace(&mut server.hint.addresses[0], public);
-    runtime.spawn(relay(listener, own, Arc::clone(&asked)));
+    let mut server = world.stopped_server("ember", 3);
+    for address in &mut server.hint.addresses {
+        let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+        let own = std::mem::replace(address, listener.local_addr().unwrap().to_string());
+        runtime.spawn(relay(listener, own, Arc::clone(&asked)));
+    }
+    let public = format!("public_addresses = {:?} #", server.hint.addresses);
+    edit_config(&server, "# public_addresses", &public);
     start(&mut server);
     let (ada, link) = world.guild(&server);
     let link: InviteLink = link.parse().unwrap();

@@ -131,7 +131,7 @@ fn a_first_stay_is_shown_although_it_ended_before_the_screen() {
 #[should_panic(expected = "K20: a stay that ended before the last run is only pointed to")]
 fn a_first_stay_is_shown_although_a_run_came_between_it_and_the_return() {
     let world = World::new();
-    let server = world.server("ember", 1);
+    let server = world.server("ember", 3);
     let (ada, link) = world.guild(&server);
     let bob = world.member("bob", &link);
     ada.ok("circle create Guild Plans --history full");
