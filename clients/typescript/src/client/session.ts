@@ -113,7 +113,11 @@ export class Follower {
     view.signal?.throwIfAborted();
     this.mode = view.mode ?? "Full";
     this.screen = newest(view.screen ?? 50);
-    this.spotChecks = new SpotChecks(parts, () => this.wake());
+    this.spotChecks = new SpotChecks(
+      parts,
+      () => this.wake(),
+      ({ time, heads }) => parts.cursors.look(time, heads),
+    );
     parts.spotChecks = this.spotChecks;
     reader.tailing = true;
     const close = () => this.close();

@@ -116,6 +116,7 @@ fn a_leave_outdates_earlier_joins_through_a_handoff_and_a_restart() {
         for join in &kept {
             let verdict = replay(&scene, (&second, 1), join).await;
             assert_eq!(verdict, Verdict::Refused(Refusal::DeadlineTooFar));
+            user.group.join(&scene.link, &view).await.unwrap();
         }
         assert_eq!(user.group.join(&link, &view).await.unwrap().snapshot().streams().len(), 2);
     });
