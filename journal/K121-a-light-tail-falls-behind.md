@@ -1,11 +1,22 @@
 # K121: `tail --light` falls behind while the roster changes
 
-**Open. No fix has been tried.** Found by the tester of the clients' second fixes, a model, on real processes, with a control that passed.
+**Fixed.** Found by the tester of the clients' second fixes, a model, on real processes, with a control that passed.
 
 **How it shows.** At a round trip of 100 ms, with 15 messages and 15 joins a second, the text output showed about 140 of 370 messages in 25 s, the last 18 s late. It came with [K35](K35-stale-and-empty-values.md)'s last fix.
 
 **Cause.** `Names::hold_to` forgets every name at each new roster, and each frame waits for a lookup.
 
-**Worth trying.** Look up the authors of all waiting frames together.
+**Fix.** A light tail takes all commits that have come, up to about 1,024, and looks their authors up together, eight at a time. Each event keeps the cursor that it had, so one that was taken
+and not shown stays unread. Showing the former name meanwhile would bring K35 back, and a full tail would give up what `--light` saves.
 
-**Expected failure.** None yet.
+| 300 messages of 30 authors, and 300 joins, in 20 s | Shown a second after the last |
+|---|---|
+| Before, at a round trip of 100 ms | 91 |
+| After, at 100 ms | 300 |
+| After, at 400 ms | 243 |
+
+Each time, Ctrl-C and `--resume` then showed the rest, once.
+
+**Test.** `messages_that_wait_share_a_lookup_of_names`, seen to fail without the fix.
+
+**Cost.** While the roster changes, lines come in bursts, a round trip late for each eight authors.

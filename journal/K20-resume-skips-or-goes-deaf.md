@@ -38,7 +38,24 @@ the fix. The script passes now, with and without its control. The load generator
 
 **Cost.** Up to 80 KB more in a Rust state, and 40 KB in TypeScript's. A return to full history delivers all that came since the removal.
 
-**Still open.** A first stay that no run has seen, and that lies before the screen, is pointed to but not shown. Steps: as above, with
-`-n 1` or with 20 more commits before the second run. An open session that misses a whole first stay has no screen in Rust, and does the same.
-The roster has only the latest admission, so finding the first would mean reading every new circle back to its floor. The expected
-failure is `a_first_stay_is_shown_although_it_ended_before_the_screen`.
+## A first stay before the screen
+
+With `-n 1`, or 20 more commits before the second run, the first stay was pointed to and not shown. An open session that missed a whole stay did the same. The roster has only the latest admission.
+
+**Fix.** Both libraries and the profile keep the time at which the reader last had all of its streams, by a snapshot or a spot check. A new circle is read back to that time,
+and starts at the earliest admission found (`stays.rs`, `stays.ts`). A state of 0.3.0 has no such time, and is not searched: it does not say which stays it has delivered.
+
+| Option | Why not |
+|---|---|
+| Search back to the floor | Built. Entering any circle with full history then reads all of it before the session goes on. |
+| Take the time from the group-wide cursor | `join` and a stopped run move that cursor without showing new circles |
+| The authority names the first admission | Not built. It would have to keep every former member, and the wire has no signed place for it. |
+
+**Tests.** `a_first_stay_is_shown_although_it_ended_before_the_screen`, and "stays that no session saw are delivered from the first" in both libraries. All were seen to fail without the fix.
+`a_new_circle_is_searched_no_further_back_than_the_last_spot_check` holds the cost.
+
+**Cost.** On entering a circle with full history, a session first reads what that circle got since the last look. For 20,000 commits on loopback, TypeScript took 4.5 s if all were
+newer than the look, and 28 ms if none was.
+
+**Still open.** A stay that no run saw, if a run came between its end and the return. It is pointed to, and `history` has it. The expected failure is
+`a_first_stay_is_shown_although_a_run_came_between_it_and_the_return`.

@@ -31,7 +31,7 @@ The budgets of the scenarios on many machines were not measured again. A hint le
 |---|---|
 | No source that the client can call knows better | In one world the group has moved, and in the other it has not. Every server that the client hears sends the same bytes in both, so it must take the receipt in both or in neither. A browser that can call only its home is often in this case. |
 | The source that knows is over a second slower than the answer | In the other world that source is dead and the authority is the true one. Until it speaks the two are the same. Any bounded wait has this case, and an unbounded one lets a dead hint stop its group. |
-| It was silent the last time, and has come back | **A choice.** Waiting would add a second to most writes for as long as a hint is dead, as a retired server is for good. It is still asked, so the next answer is right. |
+| It was silent the last time, and has come back | **A choice.** Waiting would add a second to most writes for as long as a hint is dead, as a retired server is for good. It is still asked, so the next answer of that run is right. Short runs wait for it again [after 30 s to an hour](K123-a-silent-former-server-slows-each-command.md). |
 | It was asked in the last 10 s, or 10 minutes through a home, or it is a former server and the answer came through a home | **A choice.** Asking beside every write would close it, but for the time that a hint takes to learn. It would cost each hint a handshake for each of thousands of writes a second, and show it the moment of every write to a hidden circle. |
 | A session only reads | The same choice. It hears from its home, or within an hour or two from a hint. |
 

@@ -18,7 +18,7 @@ first when it turns to the home. Direct, and at a home that is the authority's o
 | Check the receipts' order | It comes too late |
 
 **Cost.** Through a home on another server one user commits one write in a round trip: in Rust to each stream, and in TypeScript to each group. Fifty at once took under 160 ms on a simulated link of 80 ms, and take 5.6 s.
-Other users do not wait. Rust's `Writer` and `submit` still send many at once, and promise no order against a home.
+Other users do not wait. Rust's `Writer` and both libraries' `submit` still send many at once, and promise no order against a home.
 
 **Tests.** `a_home_cannot_reorder_a_users_writes`, which was the expected failure, and the last test in `crates/server/tests/server/delaying_homes.rs`. The last two in `writes.test.ts`. They were seen to fail without the fix.
 

@@ -10,7 +10,7 @@ now, in `docs/protocol.md`, as one pure function in each library. `vectors/start
 | Always the admission | A circle with full history would open empty, against both manuals |
 | The admission, or the screen if that begins earlier, cut after the user's last removal in it | Chosen at first, since nothing need be stored. It took every earlier stay for delivered, and skipped those that were not. |
 | Always the floor | Skips nothing, but entering an old circle would deliver its whole history |
-| **Where the cursor was dropped, for the last 1,024 streams left. Otherwise the admission, or the screen if that begins earlier** | Chosen. A stream that has been forgotten may repeat one screen. |
+| **Where the cursor was dropped, for the last 1,024 streams left. Otherwise the admission, or the screen if that begins earlier** | Chosen. A stream that has been forgotten may repeat one screen. The admission is [the first since the last look](K20-resume-skips-or-goes-deaf.md#a-first-stay-before-the-screen). |
 
 "Has been read" cannot mean "has a cursor", since a removal from the group drops them all. So it is stored: in Rust by the streams that were left,
 in rows that keep the shape that applications serialize, and in TypeScript as a flag. A first session places every cursor when its

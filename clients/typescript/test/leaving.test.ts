@@ -85,5 +85,5 @@ test("a member with no way but a home can leave a full server just after a join 
   isFull = true;
   await assert.rejects(user.group.join(link, { signal }));
   const left = await user.group.write(user.group.id, { kind: "Leave" }).catch((error: Error) => error);
-  assert.ok(!(left instanceof Error), `K102: the leave gave ${(left as Error).name}`);
+  assert.ok(!(left instanceof Error), `the leave gave ${(left as Error).name}`);
 });

@@ -57,7 +57,7 @@ test("a hint that was silent in the last run costs the next run nothing", async 
   const began = Date.now();
   assert.ok(Array.isArray(await settled(restored.submit([entry]))));
   const waitedMs = Date.now() - began;
-  assert.equal(waitedMs, 0, `K123: the next run waited ${waitedMs} ms`);
+  assert.equal(waitedMs, 0, `the next run waited ${waitedMs} ms`);
 });
 
 test("a later run waits again for a hint that was silent, and hears of a handoff", async (context) => {

@@ -127,6 +127,6 @@ test("entries that are submitted together all commit in time, direct", async (co
 
 test("entries that are submitted together all commit in time, through an honest home", async (context) => {
   const counts = await submitMany(context, { home });
-  assert.ok(!counts.DeadlinePassed, `K122: entries expired in the queue: ${JSON.stringify(counts)}`);
+  assert.ok(!counts.DeadlinePassed, `entries expired in the queue: ${JSON.stringify(counts)}`);
   assert.deepEqual(counts, { receipts: 30 });
 });
