@@ -1,6 +1,6 @@
 # K73: the documents contradict each other or the program
 
-**The listed places are mended. Nobody has yet followed the whole manual of this release in a clean directory.** Found by the reader of the manual, a model, who listed 14 places.
+**The listed places are mended.** Found by the reader of the manual, a model, who listed 14 places.
 There is no expected failure, since no program is at fault.
 
 | Place | Now |
@@ -17,3 +17,11 @@ There is no expected failure, since no program is at fault.
 | A request ends at 20 s, or at twice that | All four pages give both |
 | An empty circle is erased at once, after 300 s or after 310 s | The command line's page points to the promise. The protocol's 300 s is when it may be erased. |
 | A home cannot keep a client from going direct, but a browser needs it | The promise names that exception |
+
+## The manual, followed
+
+The tester of the operator's procedures, a model, followed the README, `docs/operating.md` and the changelog at `f60af21`, with the program outside the checkout and three network namespaces for the hosts.
+They left out `cargo install`, `useradd`, `systemctl` and the firewall of the way back. Every procedure worked, and they listed 33 places that were false, disagreed or left out a step.
+
+Those that were the program's fault became K145 to K147 and K160 to K163. The worst of the others said that only an upgrade that changes the wire needs all three replicas stopped.
+The backup lacked its `umask`, its sealed directory and the command to unpack it, and a retirement lacked the target's allow-list.
