@@ -105,6 +105,20 @@ enum Wish {
     MoveDespiteLoss,
 }
 
+/// When the source is told to begin: beside the mandate, or after the target has answered that.
+#[derive(PartialEq)]
+enum Start {
+    Beside,
+    After,
+}
+
+/// What ended the wait for an attempt. Only the chain says whether it has succeeded.
+enum End {
+    /// The target took the mandate, and so admits the group, but declined the offer: the two did not meet.
+    Missed,
+    Other(Error),
+}
+
 /// Whether `error` is the authority's signed word that an order has come to nothing.
 fn is_verdict(error: &Error) -> bool {
     match error {
@@ -188,41 +202,75 @@ impl Group {
         terms: Terms,
     ) -> Result<Tenure, Error> {
         let order = self.client().key().sign(with_room(chain)?.order(target.server));
-        let begun = || {
-            let tenure = *self.chain()?.tenure(chain.current().number + 1)?;
-            (tenure.server == target.server).then_some(tenure)
-        };
-        let mut question = HandOff { order, target, attempt: None, asker: Asker::default() };
+        let mut end = self.attempt(chain, &order, target, &terms, Start::Beside).await;
+        if matches!(end, End::Missed) {
+            end = self.attempt(chain, &order, target, &terms, Start::After).await;
+        }
+        self.successor(chain, target).ok_or(match end {
+            End::Missed => Error::HandoffFailed(HandoffOutcome::Declined),
+            End::Other(error) => error,
+        })
+    }
+
+    /// Begins an attempt at `order`, or finds one under way, and waits for its end.
+    async fn attempt(
+        &self,
+        chain: &Chain,
+        order: &Signed<Order>,
+        target: &Hint,
+        terms: &Terms,
+        start: Start,
+    ) -> End {
+        let (order, asker) = (order.clone(), Asker::default());
+        let mut question = HandOff { order, target, attempt: None, asker };
         let attempt = match self.exchange(&mut question).await {
             Ok(attempt) => attempt,
-            Err(error) => return begun().ok_or(error),
+            Err(error) => return End::Other(error),
         };
         question.attempt = Some(attempt);
+        let outcome = async {
+            match self.exchange(&mut question).await.expect_err("an attempt has no answer") {
+                error @ (Error::Lied { .. } | Error::Forked(_)) => error,
+                error if is_verdict(&error) => error,
+                // A request that names its attempt can begin it until it expires, whatever was said of it.
+                error => Error::HandoffUnknown { cause: error.into() },
+            }
+        };
+        if target.server == chain.current().server {
+            return End::Other(outcome.await);
+        }
         // Whatever comes of the mandate, the source is asked for the outcome: the attempt may be under
         // way already, and a target of an earlier release needs none.
-        let mandate = match target.server == chain.current().server {
-            true => None,
-            false => Some(Mandated::give(self, chain, target, attempt, terms).await),
-        };
-        let error = self.exchange(&mut question).await.expect_err("an attempt has no answer");
-        if let Some(tenure) = begun() {
-            return Ok(tenure);
+        let mut mandate = Mandated::give(self, chain, target, attempt, terms.clone()).await;
+        if start == Start::After {
+            let _ = mandate.answer().await;
         }
-        let is_unheard = match mandate {
-            Some(mandate) if is_verdict(&error) => {
-                mandate.withdraw().await.is_err_and(|it| it.is_passing())
-            }
-            _ => false,
+        let error = tokio::select! {
+            biased;
+            error = outcome => error,
+            never = mandate.uphold() => match never {},
         };
-        Err(match error {
-            Error::HandoffFailed(HandoffOutcome::Declined) if is_unheard => {
-                Error::HandoffFailed(HandoffOutcome::Stalled)
-            }
-            Error::Lied { .. } | Error::Forked(_) => error,
-            _ if is_verdict(&error) => error,
-            // A request that names its attempt can begin it until it expires, whatever was said of it.
-            _ => Error::HandoffUnknown { cause: error.into() },
-        })
+        if self.successor(chain, target).is_some() || !is_verdict(&error) {
+            return End::Other(error);
+        }
+        let failed = |outcome| End::Other(Error::HandoffFailed(outcome));
+        let end = match error {
+            Error::HandoffFailed(HandoffOutcome::Declined) => match mandate.answer().await {
+                Ok(()) => End::Missed,
+                Err(Error::Full { .. }) => failed(HandoffOutcome::NoRoom),
+                Err(cause) if cause.is_passing() => failed(HandoffOutcome::Stalled),
+                Err(_) => End::Other(error),
+            },
+            _ => End::Other(error),
+        };
+        mandate.withdraw().await;
+        end
+    }
+
+    /// The tenure after the last of `chain`, if it is known and is that of `target`.
+    fn successor(&self, chain: &Chain, target: &Hint) -> Option<Tenure> {
+        let tenure = *self.chain()?.tenure(chain.current().number + 1)?;
+        (tenure.server == target.server).then_some(tenure)
     }
 
     /// Tells `homes`, and every other server known, of the chain. The new authority tells homes

@@ -1,6 +1,7 @@
 //! The owner's own word to the target of a handoff, which the source can neither keep nor change.
 
 use std::cmp::Reverse;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use futures::future::{BoxFuture, Shared};
 use guildhall_flow::WAIT_LIMIT;
 use guildhall_protocol::limits::{MANDATE_HEADS_MAX, MANDATE_HOMES_MAX};
 use guildhall_protocol::{Chain, CommitId, Head, Hint, Mandate, Request, Terms, encode};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{Client, Error, Fault, Group, Incident, Link};
 
@@ -41,12 +42,14 @@ impl Group {
     }
 }
 
+type Answer = Shared<BoxFuture<'static, Result<(), Error>>>;
+
 /// A mandate that has been sent. It goes on its way although the order is no longer awaited.
 pub(crate) struct Mandated {
     client: Client,
     link: Arc<Link>,
-    withdrawal: Mandate,
-    answer: Shared<BoxFuture<'static, Result<(), Error>>>,
+    mandate: Mandate,
+    answer: Answer,
 }
 
 impl Mandated {
@@ -61,22 +64,42 @@ impl Mandated {
     ) -> Self {
         let (client, records) = (group.client().clone(), chain.records().to_vec());
         let (server, link) = (target.server, client.link(target));
-        let withdrawal = Mandate { server, group: group.id(), records, attempt, terms: None };
-        let mandate = Mandate { terms: Some(terms), ..withdrawal.clone() };
+        let mandate = Mandate { server, group: group.id(), records, attempt, terms: Some(terms) };
         let start = Duration::from_secs(encode(&mandate).len() as u64) / SLOW_BYTES_PER_S;
-        let answer = tell(client.clone(), link.clone(), mandate).boxed().shared();
-        tokio::spawn(answer.clone());
+        let answer = set_off(tell(client.clone(), link.clone(), mandate.clone()));
         let _ = timeout(start, answer.clone()).await;
-        Self { client, link, withdrawal, answer }
+        Self { client, link, mandate, answer }
     }
 
-    /// Tells the target that the attempt is over. Fails if it never took the mandate.
-    pub async fn withdraw(self) -> Result<(), Error> {
-        let silent = Incident { server: self.link.server(), fault: Fault::Silent };
-        timeout(WAIT_LIMIT, self.answer).await.map_err(|_| silent)??;
-        let _ = timeout(WAIT_LIMIT, tell(self.client, self.link, self.withdrawal)).await;
-        Ok(())
+    /// Returns once the target has taken it.
+    pub async fn answer(&self) -> Result<(), Error> {
+        self.answer.clone().await
     }
+
+    /// Others' mandates can push it out before the offer comes. So this sends it once more, while
+    /// the offer would be waiting for it. It never returns.
+    pub async fn uphold(&mut self) -> Infallible {
+        if self.answer().await.is_ok() {
+            sleep(WAIT_LIMIT / 2).await;
+            let again = tell(self.client.clone(), self.link.clone(), self.mandate.clone());
+            self.answer = set_off(again.map(|_| Ok(())));
+        }
+        std::future::pending().await
+    }
+
+    /// Tells the target that the attempt is over, if it has taken the mandate.
+    pub async fn withdraw(self) {
+        if timeout(WAIT_LIMIT, self.answer).await == Ok(Ok(())) {
+            let withdrawal = Mandate { terms: None, ..self.mandate };
+            let _ = timeout(WAIT_LIMIT, tell(self.client, self.link, withdrawal)).await;
+        }
+    }
+}
+
+fn set_off(call: impl Future<Output = Result<(), Error>> + Send + 'static) -> Answer {
+    let answer = call.boxed().shared();
+    tokio::spawn(answer.clone());
+    answer
 }
 
 async fn tell(client: Client, link: Arc<Link>, mandate: Mandate) -> Result<(), Error> {

@@ -89,7 +89,7 @@ async fn hand_off(
             Failure { kind: Kind::Unreachable, ..error.into() }
         }
         Error::HandoffFailed(HandoffOutcome::Declined) => Failure::from(error).next(
-            "ask its operator to add your key (`guildhall key show`) to `handoffs` under [allow]",
+            "ask its operator whether `handoffs` under [allow] admits your key (`guildhall key show`)",
         ),
         Error::HandoffFailed(HandoffOutcome::CopyFailed) => Failure::from(error).next(
             "the target's log says why; if the copy lacks commits that you have seen, `--accept-loss` hands it on without them",

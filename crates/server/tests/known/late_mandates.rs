@@ -17,26 +17,6 @@ async fn interrupt_mid_copy(scene: &Scene, target: &Site) {
 }
 
 #[test]
-#[should_panic(expected = "K117: a target that takes any group is said to have declined")]
-fn a_mandate_that_is_some_seconds_late_is_not_reported_as_declined() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let second = scene.site("second").await;
-        second.each(|node| scene.world.cut("owner:0", node.address()));
-        let wait = order(&scene, &second);
-        sleep(seconds(6)).await;
-        scene.world.heal();
-
-        let outcome = wait.await.unwrap();
-        assert!(
-            outcome != Err(Error::HandoffFailed(HandoffOutcome::Declined)),
-            "K117: a target that takes any group is said to have declined"
-        );
-        assert_eq!(outcome.unwrap().number, 1);
-    });
-}
-
-#[test]
 #[should_panic(
     expected = "K62: the repeated order succeeded, and the banned member wrote in tenure 1"
 )]

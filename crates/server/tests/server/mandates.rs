@@ -147,6 +147,51 @@ fn an_owner_who_cannot_reach_the_target_is_told_that() {
 }
 
 #[test]
+fn a_mandate_that_is_some_seconds_late_is_not_reported_as_declined() {
+    for late_s in [4, 6, 9, 15] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let second = scene.site("second").await;
+            second.each(|node| scene.world.cut("owner:0", node.address()));
+            let wait = order(&scene, &second);
+            sleep(seconds(late_s)).await;
+            scene.world.heal();
+            assert_eq!(wait.await.unwrap().unwrap().number, 1);
+        });
+    }
+}
+
+#[test]
+fn a_stranger_who_pushes_out_each_mandate_before_its_offer_stops_no_handoff() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let second = scene.site("second").await;
+        let stranger = scene.device(&key_of("stranger"), Options::default()).group;
+        let mut own =
+            stranger.client().found(&scene.first.hint(), "Own", Policy::Full).await.unwrap();
+        let config = config("second", 3);
+        while config.log_of(own.id()) != config.log_of(scene.owner.id()) {
+            own = own.client().found(&scene.first.hint(), "Own", Policy::Full).await.unwrap();
+        }
+        let flood = async {
+            let head = Head { stream: own.id().stream(), position: 0, id: CommitId::ZERO };
+            for attempt in 1.. {
+                let word = mandate(&scene, &second, attempt, Some(vec![head; MANDATE_HEADS_MAX]));
+                let (group, records) = (own.id(), own.chain().unwrap().records().to_vec());
+                tell(&scene, &second, "stranger", Mandate { group, records, ..word }).await;
+            }
+        };
+        let far = guildhall_testhost::Uplink { delay: ms(300), ..Default::default() };
+        scene.world.set_uplink(&scene.first.config.replicas, far);
+        tokio::select! {
+            biased;
+            ended = order(&scene, &second) => assert_eq!(ended.unwrap().unwrap().number, 1),
+            () = flood => {}
+        }
+    });
+}
+
+#[test]
 fn a_move_to_the_present_server_sends_no_order_that_could_be_carried_out() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
