@@ -42,7 +42,7 @@ export async function mandate(mock: Mock, founder: Founder, target: string, atte
   const [REQUEST, TAG] = [11, 36];
   const { server, addresses } = parseHint(target);
   const { records } = await founder.seenBy(founder.key).locate();
-  const value = { server, group: founder.id, records, attempt, terms: "010000" };
+  const value = { server, group: founder.id, records, attempt, terms: "01000000" };
   const digest = createHash("sha256").update(Uint8Array.of(TAG)).update(encode(Mandate, value)).digest("hex");
   const request = { variant: REQUEST, value, signature: founder.key.sign(digest) };
   const body = versioned(struct({ variant: u8, value: Mandate, signature: fixed(64) }), request);

@@ -80,8 +80,8 @@ export const Peer = variants({
   Copy: { group: Hash, tenure: u32, attempt: u64, nothing: fixed(2) },
 });
 
-/** From an owner to a handoff's target. Its `terms` here are present, and name no head and no home. */
-export const Mandate = struct({ server: Key, group: Hash, records: list(ChainRecord), attempt: u64, terms: fixed(3) });
+/** From an owner to a handoff's target. Its `terms` here are present, and their three lists are empty. */
+export const Mandate = struct({ server: Key, group: Hash, records: list(ChainRecord), attempt: u64, terms: fixed(4) });
 
 /** The start of a target's answer to an `Offer` that it takes. */
 export function successionOf(body: Uint8Array) {

@@ -13,7 +13,7 @@ use guildhall_protocol::{
 use guildhall_replica::{Answer, BATCH_CLAIMS, COMMAND_BYTES, Floor, Load, Shard, bad_request};
 use guildhall_trunk::SEEN_MAX;
 
-use crate::Authority;
+use crate::{Authority, handoff};
 
 impl Authority {
     /// Founds a group, or finds the one that `charter` has founded.
@@ -137,6 +137,7 @@ impl Authority {
         if server != self.replica.config.key.public() {
             return Err(bad_request("the endorsement names another server"));
         }
+        handoff::heed_owner(self, &signed).await?;
         self.witness(group, chain.clone(), None).await?;
         // Not refused, since the chain may have been filed by now.
         let _ticket = self.replica.admission.force(vec![Load::Errands]);

@@ -164,13 +164,14 @@ impl Group {
     }
 
     async fn order(&self, target: &Hint, wish: Wish) -> Result<Tenure, Error> {
-        // The order does not depend on the homes, and has refusals of its own.
+        // The order does not depend on the homes or the heads, and has refusals of its own.
         let homes = self.homes().map(|homes| Ok(homes.map_or(Vec::new(), |(homes, _)| homes)));
-        let (chain, homes) = futures::try_join!(self.locate(), homes)?;
+        let heads = self.present_heads().map(|heads| Ok(heads.ok()));
+        let (chain, homes, heads) = futures::try_join!(self.locate(), homes, heads)?;
         let is_there = chain.current().server == target.server && wish != Wish::NewTenure;
         let mut terms = self.terms(&homes);
         if wish != Wish::MoveDespiteLoss {
-            terms.heads = self.heads_signed_by(chain.current().number);
+            self.pin(&mut terms, chain.current().number, heads.as_ref());
         }
         let tenure = match is_there {
             true => self.stay(&chain, target).await?,

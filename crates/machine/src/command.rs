@@ -1,12 +1,12 @@
 //! What goes through a log, and what its proposer learns.
 
 use guildhall_protocol::{
-    Addressed, Card, EntryHashes, Facts, Handoff, HandoffOutcome, Hash, Header, Hint, Order,
-    Positions, PublicKey, Refusal, Salt, SecretKey, Signed, StreamId, Succession, Terms, Time,
+    Addressed, Card, EntryHashes, Facts, Handoff, HandoffOutcome, Hash, Head, Header, Hint, Order,
+    Positions, PublicKey, Refusal, Salt, SecretKey, Signed, StreamId, Succession, Time,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Checked, Halt, HomeStep, Incoming, Known, Misdated, Refused, TenureId};
+use super::{Checked, Demands, Halt, HomeStep, Incoming, Known, Misdated, Refused, TenureId};
 
 /// Signatures, chains and links in a command were checked by the replica that proposed it. Any
 /// command may be applied twice. A `salt` seeds the entries that the tenure key signs.
@@ -130,10 +130,12 @@ pub enum TargetStep {
     Refusals(Vec<Refused>),
     /// Which of their commits are younger than their dates say.
     Misdated(Vec<Misdated>),
-    /// The owner lets the attempt be accepted, for a while.
+    /// The owner lets the attempt be accepted, for a while, or adds to what its copy must have. The
+    /// proposer takes out the heads that it [must look up](crate::Group::must_look_up), and names the `missing`.
     Mandate {
         order: Order,
-        terms: Terms,
+        terms: Demands,
+        missing: Vec<Head>,
     },
     /// The owner has the source's word that the attempt is over.
     Withdraw(Order),

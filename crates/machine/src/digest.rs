@@ -54,9 +54,7 @@ impl Digest {
                 );
                 let times = (tenure.release_by, tenure.departed.len(), &tenure.dating);
                 rows.push(row("tenure", id, (progress, tenure.key.public(), &tenure.phase, times)));
-                rows.extend(
-                    tenure.incoming().map(|_| row("awaited", id, tenure.awaited.heads.len())),
-                );
+                rows.extend(tenure.incoming().map(|_| row("awaited", id, tenure.awaited.rows())));
             }
             let cards = [old, new].map(|group| group.map_or(&no_cards, |it| &it.homes.cards));
             changed(&mut rows, cards[0], cards[1], |home, card| row("home", (id, home), card));

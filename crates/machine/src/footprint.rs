@@ -79,7 +79,7 @@ impl Group {
                 .incoming()
                 .map_or(0, |copy| REQUEST_BYTES + u64::from(copy.is_promised()) * REMAINDER_BYTES)
             + of_refusals(self.tenure.refusals.rows().len())
-            + self.tenure.awaited.heads.len() as u64 * SMALL_ROW_BYTES
+            + self.tenure.awaited.rows() as u64 * SMALL_ROW_BYTES
             + of_cards(self.homes.cards.len())
     }
 }

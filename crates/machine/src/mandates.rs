@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use guildhall_protocol::limits::{MANDATE_HEADS_MAX, MANDATE_S};
-use guildhall_protocol::{CommitId, Hash, Head, Hint, Order, StreamId, Tagged, Terms, Time};
+use guildhall_protocol::{CommitId, Hash, Head, Hint, Order, StreamId, Tagged, Time};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +11,15 @@ use serde::{Deserialize, Serialize};
 /// make way, and nobody can keep others out by filling the table.
 const ROWS_MAX: usize = 1024;
 const HEADS_MAX: usize = 16 * MANDATE_HEADS_MAX;
+
+/// A mandate's terms, once its statements have been verified.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Demands {
+    pub heads: Vec<Head>,
+    /// Streams that the source cannot erase until the time beside each, or during an attempt.
+    pub streams: Vec<(StreamId, Time)>,
+    pub homes: Vec<Hint>,
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Mandates {
@@ -22,7 +31,7 @@ pub struct Mandates {
 pub(super) struct Row {
     /// The log's time when it came, and then its place among those that are kept.
     arrival: (Time, u64),
-    terms: Terms,
+    terms: Demands,
 }
 
 impl Row {
@@ -33,12 +42,12 @@ impl Row {
 
 impl Mandates {
     /// The terms on which `attempt` may be accepted at the log's time `now`.
-    pub fn find(&self, order: &Order, attempt: u64, now: Time) -> Option<&Terms> {
+    pub fn find(&self, order: &Order, attempt: u64, now: Time) -> Option<&Demands> {
         let row = self.rows.get(&(order.digest(), attempt)).filter(|row| row.is_live(now))?;
         Some(&row.terms)
     }
 
-    pub(super) fn insert(&mut self, order: &Order, attempt: u64, terms: Terms, now: Time) {
+    pub(super) fn insert(&mut self, order: &Order, attempt: u64, terms: Demands, now: Time) {
         let mut rows = Vec::from_iter(self.rows.clone());
         rows.sort_by_key(|(_, row)| std::cmp::Reverse(row.arrival));
         let mut heads = terms.heads.len();
@@ -62,17 +71,18 @@ impl Mandates {
 pub struct Awaited {
     /// Those that have not come yet.
     pub(super) heads: OrdSet<(StreamId, u64, CommitId)>,
+    /// Those that it must have, whether or not the owner is in them.
+    pub(super) streams: OrdSet<StreamId>,
     pub homes: Vec<Hint>,
-}
-
-impl From<&Terms> for Awaited {
-    fn from(Terms { heads, homes }: &Terms) -> Self {
-        let heads = heads.iter().map(|head| (head.stream, head.position, head.id)).collect();
-        Self { heads, homes: homes.clone() }
-    }
+    /// Some were added during the copy, so a request that is on its way may be older than they are.
+    pub(super) has_grown: bool,
 }
 
 impl Awaited {
+    pub(super) fn rows(&self) -> usize {
+        self.heads.len() + self.streams.len()
+    }
+
     /// The first position of a head in `stream`, from `start` on.
     pub(super) fn next(&self, stream: StreamId, start: u64) -> Option<u64> {
         let (of, position, _) = self.heads.range((stream, start, CommitId::ZERO)..).next()?;
@@ -103,7 +113,7 @@ mod tests {
         let head = Head { stream: StreamId::ZERO, position: 0, id: CommitId::ZERO };
         let mut mandates = Mandates::default();
         for attempt in (0..count).rev() {
-            let terms = Terms { heads: vec![head; heads], homes: Vec::new() };
+            let terms = Demands { heads: vec![head; heads], ..Demands::default() };
             mandates.insert(&ORDER, attempt, terms, 7);
         }
         (0..count).filter(|attempt| mandates.find(&ORDER, *attempt, 7).is_some()).collect()

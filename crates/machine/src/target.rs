@@ -61,6 +61,12 @@ impl View {
         copy.is_some_and(|copy| copy.succession.value.order.value == *order)
     }
 
+    /// The copy that `attempt` at `order` has made, while it can still be refused.
+    pub fn unpromised_copy(&self, order: &Order, attempt: u64) -> Option<&Arc<Group>> {
+        let copy = self.groups.get(&TenureId { group: order.group, number: order.tenure })?;
+        (self.has_copy(order, attempt) && copy.tenure.incoming()?.ready.is_none()).then_some(copy)
+    }
+
     /// How much of the copies' blocks no checkpoint has stored.
     pub fn unsaved_copy_bytes(&self) -> usize {
         self.unsaved_copies.values().sum()
@@ -84,7 +90,21 @@ impl View {
         changes: &mut Changes,
     ) -> Option<Outcome> {
         match step {
-            TargetStep::Mandate { order, terms } => {
+            TargetStep::Mandate { order, terms, missing } if self.has_copy(&order, attempt) => {
+                // After the promise the source may release at any moment, so nothing more is demanded.
+                let Some(copy) = self.unpromised_copy(&order, attempt) else {
+                    return Some(Outcome::Done);
+                };
+                if terms.heads.iter().any(|head| copy.must_look_up(head)) {
+                    return None;
+                }
+                let (rows, now) = (copy.tenure.awaited.rows(), self.time);
+                let copy = self.group_mut(id)?;
+                copy.demand(terms, missing, now);
+                let awaited = &mut Arc::make_mut(&mut copy.tenure).awaited;
+                awaited.has_grown |= awaited.rows() > rows;
+            }
+            TargetStep::Mandate { order, terms, .. } => {
                 self.mandates.insert(&order, attempt, terms, self.time);
             }
             TargetStep::Withdraw(order) => {
@@ -98,10 +118,11 @@ impl View {
             }
             TargetStep::AcceptMandated { known, key, incoming } => {
                 let order = incoming.succession.value.order.value.clone();
-                let awaited = self.mandates.find(&order, attempt, self.time)?.into();
+                let now = self.time;
+                let terms = self.mandates.find(&order, attempt, now)?.clone();
                 self.accept(id, attempt, (known, key, incoming), changes)?;
                 self.mandates.remove(&order, attempt);
-                Arc::make_mut(&mut self.group_mut(id)?.tenure).awaited = awaited;
+                self.group_mut(id)?.demand(terms, Vec::new(), now);
             }
             step => return self.copy_step(id, attempt, step, changes),
         }
@@ -267,10 +288,16 @@ impl View {
         }
         if !matches!(then, NextStep::Wait) && incoming.ready.is_none() {
             if group.lacks_awaited() {
+                // The runs are taken without the step. The source's next request is newer than the demands.
+                if std::mem::take(&mut Arc::make_mut(&mut group.tenure).awaited.has_grown) {
+                    self.groups.insert(id, Arc::new(group));
+                    return Some(Outcome::Done);
+                }
                 return Some(self.reject(group, Fault::Incomplete, changes));
             }
             // The owner may yet enter a circle, and the remainder must not be refused for that.
-            Arc::make_mut(&mut group.tenure).awaited.heads.clear();
+            let awaited = &mut Arc::make_mut(&mut group.tenure).awaited;
+            *awaited = Awaited { homes: std::mem::take(&mut awaited.homes), ..Awaited::default() };
         }
         if matches!(then, NextStep::Activate(_)) && self.format() >= 3 {
             Arc::make_mut(&mut group.tenure).awaited = Awaited::default();
@@ -347,14 +374,6 @@ impl Group {
             size = head.position + 1;
         }
         Ok(users)
-    }
-
-    /// Whether one of the owner's heads has not come. Only the streams that the owner is in count:
-    /// another may have been erased, and the outcome must not show whether it exists.
-    fn lacks_awaited(&self) -> bool {
-        let owner = self.tenure.chain.owner();
-        let mut streams = self.tenure.awaited.heads.iter().filter_map(|it| self.streams.get(&it.0));
-        streams.any(|stream| stream.state().roster.get(&owner).is_some())
     }
 
     /// Appends `slots`, which are what is new of a run, and returns whose places they may have

@@ -40,6 +40,8 @@ pub const LINK_HOMES_MAX: usize = 3;
 pub const MANDATE_S: u32 = 300;
 /// Heads in a mandate.
 pub const MANDATE_HEADS_MAX: usize = 4096;
+/// Statements in a mandate. Their commits count among its heads.
+pub const MANDATE_STATEMENTS_MAX: usize = 64;
 /// Homes in a mandate.
 pub const MANDATE_HOMES_MAX: usize = 4;
 /// Entries in one request.

@@ -7,7 +7,11 @@
 use serde::{Deserialize, Serialize};
 
 use crate::codec::tagged;
-use crate::{GroupId, Head, Hint, PublicKey, Record};
+use crate::limits::DEADLINE_S_MAX;
+use crate::{GroupId, Head, Hint, PublicKey, Record, Signed, Statement, StreamId, Time, Verdict};
+
+/// How long an empty circle is kept, less a minute for the clock of whoever judges that.
+const KEPT_S: Time = DEADLINE_S_MAX - 60;
 
 /// The owner's word to `server` on one attempt to hand it the group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,8 +33,34 @@ pub struct Mandate {
 pub struct Terms {
     /// Commits that the copy must have, in each stream of it that the owner is in.
     pub heads: Vec<Head>,
-    /// Whom to ask whether the group has gone elsewhere, while the seals are awaited.
+    /// Whom to ask whether the group has gone elsewhere, before the promise and after it.
     pub homes: Vec<Hint>,
+    /// The source's own recent answers. Their commits count as `heads`, and the copy must have each
+    /// stream that they [show to be kept](Statement::streams_kept_at).
+    pub statements: Vec<Signed<Statement>>,
+}
+
+impl Terms {
+    /// `heads`, and the commits of `statements`.
+    pub fn all_heads(&self) -> impl Iterator<Item = Head> {
+        let signed = self.statements.iter().flat_map(|it| it.value.commits());
+        signed.chain(self.heads.iter().copied())
+    }
+}
+
+impl Statement {
+    /// The streams that had a member or a commit so lately that the signer cannot have erased them by
+    /// `now`, each with the time until which that is so. The time of a tail's frame shows no such thing.
+    pub fn streams_kept_at(&self, now: Time) -> impl Iterator<Item = (StreamId, Time)> {
+        let shown = self.heads.iter().filter(|_| self.request.is_some());
+        let written = self.verdicts.iter().filter_map(|verdict| match verdict {
+            Verdict::Committed(it) if it.tenure == self.tenure => Some((it.stream, it.time)),
+            _ => None,
+        });
+        let all = shown.map(|head| (head.stream, self.time)).chain(written);
+        all.map(|(stream, time)| (stream, time.saturating_add(KEPT_S)))
+            .filter(move |(_, until)| now <= *until)
+    }
 }
 
 tagged!(Mandate => Mandate);

@@ -369,7 +369,8 @@ impl Request {
             }
             Self::Mandate(Signed { value, .. }) => {
                 let terms = value.terms.as_ref()?;
-                over(terms.heads.len(), MANDATE_HEADS_MAX, "heads")
+                over(terms.all_heads().count(), MANDATE_HEADS_MAX, "heads")
+                    .or_else(|| over(terms.statements.len(), MANDATE_STATEMENTS_MAX, "statements"))
                     .or_else(|| over(terms.homes.len(), MANDATE_HOMES_MAX, "homes"))
                     .or_else(|| broken_hint(&terms.homes))
             }

@@ -7,13 +7,13 @@ use futures::future::join_all;
 use guildhall_flow::{UPKEEP_PERIOD, WAIT_LIMIT, backoff};
 use guildhall_host::{Lane, Route};
 use guildhall_link::Link;
-use guildhall_machine::{Command, Known, TargetStep, TenureState};
-use guildhall_protocol::{Chain, ChainPart, Frame, Hint, Record, Request};
-use guildhall_replica::Floor;
+use guildhall_machine::{Command, Known, TargetStep, TenureId, TenureState};
+use guildhall_protocol::{Chain, ChainPart, Endorsement, Frame, Hint, Record, Request, Signed};
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
+use guildhall_replica::{Answer, Floor, Load};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::LocalTenure;
+use crate::{Authority, LocalTenure};
 
 /// A copy that is not ready is dropped when its source has neither answered nor added to it for this long.
 const ABANDONED: Duration = Duration::from_secs(600);
@@ -64,41 +64,72 @@ async fn ask_source(local: &LocalTenure, attempt: u64, source: &Hint) {
             && replica.memory.has_room())
             && tenure.incoming().is_some_and(|copy| copy.ready.is_none());
         if even_ready || is_in_the_way || heard.elapsed() > ABANDONED {
-            discard(local, attempt, even_ready).await;
+            let _ = discard(local, attempt, even_ready).await;
             heard = Instant::now();
         }
     }
 }
 
 /// A source can say for ever that an attempt goes on, and release it long after the group has gone
-/// elsewhere. The homes that the owner named then have the chain. Nothing waits for them, and
-/// only signed records count, so a dead or lying one stops nothing.
+/// elsewhere. The homes that the owner named then have the chain.
 async fn ask_homes(local: &LocalTenure, attempt: u64) {
     let host = &local.replica().host;
     for round in 1.. {
         sleep(WAIT_LIMIT + backoff(round, HOMES_PAUSE_MAX, host.random.below(u64::MAX))).await;
-        let Some(tenure) = local.glance().map(|cut| cut.group.tenure.clone()) else { return };
-        let (known, last) = (tenure.chain.records().len() as u32, Some(tenure.chain.last()));
-        let ask = async |home: &Hint| {
-            let link = Link::new(home, host.net.clone(), host.random.clone());
-            let request = Request::Chain { group: local.id.group, known, last }.to_bytes();
-            let call = link.errand(Route::Client, Lane::History, request);
-            let answer = timeout(WAIT_LIMIT, call).await;
-            link.close(None);
-            let (frame, _) = answer.ok()?.ok()?;
-            let Heard::Client(Frame::Chain(part)) = Heard::from_prefixed(&frame)? else {
-                return None;
-            };
-            has_passed_by(&continued(local, &tenure, part).await?.chain, &tenure)
-        };
         // Until the promise they have had no notice, and could time the copy by these calls.
-        let is_ready = tenure.incoming().is_some_and(|copy| copy.ready.is_some());
-        let homes = tenure.awaited.homes.iter().filter(|_| is_ready);
-        let answers = join_all(homes.map(ask)).await;
-        if answers.contains(&Some(true)) && !answers.contains(&Some(false)) {
-            discard(local, attempt, true).await;
+        if local.glance().and_then(|cut| cut.group.tenure.incoming()?.ready).is_some() {
+            let _ = heed_homes(local, attempt, WAIT_LIMIT).await;
         }
     }
+}
+
+/// Drops the copy if one of those homes shows within `limit` that the group has gone on without it.
+/// Only signed records count, so a dead or lying one stops nothing.
+pub(super) async fn heed_homes(local: &LocalTenure, attempt: u64, limit: Duration) -> Answer<()> {
+    let host = &local.replica().host;
+    let Some(tenure) = local.glance().map(|cut| cut.group.tenure.clone()) else { return Ok(()) };
+    let (known, last) = (tenure.chain.records().len() as u32, Some(tenure.chain.last()));
+    let ask = async |home: &Hint| {
+        if home.server == local.replica().config.key.public() {
+            return has_passed_by(&local.replica().known(local.id.group)?.chain, &tenure);
+        }
+        let link = Link::new(home, host.net.clone(), host.random.clone());
+        let request = Request::Chain { group: local.id.group, known, last }.to_bytes();
+        let answer = timeout(limit, link.errand(Route::Client, Lane::History, request)).await;
+        link.close(None);
+        let (frame, _) = answer.ok()?.ok()?;
+        let Heard::Client(Frame::Chain(part)) = Heard::from_prefixed(&frame)? else { return None };
+        has_passed_by(&continued(local, &tenure, part).await?.chain, &tenure)
+    };
+    // The source may be a home too, and has nothing to add to its own request.
+    let homes = tenure.awaited.homes.iter().filter(|it| it.server != tenure.chain.current().server);
+    let answers = join_all(homes.map(ask)).await;
+    let is_ready = tenure.incoming().is_some_and(|copy| copy.ready.is_some());
+    if answers.contains(&Some(true)) && !(is_ready && answers.contains(&Some(false))) {
+        discard(local, attempt, true).await?;
+    }
+    Ok(())
+}
+
+/// Drops a copy whose owner shows that the group has gone on without it.
+pub async fn heed_owner(authority: &Arc<Authority>, word: &Signed<Endorsement>) -> Answer<()> {
+    let (replica, group) = (&authority.replica, word.value.group);
+    let view = replica.shard(group).view();
+    let held =
+        view.groups.range(TenureId { group, number: 0 }..=TenureId { group, number: u32::MAX });
+    let copy = held.map(|(_, held)| held.tenure.clone()).find(|it| it.incoming().is_some());
+    drop(view);
+    let Some(copy) = copy else { return Ok(()) };
+    if !replica.signatures.holds(group, word.claim(copy.chain.owner())).await {
+        return Ok(());
+    }
+    let (_ticket, local) =
+        (replica.admission.admit(vec![Load::Errands])?, authority.tenure(copy.id));
+    let shown = continued(&local, &copy, word.value.chain.clone()).await;
+    if shown.is_some_and(|shown| has_passed_by(&shown.chain, &copy) == Some(true)) {
+        discard(&local, copy.arrival, true).await?;
+    }
+    Ok(())
 }
 
 /// The copy's chain, which is not in the directory, with `part`.
@@ -114,7 +145,8 @@ fn has_passed_by(chain: &Chain, copy: &TenureState) -> Option<bool> {
     Some(!matches!(next, Record::Handoff(it) if it.succession.value.key == copy.key.public()))
 }
 
-async fn discard(local: &LocalTenure, attempt: u64, even_ready: bool) {
+async fn discard(local: &LocalTenure, attempt: u64, even_ready: bool) -> Answer<()> {
     let step = TargetStep::Discard { even_ready };
-    let _ = local.shard().propose(&Command::Target { tenure: local.id, attempt, step }).await;
+    local.shard().propose(&Command::Target { tenure: local.id, attempt, step }).await?;
+    Ok(())
 }

@@ -3,8 +3,12 @@
 use std::sync::Arc;
 
 use guildhall_flow::WAIT_LIMIT;
-use guildhall_machine::{Command, TargetStep, TenureId, View};
-use guildhall_protocol::{Chain, ChainError, Frame, Head, Mandate, Order, Problem, Signed};
+use guildhall_machine::history::Reader;
+use guildhall_machine::{Command, Demands, Group, Outcome, TargetStep, TenureId, View};
+use guildhall_protocol::verify::check_statement;
+use guildhall_protocol::{
+    Chain, ChainError, Frame, Head, Mandate, Order, Problem, Signed, Terms, Time,
+};
 use guildhall_replica::{Answer, COMMAND_BYTES, Config, Floor, Load, Shard, bad_request};
 use tokio::time::timeout;
 
@@ -57,22 +61,60 @@ impl Authority {
         let Mandate { server, records, attempt, terms, .. } = signed.value;
         let (order, shard) = (claimed.order(server), replica.shard(group));
         let tenure = TenureId { group, number: order.tenure };
-        let (step, _booking) = match terms {
-            Some(terms) => {
-                check_admission(&replica.config, &claimed)?;
-                let bytes = COMMAND_BYTES + terms.heads.len() * size_of::<Head>();
-                let booking = replica.space.book(Floor::Copies, bytes).await?;
-                let verify = move || Chain::verify(group, &records);
-                replica.host.threads.bulk(verify).await.map_err(unverified)?;
-                (TargetStep::Mandate { order, terms }, Some(booking))
-            }
+        let Some(terms) = terms else {
             // What is held of this order was verified with the same records. It goes from a full disk too.
-            None if shard.confirmed_view().await?.has_attempt(&order, attempt, shard.log.now()) => {
-                (TargetStep::Withdraw(order), None)
+            if shard.confirmed_view().await?.has_attempt(&order, attempt, shard.log.now()) {
+                let step = TargetStep::Withdraw(order);
+                shard.propose(&Command::Target { tenure, attempt, step }).await?;
             }
-            None => return Ok(Frame::Done),
+            return Ok(Frame::Done);
         };
-        shard.propose(&Command::Target { tenure, attempt, step }).await?;
-        Ok(Frame::Done)
+        check_admission(&replica.config, &claimed)?;
+        let bytes = COMMAND_BYTES + 2 * terms.all_heads().count() * size_of::<Head>();
+        let _booking = replica.space.book(Floor::Copies, bytes).await?;
+        let now = shard.log.now();
+        let verify = move || {
+            let chain = Chain::verify(group, &records).map_err(unverified)?;
+            verified(&chain, terms, now)
+        };
+        let (mut terms, mut missing) = (replica.host.threads.bulk(verify).await?, Vec::new());
+        // The step is not taken if the copy has passed another head meanwhile.
+        loop {
+            let copy = shard.view().unpromised_copy(&order, attempt).cloned();
+            if let Some(copy) = copy {
+                let passed = terms.heads.extract_if(.., |head| copy.must_look_up(head)).collect();
+                missing.extend(first_missing(shard, copy, passed).await?);
+            }
+            let (order, terms, missing) = (order.clone(), terms.clone(), missing.clone());
+            let step = TargetStep::Mandate { order, terms, missing };
+            let command = Command::Target { tenure, attempt, step };
+            if matches!(shard.propose(&command).await?, Outcome::Done) {
+                return Ok(Frame::Done);
+            }
+        }
     }
+}
+
+/// Only the source's own recent word can demand a circle, or an owner could ask whether one exists.
+fn verified(chain: &Chain, terms: Terms, now: Time) -> Answer<Demands> {
+    let mut streams = Vec::new();
+    for signed in &terms.statements {
+        let statement = check_statement(chain, signed).ok();
+        let own = statement.filter(|statement| statement.tenure == chain.current().number);
+        let own = own.ok_or_else(|| bad_request("a statement is not the authority's"))?;
+        streams.extend(own.streams_kept_at(now));
+    }
+    Ok(Demands { heads: terms.all_heads().collect(), streams, homes: terms.homes })
+}
+
+/// One of `heads` in whose place `copy` has another commit.
+async fn first_missing(shard: &Shard, copy: Arc<Group>, heads: Vec<Head>) -> Answer<Option<Head>> {
+    for head in heads {
+        let stream = copy.streams[&head.stream].clone();
+        let read = move |archive: &_, reach| Reader::new(&stream, archive, reach).id(head.position);
+        if shard.state.read_for_copy(read).await? != head.id {
+            return Ok(Some(head));
+        }
+    }
+    Ok(None)
 }

@@ -34,6 +34,7 @@ use guildhall_replica::Shard;
 
 use crate::Authority;
 pub use descent::has_commits;
+pub use fate::heed_owner;
 pub use foretelling::foretold;
 pub use fragments::fragment;
 pub use order::{fate, order};

@@ -18,10 +18,12 @@ use tokio::time::Instant;
 
 use super::clocks;
 use super::copy::{CHUNK_BYTES, weight};
+use super::fate::heed_homes;
 use super::import::{Import, book_memory, incoming, lack_of_memory};
 use super::mandate::{await_mandate, check_admission};
 use super::remainder;
 use super::source::CARDS_AT_ONCE;
+use super::witnesses::WITNESS_WAIT;
 use crate::{Authority, LocalTenure};
 
 /// A request this small is checked at once, and so waits for no other copy: about a millisecond.
@@ -165,6 +167,11 @@ pub async fn copy(
     if matches!(then, NextStep::Promise(_)) {
         check_time(local, caller)?;
     }
+    let is_unpromised =
+        |view: &View| incoming(view, id, attempt, caller).is_some_and(|(_, it)| it.ready.is_none());
+    if !matches!(then, NextStep::Wait) && is_unpromised(&shard.view()) {
+        heed_homes(local, attempt, WITNESS_WAIT).await?;
+    }
     let came = Instant::now();
     let is_remainder = matches!(then, NextStep::Ready(_)) && remainder::is_covered(&parts);
     let runs = match verify(local, parts, &then).await {
@@ -196,6 +203,10 @@ pub async fn copy(
     Ok(match (then, incoming(&view, id, attempt, caller)) {
         (_, None) if view.has_activated(id) => PeerFrame::Yes,
         (NextStep::Wait, Some(_)) if matches!(outcome, Outcome::Done) => PeerFrame::Yes,
+        // The owner has named later commits. Any other answer would bring this request again, or end the attempt.
+        (_, Some(_)) if matches!(outcome, Outcome::Done) && is_unpromised(&view) => {
+            return Err(Problem::Busy { retry_after_ms: 0 }.into());
+        }
         (NextStep::Promise(_), Some(_)) if matches!(outcome, Outcome::Done) => {
             PeerFrame::Promised { time_limit: shard.log.time_limit() }
         }

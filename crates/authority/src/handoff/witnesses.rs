@@ -22,8 +22,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::{Authority, LocalTenure};
 
-/// How long a group's first answer waits for them.
-const WITNESS_WAIT: Duration = Duration::from_secs(2);
+/// How long a group's first answer waits for them, or a target's promise.
+pub(super) const WITNESS_WAIT: Duration = Duration::from_secs(2);
 /// The homes that are asked about one group: those with the most members.
 const HOMES_ASKED: usize = 4;
 /// The longest wait before a silent witness is asked again.

@@ -9,6 +9,7 @@ use super::saved_about;
 use crate::account::Account;
 use crate::failure::{Failure, Kind, Outcome};
 use crate::names::short;
+use crate::process::Stop;
 
 #[derive(clap::Subcommand)]
 pub enum GovernanceCommand {
@@ -74,10 +75,22 @@ async fn hand_off(
             "Copying the history. The handoff goes on if you interrupt this; repeat it to wait again.",
         );
     }
-    let handed = match (is_renewal, accepts_loss) {
-        (true, _) => group.hand_off(&target).await,
-        (false, false) => group.move_to(&target).await,
-        (false, true) => group.move_despite_loss(&target).await,
+    let order = async {
+        match (is_renewal, accepts_loss) {
+            (true, _) => group.hand_off(&target).await,
+            (false, false) => group.move_to(&target).await,
+            (false, true) => group.move_despite_loss(&target).await,
+        }
+    };
+    // The profile must be saved with the target, which may have to be told of the next handoff.
+    let mut stop = Stop::catch()?;
+    let handed = tokio::select! {
+        biased;
+        handed = order => handed,
+        () = stop.requested() => {
+            let failure = Failure::new(Kind::Interrupted, "interrupted; the handoff may go on");
+            return Err(failure.next("`guildhall group show` says who governs"));
+        }
     };
     let tenure = handed.map_err(|error| match error {
         Error::PartlyDone { .. } => {

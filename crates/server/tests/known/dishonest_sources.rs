@@ -50,9 +50,10 @@ fn a_target_takes_no_copy_without_a_message_that_only_its_author_has_seen() {
     });
 }
 
+/// The source shows the owner no such circle, as if she had left it from another device.
 #[test]
 #[should_panic(expected = "K62: the target has none of the owner's circle")]
-fn a_target_takes_no_copy_without_a_whole_circle_of_the_owners() {
+fn a_target_takes_no_copy_without_a_circle_that_the_owner_last_saw_ten_minutes_ago() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let second = scene.site("second").await;
@@ -60,6 +61,7 @@ fn a_target_takes_no_copy_without_a_whole_circle_of_the_owners() {
         let before = scene.first.back_up();
         let circle = scene.circle(&[]).await;
         scene.first.restore(&before).await;
+        sleep(seconds(600)).await;
 
         if hand_off(&scene, &second).await {
             let written = scene.owner.send_text(circle, "still here").await;

@@ -57,14 +57,16 @@ fn a_small_home_hears_of_a_handoff_although_the_source_keeps_its_card_from_the_t
     });
 }
 
-/// The owner stopped waiting, and no member has a home.
+/// The owner stopped waiting, orders the next handoff from another device, and no member has a home.
 #[test]
 #[should_panic(expected = "K60: a target that promised an hour ago serves a second tenure 1")]
 fn a_promise_is_of_no_use_an_hour_after_the_next_handoff_although_nobody_tells_its_target() {
     run(async {
-        let scene = Scene::new(Policy::Full).await;
+        let mut scene = Scene::new(Policy::Full).await;
+        let other = scene.device(&key_of("owner"), <_>::default());
         let (third, wait, disks) = promise_and_part(&scene).await;
         wait.abort();
+        scene.owner = other.group.clone();
         sleep(seconds(60)).await;
         let is_taken = is_taken_late(&scene, &third, &disks).await;
         assert!(!is_taken, "K60: a target that promised an hour ago serves a second tenure 1");

@@ -17,7 +17,6 @@ mod former_authorities;
 mod greedy_users;
 mod hidden_load;
 mod lagging_replicas;
-mod late_mandates;
 mod leaving;
 mod leftovers;
 mod missed_handoffs;

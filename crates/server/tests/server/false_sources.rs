@@ -50,7 +50,11 @@ impl Source {
     }
 
     fn commit(&mut self, author: &str, stream: StreamId, content: Content) -> Addressed {
-        let (signed, group) = (self.sign(author, stream, content), self.chain.group());
+        self.append(self.sign(author, stream, content))
+    }
+
+    fn append(&mut self, signed: Addressed) -> Addressed {
+        let group = self.chain.group();
         let Addressed { stream, entry } = signed.clone();
         let new = || (Ledger::start(group, stream, 0), Vec::new());
         let (ledger, slots) = self.streams.entry(stream).or_insert_with(new);
@@ -308,4 +312,20 @@ fn a_copy_is_refused_if_a_purge_that_was_foretold_does_not_come() {
             );
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "K62: the target is ready to serve an entry twice")]
+fn a_target_takes_no_copy_that_has_an_entry_twice() {
+    run(async {
+        let mut source = Source::new(DEADLINE_S_MAX + 100).await;
+        let entry = source.commit("owner", source.wide(), text("once"));
+        source.append(entry);
+        source.offer().await;
+        let heads = vec![source.streams[&source.wide()].0.tip().previous()];
+        let heads = hash(Tag::Server, &("heads", source.chain.group(), heads));
+        let answer = source.step(source.copy(usize::MAX, NextStep::Ready(heads))).await;
+        let is_ready = matches!(answer, PeerFrame::Ready { .. });
+        assert!(!is_ready, "K62: the target is ready to serve an entry twice");
+    });
 }

@@ -1,9 +1,15 @@
 //! A target takes a group on its owner's own word: for one attempt, for a short time, and with all
 //! that the owner has seen.
 
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
 use guildhall_client::{Error, Options};
+use guildhall_host::{Handler, Incoming, Response, Route};
 use guildhall_protocol::limits::{MANDATE_HEADS_MAX, MANDATE_S};
 use guildhall_protocol::*;
+use guildhall_server::Server;
+use guildhall_server::peers::PeerRequest;
 
 use crate::harness::*;
 use crate::stage::*;
@@ -14,7 +20,7 @@ const COPY_FAILED: Error = Error::HandoffFailed(HandoffOutcome::CopyFailed);
 /// The owner's mandate for the group's chain as she knows it.
 fn mandate(scene: &Scene, target: &Site, attempt: u64, heads: Option<Vec<Head>>) -> Mandate {
     let records = scene.owner.chain().unwrap().records().to_vec();
-    let terms = heads.map(|heads| Terms { heads, homes: Vec::new() });
+    let terms = heads.map(|heads| Terms { heads, ..Terms::default() });
     Mandate { server: target.key(), group: scene.owner.id(), records, attempt, terms }
 }
 
@@ -281,5 +287,186 @@ fn a_circle_that_was_erased_unknown_to_the_owners_device_stops_no_handoff() {
         scene.device(&key_of("owner"), Options::default()).group.leave(circle).await.unwrap();
         sleep(seconds(400)).await;
         scene.hand_off("second").await;
+    });
+}
+
+/// Orders a handoff over a slow link, and stops waiting for it while the copy is under way.
+async fn interrupt_mid_copy(scene: &Scene, target: &Site) {
+    write_mb(scene, scene.stream, 3).await;
+    scene.world.set_uplink(&scene.first.config.replicas, link_of(500_000));
+    let wait = order(scene, target);
+    within(seconds(30), "a copy", || target.is_in_phase("receiving")).await;
+    sleep(seconds(2)).await;
+    wait.abort();
+}
+
+#[test]
+fn a_repeated_order_pins_a_ban_that_was_made_since_the_first() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (banned, second) = (scene.member().await, scene.site("second").await);
+        interrupt_mid_copy(&scene, &second).await;
+        let before = scene.first.back_up();
+        scene.owner.ban(scene.stream, banned.id).await.unwrap();
+        let wait = order(&scene, &second);
+        sleep(seconds(4)).await;
+        assert!(second.is_in_phase("receiving"));
+        scene.first.restore(&before).await;
+
+        match wait.await.unwrap() {
+            Ok(_) => {
+                if let Ok(receipt) = banned.group.send_text(scene.stream, "still here").await {
+                    panic!(
+                        "the repeated order succeeded, and the banned member wrote in tenure {}",
+                        receipt.header().tenure
+                    );
+                }
+            }
+            Err(error) => assert_eq!(error, Error::HandoffFailed(HandoffOutcome::CopyFailed)),
+        }
+    });
+}
+
+#[test]
+fn a_target_drops_an_unpromised_copy_once_a_home_shows_that_the_group_has_gone_elsewhere() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, third) = (scene.home("home").await, scene.site("third").await);
+        scene.join(&scene.resident(&home).await).await;
+        sleep(seconds(60)).await;
+        interrupt_mid_copy(&scene, &third).await;
+        part(&scene, &scene.first, &third);
+        let with_the_order = scene.first.back_up();
+        scene.world.set_uplink(&scene.first.config.replicas, <_>::default());
+        within(seconds(300), "a failure", || !scene.first.is_in_phase("sending a copy")).await;
+        assert!(third.is_in_phase("receiving"));
+        let second = scene.hand_off("second").await;
+        sleep(seconds(60)).await;
+
+        // The source goes on from its old disks, and listens to nobody who knows better.
+        scene.first.crash_all();
+        scene.world.heal();
+        scene.first.each(|node| scene.world.cut("owner:0", node.address()));
+        part(&scene, &scene.first, &home);
+        part(&scene, &scene.first, &second);
+        scene.first.restore(&with_the_order).await;
+        let is_taken = comes_true(seconds(60), || third.status(third.leader()).groups == 1).await;
+        assert!(!is_taken, "a copy that was never promised serves a second tenure 1");
+    });
+}
+
+#[test]
+fn a_repeated_mandate_is_compared_with_what_has_been_copied_already() {
+    for is_true in [true, false] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let second = scene.site("second").await;
+            let mut head =
+                scene.owner.send_text(scene.stream, "early").await.unwrap().header().head();
+            head.id.0[0] ^= u8::from(!is_true);
+            interrupt_mid_copy(&scene, &second).await;
+            let copied = || second.status(0).unsettled.first().map_or(0, |group| group.commits);
+            within(seconds(60), "a start", || copied() > head.position).await;
+            let word = mandate(&scene, &second, 1, Some(vec![head]));
+            assert_eq!(tell(&scene, &second, "owner", word).await, Frame::Done);
+            let ended = scene.owner.move_to(&second.hint()).await;
+            assert_eq!(ended.err(), (!is_true).then_some(COPY_FAILED));
+        });
+    }
+}
+
+/// Its heads may be later than the source's request for the promise, which is on its way.
+#[test]
+fn an_order_that_is_repeated_at_any_moment_of_a_busy_groups_handoff_does_no_harm() {
+    for after_ms in (0..3000).step_by(200) {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let second = scene.site("second").await;
+            for at in second.replicas() {
+                second.node(at).serve(Arc::new(SlowCopies(second.server(at))));
+            }
+            let first = order(&scene, &second);
+            sleep(ms(after_ms)).await;
+            scene.circle(&[]).await;
+            scene.say("meanwhile").await;
+            assert_eq!(scene.owner.move_to(&second.hint()).await.unwrap().number, 1);
+            assert_eq!(first.await.unwrap().unwrap().number, 1);
+        });
+    }
+}
+
+/// A target that each request of a copy takes a second to reach.
+struct SlowCopies(Arc<Server>);
+
+impl Handler for SlowCopies {
+    fn handle(self: Arc<Self>, request: Incoming) -> Response {
+        let is_copy = request.route == Route::Server
+            && matches!(PeerRequest::from_bytes(&request.body), Ok(PeerRequest::Copy { .. }));
+        if !is_copy {
+            return self.0.clone().handle(request);
+        }
+        let late = async move {
+            sleep(seconds(1)).await;
+            self.0.clone().handle(request)
+        };
+        stream::once(late).flatten().boxed()
+    }
+}
+
+#[test]
+fn a_target_takes_no_copy_without_a_circle_that_the_owner_has_just_seen() {
+    // She has a receipt in it, or has only read it.
+    for is_hers in [true, false] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let second = scene.site("second").await;
+            let other = scene.device(&key_of("owner"), Options::default()).group;
+            scene.first.settle().await;
+            let before = scene.first.back_up();
+            scene.circle(&[]).await;
+            if !is_hers {
+                sleep(seconds(600)).await;
+                other.snapshot().await.unwrap();
+            }
+            scene.first.restore(&before).await;
+
+            let owner = if is_hers { &scene.owner } else { &other };
+            assert_eq!(owner.move_to(&second.hint()).await, Err(COPY_FAILED));
+            assert_eq!(owner.move_despite_loss(&second.hint()).await.unwrap().number, 1);
+        });
+    }
+}
+
+#[test]
+fn an_old_or_forged_statement_does_not_show_the_owner_whether_a_circle_exists() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (circle, second) = (scene.circle(&[]).await, scene.site("second").await);
+        let wire = scene.wire(None);
+        let heads =
+            wire.call((&scene.first, 0), &wire.ask(&key_of("owner"), Operation::Heads)).await;
+        let old = heads.statement().unwrap().clone();
+        scene.owner.leave(circle).await.unwrap();
+        sleep(seconds(400)).await;
+        let mut forged = old.clone();
+        forged.value.time += 400;
+        for (statement, is_taken) in [(forged, false), (old, true)] {
+            let terms = Some(Terms { statements: vec![statement], ..Terms::default() });
+            let word = Mandate { terms, ..mandate(&scene, &second, 1, None) };
+            assert_eq!(tell(&scene, &second, "owner", word).await == Frame::Done, is_taken);
+        }
+        assert_eq!(scene.bare_order(&second, 1).await, None);
+    });
+}
+
+#[test]
+fn a_target_drops_a_promised_copy_at_the_next_handoff_of_an_owner_who_had_stopped_waiting() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (third, wait, disks) = promise_and_part(&scene).await;
+        wait.abort();
+        sleep(seconds(60)).await;
+        assert!(third.is_in_phase("promised"));
+        assert!(!is_taken_late(&scene, &third, &disks).await);
     });
 }

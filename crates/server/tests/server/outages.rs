@@ -161,7 +161,12 @@ fn the_switch_is_warm_and_a_join_across_it_is_one_request() {
         assert_eq!((tenures[0], tenures[99]), (0, 1));
         let is_owners =
             |it: &Called| matches!(it.request(), Some(guildhall_protocol::Request::Endorse(_)));
-        assert_eq!(at_home.calls(|it| it.caller.is_none() && !is_owners(it)).len(), users.len());
+        // The target asks for the chain once, before its promise.
+        let is_targets =
+            |it: &Called| matches!(it.request(), Some(guildhall_protocol::Request::Chain { .. }));
+        assert_eq!(at_home.calls(is_targets).len(), 1);
+        let is_users = |it: &Called| it.caller.is_none() && !is_owners(it) && !is_targets(it);
+        assert_eq!(at_home.calls(is_users).len(), users.len());
         let has_gone_direct = |user: &User| {
             user.tap.has_called(scene.first.key()) || user.tap.has_called(second.key())
         };

@@ -6,6 +6,7 @@ use futures::{StreamExt, stream};
 use guildhall_client::{Error, Fault, Group, GroupState, Options, Session, View};
 use guildhall_host::{Handler, Incoming, Response, Route};
 use guildhall_protocol::*;
+use guildhall_server::Server;
 use guildhall_server::peers::{Heard, PeerFrame, PeerRequest};
 use parking_lot::Mutex;
 
@@ -88,6 +89,27 @@ fn a_direct_ask_that_names_no_record_is_turned_away() {
     });
 }
 
+/// A target that is named no homes, which could show it the rival.
+struct NoHomes(Arc<Server>);
+
+impl Handler for NoHomes {
+    fn handle(self: Arc<Self>, mut request: Incoming) -> Response {
+        if request.route == Route::Client
+            && let Ok(Request::Mandate(Signed { mut value, .. })) =
+                Request::from_bytes(&request.body)
+        {
+            value.terms.iter_mut().for_each(|terms| terms.homes.clear());
+            request.body = Request::Mandate(key_of("owner").sign(value)).to_bytes();
+        }
+        self.0.clone().handle(request)
+    }
+}
+
+async fn hand_off_past_the_homes(scene: &Scene, target: &Site) {
+    target.replicas().for_each(|at| target.node(at).serve(Arc::new(NoHomes(target.server(at)))));
+    scene.owner.hand_off(&target.hint()).await.unwrap();
+}
+
 /// The source offers one order twice, and signs a release for each acceptance. It hides the homes
 /// from the owner, and shows the dead release to `home`, and from then on to whoever calls it.
 async fn release_twice(scene: &Scene, home: &Site) -> Site {
@@ -102,7 +124,7 @@ async fn release_twice(scene: &Scene, home: &Site) -> Site {
     let dead = released(&chain, succession, &scene.tenure_key(&scene.first, 0)).part(0, Some(card));
     show(scene, home, dead.clone()).await;
     scene.world.cut("owner:0", home.node(0).address());
-    scene.owner.hand_off(&second.hint()).await.unwrap();
+    hand_off_past_the_homes(scene, &second).await;
     sleep(seconds(600)).await;
     assert_eq!(chain_at(scene, home).await, dead.records);
     scene.first.alter(move |_, _| only(Frame::Chain(dead.clone())));
@@ -168,7 +190,8 @@ pub async fn serve_a_rival(scene: &Scene, meanwhile: impl AsyncFnOnce(ChainPart)
     };
     scene.first.restore(&before).await;
     meanwhile(part).await;
-    let second = scene.hand_off("second").await;
+    let second = scene.site("second").await;
+    hand_off_past_the_homes(scene, &second).await;
     sleep(seconds(600)).await;
     scene.first.restore(&rival).await;
     scene.world.heal();
