@@ -167,7 +167,15 @@ impl Group {
         // The order does not depend on the homes or the heads, and has refusals of its own.
         let homes = self.homes().map(|homes| Ok(homes.map_or(Vec::new(), |(homes, _)| homes)));
         let heads = self.present_heads().map(|heads| Ok(heads.ok()));
-        let (chain, homes, heads) = futures::try_join!(self.locate(), homes, heads)?;
+        let locate = async {
+            match self.locate().await {
+                Err(error) if error.is_passing() && self.finish_handoff(target).await => {
+                    self.locate().await
+                }
+                located => located,
+            }
+        };
+        let (chain, homes, heads) = futures::try_join!(locate, homes, heads)?;
         let is_there = chain.current().server == target.server && wish != Wish::NewTenure;
         let mut terms = self.terms(&homes);
         if wish != Wish::MoveDespiteLoss {
@@ -250,6 +258,8 @@ impl Group {
             biased;
             error = outcome => error,
             never = mandate.uphold() => match never {},
+            // As the source would say, if it could hear from the target.
+            () = self.see_through(chain.current().number + 1, target) => Refusal::StaleChain.into(),
         };
         if self.successor(chain, target).is_some() || !is_verdict(&error) {
             return End::Other(error);

@@ -62,6 +62,7 @@ mod offers;
 mod open;
 mod outbox;
 mod parallel;
+mod parcels;
 mod proofs;
 mod query;
 mod question;

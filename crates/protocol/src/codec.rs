@@ -97,6 +97,7 @@ pub enum Tag {
     Attestation = 34,
     Endorsement = 35,
     Mandate = 36,
+    Delivery = 37,
 }
 
 /// SHA-256 of `tag` followed by the encoding of `value`.

@@ -11,7 +11,7 @@ use crate::limits::{
 };
 use crate::{
     ChainPart, CommitId, Entry, GroupId, Hash, Header, Hint, Invite, MapProof, Member, Nonce,
-    Opening, PublicKey, Refusal, Roots, Settings, Signed, Slot, Slots, StreamId, Tag, Time,
+    Opening, Parcel, PublicKey, Refusal, Roots, Settings, Signed, Slot, Slots, StreamId, Tag, Time,
     bounded, hash,
 };
 
@@ -58,6 +58,8 @@ pub enum Frame {
     Offers,
     /// The answer to [`crate::Request::Attest`].
     Attested(Signed<Attestation>),
+    /// An answer to [`crate::Request::Deliver`], to be taken to the other server.
+    Parcel(Parcel),
 }
 
 impl Frame {

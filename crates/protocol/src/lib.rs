@@ -27,6 +27,7 @@ mod mandate;
 mod map;
 mod message;
 mod owed;
+mod parcel;
 mod past;
 mod refusal;
 mod request;
@@ -63,6 +64,7 @@ pub use message::{
     Mismatch, WIRE_VERSION, decode_message, decode_versioned, decode_weighed, encode_versioned,
 };
 pub use owed::Owed;
+pub use parcel::{Delivery, Parcel};
 pub use past::Past;
 pub use refusal::Refusal;
 pub use request::{

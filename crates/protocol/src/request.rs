@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::codec::tagged;
 use crate::limits::*;
 use crate::{
-    Addressed, Attestation, ChainPart, Charter, Content, DecodeError, Endorsement, GroupId, Hash,
-    Hint, Mandate, Order, Positions, PublicKey, Refusal, SecretKey, Signed, Statement, StreamId,
-    Tag, Time, decode_weighed, encode_versioned, hash,
+    Addressed, Attestation, ChainPart, Charter, Content, DecodeError, Delivery, Endorsement,
+    GroupId, Hash, Hint, Mandate, Order, Positions, PublicKey, Refusal, SecretKey, Signed,
+    Statement, StreamId, Tag, Time, decode_weighed, encode_versioned, hash,
 };
 
 /// Random bytes that tie an answer to one request.
@@ -56,6 +56,8 @@ pub enum Request {
     Endorse(Signed<Endorsement>),
     /// From the owner, to the target of a handoff: take this attempt, or drop it.
     Mandate(Signed<Mandate>),
+    /// From the owner, to either server of a handoff: what the other could not send itself.
+    Deliver(Signed<Delivery>),
 }
 
 /// What a home carries. Its tenure is the least that may answer.

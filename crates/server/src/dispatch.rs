@@ -127,6 +127,7 @@ impl Server {
             Request::Chain { group, known, last } => self.home.chain(group, known, last).await?,
             Request::Endorse(signed) => Box::pin(self.authority.endorse(signed)).await?,
             Request::Mandate(signed) => Box::pin(self.authority.mandate(signed)).await?,
+            Request::Deliver(signed) => Box::pin(self.authority.deliver(signed)).await?,
             Request::Lookup(lookup) => self.home.lookup(lookup).await?,
             Request::Register(registration) => Box::pin(self.home.register(registration)).await?,
             Request::Found(charter) => Box::pin(self.authority.found(charter)).await?,

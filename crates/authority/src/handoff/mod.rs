@@ -12,6 +12,7 @@ mod mandate;
 #[cfg(test)]
 mod model_tests;
 mod order;
+mod parcels;
 mod patience;
 mod remainder;
 mod renewal;

@@ -1,7 +1,7 @@
 //! What only an owner does: passing ownership on, and handing a group to another server.
 
-use guildhall_client::Error;
-use guildhall_protocol::{ClockFault, HandoffOutcome, Hint};
+use guildhall_client::{Error, Group};
+use guildhall_protocol::{ClockFault, GroupId, HandoffOutcome, Hint};
 use serde_json::json;
 
 use super::members::Subject;
@@ -48,6 +48,26 @@ impl GovernanceCommand {
     }
 }
 
+fn open(account: &mut Account, id: GroupId) -> Outcome<Group> {
+    let client = account.client(None)?;
+    account.open(&client, id, || client.group(id, &[]))
+}
+
+/// Nobody may answer because the group is released to `target` already, and is waiting for its owner.
+async fn visit(account: &mut Account, id: GroupId, target: Option<&Hint>) -> Outcome<Group> {
+    let failure = match account.visit_group(id, &[]).await {
+        Ok(visit) => return Ok(visit.group),
+        Err(failure) => failure,
+    };
+    if let Some(target) = target.filter(|_| failure.kind == Kind::Unreachable) {
+        account.save()?;
+        if open(account, id)?.finish_handoff(target).await {
+            return Ok(account.visit_group(id, &[]).await?.group);
+        }
+    }
+    Err(failure)
+}
+
 async fn hand_off(
     account: &mut Account,
     group: &str,
@@ -57,11 +77,8 @@ async fn hand_off(
     let id = account.find_group(group)?;
     let group = match accepts_loss {
         // A snapshot would fail for the loss, and stop an honest server that was rolled back.
-        true => {
-            let client = account.client(None)?;
-            account.open(&client, id, || client.group(id, &[]))?
-        }
-        false => account.visit_group(id, &[]).await?.group,
+        true => open(account, id)?,
+        false => visit(account, id, server.as_ref()).await?,
     };
     let before = *group.locate().await?.current();
     let unknown =

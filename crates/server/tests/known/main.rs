@@ -24,5 +24,4 @@ mod rotten_backups;
 mod snapshots;
 #[allow(dead_code)]
 mod stage;
-mod stranded_groups;
 mod swept_history;

@@ -49,6 +49,7 @@ mod ordering;
 mod outages;
 mod overload;
 mod paging;
+mod parcels;
 mod privacy;
 mod promises;
 mod queues;

@@ -1,0 +1,112 @@
+//! Finishes a released handoff through its owner, when the two servers cannot talk. The target packs
+//! what it holds, and the source the request that it would have sent next. Neither keeps anything.
+
+use std::sync::Arc;
+
+use guildhall_machine::{Group, NextStep, Phase, TenureId};
+use guildhall_protocol::{
+    Delivery, Frame, Parcel, Problem, PublicKey, Record, Signed, StreamId, decode_weighed,
+    encode_versioned,
+};
+use guildhall_replica::peer::{Part, PeerFrame};
+use guildhall_replica::{Answer, Load, bad_request};
+
+use super::copy::{CHUNK_BYTES, Pass, Sizes};
+use super::remainder::STREAMS_MAX;
+use super::stand_in::reaches;
+use super::target::copy;
+use crate::{Authority, LocalTenure};
+
+/// What every parcel of a target is filled up to, and of a source.
+const HOLDINGS_BYTES: usize = 48 * STREAMS_MAX;
+const RUNS_BYTES: usize = CHUNK_BYTES / 4 * 5;
+
+/// Whether the target lacks only seals, and the sizes of the first streams that it has no seal of.
+type Holdings = (bool, Vec<(StreamId, u64)>);
+
+impl Authority {
+    /// Answers with the next parcel, the chain once the tenure has begun here, or `Done` if there is
+    /// nothing to carry. Anyone but the owner gets no parcel, and so cannot watch for a handoff.
+    pub async fn deliver(self: &Arc<Self>, signed: Signed<Delivery>) -> Answer<Frame> {
+        let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
+        let Delivery { server, group, tenure: number, ref parcel } = signed.value;
+        if server != self.replica.config.key.public() {
+            return Err(bad_request("the delivery names another server"));
+        }
+        let local = self.tenure(TenureId { group, number });
+        let held = local.shard().confirmed_view().await?.groups.get(&local.id).cloned();
+        // It is checked in any case, so that the time shows nothing either.
+        let is_owners =
+            signed.claim(held.as_ref().map_or(server, |it| it.tenure.chain.owner())).holds();
+        let Some(held) = held.filter(|_| is_owners) else { return Ok(Frame::Done) };
+        match (&held.tenure.phase, parcel) {
+            (Phase::Released { .. }, Some(parcel)) => {
+                next_request(&local, held.clone(), parcel).await
+            }
+            (Phase::Incoming(incoming), Some(parcel)) => {
+                let content = open(parcel, held.tenure.chain.current().key, &held)?;
+                let ((runs, then), _) = decode_weighed::<(Vec<Part>, NextStep)>(&content)?;
+                match copy(&local, incoming.source.server, held.tenure.arrival, runs, then).await {
+                    Ok(PeerFrame::Yes | PeerFrame::Ready { .. }) => Ok(holdings(&local)),
+                    Ok(_) => Ok(Frame::Done),
+                    Err(_) => Err(Problem::Unavailable.into()),
+                }
+            }
+            _ => Ok(holdings(&local)),
+        }
+    }
+}
+
+fn open(parcel: &Parcel, from: PublicKey, held: &Group) -> Answer<Vec<u8>> {
+    let content = parcel.open(from, &held.tenure.key);
+    content.ok_or_else(|| bad_request("the parcel is not from the other server of the handoff"))
+}
+
+fn pack(local: &LocalTenure, held: &Group, to: PublicKey, content: &[u8], size: usize) -> Frame {
+    let salt = local.replica().host.random.bytes();
+    Parcel::pack(content, size, (&held.tenure.key, to), salt).map_or(Frame::Done, Frame::Parcel)
+}
+
+/// The target's answer.
+fn holdings(local: &LocalTenure) -> Frame {
+    let Some(held) = local.glance().map(|cut| cut.group) else { return Frame::Done };
+    let (tenure, replica) = (&held.tenure, local.replica());
+    match tenure.incoming() {
+        Some(incoming) if incoming.ready.is_some() => {
+            let open = held.streams.iter().filter(|(_, it)| it.tip().tenure() < tenure.id.number);
+            let sizes = open.map(|(id, stream)| (*id, stream.size())).take(STREAMS_MAX + 1);
+            let holdings: Holdings = (!incoming.is_promised(), sizes.collect());
+            let source = tenure.chain.current().key;
+            pack(local, &held, source, &encode_versioned(&holdings), HOLDINGS_BYTES)
+        }
+        None if tenure.governs() => Frame::Chain(tenure.chain.part(0, Some(replica.card()))),
+        _ => Frame::Done,
+    }
+}
+
+/// The source's answer. It gives nothing while it reaches the target, whose link may only be slow.
+async fn next_request(local: &LocalTenure, held: Arc<Group>, parcel: &Parcel) -> Answer<Frame> {
+    let Some(Record::Handoff(record)) = held.tenure.chain.records().last() else {
+        return Ok(Frame::Done);
+    };
+    let target = record.succession.value.key;
+    let ((lacks_only_seals, sizes), _) = decode_weighed::<Holdings>(&open(parcel, target, &held)?)?;
+    if matches!(reaches(local.clone(), held.tenure.attempt).await, PeerFrame::Yes) {
+        return Ok(Frame::Done);
+    }
+    let sizes = Sizes::from_iter(sizes);
+    let pass = match lacks_only_seals {
+        true => Pass::of_streams(held.clone(), &sizes),
+        false => Pass::before_seals(held.clone(), &sizes),
+    };
+    let next = move |archive: &_, reach| pass.next(archive, reach);
+    let (runs, rest) = local.shard().state.read_for_copy(next).await?;
+    let then = match (lacks_only_seals, rest.is_done() && sizes.len() <= STREAMS_MAX) {
+        (true, true) => NextStep::Activate(record.clone()),
+        (true, false) => NextStep::Wait,
+        (false, true) => NextStep::Ready(held.unsealed_heads_digest()),
+        // No release leaves so much, so the target's parcel is older than it.
+        (false, false) => return Ok(Frame::Done),
+    };
+    Ok(pack(local, &held, target, &encode_versioned(&(runs, then)), RUNS_BYTES))
+}

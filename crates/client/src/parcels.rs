@@ -1,0 +1,75 @@
+//! The owner carries the end of a handoff between two servers that have lost contact.
+
+use std::sync::Arc;
+
+use futures::future::select_ok;
+use guildhall_flow::WAIT_LIMIT;
+use guildhall_protocol::{Delivery, Frame, Hint, Parcel, Request};
+use tokio::time::sleep;
+
+use crate::{Group, Link};
+
+/// Each carries about a thousand seals. Two servers that lie cannot keep the owner busy for ever.
+const ROUNDS_MAX: usize = 1024;
+
+impl Group {
+    /// As the owner, finishes a handoff whose source has released the group and cannot reach `target`.
+    /// Returns whether `target` has now begun its tenure. [`Self::move_to`] does this by itself.
+    pub async fn finish_handoff(&self, target: &Hint) -> bool {
+        let Some(last) = self.chain().map(|chain| *chain.current()) else { return false };
+        last.server == target.server && self.carry(last.number, target).await.is_some()
+    }
+
+    /// Returns once `target` has begun `tenure`, and carries what that takes.
+    pub(crate) async fn see_through(&self, tenure: u32, target: &Hint) {
+        loop {
+            sleep(WAIT_LIMIT).await;
+            if self.carry(tenure, target).await.is_some() {
+                return;
+            }
+        }
+    }
+
+    async fn carry(&self, tenure: u32, target: &Hint) -> Option<()> {
+        let source = *self.chain()?.tenure(tenure.checked_sub(1)?)?;
+        let (link, mut brought) = (self.client().link(target), None);
+        for _ in 0..ROUNDS_MAX {
+            let holdings = match self.deliver(&link, tenure, brought).await? {
+                Frame::Parcel(holdings) => holdings,
+                Frame::Chain(part) => {
+                    self.learn(&part, &link).ok()?;
+                    return (self.chain()?.tenure(tenure)?.server == target.server).then_some(());
+                }
+                _ => return None,
+            };
+            let mut hints = Vec::from_iter(self.knowledge().directory.sources().cloned());
+            hints.extend(self.client().options().home.clone().filter(|home| !hints.contains(home)));
+            hints.retain(|hint| hint.server == source.server);
+            hints.first()?;
+            let fetch = |hint: Hint| {
+                let (link, holdings) = (self.client().link(&hint), holdings.clone());
+                Box::pin(async move {
+                    match self.deliver(&link, source.number, Some(holdings)).await {
+                        Some(Frame::Parcel(parcel)) => Ok(parcel),
+                        _ => Err(()),
+                    }
+                })
+            };
+            brought = Some(select_ok(Vec::from_iter(hints.into_iter().map(fetch))).await.ok()?.0);
+        }
+        None
+    }
+
+    async fn deliver(
+        &self,
+        link: &Arc<Link>,
+        tenure: u32,
+        parcel: Option<Parcel>,
+    ) -> Option<Frame> {
+        let delivery = Delivery { server: link.server(), group: self.id(), tenure, parcel };
+        let request = Request::Deliver(self.client().key().sign(delivery));
+        let answer = self.client().call(link, &request).await;
+        self.client().dispatcher().release(link);
+        answer.ok()
+    }
+}

@@ -1,0 +1,125 @@
+//! The owner finishes a handoff whose two servers lose contact at the release.
+
+use guildhall_client::Options;
+use guildhall_protocol::*;
+use guildhall_testhost::Uplink;
+use tokio::task::JoinHandle;
+
+use crate::harness::*;
+use crate::stage::*;
+
+type Wait = JoinHandle<Result<Tenure, guildhall_client::Error>>;
+
+/// Parts the two servers as the source releases the group.
+async fn strand(scene: &Scene) -> (Site, Wait) {
+    let target = scene.site("second").await;
+    scene.world.set_uplink(&target.config.replicas, Uplink { delay: ms(40), ..Uplink::default() });
+    let (wait, began) = (order(scene, &target), Instant::now());
+    while !scene.first.is_in_phase("released") {
+        assert!(began.elapsed() < seconds(300), "no release");
+        sleep(ms(1)).await;
+    }
+    part(scene, &scene.first, &target);
+    (target, wait)
+}
+
+#[test]
+fn a_released_group_is_served_while_source_and_target_cannot_talk() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let target =
+            release(&scene, Uplink::default(), |target| part(&scene, &scene.first, target)).await;
+        assert!(is_served_within(&scene, seconds(30)).await && target.status(0).groups == 1);
+        scene.world.heal();
+        within(seconds(60), "the source's erasure", || !scene.first.is_in_phase("")).await;
+    });
+}
+
+#[test]
+fn the_owner_carries_the_last_commits_and_the_seals_of_any_number_of_hidden_circles() {
+    for makers in [0, 3] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            for _ in 0..makers {
+                assert!(make_circles(&scene, &scene.member().await, 700).await);
+            }
+            let writer = scene.member().await.group;
+            let hidden = writer.create_circle("hidden", Policy::Full).await.unwrap();
+            let mut receipts = Vec::new();
+            let write = async {
+                loop {
+                    receipts.push(writer.send_text(hidden, "during").await.unwrap().id());
+                }
+            };
+            let (_target, wait) = tokio::select! {
+                biased;
+                stranded = strand(&scene) => stranded,
+                () = write => unreachable!(),
+            };
+            assert_eq!(timeout(seconds(60), wait).await.unwrap().unwrap().unwrap().number, 1);
+            let saved = ids(&history(&writer, hidden).await);
+            assert!(receipts.iter().all(|id| saved.contains(id)));
+            scene.audit().await;
+        });
+    }
+}
+
+#[test]
+fn an_owner_who_had_stopped_waiting_finishes_it_by_repeating_the_order_on_any_device() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (target, wait) = strand(&scene).await;
+        wait.abort();
+        sleep(HOUR).await;
+        let other = scene.device(&key_of("owner"), Options::default()).group;
+        assert_eq!(other.move_to(&target.hint()).await.unwrap().number, 1);
+        scene.say("served").await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "K68: nobody served the group for two minutes")]
+fn a_released_group_is_served_although_its_owner_is_away_too() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (target, wait) = strand(&scene).await;
+        wait.abort();
+        let is_served = || target.status(0).groups == 1;
+        let was_served = comes_true(seconds(120), is_served).await;
+        scene.world.heal();
+        assert!(comes_true(seconds(30), is_served).await);
+        assert!(was_served, "K68: nobody served the group for two minutes");
+    });
+}
+
+#[test]
+fn only_the_owner_gets_parcels_and_they_show_nothing_of_hidden_circles() {
+    let lengths = parking_lot::Mutex::new(Vec::new());
+    for circles in [0, 40] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            assert!(make_circles(&scene, &scene.member().await, circles).await);
+            let (target, wait) = strand(&scene).await;
+            wait.abort();
+            let deliver = async |signer, tenure: u32, parcel| {
+                let site = [&scene.first, &target][tenure as usize];
+                let word = Delivery { server: site.key(), group: scene.owner.id(), tenure, parcel };
+                scene.wire(None).call((site, 0), &Request::Deliver(key_of(signer).sign(word))).await
+            };
+            let (mut parcel, mut seen) = (None, Vec::new());
+            for tenure in [1, 0].into_iter().cycle() {
+                assert_eq!(deliver("stranger", tenure, parcel.clone()).await, Frame::Done);
+                let Frame::Parcel(next) = deliver("owner", tenure, parcel).await else { break };
+                assert!(!contains(&encode(&next), &scene.stream.0));
+                seen.push(encode(&next).len());
+                parcel = Some(next);
+                let returned = deliver("owner", tenure, parcel.clone()).await;
+                assert!(matches!(returned, Frame::Problem(Problem::BadRequest(_))), "{returned:?}");
+            }
+            assert_eq!(target.status(0).groups, 1);
+            lengths.lock().push(seen);
+        });
+    }
+    let lengths = lengths.into_inner();
+    assert_eq!(lengths[0], lengths[1]);
+}
