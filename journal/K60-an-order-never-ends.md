@@ -22,6 +22,12 @@ That leaves a source which makes its offer in time, gets the promise, and keeps 
 the target drops the copy. If the owner has stopped waiting or cannot reach it, the target asks the mandate's homes for the chain until one shows that the group has gone on without it.
 A change of owner counts as that too, which it did not before.
 
+A second reader, the tester of the handoff's fixes, showed that a source which is rolled back into the middle of a copy could still finish it, although a home had the true chain.
+So the target also asks the homes once before it promises, and waits up to 2 s for them. To ask during the copy would let them time it.
+
+The client also keeps a target among its hints from its answer to the mandate until the withdrawal, and `handoff` saves the profile when it is interrupted. So that target gets the
+endorsement of the next handoff, and drops its copy. This needs no home, and no new field in saved state.
+
 The question whether a handoff is under way now bears an order for the key `ZERO`, under which no signature holds. The command says only "Nothing to hand off".
 
 ## Tests
@@ -34,7 +40,19 @@ In `crates/server/tests/server/mandates.rs`, each seen to fail with its part of 
 - `a_target_drops_a_promised_copy_once_a_home_shows_that_the_group_has_gone_elsewhere`
 - `a_move_to_the_present_server_sends_no_order_that_could_be_carried_out`
 
+These two were expected failures before:
+
+- `a_target_drops_an_unpromised_copy_once_a_home_shows_that_the_group_has_gone_elsewhere`
+- `a_target_drops_a_promised_copy_at_the_next_handoff_of_an_owner_who_had_stopped_waiting`
+
+The tests of rival branches had a home hold one branch while an honest target began the other, which it now refuses. They name that target no homes.
+
 `a_handoff_to_the_present_server_says_only_that_there_is_nothing_to_do`, in `crates/guildhall/tests/cli/governance.rs`, checks the command's words. No tester's script shows this bug.
+
+## Cost
+
+A round trip to up to four homes before the promise, or 2 s if one is silent. Writes go on meanwhile.
+A target whose withdrawal was never answered stays a hint, and if it is silent, a command's first answer waits a second for it.
 
 ## What remains
 
@@ -45,16 +63,13 @@ Both expected failures are in `crates/server/tests/known/former_authorities.rs`.
 hour, and the owner is away. In the other the source aborted, handed the group elsewhere, and an hour later signs the seals with the old date. The target gets the same bytes at the same times.
 If it refuses, the first group is never served again, since its source cannot take it back. It also holds for a source that finishes within seconds of the other handoff, before the homes are asked.
 
-That argument needs the owner to be silent. An owner who stopped waiting and later orders another handoff could withdraw the first mandate then, if the client stored it. That was not built, for lack of time.
-Nor does a target wait for the homes before it activates, which would put their round trip into the pause.
+That needs the homes to be silent too, and the owner: she orders the next handoff from another device, passes the group to another owner, or cannot reach the first target at that moment.
+
+The client cannot withdraw the first mandate before the next handoff has ended. A source that lies names the same attempt again. In one world the first request is then still on its way, and may yet be
+released, so a withdrawal would destroy the only key that can serve the group. In the other the source has kept the promise. The client gets the same answer in both.
+Nor does a target wait for the homes before it activates: a dead one would add its wait to the pause, and a source that sends both sets of seals at once is ahead of any home.
 
 **A target that lies too**, or runs 0.3.0 as its source does (`a_member_takes_no_branch_that_a_source_and_a_target_sign_from_a_failed_order`). A member has been away since before the order, and reaches only those two.
 In one world the handoff succeeded and the owner has been away since. In the other it failed, and the two sign the record later. Every signature of the owner's that the member can be shown exists in both.
 A word of the owner after the activation would tell them apart, but the group would then be unserved until the owner came back, and no stored chain has one. The source needs no order for this harm: it can as well go on
 with its own tenure ([K61](K61-a-former-authority-gives-receipts.md)).
-
-## What a second reader found
-
-The tester of the handoff's fixes, a model, let both arguments stand, but showed a larger remainder. A source that is rolled back into a handoff which failed in mid-copy can finish it, although a home has the true chain: the target asks the homes only after its promise. Asking before it has not been tried.
-
-**Expected failure.** For that, `a_target_drops_an_unpromised_copy_once_a_home_shows_that_the_group_has_gone_elsewhere`

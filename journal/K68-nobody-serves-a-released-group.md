@@ -1,11 +1,10 @@
 # K68: Nobody serves a released group while source and target cannot talk
 
-**Open.** Found by a model that read the journal and the manual. No code was changed for it.
+**Partly open.** Found by a model that read the journal and the manual.
 
-## How it shows
+## How it showed
 
-The two servers are parted just after the release. The owner reaches both, and cannot write for the two minutes of the test. Once they can
-talk, the target serves. The expected failure is `a_released_group_is_served_while_source_and_target_cannot_talk`, in `crates/server/tests/known/stranded_groups.rs`.
+The two servers are parted just after the release. The owner reaches both, and nobody can write until they can talk again.
 
 ## Why the two servers cannot end it
 
@@ -23,10 +22,34 @@ It would also let clocks decide who the authority is.
 
 What can be closed without a third party is closed: any replica of the source [that reaches any of the target's](K45-one-replica-strands-a-group.md) finishes the handoff, at the order's addresses or the card's.
 
-## What a third party could do
+## Fix
 
-The argument does not cover the test, whose owner reaches both servers. Neither way was built.
+The argument does not cover an owner who reaches both. Her client now [carries the rest](../docs/protocol.md#parted-servers), while it waits for the handoff or when the order is repeated.
+The target says what it holds, the source answers with the request that it would have sent, and the target imports that by its usual path. No decision moves, and neither server stores anything new.
 
-- **Carry the remainder and the seals.** They name every circle and hold their last messages, so they would have to be encrypted to the target and carried by a client or a home. That is a relay, and a new feature.
-- **Carry the target's word that it has dropped its key,** so that the source may take the group back. But the source has by then shown the record and the seals to readers and homes, which never go back to a shorter chain.
-  It would have to keep them secret until the target had answered, which adds a round trip to the pause of every handoff. The seals would also have to be taken out of its streams again.
+The parcels name every circle, so they are encrypted between the two tenure keys, which both servers know from the record. They are filled up to fixed sizes, or their length would count the hidden circles.
+A source gives none while the target answers its ping, so that nothing competes with seals on a slow link.
+
+Not chosen: to carry the target's word that it has dropped its key, so that the source may take the group back. The source has by then shown the record to readers, who never go back to a shorter chain.
+
+## Tests
+
+In `crates/server/tests/server/parcels.rs`. The first was the expected failure.
+
+- `a_released_group_is_served_while_source_and_target_cannot_talk`
+- `the_owner_carries_the_last_commits_and_the_seals_of_any_number_of_hidden_circles`, with up to 2,100
+- `an_owner_who_had_stopped_waiting_finishes_it_by_repeating_the_order_on_any_device`
+- `only_the_owner_gets_parcels_and_they_show_nothing_of_hidden_circles`
+
+On real processes that were parted at the release, the waiting command ended with exit 0 after 13 s. With that command and one replica of each server killed, a repeated one did after 31 s. Before, it exited 3.
+Both audits passed, and the source erased its copy once the link was back.
+
+## Cost
+
+A small call to the target every 5 s while an order waits. Carrying takes about 1.4 MB each way on the owner's link, so below about 300 kbit/s it needs a longer `--timeout`.
+The number of rounds shows an owner who carries how many thousands of circles there are.
+
+## What remains
+
+The owner is away too (`a_released_group_is_served_although_its_owner_is_away_too`, an expected failure), or the source runs 0.3.0. If nobody reaches both servers, the argument above holds.
+A member or a home that does could carry as well. That was not built: a target that answered them would show them a handoff before its notice, and every waiting member would draw parcels at once.

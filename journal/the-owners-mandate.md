@@ -26,7 +26,7 @@ The mandate has a task of its own, because a target that was paused got none onc
 
 ## Cost
 
-- The owner's machine must reach the target. If it cannot, the handoff ends as `Stalled` after 5 to 10 s.
+- The owner's machine must reach the target. If it cannot, the handoff ends as `Stalled` after 5 to 25 s. If it is only [late](K117-a-late-mandate-is-declined.md), the client orders again.
 - A program of 0.3.0 sends no mandate, so a target of this release declines its orders. It says only that. The target's log names the upgrade.
 - One more call and one more commit at the target, beside the offer. After a failure, one more of each, and the owner's call returns up to 10 s later if the target is silent.
 - Data format 3 has the waiting mandates in the root's header, and the awaited heads in a tenure's.

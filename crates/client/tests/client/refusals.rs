@@ -75,6 +75,12 @@ fn an_unsigned_no_to_an_order_is_no_verdict_on_it() {
             Frame::Chain(_) if is_named => *frame = Frame::Problem(Problem::Full),
             _ => {}
         });
+        // Or the target would show her how it has ended.
+        owner.net.alter(&world.second, |frame| {
+            if matches!(frame, Frame::Chain(_)) {
+                *frame = Frame::Problem(Problem::UnknownGroup);
+            }
+        });
         let error = owner.client.invited(&world.link).hand_off(&world.second).await.err();
         let cause = Box::new(Error::Full { server: world.first.server });
         assert_eq!(error, Some(Error::HandoffUnknown { cause }));

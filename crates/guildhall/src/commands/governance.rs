@@ -54,15 +54,20 @@ fn open(account: &mut Account, id: GroupId) -> Outcome<Group> {
 }
 
 /// Nobody may answer because the group is released to `target` already, and is waiting for its owner.
-async fn visit(account: &mut Account, id: GroupId, target: Option<&Hint>) -> Outcome<Group> {
+/// Also returns whether that was so.
+async fn visit(
+    account: &mut Account,
+    id: GroupId,
+    target: Option<&Hint>,
+) -> Outcome<(Group, bool)> {
     let failure = match account.visit_group(id, &[]).await {
-        Ok(visit) => return Ok(visit.group),
+        Ok(visit) => return Ok((visit.group, false)),
         Err(failure) => failure,
     };
     if let Some(target) = target.filter(|_| failure.kind == Kind::Unreachable) {
         account.save()?;
         if open(account, id)?.finish_handoff(target).await {
-            return Ok(account.visit_group(id, &[]).await?.group);
+            return Ok((account.visit_group(id, &[]).await?.group, true));
         }
     }
     Err(failure)
@@ -75,9 +80,9 @@ async fn hand_off(
     accepts_loss: bool,
 ) -> Outcome {
     let id = account.find_group(group)?;
-    let group = match accepts_loss {
+    let (group, was_finished) = match accepts_loss {
         // A snapshot would fail for the loss, and stop an honest server that was rolled back.
-        true => open(account, id)?,
+        true => (open(account, id)?, false),
         false => visit(account, id, server.as_ref()).await?,
     };
     let before = *group.locate().await?.current();
@@ -140,7 +145,7 @@ async fn hand_off(
         _ => error.into(),
     })?;
     let (number, server, key) = (tenure.number, short(tenure.server), short(tenure.key));
-    let (news, which) = match number == before.number {
+    let (news, which) = match number == before.number && !was_finished {
         true => ("Nothing to hand off", "the"),
         false => ("Handed off", "the new"),
     };
