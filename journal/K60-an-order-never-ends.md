@@ -45,7 +45,8 @@ These two were expected failures before:
 - `a_target_drops_an_unpromised_copy_once_a_home_shows_that_the_group_has_gone_elsewhere`
 - `a_target_drops_a_promised_copy_at_the_next_handoff_of_an_owner_who_had_stopped_waiting`
 
-The tests of rival branches had a home hold one branch while an honest target began the other, which it now refuses. They name that target no homes.
+At first any other record at a home made the target drop its copy. The story `twoReleases` then failed on real processes: a release for a key that the target itself had given up kept the
+owner from leaving the source. Such a record no longer counts. Three tests of rival branches have a home hold a branch that is served elsewhere, while an honest target begins the other. It now refuses that, so they name it no homes.
 
 `a_handoff_to_the_present_server_says_only_that_there_is_nothing_to_do`, in `crates/guildhall/tests/cli/governance.rs`, checks the command's words. No tester's script shows this bug.
 

@@ -35,7 +35,7 @@ In `crates/server/tests/server/mandates.rs`:
 - `a_false_head_does_not_show_the_owner_whether_a_circle_exists` and `a_circle_that_was_erased_unknown_to_the_owners_device_stops_no_handoff`
 - `a_repeated_order_pins_a_ban_that_was_made_since_the_first` and `a_target_takes_no_copy_without_a_circle_that_the_owner_has_just_seen`, which were expected failures
 - `a_repeated_mandate_is_compared_with_what_has_been_copied_already`, `an_order_that_is_repeated_at_any_moment_of_a_busy_groups_handoff_does_no_harm`
-  and `an_old_or_forged_statement_does_not_show_the_owner_whether_a_circle_exists`
+  and `an_old_or_forged_statement_does_not_show_the_owner_whether_a_circle_exists`. The first two were seen to fail without the read and without the `Busy`.
 
 On real processes, a busy group of 4 MB crossed 2 Mbit/s while its order was repeated 25 times and one of the target's replicas was killed: from a source of 0.3.0, and from one upgraded from it. Both audits passed.
 

@@ -89,9 +89,16 @@ pub(super) async fn heed_homes(local: &LocalTenure, attempt: u64, limit: Duratio
     let host = &local.replica().host;
     let Some(tenure) = local.glance().map(|cut| cut.group.tenure.clone()) else { return Ok(()) };
     let (known, last) = (tenure.chain.records().len() as u32, Some(tenure.chain.last()));
+    let own = local.replica().config.key.public();
+    // A release to this server, for a key that it has given up, has taken the group nowhere.
+    let judge = |chain: &Chain| {
+        let ends_here = (chain.current().server, chain.current().number) == (own, local.id.number)
+            && chain.records().len() == tenure.chain.records().len() + 1;
+        has_passed_by(chain, &tenure).filter(|has_passed| !(*has_passed && ends_here))
+    };
     let ask = async |home: &Hint| {
-        if home.server == local.replica().config.key.public() {
-            return has_passed_by(&local.replica().known(local.id.group)?.chain, &tenure);
+        if home.server == own {
+            return judge(&local.replica().known(local.id.group)?.chain);
         }
         let link = Link::new(home, host.net.clone(), host.random.clone());
         let request = Request::Chain { group: local.id.group, known, last }.to_bytes();
@@ -99,7 +106,7 @@ pub(super) async fn heed_homes(local: &LocalTenure, attempt: u64, limit: Duratio
         link.close(None);
         let (frame, _) = answer.ok()?.ok()?;
         let Heard::Client(Frame::Chain(part)) = Heard::from_prefixed(&frame)? else { return None };
-        has_passed_by(&continued(local, &tenure, part).await?.chain, &tenure)
+        judge(&continued(local, &tenure, part).await?.chain)
     };
     // The source may be a home too, and has nothing to add to its own request.
     let homes = tenure.awaited.homes.iter().filter(|it| it.server != tenure.chain.current().server);

@@ -124,7 +124,7 @@ async fn release_twice(scene: &Scene, home: &Site) -> Site {
     let dead = released(&chain, succession, &scene.tenure_key(&scene.first, 0)).part(0, Some(card));
     show(scene, home, dead.clone()).await;
     scene.world.cut("owner:0", home.node(0).address());
-    hand_off_past_the_homes(scene, &second).await;
+    scene.owner.hand_off(&second.hint()).await.unwrap();
     sleep(seconds(600)).await;
     assert_eq!(chain_at(scene, home).await, dead.records);
     scene.first.alter(move |_, _| only(Frame::Chain(dead.clone())));
