@@ -131,6 +131,8 @@ pub enum ReplicaRequest {
     StandIn { tenure: TenureId, attempt: u64 },
     /// This home knows the group: have that keep its card, if its trunk is at this replica.
     KeepCard { tenure: TenureId, home: PublicKey },
+    /// How much did the groups hold when the server first had shares of memory?
+    Inherited,
 }
 
 /// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.

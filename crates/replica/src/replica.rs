@@ -116,9 +116,11 @@ impl Replica {
         let space = host.threads.blocking(move || Space::new(volumes, measured, noting)).await;
         let space = space.map_err(OpenError::Space)?;
         let states = shards.iter().map(|shard| shard.state.clone()).collect();
+        let memory = Memory::new(states, admission.clone());
+        memory.recall_inheritance().await;
         let replica = Arc::new(Self {
             space,
-            memory: Memory::new(states, admission.clone()),
+            memory,
             admission,
             host,
             config,
@@ -145,6 +147,8 @@ impl Replica {
         replica.spawn(async move { shared.space.keep_measuring().await });
         let shared = replica.clone();
         replica.spawn(async move { shared.space.keep_weighing().await });
+        let shared = replica.clone();
+        replica.spawn(async move { shared.memory.settle_inheritance(&shared.shards).await });
         for shard in replica.shards.clone() {
             let shared = replica.clone();
             replica.spawn(async move { shared.memory.keep_freeing(&shard).await });

@@ -22,7 +22,7 @@ pub use guildhall_replica::fuzzing;
 pub use guildhall_replica::{Allow, Build, Config, DiskStatus, Mismatches, OpenError, Unfit, seed};
 pub use operate::ConfirmTimeError;
 pub use server::Server;
-pub use status::{GroupStatus, Status, Unreached};
+pub use status::{FullGroup, GroupStatus, Status, Unreached};
 
 /// What a test needs to call as another server. It may change in any release.
 #[doc(hidden)]

@@ -30,6 +30,12 @@ pub struct Status {
     pub logs: Vec<guildhall_log::Status>,
     /// The room that is left.
     pub disk: DiskStatus,
+    /// What all groups count for in memory.
+    pub group_memory_bytes: u64,
+    /// What they may.
+    pub group_memory_limit_bytes: u64,
+    /// Groups that have used their share, and get `Full` while others may not.
+    pub full_groups: Vec<FullGroup>,
     /// Groups governed.
     pub groups: usize,
     /// Registered users.
@@ -60,6 +66,15 @@ impl Status {
     pub fn is_well(&self) -> bool {
         self.serving && self.unreadable_values == 0 && self.unfit < Some(Unfit::DiskFails)
     }
+}
+
+/// A group that has used its share.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FullGroup {
+    /// The group.
+    pub group: GroupId,
+    /// `memory` or `disk`.
+    pub share: String,
 }
 
 /// A server that does not answer.
@@ -145,6 +160,9 @@ impl Server {
             unfit: self.replica.unfit(),
             logs,
             disk: self.replica.space.status(),
+            group_memory_bytes: self.replica.memory.held_bytes(),
+            group_memory_limit_bytes: self.replica.memory.groups_limit_bytes(),
+            full_groups: groups().filter_map(|group| self.as_full(group)).collect(),
             groups: groups().filter(|group| group.tenure.governs()).count(),
             accounts: views[0].accounts.len(),
             open_tails: self.replica.fanout.open_tails(),
@@ -171,6 +189,15 @@ impl Server {
             unsettled: groups().filter_map(GroupStatus::of).collect(),
             unreached: self.unreached(),
         }
+    }
+
+    fn as_full(&self, group: &Group) -> Option<FullGroup> {
+        let id = group.tenure.governs().then(|| group.id())?;
+        let share = match self.replica.space.is_past_share(id.group) {
+            true => "disk",
+            false => self.replica.memory.is_stopped(id).then_some("memory")?,
+        };
+        Some(FullGroup { group: id.group, share: share.into() })
     }
 
     fn unreached(&self) -> Vec<Unreached> {

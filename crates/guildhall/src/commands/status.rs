@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use guildhall_log::{Difference, Phase};
-use guildhall_server::{DiskStatus, GroupStatus, Mismatches, Status, Unfit, Unreached};
+use guildhall_server::{DiskStatus, FullGroup, GroupStatus, Mismatches, Status, Unfit, Unreached};
 use serde_json::json;
 
 use super::values;
@@ -54,6 +54,7 @@ impl StatusCommand {
         let is_advised =
             logs.any(|log| !log.differences.is_empty() || describe_copies(log).is_some());
         let is_sick = answers.iter().flatten().any(|status| status.serving && !status.is_well());
+        let has_full = answers.iter().flatten().any(|status| !status.full_groups.is_empty());
         for ((replica, port), answer) in ports.into_iter().zip(answers) {
             match answer {
                 Ok(status) => output.emit_lines(&status, describe(&status))?,
@@ -67,6 +68,13 @@ impl StatusCommand {
             let failure =
                 Failure::new(Kind::Unreachable, "not every replica can serve its history");
             return Err(failure.next("check the disks under the data and sealed directories"));
+        }
+        // A restart waits for the replicas, and no member may hold that up by filling their group.
+        if all_serve && has_full && self.wait.is_none() {
+            let failure = Failure::new(Kind::Unreachable, "not every group has room");
+            return Err(failure.next(
+                "give the replicas more memory or disk, or have the group's owner free some or hand it off",
+            ));
         }
         all_serve.then_some(()).ok_or_else(|| {
             Failure::new(Kind::Unreachable, "not every replica is serving").next(match is_advised {
@@ -123,6 +131,12 @@ fn describe(status: &Status) -> Vec<String> {
         room_bytes >> 20,
         reserve_bytes >> 20,
     ));
+    let [held, limit] =
+        [status.group_memory_bytes, status.group_memory_limit_bytes].map(|it| it >> 20);
+    lines.push(format!("  memory: groups count for {held} MiB of the {limit} MiB that they may"));
+    lines.extend(status.full_groups.iter().map(|FullGroup { group, share }| {
+        format!("  GROUP {} IS FULL: it has used its share of the {share}", short(group))
+    }));
     let disk_fault = status.unfit.filter(|unfit| *unfit != Unfit::Behind);
     lines.extend(disk_fault.map(|fault| format!("  UNFIT: {fault}")));
     lines.extend(status.logs.iter().map(describe_log));

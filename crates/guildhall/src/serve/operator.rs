@@ -133,6 +133,7 @@ fn publish(status: &Status) {
     gauge!("guildhall_damaged_values").set(status.damaged_values as f64);
     gauge!("guildhall_diverged_logs").set(status.diverged_logs.len() as f64);
     gauge!("guildhall_unreached_servers").set(status.unreached.len() as f64);
+    gauge!("guildhall_full_groups").set(status.full_groups.len() as f64);
     gauge!("guildhall_disk_full").set(u8::from(status.disk.is_full));
     gauge!("guildhall_disk_room_bytes").set(status.disk.room_bytes as f64);
     metrics::counter!("guildhall_disk_refusals_total").absolute(status.disk.refusals);

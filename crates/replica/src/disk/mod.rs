@@ -10,7 +10,7 @@ mod volumes;
 
 pub use calls::Calls;
 pub use pairing::Pair;
-pub use reading::{Floor, Peer, Reading, SHARE_DIVISOR};
+pub use reading::{Floor, Peer, Reading, SCARCE_DIVISOR};
 pub use stamps::{Contents, Stamp};
 pub use usage::Usage;
 pub use volumes::Volumes;

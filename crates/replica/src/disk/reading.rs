@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use super::volumes::LOW_RESERVES;
 
-/// A group leaves this part of its own size free for other groups.
-pub const SHARE_DIVISOR: i64 = 7;
+/// Room is scarce, and groups have shares of it, once it is under this part of what is held.
+pub const SCARCE_DIVISOR: i64 = 3;
 
 /// One replica's tightest volume.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,7 +62,7 @@ impl Reading {
         let history = self.for_history();
         self.slack_bytes < LOW_RESERVES * self.reserve_bytes
             || history.slack_bytes
-                < LOW_RESERVES * history.reserve_bytes + self.held_bytes / SHARE_DIVISOR
+                < LOW_RESERVES * history.reserve_bytes + self.held_bytes / SCARCE_DIVISOR
     }
 
     /// After more commands, each of which is written twice: to the log, and to the store.

@@ -12,7 +12,12 @@ use crate::space::removes;
 
 /// All groups together stay within this part of the memory.
 const GROUPS_DIVISOR: u64 = 2;
-/// A group is founded only while this part of that is free, which keeps it for those that are here.
+/// Or within so many sixteenths of it above what they [inherited](super::inheritance), if that is
+/// more. The largest leaves two of those to the others.
+const HEIRS_SIXTEENTHS: u64 = 3;
+/// A refusal begins and ends within this part of the memory of its limit.
+const EDGE_DIVISOR: u64 = 64;
+/// A group is founded only while this part of that half is free, which keeps it for those that are here.
 const FOUNDING_DIVISOR: u64 = 16;
 /// One group's refusals take this part of the memory only in a flood.
 const REFUSALS_DIVISOR: u64 = 64;
@@ -21,11 +26,18 @@ const BOOKED_DIVISOR: u64 = 16;
 
 /// What a command keeps, as the part of its group's footprint that it must leave free.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Growth {
+pub(super) enum Growth {
     /// A row or a stream. These stop first, so that the group's members can go on talking.
     Lasting = 3,
     /// At most a last block, and what a retry needs.
     Passing = 7,
+}
+
+/// What asks for room.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Claim {
+    Founding,
+    Group(TenureId, Growth),
 }
 
 impl Growth {
@@ -77,55 +89,67 @@ impl Memory {
             return Ok(None);
         };
         let bytes = entries.map(|it| footprint::of_entry(&it.entry.content)).sum();
-        self.book_for(group, growth, bytes).await.map(Some)
+        self.book_for(Claim::Group(group.id(), growth), bytes).await.map(Some)
     }
 
     /// Lets in one more home's card.
     pub async fn book_card(&self, group: &Group) -> Result<MemoryBooking<'_>, Problem> {
         // Its member has been let in as lasting growth, and must not be left without it.
-        self.book_for(group, Growth::Passing, footprint::of_cards(1)).await
+        self.book_for(Claim::Group(group.id(), Growth::Passing), footprint::of_cards(1)).await
     }
 
     /// Lets in a new group.
     pub async fn book_founding(&self) -> Result<MemoryBooking<'_>, Problem> {
-        let kept = || self.least_bytes() / GROUPS_DIVISOR / FOUNDING_DIVISOR;
-        self.book_leaving(kept, footprint::of_group(1)).await
+        self.book_for(Claim::Founding, footprint::of_group(1)).await
     }
 
-    async fn book_for(
-        &self,
-        group: &Group,
-        growth: Growth,
-        bytes: u64,
-    ) -> Result<MemoryBooking<'_>, Problem> {
-        self.book_leaving(|| self.kept_by(group.id(), growth), bytes).await
-    }
-
-    async fn book_leaving(
-        &self,
-        kept: impl Fn() -> u64,
-        bytes: u64,
-    ) -> Result<MemoryBooking<'_>, Problem> {
+    async fn book_for(&self, claim: Claim, bytes: u64) -> Result<MemoryBooking<'_>, Problem> {
         let most = || {
-            let room = self.room_leaving(kept()).ok_or_else(|| self.refuse(Load::GroupMemory))?;
+            let room = self.room_for(claim).ok_or_else(|| self.refuse(Load::GroupMemory))?;
             Ok(room / BOOKED_DIVISOR)
         };
         self.groups.book(bytes, most).await
     }
 
     /// Whether any of the group's entries are refused.
-    pub(super) fn is_stopped(&self, id: TenureId) -> bool {
-        self.room_leaving(self.kept_by(id, Growth::Lasting)).is_none()
+    pub fn is_stopped(&self, id: TenureId) -> bool {
+        let is_refused = |growth| self.room_for(Claim::Group(id, growth)).is_none();
+        is_refused(Growth::Lasting) || is_refused(Growth::Passing)
     }
 
-    fn kept_by(&self, id: TenureId, growth: Growth) -> u64 {
-        let log = &self.logs[self.logs[0].config.log_of(id.group)];
-        log.footprint().of_group(id) / growth as u64
+    /// The footprint that all groups together may have.
+    pub fn groups_limit_bytes(&self) -> u64 {
+        let (memory, inherited) = (self.least_bytes(), self.inherited_bytes());
+        let inherited = inherited.unwrap_or_else(|| self.held_bytes());
+        (memory / GROUPS_DIVISOR).max(inherited + memory / 16 * HEIRS_SIXTEENTHS)
     }
 
-    /// The room for groups, unless that is less than `kept`.
-    fn room_leaving(&self, kept: u64) -> Option<u64> {
-        let room = (self.least_bytes() / GROUPS_DIVISOR).checked_sub(self.held_bytes());
-        room.filter(|room| *room >= kept)
+    /// Forgets the groups that have gone.
+    pub(super) fn tidy_edges(&self) {
+        self.edges.retain(|claim| !matches!(claim, Claim::Group(id, _) if self.held_by(*id) == 0));
+    }
+
+    fn held_by(&self, id: TenureId) -> u64 {
+        self.logs[self.logs[0].config.log_of(id.group)].footprint().of_group(id)
+    }
+
+    /// What `claim` must leave free. A group that inherited more than it could have grown to leaves
+    /// no more than one that has.
+    fn kept_by(&self, claim: Claim) -> u64 {
+        let half = self.least_bytes() / GROUPS_DIVISOR;
+        match claim {
+            Claim::Founding => half / FOUNDING_DIVISOR,
+            Claim::Group(id, part) => {
+                (self.held_by(id) / part as u64).min(half / (part as u64 + 1))
+            }
+        }
+    }
+
+    /// The room for groups, unless `claim` is refused.
+    fn room_for(&self, claim: Claim) -> Option<u64> {
+        let room = self.groups_limit_bytes() as i64 - self.held_bytes() as i64;
+        let (own, width) = (room - self.kept_by(claim) as i64, self.least_bytes() / EDGE_DIVISOR);
+        let is_open = self.edges.is_open(claim, own, width, &*self.logs[0].host.random);
+        is_open.then_some(room.max(0) as u64)
     }
 }

@@ -12,6 +12,7 @@ impl Memory {
     pub(crate) async fn keep_freeing(&self, shard: &Shard) {
         loop {
             tokio::time::sleep(SWEEP_PERIOD).await;
+            self.tidy_edges();
             let stopped = |view: &View| {
                 Vec::from_iter(view.groups.values().filter(|it| self.is_stopped(it.id())).cloned())
             };

@@ -5,7 +5,9 @@
 
 mod bookings;
 mod directory;
+mod edges;
 mod groups;
+mod inheritance;
 mod lapsed;
 
 use std::collections::BTreeMap;
@@ -20,6 +22,8 @@ use tokio::time::sleep;
 
 use self::bookings::Bookings;
 pub use self::bookings::MemoryBooking;
+use self::edges::Edges;
+use self::groups::Claim;
 use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
 use crate::shard_state::ShardState;
 use crate::{Admission, Load};
@@ -37,6 +41,8 @@ pub struct Memory {
     admission: Admission,
     copies: Bookings,
     groups: Bookings,
+    edges: Edges<Claim>,
+    inherited_bytes: Mutex<Option<u64>>,
     /// By their length.
     chains: [Bookings; 3],
     requests: Arc<Mutex<Requests>>,
@@ -65,8 +71,18 @@ impl Memory {
     pub(crate) fn new(logs: Vec<Arc<ShardState>>, admission: Admission) -> Self {
         let (own, replicas) = (logs[0].host.memory_bytes, &logs[0].config.replicas);
         let replica_bytes = replicas.iter().map(|_| AtomicU64::new(own)).collect();
-        let (copies, groups, chains, requests) = Default::default();
-        Self { logs, replica_bytes, admission, copies, groups, chains, requests }
+        let (copies, groups, edges, inherited_bytes, chains, requests) = Default::default();
+        Self {
+            logs,
+            replica_bytes,
+            admission,
+            copies,
+            groups,
+            edges,
+            inherited_bytes,
+            chains,
+            requests,
+        }
     }
 
     fn refuse(&self, load: Load) -> Problem {

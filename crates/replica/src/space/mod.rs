@@ -63,8 +63,7 @@ struct State {
     in_flight_bytes: i64,
     /// What each author has put in the reserve through this replica, since the server filled.
     spent: HashMap<(GroupId, PublicKey), i64>,
-    /// What each group must leave free for the others.
-    kept: HashMap<GroupId, i64>,
+    shares: HashMap<GroupId, shares::Share>,
     was_full: bool,
 }
 
@@ -220,7 +219,9 @@ impl Space {
             return Ok(None);
         } else if !only_removes {
             let kept = self.kept_by(group.id().group).max(shares::kept_for_state(group, writes));
-            return self.book_leaving(Floor::Additions, kept, bytes()).await.map(Some);
+            let booking = self.book_leaving(Floor::Additions, kept, bytes()).await?;
+            self.add_to_share(group.id().group, booking.bytes);
+            return Ok(Some(booking));
         } else if !self.is_full_for(group.id().group) {
             return self.book(Floor::Additions, bytes()).await.map(Some);
         }

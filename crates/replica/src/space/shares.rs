@@ -1,7 +1,8 @@
 //! Keeps one group from taking the disk of the others.
 //!
-//! A group adds only while what is still free is a fair part of what it holds. So the largest is
-//! refused first, and leaves room to all smaller ones, however many keys its members have.
+//! Room is scarce in the last quarter of the disk. There a group adds only while as much is free as
+//! it has taken of that. So one that floods is refused first, however many keys its members have, and
+//! none is refused for what it held before, or at this start.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -10,23 +11,37 @@ use guildhall_machine::{Group, Write};
 use guildhall_protocol::{Class, Content, GroupId};
 
 use super::{COMMAND_BYTES, Space, removes};
-use crate::disk::SHARE_DIVISOR;
+use crate::disk::{Floor, SCARCE_DIVISOR};
 use crate::shard::Shard;
 
-/// What each group that is governed here must leave free. One that is alone has nobody to leave it to.
-fn weigh(shards: &[Shard]) -> HashMap<GroupId, i64> {
-    let mut kept = HashMap::new();
+/// One group's history, in bytes.
+#[derive(Clone, Copy)]
+pub(super) struct Share {
+    size: i64,
+    /// Before room was scarce, or when the group was first weighed.
+    former_size: i64,
+}
+
+impl Share {
+    /// What the group must leave free for the others.
+    pub fn kept(self) -> i64 {
+        (self.size - self.former_size).max(0)
+    }
+}
+
+/// The size of each group that is governed here. One that is alone has nobody to leave room to.
+fn weigh(shards: &[Shard]) -> Vec<(GroupId, i64)> {
+    let mut sizes = Vec::new();
     let views = Vec::from_iter(shards.iter().map(Shard::view));
     let governs = |group: &&Arc<Group>| group.tenure.governs();
     if views.iter().flat_map(|view| view.groups.values()).filter(governs).count() > 1 {
         for (shard, view) in shards.iter().zip(&views) {
             for group in view.groups.values().filter(governs) {
-                let bytes = group.size_bytes(&shard.state.archive) as i64;
-                kept.insert(group.id().group, bytes / SHARE_DIVISOR);
+                sizes.push((group.id().group, group.size_bytes(&shard.state.archive) as i64));
             }
         }
     }
-    kept
+    sizes
 }
 
 /// What `group` must leave free if `writes` add to the entries that no purge or ban takes away: those
@@ -44,22 +59,47 @@ pub(super) fn kept_for_state(group: &Group, writes: &[Write]) -> Option<i64> {
 }
 
 impl Space {
-    /// Follows each reading. While this replica is not low, no group can be near its share.
+    /// Follows each reading. While this replica is not low, room is far from scarce.
     pub(crate) async fn keep_weighing(&self) {
         let mut measured = self.measured.subscribe();
         loop {
-            let shards = self.shards.clone();
-            let kept = match self.own().is_low() {
+            let (shards, own) = (self.shards.clone(), self.own());
+            let taken = own.held_bytes / SCARCE_DIVISOR - self.room_for_history(Floor::Additions).0;
+            // A byte that is added counts on both sides of that.
+            let taken = taken.max(0) * SCARCE_DIVISOR / (SCARCE_DIVISOR + 1);
+            let sizes = match own.is_low() {
                 true => self.host.threads.background(move || weigh(&shards)).await,
-                false => HashMap::new(),
+                false => Vec::new(),
             };
-            self.state.lock().kept = kept;
+            self.note_sizes(sizes, taken);
             let _ = measured.changed().await;
         }
     }
 
-    /// What `group` must leave free, as it was last weighed.
+    /// All groups together have `taken` so much of the scarce room.
+    fn note_sizes(&self, sizes: Vec<(GroupId, i64)>, taken: i64) {
+        let shares = &mut self.state.lock().shares;
+        let share = |(group, size)| {
+            let former_size =
+                shares.get(&group).filter(|_| taken > 0).map_or(size, |it| it.former_size);
+            (group, Share { size, former_size: former_size.max(size - taken) })
+        };
+        *shares = HashMap::from_iter(sizes.into_iter().map(share));
+    }
+
+    /// Counts what this replica lets in, until the group is next weighed.
+    pub(super) fn add_to_share(&self, group: GroupId, bytes: i64) {
+        self.state.lock().shares.entry(group).and_modify(|share| share.size += bytes);
+    }
+
+    /// What `group` must leave free.
     pub(super) fn kept_by(&self, group: GroupId) -> Option<i64> {
-        self.state.lock().kept.get(&group).copied()
+        self.state.lock().shares.get(&group).map(|share| share.kept())
+    }
+
+    /// Whether `group` is refused for what it has taken, on a server that has room for others.
+    pub fn is_past_share(&self, group: GroupId) -> bool {
+        let is_past = |kept| self.room_leaving(Floor::Additions, Some(kept)).0 < 0;
+        self.kept_by(group).is_some_and(is_past) && self.has_room(Floor::Additions)
     }
 }

@@ -98,7 +98,8 @@ impl Space {
             _ => {}
         }
         if !is_full {
-            let is_past_share = |group| state.kept.get(&group).is_some_and(|it| *it > history_room);
+            let is_past_share =
+                |group| state.shares.get(&group).is_some_and(|it| it.kept() > history_room);
             state.spent.retain(|(group, _), _| is_past_share(*group));
         }
         for shard in &self.shards {

@@ -106,6 +106,9 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
             replica.memory.note(from, bytes);
             return Ok(PeerFrame::Memory(replica.host.memory_bytes));
         }
+        ReplicaRequest::Inherited => {
+            return Ok(replica.memory.inherited_bytes().map_or(PeerFrame::No, PeerFrame::Memory));
+        }
         ReplicaRequest::Holds { tenure } => {
             let holds = replica.shard(tenure.group).view().has_activated(tenure);
             return Ok(if holds { PeerFrame::Yes } else { PeerFrame::No });

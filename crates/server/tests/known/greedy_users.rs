@@ -37,27 +37,6 @@ fn a_ban_and_a_purge_give_back_the_room_that_a_members_names_took() {
     });
 }
 
-#[test]
-#[should_panic(expected = "K57: the largest group is refused for a smaller one's writes")]
-fn a_group_with_half_of_the_disk_outlasts_a_smaller_ones_flood() {
-    run(async {
-        let (scene, long) = (scene_on_disks_of(32).await, "x".repeat(60_000));
-        for _ in 0..5 {
-            scene.repeat(scene.stream, &long, 50).await;
-            checkpoint(&scene).await;
-        }
-        let pest = scene.device(&key_of("pest"), Options::default());
-        let hint = scene.first.hint();
-        let other = pest.group.client().found(&hint, "Other", Policy::Full).await.unwrap();
-        while other.send_text(other.id().stream(), &long).await.is_ok() {}
-        sleep(seconds(2)).await;
-        if let Err(error) = scene.owner.send_text(scene.stream, "short").await {
-            assert!(error.to_string().contains("is full"), "{error}");
-            panic!("K57: the largest group is refused for a smaller one's writes");
-        }
-    });
-}
-
 /// The largest request that `user` has sent.
 fn largest_request(user: &User) -> Request {
     user.tap.requests().into_iter().max_by_key(|request| request.to_bytes().len()).unwrap()

@@ -1,6 +1,7 @@
 //! What one member stores leaves room on the disk for other groups.
 
 use futures::future::join_all;
+use guildhall_client::Options;
 use guildhall_protocol::{Content, Policy, Profile, StreamId};
 use guildhall_testhost::World;
 
@@ -10,7 +11,7 @@ use crate::harness::*;
 
 const MIB: u64 = 1 << 20;
 
-async fn scene_on_disks_of(mib: u64) -> Scene {
+pub async fn scene_on_disks_of(mib: u64) -> Scene {
     let (world, config) = (World::new(1), config("first", 3));
     world.set_delay(ms(1), ms(2));
     config.replicas.iter().for_each(|it| world.node(it).disk().set_capacity("/", mib * MIB));
@@ -20,6 +21,12 @@ async fn scene_on_disks_of(mib: u64) -> Scene {
 
 fn purge(range: std::ops::Range<u64>) -> Content {
     Content::Purge { ranges: Vec::from([range]) }
+}
+
+/// A purge brings a checkpoint, so that what counts is history and not the log.
+pub async fn checkpoint(scene: &Scene) {
+    scene.owner.write(scene.stream, purge(0..1)).await.unwrap();
+    sleep(seconds(30)).await;
 }
 
 #[test]
@@ -84,5 +91,24 @@ fn a_member_who_changes_their_name_without_end_leaves_other_groups_room() {
             assert!(sent.is_ok(), "{}", sent.unwrap_err());
             sleep(seconds(2)).await;
         }
+    });
+}
+
+#[test]
+fn a_group_with_half_of_the_disk_outlasts_a_smaller_ones_flood() {
+    run(async {
+        let (scene, long) = (scene_on_disks_of(32).await, "x".repeat(60_000));
+        for _ in 0..5 {
+            scene.repeat(scene.stream, &long, 50).await;
+            checkpoint(&scene).await;
+        }
+        let pest = scene.device(&key_of("pest"), Options::default());
+        let hint = scene.first.hint();
+        let other = pest.group.client().found(&hint, "Other", Policy::Full).await.unwrap();
+        while other.send_text(other.id().stream(), &long).await.is_ok() {}
+        sleep(seconds(2)).await;
+        scene.say("short").await;
+        let full = scene.first.status(0).full_groups;
+        assert!(full.iter().all(|it| it.group == other.id() && it.share == "disk"));
     });
 }

@@ -5,6 +5,7 @@ use guildhall_protocol::{
     Addressed, Chain, Charter, Content, Frame, Genesis, GroupId, Policy, Problem, PublicKey,
     RECORD_VERSION, Record, Request, StreamId, Verdict,
 };
+use guildhall_testhost::World;
 
 use crate::full_disks::is_full;
 use crate::harness::*;
@@ -12,7 +13,7 @@ use crate::many_circles::make;
 
 const MIB: u64 = 1 << 20;
 
-async fn shrink(site: &Site, memory_bytes: u64) {
+pub async fn shrink(site: &Site, memory_bytes: u64) {
     *site.memory_bytes.lock() = [Some(memory_bytes); 3];
     site.crash_all();
     site.start_all().await;
@@ -25,7 +26,7 @@ pub async fn other_group(scene: &Scene) -> Group {
 }
 
 /// Whether all of `entries` are committed. If not, the server is full.
-async fn are_taken(scene: &Scene, entries: Vec<Addressed>) -> bool {
+pub async fn are_taken(scene: &Scene, entries: Vec<Addressed>) -> bool {
     let answer = scene.wire(None).call((&scene.first, 0), &scene.wire(None).submit(entries)).await;
     answer != Frame::Problem(Problem::Full) && {
         assert!(verdicts(&answer).iter().all(|it| matches!(it, Verdict::Committed(_))));
@@ -33,7 +34,7 @@ async fn are_taken(scene: &Scene, entries: Vec<Addressed>) -> bool {
     }
 }
 
-fn circles(wire: &Wire, maker: &User, count: usize) -> Vec<Addressed> {
+pub fn circles(wire: &Wire, maker: &User, count: usize) -> Vec<Addressed> {
     let circle = |_| {
         let (name, history, profile) = ("new".into(), Policy::Full, <_>::default());
         let create = Content::Create { name, history, profile };
@@ -267,24 +268,54 @@ fn a_home_that_is_full_of_chains_serves_a_new_group_and_files_an_old_ones_handof
 }
 
 #[test]
-#[should_panic(expected = "K119: a member counted 3 hidden circles")]
 fn the_room_that_is_left_does_not_tell_how_many_circles_are_hidden() {
-    let room_beside = |hidden| {
+    let room_beside = |hidden, seed| {
         run(async move {
-            let scene = Scene::new(Policy::Full).await;
-            shrink(&scene.first, 2 * MIB).await;
+            let world = World::new(seed);
+            let first = Site::new(&world, config("first", 3), false).await;
+            let scene = Scene::on(world, first, Policy::Full).await;
+            shrink(&scene.first, 8 * MIB).await;
             let (wire, alice) = (scene.wire(None), scene.member().await);
-            let (mallory, mut made) = (scene.member().await, 0_i32);
             for _ in 0..hidden {
                 assert!(are_taken(&scene, circles(&wire, &alice, 1)).await);
             }
-            while are_taken(&scene, circles(&wire, &mallory, 1)).await {
-                made += 1;
-            }
-            assert!(made > 0);
-            made
+            circles_until_full(&scene, &scene.member().await).await
         })
     };
-    let counted = room_beside(0) - room_beside(3);
-    assert_ne!(counted, 3, "K119: a member counted 3 hidden circles");
+    let [none, three] = [0, 3]
+        .map(|hidden| Vec::from_iter((0..6).map(|seed| room_beside(hidden, hidden * 6 + seed))));
+    let is_told = three.iter().max() < none.iter().min();
+    assert!(!is_told, "{none:?} circles beside none, and {three:?} beside 3 hidden ones");
+}
+
+#[test]
+fn a_member_who_keeps_the_group_at_its_limit_sees_no_hidden_circle_come_or_go() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        shrink(&scene.first, 16 * MIB).await;
+        let (alice, mut counts) = (scene.member().await, Vec::new());
+        for mallory in futures::future::join_all((0..4).map(|_| scene.member())).await {
+            let hidden = alice.group.create_circle("hidden", Policy::Full).await.unwrap();
+            counts.push(circles_until_full(&scene, &mallory).await);
+            // The room of her retries comes back, and she takes that too.
+            for _ in 0..3 {
+                sleep(seconds(200)).await;
+                circles_until_full(&scene, &mallory).await;
+            }
+            alice.group.write(hidden, Content::Leave).await.unwrap();
+            sleep(seconds(360)).await;
+            assert_eq!(circles_until_full(&scene, &mallory).await, 0, "she saw one circle go");
+            mallory.group.write(scene.stream, Content::Leave).await.unwrap();
+            sleep(seconds(360)).await;
+        }
+        assert!(counts.iter().any(|count| count.abs_diff(counts[0]) > 3), "{counts:?}");
+    });
+}
+
+async fn circles_until_full(scene: &Scene, maker: &User) -> u32 {
+    let (wire, mut made) = (scene.wire(None), 0);
+    while are_taken(scene, circles(&wire, maker, 1)).await {
+        made += 1;
+    }
+    made
 }

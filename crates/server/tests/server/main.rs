@@ -30,6 +30,7 @@ mod harness;
 mod held_heads;
 mod homes;
 mod idle_tails;
+mod inheritance;
 mod joining;
 mod late_answers;
 mod late_tails;
