@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use guildhall_machine::TenureId;
 use guildhall_protocol::{Ask, Operation, PublicKey, Signed, Submit, decode_weighed};
-use guildhall_replica::peer::{PeerFrame, PeerRequest, ReplicaRequest};
+use guildhall_replica::peer::{Fragment, PeerFrame, PeerRequest, ReplicaRequest};
 use guildhall_replica::{Answer, Shard, bad_request, one, upkeep};
 use guildhall_trunk::Held;
 
@@ -56,6 +56,9 @@ impl Authority {
             ReplicaRequest::StandIn { tenure, attempt } => {
                 return handoff::stand_in(self.tenure(tenure), attempt);
             }
+            ReplicaRequest::Fragment { source, tenure, attempt, fragment } => {
+                return self.tenure(tenure).gather((source, attempt), fragment).await;
+            }
             ReplicaRequest::Reaches { tenure, attempt } => {
                 handoff::reaches(self.tenure(tenure), attempt).await
             }
@@ -85,10 +88,12 @@ impl Authority {
         match request {
             PeerRequest::Fragment { tenure, attempt, fragment } => {
                 let local = self.tenure(tenure);
-                let whole = async move |body: Bytes| {
-                    self.answer_whole(caller, PeerRequest::from_bytes(&body)?).await
-                };
-                handoff::fragment(&local, (caller, attempt), fragment, whole).await
+                match handoff::gatherer(&local)? {
+                    Some(fellow) => {
+                        handoff::pass_fragment(&local, fellow, (caller, attempt), fragment).await
+                    }
+                    None => local.gather((caller, attempt), fragment).await,
+                }
             }
             request => Ok(one(self.answer_whole(caller, request).await?.to_bytes())),
         }
@@ -151,6 +156,14 @@ impl Authority {
 }
 
 impl LocalTenure {
+    async fn gather(self, (source, attempt): (PublicKey, u64), fragment: Fragment) -> Answer {
+        let authority = self.authority.clone();
+        let whole = async move |body: Bytes| {
+            authority.answer_whole(source, PeerRequest::from_bytes(&body)?).await
+        };
+        handoff::fragment(&self, (source, attempt), fragment, whole).await
+    }
+
     pub(crate) async fn answer(
         self,
         ask: Signed<Ask>,

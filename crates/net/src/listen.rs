@@ -2,10 +2,11 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use guildhall_host::OpenFiles;
+use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
@@ -19,9 +20,24 @@ const DESCRIPTORS_RESERVED: usize = 1 << 16;
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
 /// Binds a listener that can take a rush of connections, and can be bound again at once after a
-/// restart. Needs a tokio runtime.
+/// restart. `[::]` takes every family that the kernel has. Needs a tokio runtime.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = socket_for(address)?;
+    listen_with(address, socket_for)
+}
+
+fn listen_with(
+    address: SocketAddr,
+    socket_for: fn(SocketAddr) -> io::Result<TcpSocket>,
+) -> io::Result<TcpListener> {
+    let socket = match socket_for(address) {
+        Err(error)
+            if address.ip() == Ipv6Addr::UNSPECIFIED
+                && Errno::from_io_error(&error) == Some(Errno::AFNOSUPPORT) =>
+        {
+            return listen_with((Ipv4Addr::UNSPECIFIED, address.port()).into(), socket_for);
+        }
+        socket => socket?,
+    };
     socket.set_reuseaddr(true)?;
     if address.is_ipv6() {
         // Whether `[::]` also takes IPv4 is otherwise a setting of the host.
@@ -103,6 +119,17 @@ mod tests {
         let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
         let _caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         assert!(listener.accept().await.unwrap().0.nodelay().unwrap());
+    }
+
+    #[tokio::test]
+    async fn a_listener_on_every_interface_needs_no_ipv6_in_the_kernel() {
+        let only_ipv4 = |address: SocketAddr| match address.is_ipv4() {
+            true => TcpSocket::new_v4(),
+            false => Err(Errno::AFNOSUPPORT.into()),
+        };
+        let listener = listen_with((Ipv6Addr::UNSPECIFIED, 0).into(), only_ipv4).unwrap();
+        TcpStream::connect(("127.0.0.1", listener.local_addr().unwrap().port())).await.unwrap();
+        assert!(listen_with((Ipv6Addr::LOCALHOST, 0).into(), only_ipv4).is_err());
     }
 
     #[tokio::test]

@@ -133,6 +133,8 @@ pub enum ReplicaRequest {
     KeepCard { tenure: TenureId, home: PublicKey },
     /// How much did the groups hold when the server first had shares of memory?
     Inherited,
+    /// A fragment that `source` has sent to the asker, for this replica to put with the others.
+    Fragment { source: PublicKey, tenure: TenureId, attempt: u64, fragment: Fragment },
 }
 
 /// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.
@@ -235,7 +237,8 @@ pub fn call_replica(
     stream::iter(call).filter_map(|call| async { call.await.ok() }).flat_map(answers).boxed()
 }
 
-fn begin_call(
+/// Calls a fellow replica, if there is such a one.
+pub fn begin_call(
     host: &Host,
     config: &Config,
     replica: usize,

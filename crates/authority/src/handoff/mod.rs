@@ -37,7 +37,7 @@ use crate::Authority;
 pub use descent::has_commits;
 pub use fate::heed_owner;
 pub use foretelling::foretold;
-pub use fragments::fragment;
+pub use fragments::{fragment, gatherer, pass_fragment};
 pub use order::{fate, order};
 pub use shares::send as send_share;
 pub use stand_in::{reaches, stand_in};

@@ -118,6 +118,7 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
         | ReplicaRequest::Reaches { .. }
         | ReplicaRequest::StandIn { .. }
         | ReplicaRequest::KeepCard { .. }
+        | ReplicaRequest::Fragment { .. }
         | ReplicaRequest::Checked { .. }
         | ReplicaRequest::HasInquired { .. } => return Ok(PeerFrame::No),
         ReplicaRequest::Slots { tenure, stream, .. } => (tenure, stream, false),

@@ -4,6 +4,7 @@ mod access;
 mod backlogs;
 mod backups;
 mod bad_input;
+mod balancers;
 mod carrying;
 mod chain_first;
 mod circles;

@@ -1,0 +1,71 @@
+//! Handoffs to a server whose replicas are behind one address.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use futures::StreamExt;
+use guildhall_host::{Handler, Incoming, Response};
+use guildhall_protocol::Policy;
+use guildhall_server::Config;
+use guildhall_testhost::Uplink;
+
+use crate::harness::*;
+
+/// Gives each call to the next replica that runs, as happens to those of a pool of connections.
+struct Balancer(Arc<Site>, AtomicUsize);
+
+impl Handler for Balancer {
+    fn handle(self: Arc<Self>, request: Incoming) -> Response {
+        let running = self.0.statuses();
+        let replica = running[self.1.fetch_add(1, Ordering::Relaxed) % running.len()].replica;
+        let response = self.0.server(replica).handle(request);
+        let has_crashed = async move {
+            while self.0.statuses().iter().any(|it| it.replica == replica) {
+                sleep(ms(100)).await;
+            }
+        };
+        response.take_until(has_crashed).boxed()
+    }
+}
+
+/// A group of 5 MB, and a server that is 20 ms from it.
+async fn scene_and_target() -> (Scene, Arc<Site>) {
+    let scene = Scene::new(Policy::Full).await;
+    scene.repeat(scene.stream, &"x".repeat(50_000), 100).await;
+    let addresses = vec!["balancer:0".to_string(); 3];
+    let link = Uplink { delay: ms(10), bits_per_s: Some(20_000_000), ..Uplink::default() };
+    let target = Arc::new(scene.site_with(Config { addresses, ..config("second", 3) }).await);
+    let node = scene.world.node("balancer:0");
+    node.start(Some(target.key().0));
+    node.serve(Arc::new(Balancer(target.clone(), 0.into())));
+    scene.world.set_uplink(&["balancer:0"], link);
+    (scene, target)
+}
+
+#[test]
+fn a_handoff_ends_although_its_fragments_reach_different_replicas() {
+    run(async {
+        let (scene, target) = scene_and_target().await;
+        let handed = timeout(seconds(8), scene.owner.hand_off(&target.hint())).await;
+        handed.expect("the handoff ends").unwrap();
+        scene.say("at the target").await;
+    });
+}
+
+#[test]
+fn it_also_ends_if_the_targets_leader_goes_and_comes_back() {
+    run(async {
+        let (scene, target) = scene_and_target().await;
+        let (hint, leader) = (target.hint(), target.leader());
+        let restart = async {
+            sleep(seconds(1)).await;
+            assert!(target.is_in_phase("receiving"));
+            target.crash(leader);
+            sleep(seconds(2)).await;
+            target.start(leader).await;
+        };
+        let (handed, ()) = tokio::join!(timeout(seconds(40), scene.owner.hand_off(&hint)), restart);
+        handed.expect("the handoff ends").unwrap();
+        scene.say("at the target").await;
+    });
+}
