@@ -15,6 +15,7 @@ use tokio::sync::OnceCell;
 use crate::assemblies::Assemblies;
 use crate::openings::Openings;
 use crate::proposed::Proposed;
+use crate::queues::LOG_PLACES;
 
 type Windows = HashMap<(GroupId, Load), Turns<Source>>;
 
@@ -30,6 +31,8 @@ pub struct Authority {
     pub(crate) proposed: Proposed,
     /// One for each log.
     pub(crate) inquiries: Vec<Inquiry>,
+    /// The same.
+    pub(crate) log_turns: Vec<Turns<GroupId>>,
 }
 
 impl Authority {
@@ -40,6 +43,11 @@ impl Authority {
             RateLimit::new(tokio::runtime::Handle::current().metrics().num_workers());
         Arc::new(Self {
             inquiries: replica.shards.iter().map(|_| Inquiry::default()).collect(),
+            log_turns: replica
+                .shards
+                .iter()
+                .map(|_| Turns::new(LOG_PLACES, usize::MAX, usize::MAX))
+                .collect(),
             replica,
             queues,
             direct_tails,

@@ -168,9 +168,12 @@ impl LocalTenure {
             let cut = self.glance_when(TenureState::takes_writes).await?;
             if cut.map(is_too_soon).ok_or(Problem::UnknownGroup)? {
                 tokio::time::sleep(RETURN_PAUSE).await;
-            } else if let Outcome::Written(written) =
-                self.shard().log.propose(encoded.clone()).await?
-            {
+                continue;
+            }
+            let turn = self.turn_at_log(writes).await?;
+            let outcome = self.shard().log.propose(encoded.clone()).await?;
+            drop(turn);
+            if let Outcome::Written(written) = outcome {
                 return Ok((self.cut().await?, written));
             }
         }

@@ -2,9 +2,11 @@
 //!
 //! The order depends on the request and the group-wide stream alone, never on a circle.
 
-use guildhall_flow::{Flow, Room, Turn, Turns};
-use guildhall_protocol::{Addressed, Ask, GroupId, PublicKey, Signed};
-use guildhall_replica::{Answer, Load};
+use guildhall_flow::{CALL_LIMIT, Flow, Room, Turn, Turns};
+use guildhall_machine::Write;
+use guildhall_protocol::{Addressed, Ask, GroupId, Problem, PublicKey, Signed};
+use guildhall_replica::{Answer, Load, parts_of_text};
+use tokio::time::timeout;
 
 use crate::authority::{Queues, Source};
 use crate::{Cut, LocalTenure};
@@ -15,6 +17,9 @@ const OPENS: Room =
 /// Entries hold one each only while their signatures are checked. If they kept it until they were
 /// committed, a circle's writers would hold up those who must not know of it.
 const CHECKS: Room = Room { places: 2048, ..OPENS };
+
+/// Parts of the large writes that one replica has in one log at once: 4 MiB.
+pub(crate) const LOG_PLACES: usize = 512;
 
 /// Each share's number and weight. What one leaves unused goes to the others.
 const MEMBERS_BY_HOME: (u8, u32) = (0, 4);
@@ -72,6 +77,16 @@ impl LocalTenure {
             _ => unweighted(DIRECT, Source::Others),
         };
         self.turn((Load::Checks, CHECKS), flow, entries.len().max(1) as u32).await
+    }
+
+    /// Waits until large `writes` may enter the log, where all else waits behind them. Groups take turns.
+    pub(crate) async fn turn_at_log(&self, writes: &[Write]) -> Answer<Option<Turn<GroupId>>> {
+        let parts @ 1.. = parts_of_text(writes.iter().map(|it| &it.addressed)) else {
+            return Ok(None);
+        };
+        let window = &self.authority.log_turns[self.replica().config.log_of(self.id.group)];
+        let turn = window.take_in(|| Flow::of(self.id.group), parts as u32);
+        Ok(Box::pin(timeout(CALL_LIMIT, turn)).await.or(Err(Problem::Unavailable))?)
     }
 
     async fn turn(

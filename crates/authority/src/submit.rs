@@ -5,7 +5,7 @@ use guildhall_machine::{Finality, Sender, Write, Written};
 use guildhall_protocol::{
     Addressed, Claim, Content, Frame, PublicKey, Refusal, StreamId, Submit, Tagged, Verdict,
 };
-use guildhall_replica::{Answer, Load, one};
+use guildhall_replica::{Answer, Load, one, parts_of_text};
 
 use crate::{ConfirmedCut, Cut, LocalTenure};
 
@@ -140,6 +140,9 @@ impl LocalTenure {
             writes.extend(outcome.is_none().then_some(write));
             known.push(outcome);
         }
+        let parts = parts_of_text(writes.iter().map(|write| &write.addressed));
+        let _held =
+            self.replica().admission.admit(vec![Load::GroupWrites(self.id.group); parts])?;
         let _memory =
             self.replica().memory.book_writes((&recent.group, recent.time), &writes).await?;
         let _booking = self.replica().space.book_writes(&recent.group, &writes).await?;

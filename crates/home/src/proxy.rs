@@ -10,7 +10,7 @@ use guildhall_machine::Known;
 use guildhall_protocol::{
     Frame, Lookup, Operation, Problem, PublicKey, Relayed, Request, Signed, Submit,
 };
-use guildhall_replica::{Answer, Load, Reader, Reply, one};
+use guildhall_replica::{Answer, Load, Reader, Reply, Ticket, one, parts_of_text};
 use guildhall_tail::Tail;
 use guildhall_trunk::{Class, Up};
 use tokio::time::Instant;
@@ -99,6 +99,7 @@ impl Home {
                     Some(user) => user,
                     None => *user.insert(self.user_of(&request).await?),
                 };
+                let _held = self.hold_write(&lookup, &request).await?;
                 let upstream =
                     self.upstreams.to(known.card.as_ref().ok_or(Problem::UnknownGroup)?);
                 tokio::select! {
@@ -145,6 +146,18 @@ impl Home {
                 Ok(authors.next().ok_or(Problem::NotRegistered)?)
             }
         }
+    }
+
+    /// Counts a large write for whoever signed `lookup`. Its entries could be anybody's, sent again.
+    async fn hold_write(
+        &self,
+        lookup: &Signed<Lookup>,
+        request: &Carried,
+    ) -> Answer<Option<Ticket>> {
+        let Carried::Submit(submit) = request else { return Ok(None) };
+        let parts @ 1.. = parts_of_text(submit.entries.iter()) else { return Ok(None) };
+        let user = Box::pin(self.caller_of_lookup(lookup)).await?.user();
+        self.replica.admission.admit(vec![Load::CarriedWrites(user); parts]).map(Some)
     }
 
     async fn forward(

@@ -7,10 +7,11 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use guildhall_host::NetError;
 use guildhall_protocol::limits::READS_MAX;
-use guildhall_protocol::{Problem, PublicKey, StreamId};
+use guildhall_protocol::{Addressed, GroupId, Problem, PublicKey, StreamId};
 use parking_lot::Mutex;
 
 use crate::answer::{Answer, Reply};
+use crate::space::content_bytes;
 
 /// Pieces of one copy. More than twice what a source sends, since those that it has given up on
 /// may still be here.
@@ -55,6 +56,10 @@ pub enum Load {
     Lookups(PublicKey),
     /// Parts of requests that have no answer yet.
     Requests,
+    /// Those of one user's writes that their home is passing on.
+    CarriedWrites(PublicKey),
+    /// Those of one group's writes that have been checked, and wait for its log.
+    GroupWrites(GroupId),
     /// Pages whose signature is not checked yet, or that wait for a history thread.
     History,
     /// The same, of all homes. One that is refused comes again, so there is room for a crowd's,
@@ -114,6 +119,12 @@ impl Load {
             Self::Tails(_) => ("tails_per_reader", 4096, 5000),
             Self::Lookups(_) => ("lookups_per_user", 64, 500),
             Self::Requests => ("request_bytes", (256 << 20) / REQUEST_PART_BYTES, 1000),
+            Self::CarriedWrites(_) => {
+                ("write_bytes_per_user", (32 << 20) / REQUEST_PART_BYTES, 1000)
+            }
+            Self::GroupWrites(_) => {
+                ("write_bytes_per_group", (64 << 20) / REQUEST_PART_BYTES, 1000)
+            }
             Self::History => ("history_queue", 1024, 100),
             Self::HomesHistory => ("homes_history_queue", 1 << 14, 100),
             Self::Errands => ("errands", 4096, 500),
@@ -138,6 +149,11 @@ impl Load {
             Self::GroupDisk => ("group_disk", usize::MAX, 0),
         }
     }
+}
+
+/// How often `entries` count against a limit on the bytes of writes. A small request never does.
+pub fn parts_of_text<'a>(entries: impl Iterator<Item = &'a Addressed>) -> usize {
+    entries.map(|it| content_bytes(&it.entry.content)).sum::<usize>() / REQUEST_PART_BYTES
 }
 
 #[derive(Default)]
@@ -178,12 +194,18 @@ impl Admission {
     pub fn announce_counters() {
         let (stream, user) = (StreamId::ZERO, PublicKey::ZERO);
         let by_stream = [Load::Entries, Load::Copy].map(|load| load(stream));
-        let by_key =
-            [Load::HomePages, Load::Tails, Load::Lookups, Load::Copies, Load::ReaderAnswers]
-                .map(|load| load(user));
+        let by_key = [
+            Load::HomePages,
+            Load::Tails,
+            Load::Lookups,
+            Load::Copies,
+            Load::ReaderAnswers,
+            Load::CarriedWrites,
+        ]
+        .map(|load| load(user));
         let by_reader =
             [Load::Pages, Load::ReaderSnapshots].map(|load| load(Reader { user, relay: None }));
-        let queues = [Load::Opens, Load::Checks, Load::CopyBytes];
+        let queues = [Load::Opens, Load::Checks, Load::CopyBytes, Load::GroupWrites(GroupId::ZERO)];
         let shared = [
             Load::Requests,
             Load::History,

@@ -50,6 +50,7 @@ mod yielding;
 
 pub use admission::{
     Admission, COPY_PIECES_MAX, Load, PAGE_PART_BYTES, Reader, SNAPSHOT_PART_BYTES, Ticket,
+    parts_of_text,
 };
 pub use answer::{Answer, Reply, bad_request, one, respond};
 pub use config::{Allow, Config};

@@ -209,10 +209,7 @@ impl Space {
         group: &Group,
         writes: &[Write],
     ) -> Result<Option<Booking<'_>>, Problem> {
-        let size = |write: &Write| match &write.addressed.entry.content {
-            Content::Message { body, .. } => COMMAND_BYTES + body.len(),
-            content => COMMAND_BYTES + encode(content).len(),
-        };
+        let size = |write: &Write| COMMAND_BYTES + content_bytes(&write.addressed.entry.content);
         let bytes = || writes.iter().map(size).sum();
         let only_removes = writes.iter().all(|write| removes(&write.addressed.entry.content));
         if writes.is_empty() {
@@ -282,6 +279,13 @@ impl Space {
             reserve_bytes: own.reserve_bytes,
             refusals: self.refusals.load(Ordering::Relaxed),
         }
+    }
+}
+
+pub(crate) fn content_bytes(content: &Content) -> usize {
+    match content {
+        Content::Message { body, .. } => body.len(),
+        content => encode(content).len(),
     }
 }
 

@@ -1,8 +1,8 @@
 //! What one user does in their group must not be paid for by other groups.
 
 use futures::future::join_all;
-use guildhall_client::{Options, View};
-use guildhall_protocol::{Content, Frame, Operation, Policy, Profile, Request};
+use guildhall_client::View;
+use guildhall_protocol::{Content, Operation, Policy, Profile};
 use guildhall_testhost::Uplink;
 
 use crate::harness::*;
@@ -34,40 +34,6 @@ fn a_ban_and_a_purge_give_back_the_room_that_a_members_names_took() {
             after > before - before / 8,
             "K57: the room that names took has not come back: {after} of {before}"
         );
-    });
-}
-
-/// The largest request that `user` has sent.
-fn largest_request(user: &User) -> Request {
-    user.tap.requests().into_iter().max_by_key(|request| request.to_bytes().len()).unwrap()
-}
-
-#[test]
-#[should_panic(expected = "K57: another user's write gets Problem(Busy")]
-fn one_users_writes_to_a_dead_authority_leave_their_home_room_for_others() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let (home, second) = (scene.home("home").await, scene.site("second").await);
-        let (pest, honest) = (scene.resident(&home).await, scene.resident(&home).await);
-        let other = scene.owner.client().found(&second.hint(), "Other", Policy::Full).await;
-        let (other, long) = (other.unwrap(), text(&"x".repeat(60_000)));
-        let link = other.invite(&[other.id().stream()], seconds(600), None).await.unwrap();
-        let joined = honest.group.client().invited(&link);
-        joined.join(&link, &View::default()).await.unwrap();
-        joined.write(other.id().stream(), long.clone()).await.unwrap();
-        scene.join(&pest).await;
-        let entries = join_all((0..16).map(|_| pest.group.sign(scene.stream, long.clone()))).await;
-        pest.group.submit(entries.into_iter().map(Result::unwrap).collect()).await.unwrap();
-
-        scene.first.crash_all();
-        let (wire, large, modest) =
-            (scene.wire(None), largest_request(&pest), largest_request(&honest));
-        let flood = join_all((0..300).map(|_| wire.call((&home, 0), &large)));
-        let answer = tokio::select! {
-            _ = flood => unreachable!(),
-            answer = async { (sleep(seconds(1)).await, wire.call((&home, 0), &modest).await).1 } => answer,
-        };
-        assert!(matches!(answer, Frame::Verdicts(_)), "K57: another user's write gets {answer:?}");
     });
 }
 

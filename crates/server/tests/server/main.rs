@@ -33,6 +33,7 @@ mod homes;
 mod idle_tails;
 mod inheritance;
 mod joining;
+mod large_writes;
 mod late_answers;
 mod late_tails;
 mod leaps;
