@@ -208,6 +208,10 @@ impl Connection {
                 let call = self.ways.control(peer, true, Up::Reached(*nonce));
                 trunk.forwarding = Some(Task::spawn(call.map(drop)));
             }
+            // Being cut off may be a second away, and users must not hear of it before the fellows answer.
+            (Event::Reached(_), _) if matches!(self.machine.outage(), Some(Status::Check(_))) => {
+                self.scout(1, upstream);
+            }
             _ => {}
         }
         self.handle(event);
