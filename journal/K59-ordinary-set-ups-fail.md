@@ -1,6 +1,6 @@
 # K59: Ordinary set-ups fail
 
-**Partly fixed.** Found by testers, models, with their scripts `operator/11`, `older/31` and `older/32`, and by the independent check. All three scripts pass.
+**Fixed.** Found by testers, models, with their scripts `operator/11`, `older/31` and `older/32`, and by the independent check. All three scripts pass.
 Only the first has a control.
 
 | Set-up | Cause | Fix | Test, seen to fail without it |
@@ -25,9 +25,22 @@ Only the first has a control.
 Released clients still keep to one connection at a balancer. A read of history has a connection of its own, and waits 5 s if the balancer gives that to a frozen replica.
 A log too far apart to rest sends up to 24 pings a second.
 
-## Still open
+## Two later finds
 
-The tester of the limits, a model, found two faults. Neither has an expected failure yet.
+The tester of the limits, a model, found both.
 
-- A handoff to a server behind a balancer does not end once the round trip is 10 ms or more, 5 times of 5. 0.3.0 has that too. By reading, a request's fragments are spread over a pool of connections, which lead to different replicas. A port for each replica works.
-- On a kernel without IPv6, the `[::]` that `server init` now writes for a host name cannot be bound. The error names the address, and the manual says what to write.
+**A handoff to a server behind a balancer did not end** once the round trip was 10 ms or more. 0.3.0 has that too. A request's fragments are spread over a pool of
+connections, which lead to different replicas, so none had the whole. A server with fewer addresses than replicas now passes fragments on to the leader of the copy's log.
+
+| Option | Verdict |
+|---|---|
+| No pool, or no fragments, for an address that is listed again | It leaves out sources of 0.3.0, and a lossy link needs the pool. |
+| Gather at a replica that the request's number names | That one may be dead. |
+| **Gather at the leader** | Chosen. No copy moves without one. It costs a hop, and the leader checks all signatures. A request that a change of leader splits is sent again after 10 s. |
+
+The two tests of `crates/server/tests/server/balancers.rs` were seen to fail without the fix. Through stock nginx's `stream` module, on a busy machine, 20 MB did not arrive in 45 s
+at 20 ms. With the fix they took 4.4, 2.9 and 5.3 s at 10, 20 and 80 ms. At 20 ms they took 4.2 s from a source of 0.3.0, 2.7 s with the leader of the first log killed, and 11.6 s with it frozen.
+A proxy that only delays bytes did not show the bug: a pool grows by the time that a connection takes to open.
+
+**On a kernel without IPv6**, the `[::]` that `server init` writes could not be bound. The listener now takes `0.0.0.0` there. Deciding in `server init` would
+go wrong for a config that is written on another host. `a_listener_on_every_interface_needs_no_ipv6_in_the_kernel` plants the kernel's error. No such kernel was tried.

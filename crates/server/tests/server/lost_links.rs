@@ -43,7 +43,7 @@ fn a_home_serves_its_users_while_one_of_its_replicas_has_no_uplink() {
 fn users_join_and_follow_through_a_home_one_of_whose_replicas_reaches_only_them() {
     for (seed, lost) in (1..7).flat_map(|seed| (0..3).map(move |lost| (seed, lost))) {
         run(async {
-            let world = guildhall_testhost::World::new(seed);
+            let world = World::new(seed);
             world.set_delay(ms(1), ms(2));
             let first = Site::new(&world, config("first", 3), false).await;
             let scene = Scene::on(world, first, Policy::Full).await;
