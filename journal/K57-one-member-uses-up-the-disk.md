@@ -7,7 +7,7 @@ and a purge of everything, another group on disks of 4 MiB could not write 500 k
 
 **Cause.** The disk was one pool. A purge withholds only messages, since every fold needs the other entries.
 
-**Fix.** The rule that [memory](K52-one-user-filled-the-memory.md) has: a group adds only while it leaves free a part of what it holds. Entries that can never
+**Fix.** In the last quarter of the disk, a group adds only while as much is free as it has taken there. Entries that can never
 be purged stop much sooner than messages, and names before joins, so a flood of names keeps nobody out. [Limits](../docs/limits.md#a-groups-share) has the figures.
 
 | Option | Verdict |
@@ -21,17 +21,34 @@ Only the group-wide stream's entries count as lasting. A circle is erased once i
 
 **Wrong turns.** The first rule went by the tightest volume, which may be a small one that holds only the logs. And removals were first put on their
 allowance as soon as the group was at its share, which would have refused honest ones on a server that is not full.
+The next rule was that of [memory](K52-one-user-filled-the-memory.md), a part of all that the group holds. It refused a large, quiet group for a smaller one's flood, and [after an upgrade](K118-an-upgrade-stops-a-large-server.md).
 
-**Tests**, both seen to fail without the fix: `crates/server/tests/server/disk_shares.rs`.
+**Tests**, all seen to fail without the fix: `crates/server/tests/server/disk_shares.rs`.
 
 **Script.** `22` passes. It has no control.
 
-**Cost.** On a server with several groups, the largest gets `Full` when it holds seven times the room that is left. Then each replica adds up
+**Cost.** On a server with several groups, one that alone grows gets `Full` with an eighth of the disk left. While the disk is low, each replica adds up
 its stores' indexes once a second, in the background.
 
-**What remains.** The first three are expected failures in `crates/server/tests/known/greedy_users.rs`.
-- The room that names took still never comes back. It is now at most about a third of what was free.
-- A group that is larger than the greedy one is refused before it. That takes a group with nearly half of the disk.
-- One user's large writes that wait at their home for a dead authority fill `request_bytes`, and others get `Busy`. `18` still fails. No fix was tried.
-- By reading, many keys can still use up the plain members' allowances.
-- One user's large writes make other groups on their log wait: `19` still fails, with 5.4 s on a busy machine. No fix was tried, and no test shows it. `21` passed in one run.
+## Large writes
+
+**How it showed.** One user's writes that waited at their home for a dead authority filled `request_bytes`, and others got `Busy` (`18`). At a live authority they filled
+the log's queue of 64 MiB, and another group's write waited behind them: 5.4 s in `19`, and 13 s in a test with 100 Mbit/s between the replicas.
+
+**Fix.** A home passes on 32 MiB of one user's large writes at a time. At the authority a group has 64 MiB waiting, and groups take turns to have 4 MiB in the log. Writes under 8 KiB meet none of this.
+
+| Option | Verdict |
+|---|---|
+| At the home, charge the entries' author | Anyone can send another's entries again. The home checks the lookup's signature, and charges its signer. |
+| Only the limit at the home | The user goes direct. |
+| Keep the turn until the write is answered | A frozen group would keep it from the others. It is held only in the log. |
+
+**Tests**, both seen to fail without the fix: `crates/server/tests/server/large_writes.rs`. **Scripts.** `18` and `19` pass. In `19` the longest wait was 0.5 s, on a busy machine. `21` passed in one run before this fix.
+
+**Cost.** One more signature to check for each large write through a home. A replica commits at most 4 MiB of large writes in each round of a log. Neither was measured.
+
+## What remains
+
+- The room that names took never comes back, since released clients need those entries to check a fold. It is at most about a third of what was free. Its expected failure is in `crates/server/tests/known/greedy_users.rs`.
+- By reading, many keys can still use up the plain members' allowances, and eight accounts a home's `request_bytes`.
+- By reading, a flood of writes under 8 KiB, or of ones whose caller hangs up, can still fill the log's queue.

@@ -1,7 +1,6 @@
 //! What one user does in their group must not be paid for by other groups.
 
 use futures::future::join_all;
-use guildhall_client::View;
 use guildhall_protocol::{Content, Operation, Policy, Profile};
 use guildhall_testhost::Uplink;
 
