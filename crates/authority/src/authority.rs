@@ -15,7 +15,9 @@ use tokio::sync::OnceCell;
 use crate::assemblies::Assemblies;
 use crate::openings::Openings;
 use crate::proposed::Proposed;
-use crate::queues::LOG_PLACES;
+
+/// Parts of the large writes that one replica has in one log at once: 4 MiB.
+const LOG_PLACES: usize = 512;
 
 type Windows = HashMap<(GroupId, Load), Turns<Source>>;
 

@@ -18,9 +18,6 @@ const OPENS: Room =
 /// committed, a circle's writers would hold up those who must not know of it.
 const CHECKS: Room = Room { places: 2048, ..OPENS };
 
-/// Parts of the large writes that one replica has in one log at once: 4 MiB.
-pub(crate) const LOG_PLACES: usize = 512;
-
 /// Each share's number and weight. What one leaves unused goes to the others.
 const MEMBERS_BY_HOME: (u8, u32) = (0, 4);
 const JOINS_BY_HOME: (u8, u32) = (1, 4);

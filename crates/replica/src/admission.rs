@@ -7,11 +7,10 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use guildhall_host::NetError;
 use guildhall_protocol::limits::READS_MAX;
-use guildhall_protocol::{Addressed, GroupId, Problem, PublicKey, StreamId};
+use guildhall_protocol::{Addressed, Content, GroupId, Problem, PublicKey, StreamId, encode};
 use parking_lot::Mutex;
 
 use crate::answer::{Answer, Reply};
-use crate::space::content_bytes;
 
 /// Pieces of one copy. More than twice what a source sends, since those that it has given up on
 /// may still be here.
@@ -148,6 +147,13 @@ impl Load {
             Self::AccountMemory => ("account_memory", usize::MAX, 0),
             Self::GroupDisk => ("group_disk", usize::MAX, 0),
         }
+    }
+}
+
+pub(crate) fn content_bytes(content: &Content) -> usize {
+    match content {
+        Content::Message { body, .. } => body.len(),
+        content => encode(content).len(),
     }
 }
 

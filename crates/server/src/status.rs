@@ -193,7 +193,7 @@ impl Server {
 
     fn as_full(&self, group: &Group) -> Option<FullGroup> {
         let id = group.tenure.governs().then(|| group.id())?;
-        let share = match self.replica.space.is_past_share(id.group) {
+        let share = match self.replica.space.is_past_share(group) {
             true => "disk",
             false => self.replica.memory.is_stopped(id).then_some("memory")?,
         };

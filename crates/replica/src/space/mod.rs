@@ -16,12 +16,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use guildhall_flow::CALL_LIMIT;
 use guildhall_host::Host;
 use guildhall_machine::{Group, Write};
-use guildhall_protocol::{Content, GroupId, Problem, PublicKey, Role, Setting, encode};
+use guildhall_protocol::{Content, GroupId, Problem, PublicKey, Role, Setting};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
+use crate::admission::content_bytes;
 use crate::disk::{Floor, Peer, Reading, Volumes};
 use crate::shard::Shard;
 use crate::{Admission, Config, Load};
@@ -279,13 +280,6 @@ impl Space {
             reserve_bytes: own.reserve_bytes,
             refusals: self.refusals.load(Ordering::Relaxed),
         }
-    }
-}
-
-pub(crate) fn content_bytes(content: &Content) -> usize {
-    match content {
-        Content::Message { body, .. } => body.len(),
-        content => encode(content).len(),
     }
 }
 

@@ -14,6 +14,9 @@ use super::{COMMAND_BYTES, Space, removes};
 use crate::disk::{Floor, SCARCE_DIVISOR};
 use crate::shard::Shard;
 
+/// What a join, an invite, a role or a setting must leave free for each lasting entry.
+const STATE_BYTES: usize = COMMAND_BYTES / 2;
+
 /// One group's history, in bytes.
 #[derive(Clone, Copy)]
 pub(super) struct Share {
@@ -47,14 +50,19 @@ fn weigh(shards: &[Shard]) -> Vec<(GroupId, i64)> {
 /// What `group` must leave free if `writes` add to the entries that no purge or ban takes away: those
 /// that change the state of its group-wide stream. Names stop first, so that people can still join.
 pub(super) fn kept_for_state(group: &Group, writes: &[Write]) -> Option<i64> {
-    let tip = group.group_wide()?.tip();
-    let in_stream = writes.iter().map(|it| &it.addressed).filter(|it| it.stream == tip.stream());
+    let group_wide = group.id().group.stream();
+    let in_stream = writes.iter().map(|it| &it.addressed).filter(|it| it.stream == group_wide);
     let bytes_each = |content: &Content| match content {
         Content::SetProfile(_) => Some(COMMAND_BYTES),
-        _ if content.class() == Class::State && !removes(content) => Some(COMMAND_BYTES / 2),
+        _ if content.class() == Class::State && !removes(content) => Some(STATE_BYTES),
         _ => None,
     };
     let bytes_each = in_stream.filter_map(|it| bytes_each(&it.entry.content)).max()?;
+    kept_at(group, bytes_each)
+}
+
+fn kept_at(group: &Group, bytes_each: usize) -> Option<i64> {
+    let tip = group.group_wide()?.tip();
     Some(tip.size().saturating_sub(tip.messages()) as i64 * bytes_each as i64)
 }
 
@@ -98,8 +106,9 @@ impl Space {
     }
 
     /// Whether `group` is refused for what it has taken, on a server that has room for others.
-    pub fn is_past_share(&self, group: GroupId) -> bool {
+    pub fn is_past_share(&self, group: &Group) -> bool {
         let is_past = |kept| self.room_leaving(Floor::Additions, Some(kept)).0 < 0;
-        self.kept_by(group).is_some_and(is_past) && self.has_room(Floor::Additions)
+        let kept = self.kept_by(group.id().group).max(kept_at(group, STATE_BYTES));
+        kept.is_some_and(is_past) && self.has_room(Floor::Additions)
     }
 }
