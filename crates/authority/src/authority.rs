@@ -78,7 +78,8 @@ pub struct Queues {
 /// The cards of the homes that have a trunk open at this replica.
 #[derive(Default)]
 pub struct TrunkCards {
-    pub open: Mutex<BTreeMap<PublicKey, Weak<Signed<Card>>>>,
+    /// One for each trunk. A home has several while one of its replicas stands in for another.
+    pub open: Mutex<BTreeMap<PublicKey, Vec<Weak<Signed<Card>>>>>,
     /// Those on their way into a log, so that a crowd from one home proposes its card once.
     pub proposed: Mutex<BTreeSet<(TenureId, PublicKey)>>,
 }

@@ -22,17 +22,20 @@ impl Authority {
             return Err(bad_request("the card is not the caller's own"));
         }
         let (card, mut open) = (Arc::new(card), self.trunk_cards.open.lock());
+        let is_open = |card: &Weak<_>| card.strong_count() > 0;
         if open.len().is_multiple_of(256) {
-            open.retain(|_, card| card.strong_count() > 0);
+            open.retain(|_, cards| cards.iter().any(is_open));
         }
-        open.insert(home, Arc::downgrade(&card));
+        let cards = open.entry(home).or_default();
+        cards.retain(is_open);
+        cards.push(Arc::downgrade(&card));
         let (authority, shown) = (self.clone(), card.clone());
         self.replica.spawn(async move {
             let views = Vec::from_iter(authority.replica.shards.iter().map(|shard| shard.view()));
             let card = shown.clone();
             let outdated = move || {
                 let groups = views.iter().flat_map(|view| view.groups.values());
-                let holding = groups.filter(|group| group.homes.card(&home).is_some());
+                let holding = groups.filter(|group| !group.homes.lacks(&home));
                 Vec::from_iter(holding.filter(|it| it.homes.wants(&card.value)).map(|it| it.id()))
             };
             for id in authority.replica.host.threads.background(outdated).await {
@@ -47,22 +50,20 @@ impl Authority {
 impl LocalTenure {
     /// Notes that `home` knows this group. If the proposal is lost, its next request makes another.
     pub(crate) fn keep_card_of(&self, home: PublicKey) {
-        let (cards, card) = (&self.authority.trunk_cards, self.trunk_card(home));
-        let is_wanted = self.glance().is_some_and(|cut| match &card {
-            Some(card) => cut.group.homes.wants(&card.value),
-            None => cut.group.homes.lacks(&home),
-        });
-        if is_wanted && cards.proposed.lock().insert((self.id, home)) {
+        let Some(cut) = self.glance() else { return };
+        let (shown, homes) = (self.trunk_cards(home), &cut.group.homes);
+        let is_wanted = homes.lacks(&home) || shown.iter().any(|card| homes.wants(&card.value));
+        if is_wanted && self.authority.trunk_cards.proposed.lock().insert((self.id, home)) {
             let local = self.clone();
             self.replica().spawn(async move {
-                match card {
-                    Some(card) => local.propose_card(card).await,
-                    // A busy home spreads its requests, and shows its card only on its trunk.
-                    None => {
-                        let request = ReplicaRequest::KeepCard { tenure: local.id, home };
-                        let replica = local.replica();
-                        all_replicas_say(&replica.host, &replica.config, &request).await;
-                    }
+                // A busy home spreads its requests, and shows its card only on its trunk.
+                if shown.is_empty() {
+                    let request = ReplicaRequest::KeepCard { tenure: local.id, home };
+                    let replica = local.replica();
+                    all_replicas_say(&replica.host, &replica.config, &request).await;
+                }
+                for card in shown {
+                    local.propose_card(card).await;
                 }
                 local.authority.trunk_cards.proposed.lock().remove(&(local.id, home));
             });
@@ -71,21 +72,26 @@ impl LocalTenure {
 
     /// The same for a request that a fellow replica has taken, and may have applied first.
     pub(crate) async fn keep_card_for_fellow(&self, home: PublicKey) -> Answer<PeerFrame> {
-        let Some(card) = self.trunk_card(home) else { return Ok(PeerFrame::No) };
-        if self.current().await?.group.homes.wants(&card.value) {
+        let shown = self.trunk_cards(home);
+        if shown.is_empty() {
+            return Ok(PeerFrame::No);
+        }
+        self.current().await?;
+        for card in shown {
             self.propose_card(card).await;
         }
         Ok(PeerFrame::Yes)
     }
 
-    fn trunk_card(&self, home: PublicKey) -> Option<Arc<Signed<Card>>> {
-        self.authority.trunk_cards.open.lock().get(&home).and_then(Weak::upgrade)
+    fn trunk_cards(&self, home: PublicKey) -> Vec<Arc<Signed<Card>>> {
+        let open = self.authority.trunk_cards.open.lock();
+        open.get(&home).into_iter().flatten().filter_map(Weak::upgrade).collect()
     }
 
     async fn propose_card(&self, card: Arc<Signed<Card>>) {
         let replica = self.replica();
         let cut = self.glance().filter(|_| replica.space.has_room(Floor::Additions));
-        let Some(cut) = cut else { return };
+        let Some(cut) = cut.filter(|cut| cut.group.homes.wants(&card.value)) else { return };
         let Ok(_memory) = replica.memory.book_card(&cut.group).await else { return };
         drop(cut);
         let command = Command::Homes { tenure: self.id, step: HomeStep::Keep(vec![card]) };

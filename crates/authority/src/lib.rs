@@ -18,6 +18,7 @@ mod proposed;
 mod publish;
 mod queues;
 mod reminders;
+mod showing;
 mod snapshot;
 mod submit;
 mod trunks;

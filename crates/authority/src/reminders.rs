@@ -6,12 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use guildhall_flow::CALL_LIMIT;
-use guildhall_host::{Lane, Route};
 use guildhall_link::Link;
-use guildhall_protocol::{Chain, Hint, Request};
+use guildhall_machine::TenureId;
+use guildhall_protocol::{Chain, Hint};
 use guildhall_replica::Shard;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::Authority;
 
@@ -31,7 +30,7 @@ pub async fn remind_homes(authority: Arc<Authority>, shard: Shard) {
         for group in shard.view().groups.values() {
             let has_moved = group.tenure.governs() && group.id().number > 0;
             for home in group.homes.cards().take_while(|_| has_moved).filter(|it| it.is_told) {
-                let chains = told.entry(home.card.value.hint.clone()).or_default();
+                let chains = told.entry(home.hint().clone()).or_default();
                 chains.push(group.tenure.chain.clone());
             }
         }
@@ -40,16 +39,13 @@ pub async fn remind_homes(authority: Arc<Authority>, shard: Shard) {
     }
 }
 
-async fn remind(authority: &Authority, hint: Hint, mut chains: Vec<Arc<Chain>>, round: usize) {
+async fn remind(authority: &Arc<Authority>, hint: Hint, mut chains: Vec<Arc<Chain>>, round: usize) {
     let (replica, first) = (&authority.replica, round * GROUPS_IN_A_PERIOD % chains.len());
     let link = Link::new(&hint, replica.host.net.clone(), replica.host.random.clone());
     chains.rotate_left(first);
     chains.truncate(GROUPS_IN_A_PERIOD);
     for chain in chains {
-        let (group, chain) = (chain.group(), chain.part(0, Some(replica.card())));
-        let request = Request::Witness { group, chain, statement: None }.to_bytes();
-        let call = link.errand(Route::Client, Lane::History, request);
-        if !matches!(timeout(CALL_LIMIT, call).await, Ok(Ok(_))) {
+        if authority.tenure(TenureId::current(&chain)).show_chain(&chain, &link).await.is_none() {
             return;
         }
     }

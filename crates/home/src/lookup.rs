@@ -6,7 +6,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use guildhall_machine::Known;
 use guildhall_protocol::{
-    ChainPart, Frame, GroupId, Hash, Hint, Lookup, Problem, PublicKey, Signed,
+    ChainPart, Entry, Frame, GroupId, Hash, Hint, Lookup, Problem, PublicKey, Signed,
 };
 use guildhall_replica::{Answer, Load};
 
@@ -93,12 +93,37 @@ impl Home {
         if self.leading_somewhere(&lookup.value, tenure).is_some() {
             return Ok(());
         }
-        let user = self.caller_of_lookup(lookup).await?.user();
+        self.learn_for(self.caller_of_lookup(lookup).await?.user(), group, &chain)
+    }
+
+    /// Comes to know a group that a user of this home has signed one of `joins` for. The rest of
+    /// `chain` is then taken as from any witness.
+    pub async fn take_genesis(
+        &self,
+        group: GroupId,
+        chain: &ChainPart,
+        joins: Vec<Entry>,
+    ) -> Answer<()> {
+        let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
+        let accounts = self.replica.shards[0].confirmed_view().await?.accounts.clone();
+        let Some(join) = joins.iter().find(|join| accounts.has(&join.author)) else {
+            return Ok(());
+        };
+        let claim = join.author_claim(&join.hashes(group, group.stream()));
+        if self.replica.signatures.holds(GroupId::ZERO, claim).await {
+            let records = Vec::from_iter(chain.records.first().cloned());
+            self.learn_for(join.author, group, &ChainPart { skipped: 0, records, card: None })?;
+        }
+        Ok(())
+    }
+
+    /// A group that is new here counts against `user`.
+    fn learn_for(&self, user: PublicKey, group: GroupId, chain: &ChainPart) -> Answer<()> {
         let is_new = self.replica.known(group).is_none();
         if is_new {
             self.introduce(user, 1)?;
         }
-        self.replica.learn(group, &chain);
+        self.replica.learn(group, chain);
         if is_new && self.replica.known(group).is_none() {
             self.introduce(user, -1)?;
         }

@@ -4,16 +4,13 @@ use std::sync::Arc;
 
 use guildhall_protocol::{Hash, PublicKey, SecretKey, Time};
 
-use crate::homes::HomeCard;
+use crate::homes::{HomeCard, Homes};
 use crate::{
     Changes, Command, Group, Halt, HomeStep, Known, Outcome, Phase, TenureId, TenureState, View,
 };
 
 /// Groups in one log's directory. Beyond this, new ones are looked up each time.
 const DIRECTORY_GROUPS_MAX: usize = 200_000;
-
-/// Cards that earlier formats kept for one group.
-const FORMER_CARDS_MAX: usize = 4096;
 
 impl View {
     pub fn apply(&mut self, time: Time, command: Command, changes: &mut Changes) -> Outcome {
@@ -126,23 +123,21 @@ impl View {
         step: HomeStep,
         changes: &mut Changes,
     ) -> Option<Outcome> {
-        let cards_max = if self.format() < 3 { FORMER_CARDS_MAX } else { usize::MAX };
+        let keep = if self.format() < 3 { Homes::keep_latest } else { Homes::keep };
         let homes = &mut self.group_mut(id)?.homes;
         match step {
             HomeStep::Keep(cards) => {
                 for card in cards {
-                    let is_first = homes.card(&card.value.hint.server).is_none();
-                    let has_room = !is_first || homes.cards.len() < cards_max;
-                    if has_room && homes.keep(HomeCard { card, is_told: false }) {
+                    if keep(homes, HomeCard { card, is_told: false }) {
                         changes.homes.insert(id);
                     }
                 }
             }
             HomeStep::Called { hint, has_chain } => {
-                homes.card(&hint.server).filter(|home| home.card.value.hint == hint)?;
+                let card = homes.card_at(&hint)?.id();
                 match has_chain {
-                    true => homes.cards.get_mut(&hint.server)?.is_told = true,
-                    false => drop(homes.cards.remove(&hint.server)),
+                    true => homes.cards.get_mut(&card)?.is_told = true,
+                    false => drop(homes.cards.remove(&card)),
                 }
             }
         }

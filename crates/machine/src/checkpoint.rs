@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::save::{Saved, save};
 use self::table::{Rows, fold};
-use super::homes::HomeCard;
+use super::homes::{CardId, Cards, HomeCard};
 use super::{
     FORMAT, Group, Known, Mandates, Refused, TenureId, TenureState, View, format1, format2,
 };
@@ -45,9 +45,9 @@ type RootChanges = (
     Rows<GroupId, (u32, u64)>,
     Rows<String, PublicKey>,
 );
-/// The streams, the refusals, and the homes' cards.
-type TenureChanges =
-    (Rows<StreamId, ()>, Rows<(Time, Hash), (Refusal, PublicKey)>, Rows<PublicKey, HomeCard>);
+/// The streams, the refusals, and the homes' cards, which format 2 named by their server alone.
+type TenureChanges<Name = CardId> =
+    (Rows<StreamId, ()>, Rows<(Time, Hash), (Refusal, PublicKey)>, Rows<Name, HomeCard>);
 /// The roster, the bans, the invites, and the ends of purged ranges.
 type StreamChanges =
     (Rows<PublicKey, Member>, Rows<PublicKey, u64>, Rows<PublicKey, Invite>, Rows<u64, u64>);
@@ -128,18 +128,25 @@ fn load_group(
     time: Time,
 ) -> Result<Group, StoreError> {
     let (store, space) = (&*archive.store, tenure_table(id, arrival));
-    let (mut tenure, changes): (TenureState, Vec<TenureChanges>) = match format {
-        2 => table::load::<format2::TenureState, _>(store, space)
-            .map(|(tenure, changes)| (tenure.into(), changes))?,
-        _ => table::load(store, space)?,
+    let (mut tenure, (streams, refusals, cards)): (TenureState, _) = match format {
+        2 => table::load::<format2::TenureState, TenureChanges<PublicKey>>(store, space)
+            .map(|(tenure, changes)| (tenure.into(), with_cards_folded(changes)))?,
+        _ => table::load::<_, TenureChanges>(store, space)
+            .map(|(tenure, changes)| (tenure, with_cards_folded(changes)))?,
     };
-    let (streams, refusals, cards): (Vec<_>, Vec<_>, Vec<_>) = changes.into_iter().collect();
     for ((deadline, entry), (refusal, account)) in fold(refusals) {
         tenure.refusals.insert(Refused { deadline, entry, refusal, account });
     }
     let stream = |(id, ())| Ok((id, Arc::new(load_stream(archive, &tenure, id, (format, time))?)));
     let streams = fold(streams).map(stream).collect::<Result<_, StoreError>>()?;
-    Ok(Group::with_streams(Arc::new(tenure), streams).with_cards(fold(cards).collect()))
+    Ok(Group::with_streams(Arc::new(tenure), streams).with_cards(cards))
+}
+
+fn with_cards_folded<Streams, Refusals, Name: Ord>(
+    changes: Vec<(Streams, Refusals, Rows<Name, HomeCard>)>,
+) -> (Vec<Streams>, Vec<Refusals>, Cards) {
+    let (streams, refusals, cards): (_, _, Vec<_>) = changes.into_iter().collect();
+    (streams, refusals, fold(cards).map(|(_, card)| (card.id(), card)).collect())
 }
 
 /// The head's state root vouches for the rows that the table adds up to.

@@ -34,6 +34,8 @@ pub const ADDRESS_BYTES_MAX: usize = 255;
 pub const HINTS_MAX: usize = 8;
 /// Records of a chain that a request hands to a home. A longer one the home fetches itself.
 pub const HANDED_RECORDS_MAX: usize = 32;
+/// Joins by which an authority shows a home that its users are in a group.
+pub const INTRODUCED_JOINS_MAX: usize = 16;
 /// Members' homes that an authority names for a link.
 pub const LINK_HOMES_MAX: usize = 3;
 /// How long a target keeps an owner's mandate for the source's offer.

@@ -134,6 +134,10 @@ impl Server {
             Request::Witness { group, chain, statement } => {
                 Box::pin(self.authority.witness(group, chain, statement)).await?
             }
+            Request::Introduce { group, chain, joins } => {
+                Box::pin(self.home.take_genesis(group, &chain, joins)).await?;
+                Box::pin(self.authority.witness(group, chain, None)).await?
+            }
         };
         Ok(one(frame.to_bytes()))
     }

@@ -33,7 +33,7 @@ const GROUPS_AT_ONCE: usize = 32;
 
 /// The homes that are asked what has become of `group`.
 pub(super) fn homes(group: &Group) -> impl Iterator<Item = &Hint> {
-    group.homes.largest(|_| true).into_iter().take(HOMES_ASKED)
+    group.homes.largest().take(HOMES_ASKED).flat_map(|home| group.homes.hints_of(home))
 }
 
 /// Asks about each of the log's groups, unless both fellows have run since they did so.

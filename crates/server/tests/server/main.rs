@@ -86,6 +86,7 @@ mod stage;
 mod statuses;
 mod superseded;
 mod switch_faults;
+mod telling_homes;
 mod thin_answers;
 mod timing;
 mod trunk_bytes;

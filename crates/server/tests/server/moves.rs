@@ -31,7 +31,7 @@ async fn move_server(scene: &mut Scene, between: impl AsyncFn(&Scene)) {
 }
 
 /// The user's next run, with `home` as their home.
-fn restored(scene: &Scene, user: &User, home: Option<&Site>) -> (User, Group) {
+pub fn restored(scene: &Scene, user: &User, home: Option<&Site>) -> (User, Group) {
     let options = Options { home: home.map(Site::hint), ..Options::default() };
     let device = scene.device(&user.key, options);
     let group = device.group.client().restore(user.group.state());
@@ -46,7 +46,7 @@ fn confine(scene: &Scene, user: &User) {
     }
 }
 
-async fn retire(scene: &Scene) -> Site {
+pub async fn retire(scene: &Scene) -> Site {
     let second = scene.hand_off("second").await;
     sleep(seconds(5)).await;
     scene.first.crash_all();
@@ -132,13 +132,13 @@ fn a_group_that_was_first_used_through_a_full_home_is_not_forgotten_there() {
     });
 }
 
-async fn small_home(scene: &Scene) -> Site {
+pub async fn small_home(scene: &Scene) -> Site {
     scene.world.node("home:0").disk().set_capacity("/", 32 << 20);
     scene.home("home").await
 }
 
 /// Another program takes the disk of `home` below its reserve.
-async fn fill(home: &Site) {
+pub async fn fill(home: &Site) {
     let disk = home.node(0).disk().mount();
     let ballast = disk.create("/ballast".as_ref()).unwrap();
     ballast.append(&vec![0; (29 << 20) - home.disk_bytes()]).unwrap();
@@ -146,7 +146,7 @@ async fn fill(home: &Site) {
     within(seconds(60), "the home is full", || home.status(0).disk.is_full).await;
 }
 
-fn make_room(home: &Site) {
+pub fn make_room(home: &Site) {
     home.node(0).disk().mount().remove("/ballast".as_ref()).unwrap();
 }
 
