@@ -1,6 +1,6 @@
 # K66: A home could hold, mute and reorder for longer than was promised
 
-**Reordering and holding are fixed. Muting is open.** Found by a model that read the journal and the manual.
+**Reordering and holding are fixed. Muting is open, unless the reader writes.** Found by a model that read the journal and the manual.
 
 ## Fixed: reordering
 
@@ -36,9 +36,16 @@ At first that also probed beside a page that took 13 s to arrive, which an exist
 A page of a session's gap is still held for 23 to 26 s. The same change was tried for it, and broke the test that an honest home may take 15 s over such a page without one call to the authority.
 In one world the home is a liar. In the other the page waits its turn at an authority that is busy with a crowd's gaps. The home says "wait" in both, and the authority answers a probe in both.
 
+## Fixed: muting the reader's own commit
+
+Release 0.1.0's test of muting had the home hold back the reader's own message, and allowed 60 s. It had been loosened to 131 s. A receipt is a fresh word of the authority that costs nothing, and TypeScript used it already.
+A Rust session now compares its tail with its receipts every 10 s, and makes a spot check if one is lacking twice. So such a home is left within 30 s.
+
+`a_relay_that_holds_back_one_stream_is_left` now allows 31 s, and was seen to fail without the fix. Only a writer whose tail is over 10 s late makes more checks, and none once a check has gone unanswered.
+
 ## Open: muting a tail
 
-A home that turns a tail's frames into `Idle` is noticed only by the next spot check, within 130 s. Release 0.1.0 took 10.
+A home that turns a tail's frames into `Idle` is noticed only by the next spot check, within 130 s. Release 0.1.0 noticed that very lie in 10.
 The expected failure is `a_home_cannot_make_a_busy_stream_look_idle_for_long`, in `crates/server/tests/known/dishonest_homes.rs`.
 
 Take two worlds: in one the stream is idle, and in the other the home holds its commits back. The home sends the same frames in both. So only a fresh word of the authority, for each stream of the reader, tells them apart,
@@ -53,5 +60,23 @@ and noticing within some time takes one such word in that time. It can be done, 
 Both make the expected failure pass, and both break the test that such a user costs under 5 MB a day. Neither restores 10 s, since an honest home may lag by that much. Neither was kept: in an outage each check waits in its home's
 window ahead of users' own requests, and no run of that size could be made to show that the rush of joins still holds. **That is a choice of cost, and no proof.** An application can pay it with `spot_check_after`.
 
-Not tried: heads that the authority signs anew for all readers of a stream, as release 0.1.0 did at 307 MB a day for that user, with frequent checks only where those fail to come. Nor does the Rust client check at once when a tail
-is late with the user's own write, as TypeScript does.
+### Release 0.1.0 had no bound
+
+It signed each idle stream's head every 3 s, at 307 MB a day for that user, and left a home once a stream's signed time had stood still for 10 s. Its page of promises gave no time. A home only had to pass those frames on slowly.
+This was tried in that release's own test harness, on simulated time, with a home that passes on one signed time in every 6 s:
+
+| The home has done so for | The next message comes after | The client notices |
+|---|---|---|
+| 60 s | 68 s | No |
+| 600 s | 608 s | No |
+| 3,600 s | 3,608 s | No |
+
+So bringing its heartbeats back would not restore 10 s. Today's checks catch that home too: `a_home_that_passes_a_tail_on_at_a_quarter_of_its_speed_is_caught`.
+
+### Ten seconds cannot be had beside the promises about outages
+
+In one world the authority is down for 11 s, and an honest home says so. In the other it is up and has a commit, and the home says the same. The client hears the same in both until it calls someone else.
+To have the commit within 10 s in the second, each client with an open tail must call the authority within 10 s in the first. That is the crowd that homes are there to keep from an authority that is coming back.
+
+This rules out 10 s only while that protection is kept. It does not rule out the 50 s of the expected failure, which is a matter of cost.
+Not tried: a check whose answer is a digest of the heads. It would save most of the bytes in the table, and none of the signatures.

@@ -158,6 +158,7 @@ impl Session {
             } else if let Some(tail) = &mut self.tail {
                 self.spot_checks.excuse(self.unread_since.elapsed());
                 let reading = Reading(&mut self.unread_since);
+                self.spot_checks.compare_receipts(&self.group, tail);
                 let behind = self.spot_checks.behind(tail);
                 let news = tokio::select! {
                     biased;

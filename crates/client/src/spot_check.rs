@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::{RemoteHandle, select_all};
 use guildhall_protocol::limits::STATUS_PERIOD;
 use guildhall_protocol::{Head, Operation, Statement};
-use tokio::time::{Instant, Sleep, sleep};
+use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use crate::query::Query;
 use crate::question::Routing;
@@ -35,6 +35,8 @@ pub(crate) struct SpotChecks {
     under_way: Vec<(Instant, RemoteHandle<Result<Shown, Error>>)>,
     /// What the tail has yet to bring, and by when.
     owed: Option<(Statement, Instant)>,
+    /// When the tail was last compared with the reader's receipts, and those that it lacked.
+    lacked: (Instant, Vec<Head>),
     is_answered: bool,
     second_source: SecondSource,
 }
@@ -66,8 +68,8 @@ impl Shown {
 impl SpotChecks {
     pub fn new(group: &Group) -> Self {
         let (is_hastened, under_way, owed, second_source) = Default::default();
-        let planned = Self::plan(group);
-        Self { planned, is_hastened, under_way, owed, is_answered: true, second_source }
+        let (planned, lacked) = (Self::plan(group), (Instant::now(), Vec::new()));
+        Self { planned, is_hastened, under_way, owed, lacked, is_answered: true, second_source }
     }
 
     /// Whether the authority has answered since a check last went unanswered. Without that,
@@ -79,6 +81,21 @@ impl SpotChecks {
     /// Makes the next one at once.
     pub fn hasten(&mut self) {
         self.is_hastened = true;
+    }
+
+    /// Makes one at once if `tail` has lacked a commit of the reader's own for a whole grace.
+    pub fn compare_receipts(&mut self, group: &Group, tail: &Tail) {
+        if self.lacked.0.elapsed() < GRACE {
+            return;
+        }
+        let lacks = |head: &Head| {
+            tail.follower(head.stream).is_some_and(|it| it.tip().size() <= head.position)
+        };
+        // In an outage, more checks would only add to the crowd.
+        let is_checked = !self.is_answered || self.owed.is_some() || !self.under_way.is_empty();
+        self.is_hastened |= !is_checked && self.lacked.1.iter().any(lacks);
+        let lacked = group.knowledge().heads.all().map(|it| it.head).filter(lacks).collect();
+        self.lacked = (Instant::now(), lacked);
     }
 
     /// The home says that an outage is over. If that cost a check, another follows soon: at a
@@ -112,7 +129,7 @@ impl SpotChecks {
         self.under_way.push((Instant::now(), outcome));
     }
 
-    /// Waits for the next one to end or to be overdue. Safe to cancel.
+    /// Waits for the next one to end or to be overdue, or until receipts are to be compared. Safe to cancel.
     pub async fn next(&mut self, group: &Group) -> Result<(), End> {
         if self.is_hastened {
             self.begin(group);
@@ -124,6 +141,7 @@ impl SpotChecks {
                 biased;
                 (outcome, index, _) = ended, if is_any => break (outcome, index),
                 () = due => {}
+                () = sleep_until(self.lacked.0 + GRACE) => return Ok(()),
             }
             self.begin(group);
             // Under a long time limit, a check that is held up would never fail.
@@ -150,6 +168,7 @@ impl SpotChecks {
     /// Notes that the application was not reading for `away`.
     pub fn excuse(&mut self, away: Duration) {
         self.owed.iter_mut().for_each(|(_, due)| *due += away);
+        self.lacked.0 = Instant::now().min(self.lacked.0 + away);
     }
 
     /// A new snapshot has overtaken every check so far, which may list other streams than it does.

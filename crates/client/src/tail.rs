@@ -42,7 +42,7 @@ pub(crate) enum News {
     Chain,
     Status(Status),
     Offers,
-    /// Not from the tail: one of its spot checks has ended, or is overdue.
+    /// Not from the tail: its spot checks need a look.
     Checked,
 }
 

@@ -181,11 +181,8 @@ fn a_relay_that_holds_back_one_stream_is_left() {
             _ => vec![frame],
         });
         let sent = session.group().send_text(circle, "held back").await.unwrap().position();
-        // Two minutes at most until a spot check, and ten seconds for the tail to meet it.
-        let reopened =
-            async { while !matches!(session.next().await, Ok(Some(Event::Snapshot(_)))) {} };
-        timeout(Duration::from_secs(131), reopened).await.unwrap();
-        assert_eq!(positions(&reach(&mut session, circle, sent).await, circle), [sent]);
+        let events = timeout(Duration::from_secs(31), reach(&mut session, circle, sent)).await;
+        assert_eq!(positions(&events.unwrap(), circle), [sent]);
         assert!(!session.is_via_home());
     });
 }

@@ -14,7 +14,7 @@ async fn resident() -> (Scene, Site, User) {
     (scene, home, user)
 }
 
-/// Release 0.1.0 left such a home in 10 s.
+/// Release 0.1.0 left such a home in 10 s, but never one that passed its frames on slowly.
 #[test]
 #[should_panic(expected = "K66: the home muted a tail for 50 s")]
 fn a_home_cannot_make_a_busy_stream_look_idle_for_long() {
