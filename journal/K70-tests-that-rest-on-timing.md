@@ -19,3 +19,4 @@ None has an expected failure, since a test that fails only now and then cannot b
 The simulation's quick set misses a rare ambush when a change shifts its draws. The story `keptOrder` fails with "the authority named no attempt", and CI does not run it.
 
 "a link that names a tenure which never was fails…" failed once, because the client took another replica's card, with the same content and a serial 2 ms later. It now compares all but the card's serial and signature. Nobody else has checked that change.
+The Rust test of that name later failed in the same way, by 7 ms, and has the same change.

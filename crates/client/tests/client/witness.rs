@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use guildhall_client::{Error, GroupState, Options, View};
 use guildhall_protocol::verify::Lie;
-use guildhall_protocol::{Evidence, Frame, MapName, Policy, Request, Window, decode, encode};
+use guildhall_protocol::{
+    Evidence, Frame, MapName, Policy, Request, Signature, Window, decode, encode,
+};
 use guildhall_testhost::{Image, Node, run};
 use tokio::time::sleep;
 
@@ -215,12 +217,23 @@ fn a_link_that_names_a_tenure_which_never_was_fails_and_leaves_nothing_behind() 
                 true => session.group().clone(),
                 false => user.client.group(world.link.group, &world.link.hints),
             };
-            let (mut link, before) = (world.link.clone(), encode(&group.state()));
+            // Each replica dates and signs the same card for itself, and any of them may answer.
+            let stored = || {
+                let mut state = encode(&group.state());
+                if let Some(mut card) = group.card() {
+                    let dated = encode(&card);
+                    let at = state.windows(dated.len()).position(|it| *it == dated).unwrap();
+                    card.serial = 0;
+                    state.splice(at..at + dated.len() + size_of::<Signature>(), encode(&card));
+                }
+                state
+            };
+            let (mut link, before) = (world.link.clone(), stored());
             (link.tenure, link.hints) = (9, vec![world.third.clone()]);
             let view = View::default();
             let (joined, sent) = tokio::join!(group.join(&link, &view), async {
                 sleep(Duration::from_millis(100)).await;
-                assert_eq!(encode(&group.state()), before);
+                assert_eq!(stored(), before);
                 group.send_text(world.stream, "meanwhile").await
             });
             assert!(matches!(joined.err(), Some(Error::Unreachable { .. })));
