@@ -14,7 +14,7 @@ use guildhall_tail::Fanout;
 
 use crate::Config;
 use crate::disk::{Calls, Contents, Pair, Stamp, Volumes};
-use crate::driver::Machine;
+use crate::driver::{Machine, log_makes};
 use crate::peer::{ReplicaRequest, all_replicas_say};
 use crate::shard::Shard;
 use crate::shard_state::ShardState;
@@ -23,6 +23,9 @@ use crate::shard_state::ShardState;
 const PEER_WAIT_S: u32 = 60;
 /// A file that the disk has not given in so many tries, a second apart, counts as damaged.
 const READS_MAX: u32 = 5;
+const LAST_RESORT: &str = "If this is the only replica that does not start, and it cannot be \
+    mended, move its directories aside, keep them, and start it empty. Never do that to a second \
+    one: the server would lose its groups";
 
 /// Why a replica cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -37,8 +40,7 @@ pub enum OpenError {
     #[error(
         "{0}. It was left as it is, because two other replicas did not confirm that they hold \
          the same history in their original files. Start them, or check that the data and sealed \
-         directories are mounted, and belong together. If this replica cannot be mended, move its \
-         directories aside, keep them, and start it empty"
+         directories are mounted, and belong together. {LAST_RESORT}"
     )]
     Damaged(StoreError),
     /// A store's directory holds another server's history, or another than its log does.
@@ -51,7 +53,7 @@ pub enum OpenError {
     /// The store is damaged, or the sealed directory, which an earlier release wrote, is another's.
     #[error(
         "{damage}, and {} does not say whose it is. It was left as it is: check the data and \
-         sealed directories in the configuration. If they are right, move both aside and start empty",
+         sealed directories in the configuration. {LAST_RESORT}",
         directory.display()
     )]
     Unstamped {
@@ -59,6 +61,20 @@ pub enum OpenError {
         damage: StoreError,
         /// The sealed directory.
         directory: PathBuf,
+    },
+    /// The sealed directory, which an earlier release wrote, has history that the log never had.
+    #[error(
+        "{} holds newer history than the data directory. Both were left as they are: start on the \
+         data directory that this replica last ran on. If that is lost, start the other two \
+         replicas on theirs, which refills this one. Only if all three are lost, move away and keep \
+         the packs there that are numbered {} or higher, and restore the whole server",
+        directory.display(), first_number
+    )]
+    Outdated {
+        /// The sealed directory.
+        directory: PathBuf,
+        /// The data directory knows no pack with this number or a higher one.
+        first_number: u64,
     },
     /// A directory's file system does not say how much room it has.
     #[error("cannot measure the free space: {0}")]
@@ -132,20 +148,22 @@ fn survey_log(host: &Host, config: &Config, number: u8) -> Result<Survey, OpenEr
     Ok(Survey { settings, history: history.or(stamped), unstamped })
 }
 
-/// Keeps the stamps on a store's directories in step with its log.
+/// Ties a store's directories together, and keeps the stamps on them in step with its log.
 pub async fn stamp_store(shard: Shard) {
-    let (ShardState { host, config, .. }, mut stamped) = (&*shard.state, None);
+    let (ShardState { host, config, .. }, mut history) = (&*shard.state, None);
+    shard.log.until_may_change_files().await;
     loop {
-        let history = shard.log.history_after(stamped).await;
-        let (disk, stamp) = (host.disk.clone(), Stamp { server: config.key.public(), history });
+        let (disk, now) = (host.disk.clone(), host.clock.wall());
+        let stamp = history.map(|history| Stamp { server: config.key.public(), history });
         let directories = config.store_directories(shard.log.status().number);
-        let now = host.clock.wall();
         let put = move || {
             Pair { disk: &*disk, directories: &directories }.tie(now)?;
-            directories.iter().try_for_each(|it| stamp.put(&*disk, it))
+            directories
+                .iter()
+                .try_for_each(|it| stamp.map_or(Ok(()), |stamp| stamp.put(&*disk, it)))
         };
         match host.threads.blocking(put).await {
-            Ok(()) => stamped = Some(history),
+            Ok(()) => history = Some(shard.log.history_after(history).await),
             Err(error) => {
                 tracing::warn!(%error, "cannot stamp the store's directories");
                 tokio::time::sleep(UPKEEP_PERIOD).await;
@@ -156,37 +174,30 @@ pub async fn stamp_store(shard: Shard) {
 
 type Loaded = (Archive, View, Option<Vec<u8>>);
 
-async fn load(
-    host: &Host,
-    config: &Config,
+/// Blocks.
+fn load(
+    (host, config): (&Host, &Config),
+    settings: &guildhall_log::Config,
     volumes: Arc<Volumes>,
-    log: u8,
     set_aside: bool,
-) -> Result<Loaded, StoreError> {
-    let (disk, directories) = (host.disk.clone(), config.store_directories(log));
-    let now = host.clock.wall();
-    let load = move || {
-        let ([current, sealed], pair) =
-            (&directories, Pair { disk: &*disk, directories: &directories });
-        if set_aside {
-            PackStore::set_aside(disk.clone(), current, sealed)?;
-            pair.part()?;
-        }
-        pair.check()?;
-        let store =
-            PackStore::open_as_it_is(disk.clone(), current, sealed, volumes.store_limits())?;
-        // A disk that is quite full must still open. Packs get their mark with their stamp.
-        if !pair.has_sealed_packs()?
-            && let Err(error) = pair.tie(now)
-        {
-            tracing::warn!(%error, "cannot mark the store's directories yet");
-        }
-        let mut archive = Archive::new(Arc::new(store));
-        archive.volumes = Some(volumes);
-        let (view, mark) = guildhall_machine::load(&archive)?;
-        Ok((archive, view, mark))
-    };
-    host.threads.blocking(load).await
+) -> Result<Loaded, OpenError> {
+    let (disk, directories) = (&host.disk, config.store_directories(settings.number));
+    let ([current, sealed], pair) =
+        (&directories, Pair { disk: &**disk, directories: &directories });
+    if set_aside {
+        PackStore::set_aside(disk.clone(), current, sealed)?;
+        pair.part().map_err(StoreError::Io)?;
+    }
+    let store = PackStore::open_as_it_is(disk.clone(), current, sealed, volumes.store_limits())?;
+    pair.check(&store)?;
+    let (in_doubt, first_number) = (store.keys_in_doubt()?, store.next_listed_number());
+    let mut archive = Archive::new(Arc::new(store));
+    archive.volumes = Some(volumes);
+    let (view, mark) = guildhall_machine::load(&archive)?;
+    if !log_makes((host, settings), (view.clone(), mark.as_deref()), in_doubt)? {
+        return Err(OpenError::Outdated { directory: sealed.clone(), first_number });
+    }
+    Ok((archive, view, mark))
 }
 
 /// What a failure to open says of the files.
@@ -201,7 +212,7 @@ enum Harm {
 impl OpenError {
     fn harm(&self) -> Option<Harm> {
         match self {
-            Self::Store(StoreError::Damaged(_)) => Some(Harm::Certain),
+            Self::Store(StoreError::Damaged(_)) | Self::Outdated { .. } => Some(Harm::Certain),
             Self::Store(StoreError::DamagedValue(_) | StoreError::Unreadable { .. }) => {
                 Some(Harm::Suspected)
             }
@@ -267,22 +278,40 @@ pub async fn erase_damaged_store(shard: Shard) {
     }
 }
 
+/// A store whose log is not open yet.
+pub struct OpenStore {
+    survey: Survey,
+    calls: Arc<Calls>,
+    loaded: Loaded,
+}
+
 /// `report` is told what the opening waits for, if anything.
-pub async fn open_shard(
+pub async fn open_store(
     host: &Host,
     config: &Arc<Config>,
     volumes: &Arc<Volumes>,
     survey: Survey,
+    report: &impl Fn(String),
+) -> Result<OpenStore, OpenError> {
+    let calls = Arc::new(Calls::default());
+    let watched = Host { disk: calls.watch(host.disk.clone()), ..host.clone() };
+    let open = |set_aside| {
+        let (watched, config) = (watched.clone(), config.clone());
+        let (settings, volumes) = (survey.settings.clone(), volumes.clone());
+        host.threads.blocking(move || load((&watched, &config), &settings, volumes, set_aside))
+    };
+    let loaded = open_or_set_aside((host, config), &survey, report, open).await?;
+    Ok(OpenStore { survey, calls, loaded })
+}
+
+pub async fn open_shard(
+    host: &Host,
+    config: &Arc<Config>,
+    OpenStore { survey, calls, loaded: (archive, view, mark) }: OpenStore,
     fanout: &Arc<Fanout>,
     report: &impl Fn(String),
 ) -> Result<Shard, OpenError> {
-    let (settings, calls) = (&survey.settings, Arc::new(Calls::default()));
-    let watched = &Host { disk: calls.watch(host.disk.clone()), ..host.clone() };
-    let open_store = async |set_aside| {
-        Ok(load(watched, config, volumes.clone(), settings.number, set_aside).await?)
-    };
-    let (archive, view, mark) =
-        open_or_set_aside((host, config), &survey, report, &open_store).await?;
+    let settings = &survey.settings;
     let state = ShardState::new(host.clone(), config.clone(), fanout.clone(), archive, view);
     let state = Arc::new(state.watching(calls));
     let open_log = async |set_aside| {

@@ -16,7 +16,7 @@ use crate::admission::Admission;
 use crate::disk::Volumes;
 use crate::fitness::Finding;
 use crate::memory::Memory;
-use crate::open::{open_shard, survey};
+use crate::open::{open_shard, open_store, survey};
 use crate::shard::Shard;
 use crate::signatures::Signatures;
 use crate::space::Space;
@@ -109,8 +109,11 @@ impl Replica {
         let volumes = Arc::new(volumes.map_err(OpenError::Space)?);
         let (live, stop) = (Handle::current(), CancellationToken::new());
         let fanout = Arc::new(Fanout::new(live.metrics().num_workers()));
-        let open = |survey| open_shard(&host, &config, &volumes, survey, &fanout, &report);
-        let shards = try_join_all(surveys.into_iter().map(open)).await?;
+        // One store may show that all are outdated, and a log that is open changes its own.
+        let open = |survey| open_store(&host, &config, &volumes, survey, &report);
+        let stores = try_join_all(surveys.into_iter().map(open)).await?;
+        let open = |store| open_shard(&host, &config, store, &fanout, &report);
+        let shards = try_join_all(stores.into_iter().map(open)).await?;
         let admission = Admission::new(host.memory_bytes);
         let (measured, noting) = (shards.clone(), admission.clone());
         let space = host.threads.blocking(move || Space::new(volumes, measured, noting)).await;

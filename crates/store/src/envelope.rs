@@ -43,3 +43,13 @@ pub fn decode<T: DeserializeOwned>(
         other => Err(StoreError::Version(other)),
     }
 }
+
+/// The body of the frame that `bytes` begin with, which ends where its checksum fits.
+pub fn decode_first<T: DeserializeOwned>(magic: &Magic, bytes: &[u8]) -> Option<T> {
+    let mut hasher = crc32fast::Hasher::new();
+    bytes.windows(5).enumerate().find_map(|(start, window)| {
+        hasher.update(&window[..1]);
+        let fits = hasher.clone().finalize().to_le_bytes() == window[1..];
+        fits.then(|| decode(magic, &bytes[..start + 5], "").ok())?
+    })
+}

@@ -112,6 +112,19 @@ impl Files {
         }
     }
 
+    /// The packs in a separate sealed directory that `manifest` does not list.
+    pub fn sealed_strays(&self, manifest: &Manifest) -> io::Result<Vec<PackId>> {
+        let [_, directory] = &self.directories[..] else { return Ok(Vec::new()) };
+        let names = self.disk.list(directory)?;
+        let packs = names.iter().filter_map(|name| PackId::from_file_name(name));
+        Ok(packs.filter(|id| !manifest.packs.contains_key(id)).collect())
+    }
+
+    /// Whether a separate sealed directory says which manifest last added to it.
+    pub fn has_note(&self) -> bool {
+        self.listed.lock().is_some()
+    }
+
     /// Notes in a separate sealed directory that a durable manifest has reached `next_number`.
     pub fn note_listed(&self, next_number: u64) -> io::Result<()> {
         let [_, directory] = &self.directories[..] else { return Ok(()) };

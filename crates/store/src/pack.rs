@@ -210,6 +210,14 @@ pub fn read_table(
         })
 }
 
+/// The keys in a pack whose shape is not known. It has none if its table was cut short.
+pub fn read_keys(file: &dyn File) -> io::Result<Vec<Key>> {
+    let size = u32::try_from(file.size()?).unwrap_or(u32::MAX);
+    let table =
+        envelope::decode_first::<Table>(MAGIC, &read_range(file, 0, size)?.unwrap_or_default());
+    Ok(table.and_then(|table| table.entries(0)).into_iter().flatten().map(|(key, _)| key).collect())
+}
+
 /// What the disk gave for a value.
 pub enum Found {
     Sound(Bytes),

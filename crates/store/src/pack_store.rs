@@ -113,6 +113,32 @@ impl PackStore {
         Ok(files.set_aside()?)
     }
 
+    /// Whether a separate sealed directory has packs that the first write or erasure would remove.
+    pub fn has_sealed_strays(&self) -> io::Result<bool> {
+        Ok(!self.files.sealed_strays(self.ledger.lock().manifest())?.is_empty())
+    }
+
+    /// Above the number of every pack that the manifest has listed.
+    pub fn next_listed_number(&self) -> u64 {
+        self.ledger.lock().manifest().next_number
+    }
+
+    /// The keys that this store lacks, and that later packs hold in a sealed directory of an earlier
+    /// release. Nothing there says whether their write was cut short, or a later manifest lists them.
+    pub fn keys_in_doubt(&self) -> Result<BTreeSet<Key>, StoreError> {
+        let (ledger, mut keys) = (self.ledger.lock(), BTreeSet::new());
+        for id in self.files.sealed_strays(ledger.manifest())? {
+            if !self.files.has_note() && id.number() >= ledger.manifest().next_number {
+                let read = || self.files.open_pack(id)?.map(|it| pack::read_keys(&*it)).transpose();
+                let read =
+                    read().map_err(|error| StoreError::Io(error).in_file(&id.file_name()))?;
+                keys.extend(read.into_iter().flatten());
+            }
+        }
+        keys.retain(|key| self.index.read().get(*key).is_none());
+        Ok(keys)
+    }
+
     fn new_pack_id(&self, life: Life) -> PackId {
         PackId::new(self.next_number.fetch_add(1, Ordering::Relaxed), life)
     }

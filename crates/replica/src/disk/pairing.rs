@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use guildhall_host::Disk;
-use guildhall_store::StoreError;
+use guildhall_store::{PackStore, StoreError};
 
 const PREFIX: &str = "made-";
 
@@ -31,13 +31,9 @@ impl Pair<'_> {
         Ok(self.list(index)?.into_iter().filter(|name| name.starts_with(PREFIX)).collect())
     }
 
-    pub fn has_sealed_packs(&self) -> io::Result<bool> {
-        Ok(self.list(1)?.iter().any(|name| name.ends_with(".pack")))
-    }
-
-    /// Fails if the sealed directory has another store's packs, which opening this one would remove.
-    pub fn check(&self) -> Result<(), StoreError> {
-        if self.has_sealed_packs()? && !self.marks(1)?.is_subset(&self.marks(0)?) {
+    /// Fails if the sealed directory has another store's packs, which `store` would remove.
+    pub fn check(&self, store: &PackStore) -> Result<(), StoreError> {
+        if store.has_sealed_strays()? && !self.marks(1)?.is_subset(&self.marks(0)?) {
             let fault = "the sealed directory belongs with another data directory";
             return Err(StoreError::Damaged(fault.into()));
         }

@@ -1,6 +1,7 @@
 //! Drives the replicated decisions from a log: applies commands, publishes views, saves checkpoints.
 
 mod catch_up;
+mod rehearsal;
 #[cfg(test)]
 mod tests;
 
@@ -18,6 +19,7 @@ use guildhall_protocol::{StreamId, Time, encode};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+pub use self::rehearsal::log_makes;
 use crate::shard_state::ShardState;
 
 /// A checkpoint is due after about this much log, or four times the last one's states, if more.
@@ -72,6 +74,14 @@ impl Machine {
     }
 }
 
+fn apply_loss(view: &mut View, revision: u64, changes: &mut Changes) {
+    view.hold(changes);
+    // Earlier releases kept them, and their logs must replay as they ran.
+    if revision > 0 {
+        view.drop_unfinished_copies(changes);
+    }
+}
+
 impl guildhall_log::Machine for Machine {
     type Outcome = Outcome;
     /// With the catch-up's hold on the blocks that it stored.
@@ -100,11 +110,7 @@ impl guildhall_log::Machine for Machine {
 
     fn apply_loss(&mut self, revision: u64) {
         self.state.checkpoints.refill.applied.fetch_add(1, Ordering::SeqCst);
-        self.view.hold(&mut self.changes);
-        // Earlier releases kept them, and their logs must replay as they ran.
-        if revision > 0 {
-            self.view.drop_unfinished_copies(&mut self.changes);
-        }
+        apply_loss(&mut self.view, revision, &mut self.changes);
     }
 
     fn publish(&mut self) {

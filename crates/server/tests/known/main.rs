@@ -24,4 +24,3 @@ mod rotten_backups;
 mod snapshots;
 #[allow(dead_code)]
 mod stage;
-mod swept_history;

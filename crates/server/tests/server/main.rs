@@ -85,6 +85,7 @@ mod spot_checks;
 mod stage;
 mod statuses;
 mod superseded;
+mod swept_history;
 mod switch_faults;
 mod telling_homes;
 mod thin_answers;

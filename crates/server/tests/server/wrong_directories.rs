@@ -277,7 +277,7 @@ fn an_older_copy_does_not_sweep_a_sealed_directory_that_an_earlier_release_wrote
             let packs = early[replica].contents().filter(|(path, _)| path.starts_with("/sealed"));
             image.files.extend(packs.map(|(path, bytes)| (path.clone(), bytes.clone())));
             site.node(replica).disk().restore(&image.clone().copied());
-            site.start(replica).await;
+            assert!(matches!(site.try_start(replica).await, Err(OpenError::Outdated { .. })));
         }
         sleep(seconds(60)).await;
         site.restore(&with(&late, "/sealed", &site.back_up())).await;

@@ -1,0 +1,114 @@
+//! A start on the wrong data directory removes no history from a sealed one that 0.3.0 wrote.
+
+use std::path::Path;
+
+use futures::future::join_all;
+use guildhall_log::Phase;
+use guildhall_protocol::Policy;
+use guildhall_server::OpenError;
+use guildhall_testhost::Image;
+
+use crate::harness::*;
+
+fn is_sealed(path: &Path) -> bool {
+    path.starts_with("/sealed")
+}
+
+/// Has a checkpoint seal some blocks with `text`. Returns the disks from just before it, and after.
+async fn seal(scene: &Scene, text: &str) -> [Vec<Image>; 2] {
+    scene.repeat(scene.stream, text, 200).await;
+    let last = scene.chatter(200).await;
+    scene.first.settle().await;
+    let before = scene.first.back_up();
+    scene.owner.retract(scene.stream, last).await.unwrap();
+    sleep(seconds(60)).await;
+    [before, scene.first.back_up()]
+}
+
+/// `early` with the sealed packs of `late` too, and without the marks that earlier releases lacked.
+fn mix(mut early: Vec<Image>, late: &[Image]) -> Vec<Image> {
+    for (image, late) in early.iter_mut().zip(late) {
+        image.files.extend(late.files.clone().into_iter().filter(|(path, _)| is_sealed(path)));
+        image.files.retain(|path, bytes| !(is_sealed(path) && bytes.is_empty()));
+    }
+    early
+}
+
+#[test]
+fn older_data_that_passes_for_the_latest_leaves_an_earlier_releases_sealed_directory_alone() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let site = &scene.first;
+        let ([_, early], [_, late]) = (seal(&scene, "earlier").await, seal(&scene, "NEWER").await);
+        let (mixed, expected) =
+            (mix(early, &late), ids(&history(&scene.owner, scene.stream).await));
+        site.crash_all();
+        site.replicas().for_each(|replica| site.node(replica).disk().restore(&mixed[replica]));
+        let started = join_all(site.replicas().map(|replica| site.try_start(replica))).await;
+        sleep(seconds(60)).await;
+        assert!(site.back_up() == mixed, "files have changed");
+        assert!(started.iter().all(|it| matches!(it, Err(OpenError::Outdated { .. }))));
+
+        // One such replica may have been stopped in a refill.
+        site.restore(&[mixed[0].clone(), late[1].clone(), late[2].clone()]).await;
+        assert_eq!(ids(&history(&scene.through(site, 0), scene.stream).await), expected);
+    });
+}
+
+#[test]
+fn packs_of_a_checkpoint_that_was_cut_short_on_all_three_stop_no_upgrade_and_are_removed() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, _) = (&scene.first, seal(&scene, "earlier").await);
+        let secret = scene.say("SECRET").await;
+        let [before, after] = seal(&scene, "later").await;
+        let (cut_short, owner) = (mix(before, &after), scene.through(site, 0));
+        site.restore(&cut_short).await;
+        owner.retract(scene.stream, secret).await.unwrap();
+        within(seconds(35), "erasure", || site.files_with(b"SECRET").is_empty()).await;
+    });
+}
+
+#[test]
+fn the_mark_of_a_trial_does_not_keep_the_originals_from_their_own_packs() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let [_, mut originals] = seal(&scene, "sealed after the trial").await;
+        let expected = ids(&history(&scene.owner, scene.stream).await);
+        for image in &mut originals {
+            image
+                .files
+                .retain(|path, bytes| !(path.starts_with("/data/store-0") && bytes.is_empty()));
+        }
+        scene.first.restore(&originals).await;
+        assert_eq!(ids(&history(&scene.owner, scene.stream).await), expected);
+    });
+}
+
+#[test]
+fn a_start_on_unconfirmed_copies_leaves_an_earlier_releases_sealed_directory_unmarked() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let site = &scene.first;
+        scene.say("nothing is sealed yet").await;
+        site.crash_all();
+        for (replica, mut image) in site.back_up().into_iter().enumerate() {
+            // Earlier releases left no marks in either of a store's directories.
+            image.files.retain(|path, bytes| {
+                !(is_sealed(path) || path.starts_with("/data/store-0") && bytes.is_empty())
+            });
+            site.node(replica).disk().restore(&image.copied());
+            site.start(replica).await;
+        }
+        sleep(seconds(60)).await;
+        for status in site.statuses() {
+            assert!(matches!(status.logs[0].phase, Phase::Copies { .. }));
+        }
+        let files = site.back_up().into_iter().flat_map(|image| image.files.into_keys());
+        let marks: Vec<_> = files.filter(|path| is_sealed(path)).collect();
+        assert!(
+            marks.is_empty(),
+            "a refused start on copies marked the sealed directory: {marks:?}"
+        );
+    });
+}
