@@ -61,6 +61,6 @@ pub use format::FORMAT as DATA_FORMAT;
 pub use group::{Aborted, Attempt, Group, Halt, Incoming, Phase, TenureId, TenureState};
 pub use homes::{HomeCard, HomeStep};
 pub use mandates::{Awaited, Demands, Mandates};
-pub use manifest::{Manifest, Outline};
+pub use manifest::{Folded, Manifest, Outline};
 pub use refusals::{Refusals, Refused};
 pub use view::{Changes, View};

@@ -1,14 +1,17 @@
 //! A view described to a replica that is catching up.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use guildhall_protocol::{GroupId, Head, Owed, Time};
+use guildhall_store::{Space, StoreError};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::homes::Cards;
-use super::{Accounts, Directory, Group, Mandates, TenureState, View};
-use crate::history::Stream;
+use super::{Accounts, Directory, FORMAT, Group, Mandates, TenureState, View};
+use crate::history::{Archive, BLOCK_SLOTS, SavedStream, Stream};
+use crate::restore::restore;
 
 /// A view without its streams' contents.
 #[derive(Serialize, Deserialize)]
@@ -73,12 +76,44 @@ pub struct Manifest {
     /// For each stream in order. The slots that are fetched may show later purges, which this
     /// state must not wait for: whether a copy is ready is decided alike on every replica.
     pub owed: Vec<Owed>,
+    /// The streams that cannot be folded again, since no replica has one of their blocks.
+    pub folded: BTreeMap<Space, Folded>,
 }
 
 impl Manifest {
     pub fn of(view: &View) -> Self {
         let streams = view.groups.values().flat_map(|group| group.streams.values());
         let owed = streams.map(|stream| stream.owed.clone()).collect();
-        Self { outline: Outline::of(view), accounts: view.accounts.clone(), owed }
+        Self {
+            outline: Outline::of(view),
+            accounts: view.accounts.clone(),
+            owed,
+            folded: BTreeMap::new(),
+        }
+    }
+}
+
+/// A stream as a checkpoint has it, with its purged ranges.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Folded(SavedStream, OrdMap<u64, u64>);
+
+impl Folded {
+    pub fn of(stream: &Stream) -> Self {
+        Self(stream.save(), stream.covered().clone())
+    }
+
+    /// How many of its blocks must be in the store.
+    pub fn blocks(&self) -> u64 {
+        (self.0.head.position + 1 - self.0.open.slots.count()).div_ceil(BLOCK_SLOTS)
+    }
+
+    /// The stream, with the retries that are live at `time`. Blocks.
+    pub fn restore(
+        self,
+        archive: &Archive,
+        tenure: &TenureState,
+        time: Time,
+    ) -> Result<Stream, StoreError> {
+        restore(archive, tenure, (SavedStream { purged: self.1, ..self.0 }, FORMAT.into()), time)
     }
 }

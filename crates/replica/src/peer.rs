@@ -135,6 +135,9 @@ pub enum ReplicaRequest {
     Inherited,
     /// A fragment that `source` has sent to the asker, for this replica to put with the others.
     Fragment { source: PublicKey, tenure: TenureId, attempt: u64, fragment: Fragment },
+    /// A block of a stream that cannot be folded again, for a replica that is catching up. `Yes` says
+    /// that it is lost.
+    BlockOrHole { tenure: TenureId, stream: StreamId, index: u64 },
 }
 
 /// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.

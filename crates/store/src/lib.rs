@@ -101,6 +101,9 @@ pub trait Store: Send + Sync + 'static {
     /// take one read, and share one buffer.
     fn get_run(&self, space: Space, indexes: Range<u64>) -> Result<Vec<Option<Bytes>>, StoreError>;
 
+    /// Whether the disk gives the bytes of the value at `key`, and they are wrong. That will not pass.
+    fn is_spoilt(&self, key: Key) -> bool;
+
     /// Every space that holds a value, sorted.
     fn spaces(&self) -> Vec<Space>;
 

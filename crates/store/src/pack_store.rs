@@ -386,6 +386,11 @@ impl Store for PackStore {
         indexes.map(value).collect()
     }
 
+    fn is_spoilt(&self, key: Key) -> bool {
+        let place = self.index.read().get(key);
+        place.is_some_and(|place| matches!(self.read(key, place), Ok(Found::Spoilt)))
+    }
+
     fn spaces(&self) -> Vec<Space> {
         self.index.read().spaces()
     }

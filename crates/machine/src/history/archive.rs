@@ -126,6 +126,19 @@ impl Archive {
             .collect()
     }
 
+    /// Whether no later read will give this block. Blocks.
+    pub fn is_lost(&self, key: Key) -> bool {
+        self.store.lengths(key.space, key.index..key.index + 1) == [0] || self.store.is_spoilt(key)
+    }
+
+    /// Reports the holes that a refill has left in `stream`. Reads no file.
+    pub fn report_holes(&self, stream: &Stream) {
+        let lengths = self.store.lengths(stream.space, 0..stream.size() / BLOCK_SLOTS);
+        for (index, _) in (0..).zip(lengths).filter(|(_, length)| *length == 0) {
+            self.report_damage(Key { space: stream.space, index });
+        }
+    }
+
     pub fn report_damage(&self, key: Key) {
         if self.damaged.lock().insert(key) {
             tracing::warn!("a stored value is damaged, and will be replaced");
@@ -296,6 +309,26 @@ impl BlockWriter<'_> {
         let life = if block.slots.count() == BLOCK_SLOTS { Life::Sealed } else { Life::Changing };
         self.batch.puts.push((key, life, encode(block).into_boxed_slice().into()));
         Ok(())
+    }
+
+    /// Adds a fellow's copy of a block to what is stored of it. Where the fellow has lost it, an empty
+    /// value takes its place, which reads as damaged. That never replaces a copy that may be sound.
+    pub fn take(&mut self, key: Key, block: Option<Block>) -> Result<(), StoreError> {
+        let stored = match self.archive.load(key) {
+            Err(ReadError::Unreadable) if !self.archive.is_lost(key) && block.is_none() => {
+                return Err(StoreError::DamagedValue(key));
+            }
+            stored => stored.ok(),
+        };
+        match (block, stored) {
+            (Some(block), Some(stored)) => self.put(key, &block.merged(&stored)),
+            (Some(block), None) => self.put(key, &block),
+            (None, Some(_)) => Err(StoreError::DamagedValue(key)),
+            (None, None) => {
+                self.batch.puts.push((key, Life::Sealed, <_>::default()));
+                Ok(())
+            }
+        }
     }
 
     pub fn commit(mut self) -> Result<(), StoreError> {

@@ -4,23 +4,25 @@
 //! reserve first frees the same here, and only then goes on.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use futures::future::join;
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use guildhall_machine::history::{BLOCK_SLOTS, BlockWriter, Reach, Stream};
-use guildhall_machine::{Checked, Hashed, Manifest, Outline, TenureId, TenureState, View};
+use guildhall_machine::{Checked, Folded, Hashed, Manifest, Outline, TenureId, TenureState, View};
 use guildhall_protocol::{Head, Positions, StreamId, Time, decode};
+use guildhall_store::{Key, Space};
 
 use crate::peer::{Part, PeerFrame, ReplicaRequest, ask_replica};
 use crate::shard_state::ShardState;
 
 const STREAMS_AT_ONCE: usize = 8;
 const PARTS_AHEAD: usize = 2;
+const BLOCKS_AHEAD: usize = 8;
 /// A stream's blocks are stored once it has this much in memory, or less at its end.
 const FLUSH_BYTES: usize = 8 << 20;
 const FLUSH_BYTES_LAST: usize = 128 << 10;
@@ -50,12 +52,12 @@ pub fn catch_up(
     async move {
         let threads = &catch_up.state.host.threads;
         let decoded = threads.bulk(move || decode(&manifest)).await;
-        let Manifest { outline, accounts, owed } = decoded.map_err(io::Error::other)?;
-        let mut streams = match catch_up.streams(&outline).await {
+        let Manifest { outline, accounts, owed, folded } = decoded.map_err(io::Error::other)?;
+        let mut streams = match catch_up.streams(&outline, &folded).await {
             Err(error) if error.kind() == io::ErrorKind::StorageFull => {
                 catch_up.free_room(&outline).await?;
                 catch_up.may_use_reserve.store(true, Ordering::SeqCst);
-                catch_up.streams(&outline).await?
+                catch_up.streams(&outline, &folded).await?
             }
             streams => streams?,
         };
@@ -67,12 +69,25 @@ pub fn catch_up(
 
 impl CatchUp {
     /// Each of the outline's streams, in order.
-    async fn streams(self: &Arc<Self>, outline: &Outline) -> io::Result<Vec<Stream>> {
+    async fn streams(
+        self: &Arc<Self>,
+        outline: &Outline,
+        folded: &BTreeMap<Space, Folded>,
+    ) -> io::Result<Vec<Stream>> {
         let mut wanted = Vec::from_iter(outline.streams().enumerate());
         // The longest first, so that it is not left to finish alone.
         wanted.sort_by_key(|(_, (_, head))| Reverse(head.position));
         let fetches = Vec::from_iter(wanted.into_iter().map(|(index, (tenure, head))| {
+            let folded = folded.get(&tenure.space(head.stream)).cloned().map(Box::new);
             let fetch = self.clone().stream(tenure.clone(), *head, outline.time);
+            let (catch_up, tenure, id, now) =
+                (self.clone(), tenure.clone(), head.stream, outline.time);
+            let fetch = fetch.or_else(async move |error| match folded {
+                Some(folded) if error.kind() != io::ErrorKind::StorageFull => {
+                    catch_up.take_folded(tenure, id, *folded, now).boxed().await
+                }
+                _ => Err(error),
+            });
             fetch.map_ok(move |stream| (index, stream))
         }));
         let mut streams: Vec<(usize, Stream)> =
@@ -192,6 +207,49 @@ impl CatchUp {
         }
         let whole = stream.filter(|whole| whole.tip().previous() == head.id);
         whole.ok_or_else(|| io::Error::other("the copy ends at another head"))
+    }
+
+    /// Takes a stream's state on the fellow's word, with every block that the fellow has of it.
+    async fn take_folded(
+        self: Arc<Self>,
+        tenure: Arc<TenureState>,
+        id: StreamId,
+        folded: Folded,
+        now: Time,
+    ) -> io::Result<Stream> {
+        let (ShardState { host, config, .. }, space) = (&*self.state, tenure.space(id));
+        let (count, from, tenure_id) = (folded.blocks(), self.from, tenure.id);
+        let fetch = |index| async move {
+            let request = ReplicaRequest::BlockOrHole { tenure: tenure_id, stream: id, index };
+            match ask_replica(host, config, from, &request).await {
+                Some(PeerFrame::Block(block)) => Ok((Key { space, index }, Some(block))),
+                Some(PeerFrame::Yes) => Ok((Key { space, index }, None)),
+                _ => Err(io::Error::other("the other replica did not send the history")),
+            }
+        };
+        let mut blocks = stream::iter(0..count).map(fetch).buffered(BLOCKS_AHEAD).boxed();
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        while let Some((key, block)) = blocks.try_next().await? {
+            bytes += block.as_ref().map_or(0, |block| block.slots.0.len());
+            batch.push((key, block));
+            if bytes >= FLUSH_BYTES || key.index + 1 == count {
+                let (batch, bytes) = (std::mem::take(&mut batch), std::mem::take(&mut bytes));
+                let catch_up = self.clone();
+                let store = move || {
+                    catch_up.check_room(bytes)?;
+                    let mut writer = catch_up.writer()?;
+                    let taken = batch.into_iter().try_for_each(|(key, it)| writer.take(key, it));
+                    taken.and_then(|()| writer.commit()).map_err(io::Error::other)
+                };
+                host.threads.bulk(store).await?;
+            }
+        }
+        let state = self.state.clone();
+        let restore = move || {
+            let restored = folded.restore(&state.archive, &tenure, now);
+            restored.inspect(|stream| state.archive.report_holes(stream))
+        };
+        host.threads.bulk(restore).await.map_err(io::Error::other)
     }
 
     /// The first part of `positions`, if there are any, and where the next begins.

@@ -5,7 +5,7 @@ mod rehearsal;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -13,7 +13,9 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use guildhall_flow::SWEEP_PERIOD;
-use guildhall_machine::{Changes, Command, Manifest, Outcome, Saved, TenureId, View, period};
+use guildhall_machine::{
+    Changes, Command, Folded, Manifest, Outcome, Saved, TenureId, View, period,
+};
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{StreamId, Time, encode};
 use tokio::sync::oneshot;
@@ -181,7 +183,16 @@ impl guildhall_log::Machine for Machine {
 
     fn manifest(&self) -> Box<dyn FnOnce() -> Bytes + Send> {
         let view = self.view.clone();
-        Box::new(move || encode(&Manifest::of(&view)).into())
+        let mut holed = BTreeSet::new();
+        if self.state.uncopied_values.load(Ordering::Relaxed) > 0 {
+            holed.extend(self.state.archive.damaged().iter().map(|key| key.space));
+        }
+        Box::new(move || {
+            let streams = view.groups.values().flat_map(|group| group.streams.values());
+            let holed = streams.filter(|stream| holed.contains(&stream.space));
+            let folded = holed.map(|stream| (stream.space, Folded::of(stream))).collect();
+            encode(&Manifest { folded, ..Manifest::of(&view) }).into()
+        })
     }
 
     fn fetch(&self, manifest: Bytes, from: usize) -> BoxFuture<'static, io::Result<Self::Staged>> {

@@ -96,7 +96,7 @@ impl Target {
 
     /// An empty replica after a refill from this one, in parts of `bytes`.
     pub fn refilled(&self, bytes: usize) -> Self {
-        let Manifest { outline, accounts, owed } = Manifest::of(&self.view);
+        let Manifest { outline, accounts, owed, .. } = Manifest::of(&self.view);
         let refill = |(tenure, held): (&guildhall_machine::TenureState, &Stream)| {
             let (group, id) = (tenure.id.group, held.tip().stream());
             let reader = Reader::new(held, &self.archive, Reach::Bulk);

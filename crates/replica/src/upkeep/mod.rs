@@ -10,7 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use guildhall_flow::UPKEEP_PERIOD;
-use guildhall_machine::history::{BLOCK_SLOTS, Reader};
+use guildhall_machine::history::{Archive, BLOCK_SLOTS, Reader};
+use guildhall_store::Key;
 
 pub use self::retention::{first_message, last_before};
 use crate::Replica;
@@ -121,7 +122,8 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
         | ReplicaRequest::Fragment { .. }
         | ReplicaRequest::Checked { .. }
         | ReplicaRequest::HasInquired { .. } => return Ok(PeerFrame::No),
-        ReplicaRequest::Slots { tenure, stream, .. } => (tenure, stream, false),
+        ReplicaRequest::Slots { tenure, stream, .. }
+        | ReplicaRequest::BlockOrHole { tenure, stream, .. } => (tenure, stream, false),
         ReplicaRequest::Block { tenure, stream, .. } => (tenure, stream, true),
     };
     let shard = replica.shard(tenure.group);
@@ -132,7 +134,7 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
         .get(&tenure)
         .and_then(|group| group.streams.get(&id).cloned())
         .ok_or(PeerFrame::No)?;
-    let read = move |archive: &_, reach| {
+    let read = move |archive: &Archive, reach| {
         let reader = Reader::new(&stream, archive, reach);
         Ok(match request {
             ReplicaRequest::Slots { start, end, .. } if start < end && end <= stream.size() => {
@@ -140,6 +142,14 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
             }
             ReplicaRequest::Block { index, .. } if index < stream.size().div_ceil(BLOCK_SLOTS) => {
                 PeerFrame::Block((*reader.block(index)?).clone())
+            }
+            ReplicaRequest::BlockOrHole { index, .. }
+                if index < stream.size().div_ceil(BLOCK_SLOTS) =>
+            {
+                match reader.block(index) {
+                    Err(_) if archive.is_lost(Key { space: stream.space, index }) => PeerFrame::Yes,
+                    block => PeerFrame::Block((*block?).clone()),
+                }
             }
             _ => PeerFrame::No,
         })

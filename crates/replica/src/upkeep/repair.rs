@@ -27,7 +27,12 @@ pub async fn patrol(Shard { state, log }: Shard) {
         state.checkpoints.is_asked_for.store(true, Ordering::Relaxed);
         log.renew_files();
         let shared = state.clone();
-        let check = move || shared.archive.rewrite(|store| store.check());
+        let check = move || {
+            for group in shared.view().groups.values() {
+                group.streams.values().for_each(|stream| shared.archive.report_holes(stream));
+            }
+            shared.archive.rewrite(|store| store.check())
+        };
         match state.host.threads.background(check).await {
             Ok(damaged) => {
                 damaged.into_iter().for_each(|key| state.archive.report_damage(key));

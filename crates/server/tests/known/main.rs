@@ -20,7 +20,6 @@ mod lagging_replicas;
 mod leaving;
 mod leftovers;
 mod missed_handoffs;
-mod rotten_backups;
 mod snapshots;
 #[allow(dead_code)]
 mod stage;

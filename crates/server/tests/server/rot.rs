@@ -49,3 +49,42 @@ fn a_backup_with_a_rotten_block_brings_a_server_back_as_all_three_replicas() {
         scene.resident(&scene.first).await;
     });
 }
+
+#[test]
+fn a_server_comes_back_from_a_backup_with_a_rotten_block() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, backup) = (&scene.first, scene.backup_with_a_rotten_block().await);
+        site.each(|node| node.disk().wipe());
+        site.node(2).disk().restore(&backup);
+        futures::future::join_all(site.replicas().map(|replica| site.start(replica))).await;
+        let is_back = || site.statuses().iter().all(|it| it.serving && it.unreadable_values == 1);
+        within(seconds(120), "the refill from the backup", is_back).await;
+        scene.resident(site).await;
+
+        site.crash(2);
+        site.node(2).disk().wipe();
+        site.start(2).await;
+        within(seconds(120), "a refill from those that were refilled", is_back).await;
+        site.restore(&site.back_up()).await;
+        within(seconds(700), "the check after a start finds the hole", is_back).await;
+    });
+}
+
+#[test]
+fn a_refill_leaves_no_hole_for_a_block_that_the_disk_may_yet_give() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, backup) = (&scene.first, scene.backup_with_a_rotten_block().await);
+        site.each(|node| node.disk().wipe());
+        site.node(2).disk().restore(&backup);
+        site.start(2).await;
+        site.node(2).disk().fail_reads(|path, _| path.starts_with("/sealed"));
+        futures::future::join_all([0, 1].map(|replica| site.start(replica))).await;
+        sleep(seconds(60)).await;
+        assert!(!site.status(0).serving && !site.status(1).serving);
+        site.node(2).disk().mend();
+        let is_back = || site.statuses().iter().all(|it| it.serving && it.unreadable_values == 1);
+        within(seconds(120), "the refill", is_back).await;
+    });
+}

@@ -63,7 +63,7 @@ impl Clone for Memo {
 
 /// A stream in a checkpoint, whose full blocks are all stored and purged. `open` lacks the first
 /// slots of its block if those are stored too.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct SavedStream {
     pub state: State,
     pub open: Block,
@@ -320,6 +320,8 @@ impl Stream {
             head: Some(head),
             open: OpenBlock::of(&open, group, head.stream),
             purges: Purges::restore(purged, head.position),
+            // In a refill the caches may hold blocks from before its purges.
+            scrubbed: head.position,
             expired,
             owed,
             ..Self::at(space, Ledger::restore(tip, state)?)
