@@ -80,11 +80,6 @@ The programs of 0.2.0 and 0.3.0 were upgraded in place, and 0.3.0 also with one 
 
 **Cost.** A backup from before the upgrade no longer replaces a replica, which must start empty. It still restores a whole server. The first start takes two more syncs.
 
-**What remains.** The first start takes the three disks for one history, as the earlier release did. Let a trial have run under 0.3.0, and its disk be put in during the upgrade's own stop.
-It has entries of a higher term than the other two, after a common start. So has a replica that won an election and wrote entries just before the stop.
-In the second world the gate must open. A checkpoint past the point of parting would tell the two apart, and is not looked at. The expected failure is
-`histories::a_disk_of_other_earlier_data_is_kept_out_of_the_first_start`.
-
 ## A replacement was left under the old name
 
 **Found by** the test of naming through power cuts, when another change had moved its timing.
@@ -93,6 +88,19 @@ In the second world the gate must open. A checkpoint past the point of parting w
 
 **Fix.** An empty replica takes its peers' offers with their history, in one write. The test is unchanged, and then passed on 5,000 seeds.
 
-## What a second reader found
+## Other data at the first start
 
-The tester of the disks' fixes, a model, refuted the last argument in part. A leader had a vote, so a disk whose entries are of a later term than both other ballots is of another history. That check has not been tried.
+A trial has run under 0.3.0, and its disk is put in during the upgrade's own stop. I had argued that it looks like a replica that won an election just before the stop. The tester of the disks' fixes, a model,
+refuted that: a leader had a vote.
+
+**Fix.** Under the common name, the gate stays shut if one replica has entries of a later term than the ballots of two originals, or a later loss than both hold. The second sign is needed because the real server's
+terms may have risen too, and every trial of one backup records a loss. `status` says `DIFFERS`. A loss is no longer taken from a letter under the common name, or the trial's would hold the real groups once its disk had gone.
+Beside a copy or an empty replica the signs prove nothing, since that may have been the voter.
+
+**Tests.** `histories::a_disk_from_an_earlier_releases_trial...`, and the gate's `earlier_data_has_run_apart...`.
+
+**Cost.** If 0.3.0 was stopped just as one replica alone had logged a second loss, that one must start empty. The two originals have every commit.
+
+**What remains.** A trial with no loss and no later term, as of three backups each in its own place. Each log judges by itself, so one may mix while another stays shut.
+This is not shown to be impossible: the replicas could compare their entries and checkpoints where those overlap, which has not been tried. Where they do not overlap, the disk is like one that was down for long.
+The expected failure is `histories::a_disk_of_other_earlier_data_is_kept_out_of_the_first_start`.

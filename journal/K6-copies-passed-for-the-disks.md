@@ -64,10 +64,16 @@ It can also be asked for in error, if two replicas of the earlier release were l
 | All three disks, or whole machines, go back to one moment | The power was cut at that moment. Every bit that the replicas can read is the same, and then they must serve. Only a party outside can know better, and to wait for one would let a dead home stop the group. |
 | Two go back to when the third went down, or later | The power was cut on those two then. The third has the same disk in both. |
 | Files are overwritten with a snapshot that lacks only writes whose rename a power cut took | Only times of change differ from a power cut before those writes, followed by `chown -R`. A second sync for each write would close it. |
-| An earlier release's backup is copied without its times within 70 minutes, or is of 0.1.0, or there is no time of birth | That release was started and stopped at the time of the copy. |
+| An earlier release's backup is copied without its times into the old directories, within 70 minutes or from 0.1.0. Or there is no time of birth. | That release was started and stopped at the time of the copy. |
 
-The expected failures are in `crates/server/tests/known/snapshots.rs` and `crates/guildhall/tests/known/old_files.rs`. Such a server still stops a group once it is shown a head or a chain that it has lost.
+The expected failures are in `crates/server/tests/known/snapshots.rs`. Such a server still stops a group once it is shown a head or a chain that it has lost.
 
-## What a second reader found
+## Plain copies of an earlier release's backups
 
-The tester of the disks' fixes, a model, let the arguments for snapshots stand. That for plain copies of 0.3.0's backups does not, where files have a time of birth: in a copy all are new. That check has not been tried.
+The tester of the disks' fixes, a model, let the arguments for snapshots stand, and refuted that for plain copies: in a copy everything is new.
+
+**Fix.** An earlier release's log is also a copy if its directory was made after the last second that its index, entries or checkpoint hold. The files' own births would not do, since a trim makes them all anew.
+
+**Test.** The case `("1", false)` of `old_files::three_backups_from_before_the_upgrade...`, which was an expected failure.
+
+**Cost.** `confirm-copies` is asked for in error if 0.1.0 refilled two replicas and a log had no entry since. It holds no group.

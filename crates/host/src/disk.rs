@@ -31,6 +31,10 @@ pub trait Disk: Send + Sync + 'static {
     fn sync_dir(&self, path: &Path) -> io::Result<()>;
     /// The file system that holds `path`, or would once that was created.
     fn space(&self, path: &Path) -> io::Result<FreeSpace>;
+    /// When a directory was made, since the Unix epoch, if the system says.
+    fn born(&self, _directory: &Path) -> io::Result<Option<Duration>> {
+        Ok(None)
+    }
     /// How many files the process may keep open only to save opening them again.
     fn cached_files_max(&self) -> usize {
         usize::MAX
@@ -158,6 +162,10 @@ impl Disk for SystemDisk {
     fn space(&self, path: &Path) -> io::Result<FreeSpace> {
         let path = path.ancestors().find(|path| path.exists()).unwrap_or(Path::new("."));
         Ok(FreeSpace::of(fs::metadata(path)?.dev(), &rustix::fs::statvfs(path)?))
+    }
+
+    fn born(&self, directory: &Path) -> io::Result<Option<Duration>> {
+        Ok(fs::File::open(directory)?.id()?.born)
     }
 
     fn cached_files_max(&self) -> usize {

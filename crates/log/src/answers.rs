@@ -134,7 +134,8 @@ pub fn own_standing(replica: &Replica) -> Standing {
     let lineage = replica.wal.lineage();
     let (history, offer) = (lineage.history, lineage.best_offer());
     let term = replica.wal.ballot().term;
-    Standing { last, is_own, is_copy, watermark, stage, awaited, history, offer, term }
+    let loss_term = replica.wal.opened_loss_term;
+    Standing { loss_term, last, is_own, is_copy, watermark, stage, awaited, history, offer, term }
 }
 
 async fn append(replica: &Replica, leader: usize, append: Append) -> Option<Answer> {

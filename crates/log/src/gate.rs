@@ -33,6 +33,8 @@ use crate::watermarks::{Watermark, Watermarks};
 pub struct Standing {
     pub term: u64,
     pub last: Option<Position>,
+    /// The latest loss that its files held at its start, or 0.
+    pub loss_term: u64,
     /// Its data is whole and its own: not empty, still being filled, or a copy of another's.
     pub is_own: bool,
     /// Its files were copied or have gone back, and have not caught up since.
@@ -52,6 +54,16 @@ impl Standing {
         self.is_own && !self.is_copy
     }
 
+    /// Whether this data of an earlier release has had a leader or a loss that the original `other`
+    /// knows nothing of. A leader needs a vote, and no second original is made until a loss is
+    /// committed, so one of two originals knows each.
+    fn outran(&self, other: &Self) -> bool {
+        let has_later_leader = self.last.is_some_and(|last| last.term > other.term);
+        self.history.is_some_and(History::is_common)
+            && other.is_original()
+            && (has_later_leader || self.loss_term > other.loss_term)
+    }
+
     /// Whether these two hold every commit between them, although `other` is being refilled. What
     /// was committed before that passed its gate is in this original, and it has lost nothing since.
     fn covers(&self, other: &Self) -> bool {
@@ -66,6 +78,8 @@ pub enum Finding {
     Sound,
     /// They hold more than one history.
     Apart,
+    /// They have the name of all earlier data, but this replica has run without the other two.
+    RanApart(usize),
     /// This replica is empty, and the others hold this history.
     Joinable(History),
     /// All three are empty.
@@ -139,6 +153,10 @@ impl Gate {
             Some(_) if !histories.is_empty() => return Finding::Apart,
             Some(history) if own.history.is_none() => return Finding::Joinable(history),
             Some(_) => {}
+        }
+        let has_run_apart = |one: &Standing| all.values().filter(|it| one.outran(it)).count() == 2;
+        if let Some((replica, _)) = all.iter().find(|(_, one)| has_run_apart(one)) {
+            return Finding::RanApart(*replica);
         }
         let is_new = all.values().all(|standing| standing.last.is_none());
         let is_refilling = all.values().any(|it| it.stage == Stage::Behind && !it.is_original())
@@ -218,6 +236,22 @@ mod tests {
 
     fn own(term: u64, last: Option<Position>) -> Standing {
         Standing { term, last, is_own: true, ..Standing::default() }
+    }
+
+    #[test]
+    fn earlier_data_has_run_apart_if_neither_original_knows_its_leader() {
+        let find = |third: Standing| {
+            let earlier = |it| Standing { history: Some(History::default()), ..it };
+            let mut gate = Gate::new(7, [1, 2].into_iter());
+            gate.hear(1, 7, earlier(own(5, at(5, 9))));
+            gate.hear(2, 7, earlier(third));
+            gate.finding(0, earlier(own(4, at(4, 20))))
+        };
+        assert_eq!(find(own(4, at(4, 20))), Finding::RanApart(1));
+        assert_eq!(find(own(5, at(4, 8))), Finding::Sound);
+        // The voter's disk has been replaced.
+        assert_eq!(find(Standing { is_copy: true, ..own(4, at(4, 8)) }), Finding::Sound);
+        assert_eq!(find(Standing::default()), Finding::Sound);
     }
 
     #[test]

@@ -67,8 +67,7 @@ impl<M: Machine> Log<M> {
         config.check()?;
         let (mark, saved) = read_mark(&config, machine.opened_mark())?;
         let history = saved.map(|saved| last.filter(|it| it.root == saved.root).unwrap_or(saved));
-        let Opened { wal, writer, time } =
-            Wal::open(&host, &config, mark.position, history).await?;
+        let Opened { wal, writer, time } = Wal::open(&host, &config, mark, history).await?;
         if let Some(version) = wal.last_command().await.and_then(|it| M::newer_format(&it)) {
             return Err(OpenError::NewerFormat { path: config.directory, version });
         }

@@ -69,6 +69,7 @@ async fn pass_gate(replica: &Replica) -> bool {
         };
         ask_both(replica, None, suffices).await;
         let (from, found) = (replica.wal.progress().history, find(replica));
+        replica.note_apart(if let Finding::RanApart(it) = found { Some(it) } else { None });
         match &found {
             // Not before it is sound, or a start on the wrong disks would part the right ones.
             Finding::Sound if from.is_some_and(History::is_common) => {
@@ -81,7 +82,7 @@ async fn pass_gate(replica: &Replica) -> bool {
                 has_renewed = true;
             }
             Finding::Sound => break false,
-            Finding::Apart => sleep(RETRY_MAX).await,
+            Finding::Apart | Finding::RanApart(_) => sleep(RETRY_MAX).await,
             Finding::Joinable(history) => replica.join(*history),
             Finding::Unnamed => _ = rename(replica, None).await,
             Finding::New => replica.wal.claim().await,

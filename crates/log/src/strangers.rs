@@ -39,6 +39,11 @@ pub enum Difference {
         /// This replica's.
         ours: u8,
     },
+    /// Under an earlier release, one replica's data has run without the other two's.
+    RanApart {
+        /// That one.
+        replica: usize,
+    },
     /// The replicas hold more than one history.
     Histories(
         /// Each replica's, if it has one and has been heard.
@@ -55,6 +60,9 @@ impl fmt::Display for Difference {
             Self::Logs { replica, theirs, ours } => {
                 write!(formatter, "replica {replica} has {theirs} logs, and this one {ours}")
             }
+            Self::RanApart { replica } => {
+                write!(formatter, "replica {replica} holds data that has run without the other two")
+            }
             Self::Histories(histories) => {
                 let held = (0..).zip(histories).filter_map(|(replica, history)| {
                     Some(format!("replica {replica} holds history {}", history.as_ref()?))
@@ -67,7 +75,11 @@ impl fmt::Display for Difference {
 
 /// What each peer last said of itself.
 #[derive(Default)]
-pub struct Strangers([Heard; 3]);
+pub struct Strangers {
+    heard: [Heard; 3],
+    /// The replica that the gate last found to have run apart.
+    pub apart: Option<usize>,
+}
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Heard {
@@ -81,13 +93,13 @@ impl Strangers {
     /// Notes a message, with no `sender` if it was another release's. Returns whether that is news.
     pub fn hear(&mut self, peer: usize, sender: Option<Sender>) -> bool {
         let heard = sender.map_or(Heard::Unreadable, Heard::From);
-        self.0.get_mut(peer).is_some_and(|last| std::mem::replace(last, heard) != heard)
+        self.heard.get_mut(peer).is_some_and(|last| std::mem::replace(last, heard) != heard)
     }
 
     /// All that stands between the replicas, of which `replica` is `own`.
     pub fn differences(&self, replica: usize, own: Sender) -> Vec<Difference> {
         let (mut differences, mut histories) = (Vec::new(), [None; 3]);
-        for (replica, heard) in self.0.into_iter().enumerate() {
+        for (replica, heard) in self.heard.into_iter().enumerate() {
             match heard {
                 Heard::Nothing => {}
                 Heard::Unreadable => differences.push(Difference::Release { replica }),
@@ -97,6 +109,7 @@ impl Strangers {
                 Heard::From(sender) => histories[replica] = sender.history,
             }
         }
+        differences.extend(self.apart.map(|replica| Difference::RanApart { replica }));
         histories[replica] = own.history;
         if histories.iter().flatten().min() != histories.iter().flatten().max() {
             let names = histories.map(|history| history.map(|it| it.to_string()));

@@ -200,7 +200,7 @@ fn describe_differences(logs: &[guildhall_log::Status]) -> Vec<String> {
             Difference::Logs { .. } => {
                 "  Set `logs` to what the server was made with, and restart the replica that had it wrong."
             }
-            Difference::Histories(_) => {
+            Difference::Histories(_) | Difference::RanApart { .. } => {
                 "  Histories never mix, and the one that two replicas hold may be the wrong one. Check that \
                  every volume is mounted. Stop each replica that holds an unwanted history, move its data and \
                  sealed directories aside, and start it on the right ones, or empty. Keep what you move: a group \

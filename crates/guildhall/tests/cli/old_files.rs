@@ -174,7 +174,7 @@ fn just_stopped(world: &World) -> LocalServer {
 
 #[test]
 fn three_backups_from_before_the_upgrade_are_served_only_on_the_operators_word() {
-    for (format, keeps_times) in [("1", true), ("2b", true), ("2b", false)] {
+    for (format, keeps_times) in [("1", true), ("1", false), ("2b", true), ("2b", false)] {
         let world = World::new();
         let (mut frost, ada) = (unpacked(&world, format), world.user("ada"));
         if !keeps_times {

@@ -3,9 +3,5 @@
 #[allow(dead_code)]
 #[path = "../cli/fixture.rs"]
 mod fixture;
-#[allow(dead_code)]
-#[path = "../cli/released/servers.rs"]
-mod servers;
 
-mod old_files;
 mod unread_logs;

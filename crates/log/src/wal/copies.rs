@@ -25,13 +25,23 @@ impl Files {
             }
             Original::Elsewhere => true,
             // A seed is made to be copied.
-            Original::Unknown => index.owner.log.is_some() && is_born_late(&*file, index)?,
+            Original::Unknown => {
+                index.owner.log.is_some() && (is_born_late(&*file, index)? || self.is_all_new()?)
+            }
         };
         #[cfg(feature = "planted")]
         if crate::planted::has(crate::planted::Fault::TrustCopies) {
             self.is_copy = false;
         }
         Ok(())
+    }
+
+    /// Whether the directory was made after the last second that the log knows. An original is older
+    /// than that, unless 0.1.0 refilled it and wrote nothing more.
+    fn is_all_new(&self) -> io::Result<bool> {
+        let last = self.time.as_ref().map_or(0, |saved| saved.time).max(self.reached.time);
+        let born = self.disk.born(&self.directory)?;
+        Ok(last > 0 && born.is_some_and(|born| born.as_secs() > last.into()))
     }
 }
 

@@ -37,7 +37,7 @@ use self::segment::Place;
 use self::slots::{Slot, Slots};
 pub use self::unopened::{Logged, inspect, read_beyond, set_aside};
 use self::write_times::WriteTimes;
-use crate::entry::{Ballot, Entry, Position, count_through};
+use crate::entry::{Ballot, Entry, Mark, Position, count_through};
 use crate::history::{History, Lineage, Offer};
 use crate::time::SavedTime;
 use crate::timing::DISK_STALL;
@@ -45,6 +45,8 @@ use crate::watermarks::{Watermark, Watermarks};
 use crate::{Config, OpenError};
 
 pub struct Wal {
+    /// The latest loss in the checkpoint and the entries that the start found, or 0.
+    pub opened_loss_term: u64,
     threads: Arc<dyn Threads>,
     state: Mutex<State>,
     progress: watch::Sender<Progress>,
@@ -122,7 +124,7 @@ impl Wal {
     pub async fn open(
         host: &Host,
         config: &Config,
-        checkpoint: Option<Position>,
+        checkpoint: Mark,
         checkpoint_history: Option<History>,
     ) -> Result<Opened, OpenError> {
         let files = Files::new(host, config);
@@ -149,6 +151,7 @@ impl Wal {
             watermarks: files.watermarks,
         };
         let wal = Arc::new(Self {
+            opened_loss_term: files.reached.loss_term,
             threads: host.threads.clone(),
             state: Mutex::new(state),
             progress: watch::Sender::default(),

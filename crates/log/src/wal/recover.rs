@@ -11,7 +11,7 @@ use super::format::{self, HEADER_BYTES, INDEX_NAME, Index, Record, SEGMENT_START
 use super::segment::Segment;
 use super::slots::{Slot, Slots};
 use crate::OpenError;
-use crate::entry::{Ballot, Position, count_through};
+use crate::entry::{Ballot, Mark, count_through};
 use crate::history::History;
 
 pub struct Recovered {
@@ -25,10 +25,11 @@ pub struct Recovered {
 /// a damaged log opens with no entries, and waits for them.
 pub fn recover(
     mut files: Files,
-    checkpoint: Option<Position>,
+    mark: Mark,
     checkpoint_history: Option<History>,
 ) -> Result<Recovered, OpenError> {
-    let is_alone = files.owner.replicas == 1;
+    let (is_alone, checkpoint) = (files.owner.replicas == 1, mark.position);
+    files.reached = mark;
     let found = files.read_all().and_then(|slots| match slots.meets(checkpoint) {
         true => Ok(slots),
         // A peer's state was saved, and the entries that it replaces had not gone yet.
@@ -173,6 +174,11 @@ impl Files {
                     let is_dated = self.time.is_some() || is_current_format;
                     if let Some(content) = entry.content.as_ref().filter(|_| is_dated) {
                         self.time.get_or_insert_default().reach(content.time);
+                    }
+                    if let Some(content) = &entry.content {
+                        let Mark { time, loss_term, .. } = &mut self.reached;
+                        *time = content.time.max(*time);
+                        *loss_term = content.batch.loss_term().unwrap_or(0).max(*loss_term);
                     }
                     entries.insert(entry.position.index, Slot::on_disk(&entry, place));
                 }

@@ -47,7 +47,7 @@ pub fn read_beyond(
     let Some((mut mark, history)) = mark.map_or(Some(<_>::default()), Mark::decode) else {
         return Ok(());
     };
-    let slots = recover(Files::new(host, config), mark.position, history)?.slots;
+    let slots = recover(Files::new(host, config), mark, history)?.slots;
     for slot in slots.range(count_through(mark.position)..count_through(slots.last())) {
         let read = slot.place.as_ref().expect("it was found in a file").read(slot.position);
         let unreadable = |source| OpenError::Unreadable { path: config.directory.clone(), source };

@@ -168,6 +168,27 @@ fn two_logs_that_go_on_from_the_same_earlier_data_never_meet() {
 }
 
 #[test]
+fn a_disk_from_an_earlier_releases_trial_of_a_backup_is_kept_out_of_the_first_start() {
+    run(async {
+        let cluster = upgraded(0);
+        cluster.node(0).disk().wipe();
+        let disk = cluster.node(0).disk().mount();
+        let mut mark = guildhall_log::seed(&*disk, "/log".as_ref(), 3, 500).unwrap();
+        // A mark ends with the term of its last loss, and 17 bytes that name its history.
+        mark.last_chunk_mut::<25>().unwrap()[0] = 1;
+        ledger::save(&*disk, &mark, &[(901, 400)]).unwrap();
+        // A seed is stamped at its first opening.
+        cluster.start_all().await;
+        sleep(seconds(1)).await;
+        assert_kept_out(&cluster, 0, &image(&cluster, 0)).await;
+        assert_eq!(cluster.status(1).differences, [Difference::RanApart { replica: 0 }]);
+        start_on(&cluster, 0, &Image::default()).await;
+        cluster.check().await;
+    });
+}
+
+/// It has had no leader and no loss that the others lack.
+#[test]
 #[should_panic(expected = "K1: other data is let in at the first start")]
 fn a_disk_of_other_earlier_data_is_kept_out_of_the_first_start() {
     run(async {
