@@ -4,9 +4,10 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { failedAs } from "../src/client/seals.js";
 import { type Content, type Group, Lie } from "../src/index.js";
+import type { Setting } from "../src/wire/entries.js";
 import { Forger, owner, puppet, reader, Stream, text } from "./forger.js";
 import { knownBug } from "./known.js";
-import { id } from "./scene.js";
+import { id, tenureKeys } from "./scene.js";
 
 const CREATE: Content = { kind: "Create", name: "", history: "Full", profile: { name: "", home: null } };
 
@@ -64,5 +65,35 @@ test("a floor at a commit that is not the member's admission is a lie, also wher
     for await (const { kind } of await group.resume()) if (kind === "CaughtUp") break;
     forger.wide.write(puppet, text("theirs to read")).admit(puppet, { kind: "Leave" });
     await assert.rejects(call(group), (error) => failedAs(error, "Membership"));
+  }
+});
+
+const setting = (value: Setting): Content => ({ kind: "Set", value });
+const TOPIC = setting({ kind: "Topic", value: "new" });
+
+/** Reads `stream` from its floor a commit at a time, in each direction. Only `lie` may end that, and it must. */
+async function assertWalks(stream: Stream, lie: "Entry" | "Membership" | null): Promise<void> {
+  const positions = stream.headers.map(({ position }) => position).slice(Number(stream.row?.floor));
+  for (const order of [positions, [...positions].reverse()]) {
+    const group = Object.assign(new Forger(), { streams: [stream] }).group();
+    const walk = async () => {
+      for (const start of order) await readAt(group, start);
+    };
+    await (lie ? assert.rejects(walk, (error) => failedAs(error, lie)) : walk());
+  }
+}
+
+test("an expiry is held to the signed retention across pages, back to the last change of it", async () => {
+  const expired = new Stream(id).write(owner, TOPIC).admit();
+  expired.write(tenureKeys[0], { kind: "Expire", before: 1n, retention_s: 9 });
+  await assertWalks(expired.copy().write(owner, setting({ kind: "Name", value: "new" })), "Entry");
+  await assertWalks(expired.write(owner, setting({ kind: "RetentionS", value: 5 })), null);
+});
+
+test("a floor is held to the next change of policy across pages", async () => {
+  for (const history of ["Full", "SinceJoin"] as const) {
+    const stream = new Stream(id).write(owner, { ...CREATE, history }).admit(reader, { kind: "Accept" }, 1n);
+    stream.write(owner, TOPIC).write(owner, setting({ kind: "History", value: "SinceJoin" }));
+    await assertWalks(stream, history === "Full" ? "Membership" : null);
   }
 });

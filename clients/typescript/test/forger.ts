@@ -62,9 +62,9 @@ export class Stream {
   }
 
   /** Commits `content`, and says that it has admitted the reader. */
-  admit(key = reader, content: Content = { kind: "Accept" }): this {
+  admit(key = reader, content: Content = { kind: "Accept" }, from = this.settings.full_since): this {
     const joined = this.tip.tree.size;
-    const [floor, profile] = [this.settings.full_since ?? joined, { name: "", home: null }];
+    const [floor, profile] = [from ?? joined, { name: "", home: null }];
     this.row = { role: "Member", joined, joined_at: 0, floor, profile, demoted: null };
     const root = hash.mapLeaf(Row)([reader.public, this.row]);
     return this.commit(this.sign(key, content), [{ kind: "Roster", root, members: 1n }]);

@@ -103,8 +103,8 @@ impl Anchors {
                 heads.agree(verifier.chain, &new)?;
                 hold_to_heads(heads, stream)?;
             }
-            let mut pages = snapshot.streams().iter().map(VerifiedStream::page);
-            pages.try_for_each(|page| heads.hindsight.check(verifier.chain, page))?;
+            let mut streams = snapshot.streams().iter();
+            streams.try_for_each(|stream| heads.hindsight.check_page(verifier.chain, stream))?;
             Ok(snapshot)
         });
         if let Err(Setback::Disowned(..)) = snapshot {

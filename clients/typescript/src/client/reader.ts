@@ -478,7 +478,7 @@ export class GroupReader {
       const commits = answer.streams.flatMap(({ page }) => page);
       ledger.record(chain, statement, commits);
       // Only now, since another history may well have an entry in another place.
-      ledger.hindsight.check(chain, commits);
+      for (const view of answer.streams) ledger.hindsight.checkPage(chain, view);
     } catch (error) {
       won.hangUp();
       if (error instanceof Lie) throw new Unreachable([new CallFailed("the group's authority", error)]);

@@ -6,6 +6,7 @@ import { LIMITS } from "../rules/limits.js";
 import type { Content, Entry } from "../wire/entries.js";
 import type { Hash, Key, Role } from "../wire/state.js";
 import type { Chain } from "./chain.js";
+import { PastSettings, type Shown } from "./past-settings.js";
 import type { Linked } from "./slots.js";
 
 /** Entries remembered, and moderators of one stream. */
@@ -25,6 +26,7 @@ export class Hindsight {
   /** The positions of the last entries seen, oldest first. */
   private readonly entries = new Map<string, bigint>();
   private readonly rights = new Map<Hash, Rights>();
+  private readonly settings = new PastSettings();
 
   /** Checks ascending `commits`, and remembers them. */
   check(chain: Chain, commits: readonly Linked[]): void {
@@ -32,6 +34,12 @@ export class Hindsight {
       this.checkOnce(chain, commit);
       this.checkRight(chain, commit);
     }
+  }
+
+  /** The same for a page, which is also held to its stream's settings and the reader's floor. */
+  checkPage(chain: Chain, shown: Shown): void {
+    this.check(chain, shown.page);
+    this.settings.check(chain, shown);
   }
 
   /** For a stream that the reader has left. */

@@ -9,12 +9,12 @@ import { append, headOf, openTip, type Tip } from "../rules/tip.js";
 import { decode, Reader } from "../wire/bcs.js";
 import { type Entry, type Head, type Header, Slot } from "../wire/entries.js";
 import type { Page, Span } from "../wire/frames.js";
-import { FORMAT_1, FORMAT_VERSION, type Key } from "../wire/state.js";
+import { FORMAT_1, FORMAT_VERSION, type Hash, type Key, type Settings } from "../wire/state.js";
 import type { Chain } from "./chain.js";
 import { type Verified, verified } from "./verified.js";
 
 /** A slot with the id that follows from it. Nothing vouches for it yet. */
-export type Linked = Head & { readonly header: Header } & (
+export type Linked = Head & { readonly header: Header; readonly settingsRoot: Hash } & (
     | { readonly entry: Entry; readonly purge: null }
     | { readonly entry: null; readonly purge: bigint }
   );
@@ -34,6 +34,11 @@ function split(packed: Uint8Array, most: number): (Uint8Array | null)[] {
   return slots;
 }
 
+/** Refuses an expiry by another retention than that of `settings`, which are those of its time. */
+export function checkExpiry({ entry }: Linked, settings: Settings): void {
+  check(entry?.content.kind !== "Expire" || entry.content.retention_s === settings.retention_s, "Entry");
+}
+
 /** Links the slots of one frame. Their authors' signatures, the costly part, wait for `finish`. */
 export class Linker {
   private readonly linked: Linked[] = [];
@@ -49,9 +54,10 @@ export class Linker {
       const { header } = appended;
       tip = appended.tip;
       check(this.chain.tenures[header.tenure], "Tenure");
-      if (slot.kind === "Withheld") return { ...headOf(tip), header, entry: null, purge: slot.purge };
+      const settingsRoot = tip.roots.settings;
+      if (slot.kind === "Withheld") return { ...headOf(tip), header, settingsRoot, entry: null, purge: slot.purge };
       this.checkEntry(slot.entry, header);
-      return { ...headOf(tip), header, entry: slot.entry, purge: null };
+      return { ...headOf(tip), header, settingsRoot, entry: slot.entry, purge: null };
     });
     this.linked.push(...commits);
     return { tip, commits };
@@ -82,12 +88,11 @@ export class Linker {
   }
 
   /** Checks the reasons for the withheld slots among a page's `commits`, and returns those. */
-  justify(head: Tip, page: Page, commits: Linked[]): Linked[] {
+  justify(head: Tip, settings: Settings, page: Page, commits: Linked[]): Linked[] {
     check(page.purges.length <= commits.length, "Shape");
-    checkWithheld(
-      commits,
-      page.purges.map((span) => this.single(head, span)),
-    );
+    const purges = page.purges.map((span) => this.single(head, span));
+    checkWithheld(commits, purges);
+    for (const purge of purges) if (purge.settingsRoot === head.roots.settings) checkExpiry(purge, settings);
     return commits;
   }
 

@@ -90,8 +90,10 @@ export async function verifySnapshot(
     const needsSeal = isOpen && (tip.stream === chain.group || (want?.known ?? null) !== null);
     const seal = needsSeal ? checkSeal(chain, linker, tip, claimed) : null;
     checkDescent(tip, member, claimed, held.get(tip.stream));
-    const page = claimed.page ? linker.justify(tip, claimed.page, commits ?? linker.span(tip, claimed.page.span)) : [];
-    new Hindsight().check(chain, page);
+    const page = claimed.page
+      ? linker.justify(tip, claimed.settings, claimed.page, commits ?? linker.span(tip, claimed.page.span))
+      : [];
+    new Hindsight().checkPage(chain, { state: { tip, settings: claimed.settings }, member, page });
     for (const commit of page) checkAgainstState(chain, commit, ask.user, member, claimed.settings);
     if (claimed.page || weight < LIMITS.pagesWeight) checkWindow(page, want?.window, member.floor, tip.tree.size);
     if (claimed.page) weight += weightOf(claimed.page);

@@ -4,8 +4,8 @@ use super::{Lie, Verifier, ensure};
 use crate::fold::ascending;
 use crate::limits::PAGE_SLOTS_MAX;
 use crate::{
-    Claim, Class, CommitId, Content, Entry, FORMAT_1, FORMAT_VERSION, Header, Page, PublicKey,
-    Slot, Slots, Span, StreamId, Tenure, Tip, decode,
+    Claim, Class, CommitId, Content, Entry, FORMAT_1, FORMAT_VERSION, Hash, Header, Page,
+    PublicKey, Settings, Slot, Slots, Span, StreamId, Tenure, Tip, decode,
 };
 
 /// Checks the signatures of entries' authors.
@@ -29,6 +29,8 @@ pub struct Commit {
     id: CommitId,
     header: Header,
     slot: Slot,
+    /// The hash of the settings after it.
+    pub(super) settings_root: Hash,
 }
 
 impl Commit {
@@ -60,6 +62,16 @@ impl Commit {
     /// Who signed it, if it admits `user`. That is the user, but for a circle's `Add` of format 1.
     pub fn admitter_of(&self, user: PublicKey) -> Option<PublicKey> {
         self.entry().filter(|entry| entry.admits() == Some(user)).map(|entry| entry.author)
+    }
+
+    /// Refuses an expiry by another retention than that of `settings`, which are those of its time.
+    pub(super) fn check_expiry(&self, settings: &Settings) -> Result<(), Lie> {
+        match self.entry().map(|entry| &entry.content) {
+            Some(&Content::Expire { retention_s, .. }) => {
+                ensure(settings.retention_s == Some(retention_s), Lie::Entry)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Whether `purge` is a good reason for this commit to be withheld.
@@ -142,7 +154,8 @@ impl Verifier<'_> {
                 self.check_entry(entry, &header, tenure)?;
                 linked.claims.push(entry.author_claim(&hashes));
             }
-            linked.commits.push(Commit { id: tip.previous(), header, slot });
+            let settings_root = tip.roots().settings;
+            linked.commits.push(Commit { id: tip.previous(), header, slot, settings_root });
         }
         Ok(())
     }
@@ -212,7 +225,7 @@ impl Verifier<'_> {
     /// Checks the reasons for the withheld slots among a page's `commits`.
     pub(super) fn justify(
         &self,
-        head: &Tip,
+        (head, settings): (&Tip, &Settings),
         (page, commits): (&Page, &[Commit]),
         claims: &mut Vec<Claim>,
     ) -> Result<(), Lie> {
@@ -220,6 +233,8 @@ impl Verifier<'_> {
         let purges = page.purges.iter().map(|span| self.single(head, span, claims));
         let mut purges = purges.collect::<Result<Vec<_>, _>>()?;
         purges.sort_unstable_by_key(Commit::position);
-        check_withheld(commits, &purges)
+        check_withheld(commits, &purges)?;
+        let mut recent = purges.iter().filter(|it| it.settings_root == head.roots().settings);
+        recent.try_for_each(|purge| purge.check_expiry(settings))
     }
 }

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
-use super::{Commit, Lie, ensure};
+use super::past_settings::PastSettings;
+use super::{Commit, Lie, VerifiedStream, ensure};
 use crate::limits::PAGE_SLOTS_MAX;
 use crate::{Chain, CommitId, Content, Entry, Hash, PublicKey, Role, Setting, StreamId, Tenure};
 
@@ -17,6 +18,7 @@ pub struct Hindsight {
     entries: HashMap<Seen, u64>,
     order: VecDeque<Seen>,
     rights: BTreeMap<StreamId, Rights>,
+    settings: PastSettings,
 }
 
 /// A tenure, an entry hash and an author hash. A withheld slot stands only for the entry that has both.
@@ -39,6 +41,12 @@ impl Hindsight {
             self.check_right(chain, commit)?;
         }
         Ok(())
+    }
+
+    /// The same for the page of `stream`, which is also held to its settings and the reader's floor.
+    pub fn check_page(&mut self, chain: &Chain, stream: &VerifiedStream) -> Result<(), Lie> {
+        self.check(chain, stream.page())?;
+        self.settings.check(chain, stream)
     }
 
     /// For a stream that the reader has left.

@@ -190,8 +190,8 @@ impl Verifier<'_> {
                 if part.head.is_some() {
                     stream.page = self.span(&stream.tip, &page.span, &mut claims)?;
                 }
-                self.justify(&stream.tip, (page, &stream.page), &mut claims)?;
-                Hindsight::default().check(self.chain, &stream.page)?;
+                self.justify((&stream.tip, &stream.settings), (page, &stream.page), &mut claims)?;
+                Hindsight::default().check_page(self.chain, &stream)?;
                 self.check_page_against_state(ask, &stream)?;
                 weight += page.weight();
             }

@@ -144,6 +144,7 @@ impl Follower {
                 verifier.link(&mut self.tip, slots, linked)?;
                 for commit in &linked.commits[first..] {
                     tenure = commit.header().tenure;
+                    commit.check_expiry(&self.settings)?;
                     let content = commit.entry().map(|entry| &entry.content);
                     let after =
                         content.and_then(|content| self.settings.after(content, commit.position()));

@@ -16,12 +16,12 @@ use crate::harness::*;
 
 const ALL: Window = Window::From { start: 0, count: 4096 };
 
-/// A new device of `reader`, once the authority has put the group-wide stream's last two slots
+/// A new device of `reader`, once the authority has put the group-wide stream's last slots
 /// through `change`. If that changes the roster, `roster` is the new one.
-async fn changed(
+async fn changed<const N: usize>(
     scene: &Scene,
     (reader, roster): (&SecretKey, Option<MerkleMap<Member>>),
-    change: impl FnOnce(&mut [Slot; 2]),
+    change: impl FnOnce(&mut [Slot; N]),
 ) -> Group {
     let (group, stream, key) = (scene.owner.id(), scene.stream, scene.tenure_key(&scene.first, 0));
     let roster = roster.unwrap_or(scene.owner.audit(stream, 1, |_| {}).await.unwrap().state.roster);
@@ -243,4 +243,118 @@ fn a_floor_at_a_commit_that_is_not_the_members_join_is_a_lie() {
             assert_eq!(outcome, lied(&scene, Lie::Membership), "{call}");
         });
     }
+}
+
+/// The authority hides a message from a member, behind an expiry that no retention calls for.
+async fn expired(scene: &Scene) -> (Group, u64) {
+    let (group, stream, key) = (scene.owner.id(), scene.stream, scene.tenure_key(&scene.first, 0));
+    let (member, hidden) = (scene.member().await, scene.say("unwelcome").await);
+    sleep(seconds(2)).await;
+    let before = scene.say("replaced").await;
+    scene.owner.set(stream, Setting::Topic("new".into())).await.unwrap();
+    let device = changed(scene, (&member.key, None), |[message, expiry, _]| {
+        let (time, content) = (expiry.time(), Content::Expire { before, retention_s: 1 });
+        let entry = Entry::sign(&key, group, stream, [0; 16], time, content);
+        *message = message.withheld(group, stream, before).unwrap();
+        *expiry = Slot::Full { time, entry, changes: vec![] };
+    });
+    (device.await, hidden)
+}
+
+const WALKS: [(Direction, u32); 3] =
+    [(Direction::Forwards, 4096), (Direction::Forwards, 1), (Direction::Backwards, 1)];
+
+#[test]
+fn an_expiry_that_the_signed_retention_belies_is_a_lie_to_a_reader_with_a_floor() {
+    for (direction, slots) in WALKS {
+        run(async {
+            let scene = Scene::new(Policy::SinceJoin).await;
+            let (device, _) = expired(&scene).await;
+            assert_eq!(walk(&device, direction, slots).await, lied(&scene, Lie::Entry));
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "K63: the reader took an old page with the messages []")]
+fn a_false_expiry_withholds_nothing_from_one_page_that_is_older_than_the_settings() {
+    run(async {
+        let scene = Scene::new(Policy::SinceJoin).await;
+        let (device, start) = expired(&scene).await;
+        match device.read(scene.stream, Window::From { start, count: 1 }).await {
+            Ok(it) => {
+                panic!("K63: the reader took an old page with the messages {:?}", texts(&it.page))
+            }
+            Err(error) => assert!(matches!(error, Error::Lied { .. }), "{error:?}"),
+        }
+    });
+}
+
+/// The authority moves a member's floor up to their join, in a group with full history.
+async fn floored(scene: &Scene) -> Group {
+    scene.say("theirs to read").await;
+    let member = scene.member().await;
+    scene.owner.set(scene.stream, Setting::Topic("new".into())).await.unwrap();
+    scene.owner.set(scene.stream, Setting::History(Policy::SinceJoin)).await.unwrap();
+    let mut roster = scene.owner.audit(scene.stream, 1, |_| {}).await.unwrap().state.roster;
+    roster.update(&member.id, |row| row.floor = row.joined);
+    let raised = RootChange::Roster { root: roster.root(), members: roster.len() };
+    let device = changed(scene, (&member.key, Some(roster)), |[last]| {
+        let Slot::Full { changes, .. } = last else { unreachable!() };
+        changes.push(raised);
+    });
+    device.await
+}
+
+#[test]
+fn a_floor_that_the_next_change_of_policy_belies_is_a_lie() {
+    for (direction, slots) in WALKS {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let device = floored(&scene).await;
+            assert_eq!(walk(&device, direction, slots).await, lied(&scene, Lie::Membership));
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "K63: the reader took a first page that begins at their join")]
+fn a_false_floor_cuts_no_page_short_that_ends_before_the_next_change_of_policy() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        match floored(&scene).await.read(scene.stream, Window::From { start: 0, count: 1 }).await {
+            Ok(_) => panic!("K63: the reader took a first page that begins at their join"),
+            Err(error) => assert!(matches!(error, Error::Lied { .. }), "{error:?}"),
+        }
+    });
+}
+
+#[test]
+fn retentions_and_policies_that_change_across_a_handoff_are_no_lie() {
+    run(async {
+        let (scene, mut members) = (Scene::new(Policy::Full).await, Vec::new());
+        let (second, id) = (scene.site("second").await, scene.stream);
+        second.each(|node| node.set_clock_offset(30));
+        let (full, strict) = (Policy::Full, Policy::SinceJoin);
+        let steps =
+            [(full, Some(5)), (strict, None), (strict, Some(9)), (full, Some(5)), (strict, None)];
+        for (step, (policy, retention_s)) in steps.into_iter().enumerate() {
+            scene.owner.set(id, Setting::RetentionS(retention_s)).await.unwrap();
+            let member = scene.user();
+            members.push((scene.join(&member).await, member));
+            scene.say("passing").await;
+            scene.owner.set(id, Setting::History(policy)).await.unwrap();
+            if step == 2 {
+                scene.owner.hand_off(&second.hint()).await.unwrap();
+            }
+            sleep(seconds(20)).await;
+        }
+        let last = scene.say("kept").await;
+        for (session, member) in &mut members {
+            reach(session, id, last).await;
+            for (direction, slots) in WALKS.into_iter().chain([(Direction::Backwards, 3)]) {
+                assert_eq!(walk(&member.group, direction, slots).await.unwrap().len(), 2);
+            }
+        }
+    });
 }

@@ -11,6 +11,8 @@ pub(super) fn add(cases: &mut Cases) {
     rights(cases);
     admissions(cases);
     seals(cases);
+    expiries(cases);
+    policies(cases);
 }
 
 fn twice(mut group: Authority, author: &str, content: Content) -> Authority {
@@ -121,4 +123,49 @@ fn seals(cases: &mut Cases) {
     cases.signed("Seal", "page: a circle's seal denied", said(None));
     cases.signed("Seal", "page: a circle's seal said to be earlier", said(Some(2)));
     cases.signed("Seal", "page: a circle's seal said to be later", said(Some(8)));
+}
+
+fn expiries(cases: &mut Cases) {
+    let (retention, topic) = (Setting::RetentionS, || Setting::Topic("new".into()));
+    let expired = |before: &[Setting], after: &[Setting]| {
+        let (mut group, expiry) = (early(), Content::Expire { before: 3, retention_s: 9 });
+        before.iter().for_each(|it| _ = group.post("olga", Content::Set(it.clone())));
+        group.force(group.main(), group.entry(&key("tenure 0"), group.main(), expiry), |_| {});
+        after.iter().for_each(|it| _ = group.post("olga", Content::Set(it.clone())));
+        group
+    };
+    let unset = expired(&[], &[]);
+    cases.signed("Entry", "expiry: with no retention", unset.newest(1));
+    cases.signed("Entry", "expiry: in a tail", following(&unset, TailMode::Full));
+    cases.signed("Entry", "expiry: before a new topic", expired(&[], &[topic()]).newest(2));
+    let other = expired(&[retention(Some(99))], &[retention(None)]);
+    cases.signed("Entry", "expiry: after another retention was set", other.newest(3));
+
+    let mut ended = expired(&[retention(Some(9))], &[topic(), retention(None)]);
+    cases.honest("expiry: by a retention that has ended", ended.newest(3));
+    cases.honest("expiry: and a tail past its retention", following(&ended, TailMode::Full));
+    ended.seal_all();
+    ended.release("olga");
+    cases.honest("expiry: under settings that are not shown", ended.read(ended.main(), 16, 2));
+}
+
+fn policies(cases: &mut Cases) {
+    let joined = |policy, is_raised: bool, later: &[Policy]| {
+        let mut group = founded(policy);
+        group.join("ada");
+        let ban = group.entry(&key("olga"), group.main(), Content::Ban { user: id("eve") });
+        group.force(group.main(), ban, |state| {
+            state.roster.update(&id("ada"), |ada| ada.floor = if is_raised { 2 } else { 0 })
+        });
+        later.iter().for_each(|it| _ = group.post("olga", Content::Set(Setting::History(*it))));
+        group.newest(9)
+    };
+    let (full, strict) = (Policy::Full, Policy::SinceJoin);
+    cases.signed("Membership", "floor: belied by a stricter policy", joined(full, true, &[strict]));
+    let twice = joined(full, true, &[full, strict]);
+    cases.signed("Membership", "floor: belied by a policy that is set again", twice);
+    cases.honest("floor: before its policy is set again", joined(strict, true, &[strict, full]));
+    cases
+        .honest("floor: before full history comes and goes", joined(strict, true, &[full, strict]));
+    cases.honest("floor: none, and every change after", joined(full, false, &[full, strict, full]));
 }

@@ -119,6 +119,7 @@ fn withheld(cases: &mut Cases) {
     let expire = |retention_s| Content::Expire { before: 9, retention_s };
     forced("Withheld", "withheld: retracted by another member", "ben", group.retraction(8), 8);
     forced("Withheld", "withheld: expired while young", "tenure 0", expire(3600), 8);
+    forced("Entry", "withheld: expired with no retention", "tenure 0", expire(9), 8);
     forced("Withheld", "withheld: purged in advance", "olga", purge(16..17), 16);
     forced("Author", "withheld: expired by a member", "ben", expire(1), 8);
     let ranges = vec![14..15, 8..9];
