@@ -29,6 +29,7 @@ mod group;
 pub mod history;
 mod hold;
 mod homes;
+mod links;
 mod mandates;
 mod manifest;
 mod offers;

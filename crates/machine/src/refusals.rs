@@ -37,6 +37,10 @@ impl Refusals {
         &self.rows
     }
 
+    pub(super) fn count(&self, account: &PublicKey) -> u32 {
+        self.counts.get(account).copied().unwrap_or(0)
+    }
+
     pub fn insert(&mut self, Refused { deadline, entry, refusal, account }: Refused) {
         if self.find(deadline, entry).is_none() {
             self.rows.insert((deadline, entry), (refusal, account));

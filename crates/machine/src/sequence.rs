@@ -12,6 +12,7 @@ use guildhall_protocol::{
 
 use super::finality::{Finality, Sender};
 use super::group::RosterChange;
+use super::links::Joins;
 use super::refusals::Refused;
 use super::{Changes, Group, Known, Outcome, TenureId, View, Write, Written};
 use crate::history::Stream;
@@ -83,11 +84,15 @@ impl View {
             return None;
         }
         let records = sequencer.group.tenure.chain.records().len();
+        let joins = Joins::of(sequencer.group, &writes, sequencer.time);
         let mut writes = writes.into_iter();
         let mut written = Vec::with_capacity(writes.len());
         while writes.len() > 0 {
             warm(sequencer.group, &writes.as_slice()[..writes.len().min(WARM_WRITES)]);
             written.extend(writes.by_ref().take(WARM_WRITES).map(|write| sequencer.write(write)));
+        }
+        if sequencer.is_current {
+            joins.spend(sequencer.group, &written, sequencer.time);
         }
         if sequencer.group.tenure.chain.records().len() > records {
             let chain = sequencer.group.tenure.chain.clone();
@@ -340,6 +345,9 @@ impl Sequencer<'_> {
     }
 
     fn commit(&mut self, write: Write) -> Result<Header, Refusal> {
+        if self.is_current && self.group.is_spent(&write.addressed, self.time) {
+            return Err(Refusal::InviteInvalid);
+        }
         let Write { addressed: Addressed { stream: id, entry }, hashes, cited } = write;
         let (tenure, change) = (&self.group.tenure, RosterChange::of(&entry));
         // Also one who enters the group may have a tail here, opened through a replica that is ahead.

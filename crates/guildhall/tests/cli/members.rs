@@ -279,3 +279,27 @@ fn a_command_asks_a_second_source_for_the_chain_and_needs_no_answer() {
     bob.ok("send Guild hello");
     assert!(silent.accept().is_ok());
 }
+
+#[test]
+fn whoever_a_link_admits_to_any_of_its_streams_spends_one_of_its_uses() {
+    let world = World::new();
+    let (ember, frost) = (world.server("ember", 3), world.server("frost", 3));
+    let (ada, open) = world.guild(&ember);
+    ada.ok("circle create Guild Inner");
+    let [ann, bob] = ["ann", "bob"].map(|name| world.member(name, &open));
+    let join = format!("join {}", ada.invite("Guild --with Inner --uses 2"));
+    // Only the first of these admits anyone.
+    [&ann, &ann, &ada].iter().for_each(|user| drop(user.ok(&join)));
+    ada.ok(&format!("handoff Guild {}", frost.hint));
+    world.user("cyd").ok(&join);
+    let eve = world.user("eve");
+    eve.fails(&join, Kind::InviteNotValid, "invite");
+
+    ada.ok(&format!("ban Guild/Inner {}", eve.key()));
+    let join = format!("join {}", ada.invite("Guild --with Inner --uses 1"));
+    for user in [eve, bob] {
+        user.ok(&join);
+        assert_eq!(user.json("circle list Guild").len(), 0);
+    }
+    ada.ok("audit Guild");
+}

@@ -78,7 +78,7 @@ impl Memory {
         let is_flooded = refusals > self.least_bytes() / REFUSALS_DIVISOR;
         // Such an entry cannot commit, and its refusal would be kept for as long as its author likes.
         let is_far = |it: &Addressed| it.entry.check_form(time) == Err(Refusal::DeadlineTooFar);
-        if is_flooded && entries.clone().any(is_far) {
+        if is_flooded && (entries.clone().any(is_far) || group.may_keep_uses(writes, time)) {
             return Err(self.refuse(Load::GroupMemory));
         }
         let growth = |entry| {

@@ -1,0 +1,80 @@
+//! A link has an invite for each of its streams, and whoever it admits spends a use of them all.
+//!
+//! The fold counts only the joins that it commits. A use of an invite to a stream that the user is in
+//! already, or is banned from, cannot go in that stream: it would show that they have entered
+//! another. So it is kept as a refusal that lasts as long as the invite, and a handoff carries it.
+
+use std::sync::Arc;
+
+use guildhall_protocol::{Addressed, Content, PublicKey, Refusal, Tag, Time, hash};
+
+use crate::{Group, Refused, Write, Written};
+
+/// A join by a live invite of limited uses.
+struct LimitedJoin {
+    /// Keeps its use, in the account of its invite. It is the same for all of one user's joins.
+    row: Refused,
+    /// Those left, by the stream's own count.
+    uses: u32,
+    is_member: bool,
+    is_banned: bool,
+}
+
+/// The joins of one request: each one's index and author, and the use that it would not commit.
+pub(crate) struct Joins(Vec<(usize, PublicKey, Option<LimitedJoin>)>);
+
+impl Group {
+    fn limited_join(&self, sent: &Addressed, time: Time) -> Option<LimitedJoin> {
+        let Content::Join { invite: key, .. } = &sent.entry.content else { return None };
+        let (state, user) = (self.streams.get(&sent.stream)?.state(), sent.entry.author);
+        let invite = state.live_invite(key, time)?;
+        let uses = invite.uses?;
+        let account = PublicKey(hash(Tag::Server, &("uses", sent.stream, key)).0);
+        let entry = hash(Tag::Server, &("use", account, user));
+        let refusal = Refusal::InviteInvalid;
+        Some(LimitedJoin {
+            row: Refused { deadline: invite.expires, entry, refusal, account },
+            uses,
+            is_member: state.roster.get(&user).is_some(),
+            is_banned: state.bans.get(&user).is_some(),
+        })
+    }
+
+    fn uncounted_join(&self, sent: &Addressed, time: Time) -> Option<LimitedJoin> {
+        self.limited_join(sent, time).filter(|join| join.is_member || join.is_banned)
+    }
+
+    /// Whether these could add a refusal that lasts as long as an invite.
+    pub fn may_keep_uses(&self, writes: &[Write], time: Time) -> bool {
+        Joins::of(self, writes, time).0.iter().any(|(.., uncounted)| uncounted.is_some())
+    }
+
+    /// Whether this is a newcomer's join by an invite whose last uses were spent in other streams.
+    pub(crate) fn is_spent(&self, sent: &Addressed, time: Time) -> bool {
+        self.limited_join(sent, time).is_some_and(|join| {
+            !join.is_member && self.tenure.refusals.count(&join.row.account) >= join.uses
+        })
+    }
+}
+
+impl Joins {
+    pub fn of(group: &Group, writes: &[Write], time: Time) -> Self {
+        let sent = writes.iter().map(|write| &write.addressed).enumerate();
+        let joins = sent
+            .filter(|(_, it)| writes.len() > 1 && matches!(it.entry.content, Content::Join { .. }));
+        Self(joins.map(|(at, it)| (at, it.entry.author, group.uncounted_join(it, time))).collect())
+    }
+
+    /// Keeps the use of each refused join whose author was admitted by another.
+    pub fn spend(&self, group: &mut Group, written: &[Written], time: Time) {
+        let is_refused = |index: &usize| matches!(written[*index], Written::Refused(_));
+        for (index, user, uncounted) in &self.0 {
+            if let Some(join) = uncounted
+                && is_refused(index)
+                && self.0.iter().any(|(other, author, _)| author == user && !is_refused(other))
+            {
+                Arc::make_mut(&mut group.tenure).refusals.note(join.row, join.uses, time);
+            }
+        }
+    }
+}
