@@ -21,7 +21,7 @@ use guildhall_protocol::{
 use crate::heads::{Heads, SignedHead};
 use crate::query::Query;
 use crate::question::Routing;
-use crate::{Error, Fault, Group, GroupState, Incident};
+use crate::{Error, Fault, Group, Incident};
 
 /// A head that its own tenure's sealed history lacks.
 struct Disowned {
@@ -83,7 +83,7 @@ impl Group {
             }
         }
         self.disputed().iter().for_each(|circle| drop(earlier.remove(circle)));
-        let blank = GroupState { heads: Default::default(), ..self.state() };
+        let blank = self.state().without_heads();
         let mut inquiries = Vec::new();
         for (stream, heads) in earlier {
             let reader = self.client().restore(blank.clone());

@@ -47,6 +47,11 @@ impl GroupState {
         Self { chain: Some(chain), ..blank }
     }
 
+    /// The same chain and addresses, for a reader that takes the history as it is now.
+    pub fn without_heads(self) -> Self {
+        Self { heads: StoredHeads::default(), ..self }
+    }
+
     /// Takes the heads of a statement that was kept elsewhere as verified, so that later heads
     /// must descend from them. Fails unless a tenure of the stored chain signed it.
     pub fn remember(&mut self, statement: Signed<Statement>) -> Result<(), Error> {

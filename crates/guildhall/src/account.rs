@@ -19,7 +19,7 @@ use crate::files;
 use crate::names::Search;
 use crate::output::Output;
 use crate::store::{Home, SavedGroup, Store};
-use crate::visit::{Place, Visit};
+use crate::visit::{Place, Visit, check_name};
 
 struct Opened {
     group: Group,
@@ -148,15 +148,20 @@ impl Account {
 
     /// The current, verified state of `place`.
     pub async fn visit(&mut self, place: &Place) -> Outcome<Visit> {
-        let id = self.find_group(&place.group)?;
-        let mut visit = self.visit_group(id, &[]).await?;
+        let mut visit = self.visit_named(&place.group).await?;
         if let Some(circle) = &place.circle {
             visit.stream = visit.find_circle(circle)?;
         }
         Ok(visit)
     }
 
-    /// As [`Account::visit`], for a group-wide stream, with more servers to ask.
+    /// As [`Account::visit`], for a group-wide stream.
+    pub async fn visit_named(&mut self, group: &str) -> Outcome<Visit> {
+        let visit = self.visit_group(self.find_group(group)?, &[]).await?;
+        check_name(group, &visit.snapshot).map(|()| visit)
+    }
+
+    /// The same by id, with more servers to ask.
     pub async fn visit_group(&mut self, id: GroupId, hints: &[Hint]) -> Outcome<Visit> {
         let client = self.client(None)?;
         let group = self.open(&client, id, || client.group(id, &[]))?;

@@ -10,6 +10,8 @@ use crate::output::quoted;
 
 /// A shorter prefix would too often be an ordinary word, or a slip.
 const PREFIX_DIGITS_MIN: usize = 4;
+/// A shorter one that reads as a name, such as "Ebba", may by chance begin a stranger's key.
+const WORD_DIGITS_MIN: usize = 6;
 /// How many digits of an id are shown to people.
 pub const SHORT_DIGITS: usize = 8;
 const MATCHES_SHOWN_MAX: usize = 8;
@@ -42,9 +44,9 @@ impl<'a, Id: Display> Search<'a, Id> {
         let is_whole_id = self.folded.parse::<guildhall_protocol::Hash>().is_ok();
         let has_name = !is_whole_id && !name.is_empty();
         let by_id =
-            || self.folded.len() >= PREFIX_DIGITS_MIN && id.to_string().starts_with(&self.folded);
-        let is_named = has_name && fold(name) == self.folded || by_id();
-        if is_named || has_name && self.looks.resemble(&Looks::of(name)) {
+            self.folded.len() >= PREFIX_DIGITS_MIN && id.to_string().starts_with(&self.folded);
+        let is_named = has_name && fold(name) == self.folded || by_id && !is_word(self.wanted);
+        if is_named || by_id || has_name && self.looks.resemble(&Looks::of(name)) {
             self.is_named |= is_named;
             self.count += 1;
             if self.matches.len() < MATCHES_SHOWN_MAX {
@@ -72,11 +74,20 @@ impl<'a, Id: Display> Search<'a, Id> {
             }
             1 if self.is_named => return Ok(self.matches.remove(0)),
             // The one that was meant may have left, and this may be someone else.
+            1 if self.matches[0].0.to_string().starts_with(&self.folded) => {
+                format!("no {kind} has the name {wanted}, but one has an id that begins so:{rows}")
+            }
             1 => format!("no {kind} has the name {wanted}, but one has a name like it:{rows}"),
             _ => format!("{wanted} fits {count} {kind}s:{rows}"),
         };
         Err(Failure::usage(cause).next("give the id of the one you mean"))
     }
+}
+
+/// Whether it is short, and has only letters or has a capital, as no printed id does.
+fn is_word(text: &str) -> bool {
+    text.trim().len() < WORD_DIGITS_MIN
+        && (!text.contains(char::is_numeric) || text.contains(char::is_uppercase))
 }
 
 /// Ignores case, outer spaces, and whether an accent is typed with its letter or after it.
@@ -142,9 +153,21 @@ mod tests {
     #[test]
     fn finds_by_name_in_any_case_or_by_prefix() {
         assert_eq!(find(" a\u{30a}DA ", "x"), Ok(ADA));
-        assert_eq!(find("ABAB", "x"), Ok(ADA));
+        assert_eq!(find("ABABAB", "x"), Ok(ADA));
         assert!(find("aba", "x").unwrap_err().starts_with("no user"));
         assert!(find("", "").unwrap_err().starts_with("no user"));
+    }
+
+    #[test]
+    fn a_name_that_nobody_has_is_not_taken_for_the_start_of_a_key() {
+        for name in ["Abab", "abab", "ABABA"] {
+            assert!(find(name, "x").unwrap_err().contains(&ADA.to_string()), "{name}");
+        }
+        for (wanted, is_chosen) in [("b0b0", true), ("B0b0", false)] {
+            let mut search = Search::new("user", wanted);
+            search.offer(PublicKey([0xb0; 32]), "x");
+            assert_eq!(search.finish("roster").is_ok(), is_chosen);
+        }
     }
 
     fn find_among(wanted: &str, names: [&str; 2]) -> Result<PublicKey, String> {

@@ -8,8 +8,9 @@ use guildhall_protocol::limits::LISTING_ROWS_MAX;
 use guildhall_protocol::verify::{Rows, VerifiedSnapshot, VerifiedStream};
 use guildhall_protocol::{MapName, PublicKey, StreamId};
 
-use crate::failure::Outcome;
-use crate::names::Search;
+use crate::failure::{Failure, Outcome};
+use crate::names::{Search, short};
+use crate::output::quoted;
 
 /// `GROUP` for the group-wide stream, or `GROUP/CIRCLE`.
 #[derive(Clone)]
@@ -39,6 +40,29 @@ pub struct Found {
     pub key: PublicKey,
     /// A member's name, unless they have none or were named by their whole key.
     pub name: Option<String>,
+}
+
+/// Fails unless `wanted`, which was looked up among saved names, still means the snapshot's group.
+pub fn check_name(wanted: &str, snapshot: &VerifiedSnapshot) -> Outcome {
+    let wide = &snapshot.streams()[0];
+    let (mut search, name) = (Search::new("group", wanted), &wide.settings().name);
+    search.offer(wide.id(), name);
+    search.finish("group list").map(drop).map_err(|_| {
+        let (id, old, new) = (short(wide.id()), quoted(wanted), quoted(name));
+        Failure::usage(format_args!("group {id} is no longer named {old}, but {new}"))
+            .next("give the id of the one you mean, from `guildhall group list`")
+    })
+}
+
+/// As [`check_name`], by a snapshot that is held to no saved head. An id needs none.
+pub async fn confirm_name(wanted: &str, group: &Group) -> Outcome {
+    let mut by_id = Search::new("group", wanted);
+    by_id.offer(group.id(), "");
+    if by_id.finish("group list").is_ok() {
+        return Ok(());
+    }
+    let reader = group.client().restore(group.state().without_heads());
+    check_name(wanted, &reader.snapshot().await?)
 }
 
 impl Visit {

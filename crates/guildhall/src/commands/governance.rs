@@ -10,6 +10,7 @@ use crate::account::Account;
 use crate::failure::{Failure, Kind, Outcome};
 use crate::names::short;
 use crate::process::Stop;
+use crate::visit::{Visit, check_name, confirm_name};
 
 #[derive(clap::Subcommand)]
 pub enum GovernanceCommand {
@@ -59,15 +60,15 @@ async fn visit(
     account: &mut Account,
     id: GroupId,
     target: Option<&Hint>,
-) -> Outcome<(Group, bool)> {
+) -> Outcome<(Visit, bool)> {
     let failure = match account.visit_group(id, &[]).await {
-        Ok(visit) => return Ok((visit.group, false)),
+        Ok(visit) => return Ok((visit, false)),
         Err(failure) => failure,
     };
     if let Some(target) = target.filter(|_| failure.kind == Kind::Unreachable) {
         account.save()?;
         if open(account, id)?.finish_handoff(target).await {
-            return Ok((account.visit_group(id, &[]).await?.group, true));
+            return Ok((account.visit_group(id, &[]).await?, true));
         }
     }
     Err(failure)
@@ -82,8 +83,16 @@ async fn hand_off(
     let id = account.find_group(group)?;
     let (group, was_finished) = match accepts_loss {
         // A snapshot would fail for the loss, and stop an honest server that was rolled back.
-        true => (open(account, id)?, false),
-        false => visit(account, id, server.as_ref()).await?,
+        true => {
+            let opened = open(account, id)?;
+            confirm_name(group, &opened).await?;
+            (opened, false)
+        }
+        false => {
+            let (visit, was_finished) = visit(account, id, server.as_ref()).await?;
+            check_name(group, &visit.snapshot)?;
+            (visit.group, was_finished)
+        }
     };
     let before = *group.locate().await?.current();
     let unknown =

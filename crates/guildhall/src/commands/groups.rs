@@ -11,7 +11,7 @@ use crate::commits::role_name;
 use crate::failure::{Failure, Outcome};
 use crate::names::short;
 use crate::output::{Output, quoted};
-use crate::visit::Visit;
+use crate::visit::{Visit, check_name};
 
 #[derive(clap::Subcommand)]
 pub enum GroupCommand {
@@ -92,7 +92,9 @@ impl GroupCommand {
             Self::Show { group, server } => {
                 let whole = group.parse().ok().filter(|_| !server.is_empty());
                 let id = whole.map_or_else(|| account.find_group(&group), Ok)?;
-                show(output, &account.visit_group(id, &server).await?)
+                let visit = account.visit_group(id, &server).await?;
+                check_name(&group, &visit.snapshot)?;
+                show(output, &visit)
             }
             Self::Forget { group } => {
                 let id = account.find_group(&group)?;
@@ -107,7 +109,7 @@ impl GroupCommand {
 impl CircleCommand {
     pub async fn run(self, account: &mut Account) -> Outcome {
         let (Self::Create { group, .. } | Self::List { group }) = &self;
-        let visit = account.visit_group(account.find_group(group)?, &[]).await?;
+        let visit = account.visit_named(group).await?;
         let output = account.output;
         match self {
             Self::Create { name, history, .. } => {

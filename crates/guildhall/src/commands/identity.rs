@@ -81,7 +81,7 @@ impl IdentityCommand {
             }
             Self::Home(HomeCommand::Clear) => settle(account, None).await,
             Self::Name { group, name } => {
-                let visit = account.visit_group(account.find_group(&group)?, &[]).await?;
+                let visit = account.visit_named(&group).await?;
                 let profile = Profile { name, home: visit.state().member().profile.home };
                 saved(account.output, "Renamed", visit.group.set_profile(profile).await?);
                 Ok(())

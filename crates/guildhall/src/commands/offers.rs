@@ -57,7 +57,7 @@ impl OfferCommand {
 }
 
 async fn list(account: &mut Account, group: &str) -> Outcome {
-    let group = account.visit_group(account.find_group(group)?, &[]).await?.group;
+    let group = account.visit_named(group).await?.group;
     let (offers, mut names) = (group.offers().await?, Names::new(&group));
     names.look_up(offers.iter().map(|offer| offer.maker)).await?;
     offers.iter().try_for_each(|Offer { circle, name, maker, expires }| {
@@ -79,7 +79,7 @@ async fn find(account: &mut Account, place: Place) -> Outcome<(Group, StreamId)>
         return Err(Failure::usage("an offer is of a place in a circle")
             .next("name GROUP/CIRCLE, from `guildhall offers GROUP`"));
     };
-    let group = account.visit_group(account.find_group(&place.group)?, &[]).await?.group;
+    let group = account.visit_named(&place.group).await?.group;
     let mut search = Search::new("offer", &wanted);
     group.offers().await?.iter().for_each(|offer| search.offer(offer.circle, &offer.name));
     Ok((group, search.finish("offers GROUP")?))

@@ -54,3 +54,27 @@ fn a_running_tail_does_not_put_a_groups_old_name_back() {
     assert!(tail.signal(rustix::process::Signal::TERM).success());
     assert_eq!(ada.column("group list", "name"), ["Archive"]);
 }
+
+#[test]
+fn a_name_that_a_group_has_lost_on_another_device_no_longer_means_it() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, _) = world.guild(&server);
+    ada.ok("send Guild kept");
+    let lines = [
+        "purge Guild 1-2".into(),
+        "name Guild other".into(),
+        "circle create Guild Inner".into(),
+        "accept Guild/Inner".into(),
+        "group show Guild".into(),
+        "handoff Guild --renew".into(),
+        format!("handoff Guild {} --accept-loss", server.hint),
+    ];
+    let devices = Vec::from_iter((0..lines.len()).map(|index| world.user(&index.to_string())));
+    devices.iter().for_each(|device| copy_tree(&ada.profile, &device.profile));
+    ada.ok("settings Guild --name Archive");
+    for (device, line) in devices.iter().zip(lines) {
+        device.fails(&line, Kind::Usage, "no longer named");
+    }
+    assert_eq!(devices[0].messages("Archive"), ["kept"]);
+}
