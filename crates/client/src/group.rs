@@ -390,6 +390,11 @@ impl Knowledge {
         self.incidents.retain(|it| !matches!(&it.fault, Fault::Lied(lie) if explained(lie)));
     }
 
+    /// Drops the incidents of a home that the roster did not name.
+    pub fn excuse_home(&mut self) {
+        self.incidents.retain(|it| it.fault != Fault::WrongHome);
+    }
+
     /// Notes a time that was signed in answer to a request.
     pub fn set_time(&mut self, time: Time) {
         self.time.set(time);

@@ -148,6 +148,7 @@ impl Group {
         let receipt = self.write(self.id().stream(), Content::SetProfile(profile)).await?;
         self.tell_router(Event::Mended);
         if names_home {
+            self.knowledge().excuse_home();
             // The entry may have gone direct, and the former home is told of no more handoffs.
             let _ = self.introduce_home_within(WAIT_LIMIT).await;
         }

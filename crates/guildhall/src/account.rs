@@ -5,17 +5,19 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use guildhall_client::{
-    CallError, Client, Cursor, Environment, Fault, Group, GroupState, JoinLog, Options, Silence,
+    CallError, Client, Cursor, Environment, Fault, Group, GroupState, Incident, Options, Silence,
 };
 use guildhall_host::{NetError, SystemClock, SystemRandom};
 use guildhall_net::{HttpNet, NetOptions};
+use guildhall_protocol::limits::ADDRESSES_MAX;
 use guildhall_protocol::verify::VerifiedSnapshot;
 use guildhall_protocol::{
-    Addressed, Card, Evidence, GroupId, Hint, Problem, PublicKey, SecretKey, StreamId, Time, encode,
+    Card, Evidence, GroupId, Hint, Problem, PublicKey, SecretKey, StreamId, Time, encode,
 };
 
 use crate::failure::{Failure, Outcome};
 use crate::files;
+use crate::joins::SavedJoins;
 use crate::names::Search;
 use crate::output::Output;
 use crate::store::{Home, SavedGroup, Store};
@@ -25,6 +27,8 @@ struct Opened {
     group: Group,
     /// Set once this run has seen it, with the size of the group-wide stream then.
     name: Option<(String, u64)>,
+    /// The user's name in it, once this run has seen that.
+    own_name: Option<String>,
     /// How far this run's `tail` has got, in order. A stream that it has seen end has no cursor.
     unread: Vec<(StreamId, Option<Cursor>)>,
     /// When it last had all of the user's streams.
@@ -35,17 +39,6 @@ struct Opened {
     card: Option<Card>,
     /// The group's, at the last load or save.
     silences: BTreeMap<PublicKey, Silence>,
-}
-
-/// A join is saved before it is sent, since a signal may end the command at any time.
-struct SavedJoins(Store, Output);
-
-impl JoinLog for SavedJoins {
-    fn update(&self, group: GroupId, change: &mut dyn FnMut(&mut Vec<Addressed>)) {
-        if let Err(failure) = self.0.update_unanswered(&format!("joins-{group}"), change) {
-            self.1.warn(format_args!("unanswered joins are not kept: {}", failure.cause));
-        }
-    }
 }
 
 /// See the module.
@@ -61,6 +54,10 @@ impl Account {
     pub fn new(output: Output, store: Store, options: Options) -> Self {
         let options = Options { joins: Arc::new(SavedJoins(store.clone(), output)), ..options };
         Self { output, store, options, opened: Vec::new() }
+    }
+
+    pub fn joins(&self) -> SavedJoins {
+        SavedJoins(self.store.clone(), self.output)
     }
 
     /// The user's key.
@@ -137,6 +134,7 @@ impl Account {
         self.opened.push(Opened {
             group: group.clone(),
             name: None,
+            own_name: None,
             unread: Vec::new(),
             looked: None,
             basis,
@@ -171,7 +169,6 @@ impl Account {
         // A snapshot names no addresses. Without this, a member whose last known replica keeps
         // answering would not hear that the others have moved.
         let (snapshot, _) = tokio::try_join!(group.snapshot(), group.locate().map(Ok))?;
-        follow_home(&self.store, &group)?;
         self.saw(&snapshot);
         Ok(Visit { group, snapshot, stream: id.stream() })
     }
@@ -184,7 +181,19 @@ impl Account {
         }
     }
 
-    /// Takes that name from a snapshot.
+    /// Has it saved even if it has no name yet.
+    pub fn keep_group(&mut self) {
+        if self.opened.last().is_some_and(|opened| opened.basis.is_none()) {
+            self.name_group("", 0);
+        }
+    }
+
+    /// Notes the user's own name in it.
+    pub fn name_user(&mut self, name: &str) {
+        self.opened.last_mut().into_iter().for_each(|it| it.own_name = Some(name.into()));
+    }
+
+    /// Takes those names from a snapshot.
     pub fn saw(&mut self, snapshot: &VerifiedSnapshot) {
         for circle in snapshot.disputed() {
             self.output.warn(format_args!(
@@ -200,6 +209,7 @@ impl Account {
         }
         if let Some(stream) = snapshot.streams().first() {
             self.name_group(&stream.settings().name, stream.readable().end);
+            self.name_user(&stream.member().profile.name);
         }
     }
 
@@ -244,13 +254,15 @@ impl Account {
                 let saved = self.store.update_group(opened.group.id(), |saved| opened.merge(saved));
                 outcome = outcome.and(saved);
             }
+            let incidents = opened.group.take_incidents();
             // A card that was only loaded may be older than the saved home.
-            if std::mem::replace(&mut opened.card, opened.group.card()) != opened.card {
-                outcome = outcome.and(follow_home(&self.store, &opened.group));
+            let former = std::mem::replace(&mut opened.card, opened.group.card());
+            if let Some(card) = opened.card.as_ref().filter(|_| former != opened.card) {
+                outcome = outcome.and(follow_home(&self.store, former, card, &incidents));
                 outcome = outcome.and(self.store.follow_move(&opened.group.state()));
             }
             let home = opened.group.client().profile().home;
-            for incident in opened.group.take_incidents() {
+            for incident in incidents {
                 match incident.fault {
                     Fault::Lied(_) => self.output.warn(incident),
                     Fault::Forked(evidence) => {
@@ -279,6 +291,12 @@ impl Account {
                          guildhall register SERVER HANDLE",
                         incident.server
                     )),
+                    Fault::WrongHome => self.output.warn(format_args!(
+                        "group {:.8} names another home for you than {:.12}, or none; say which \
+                         it is: guildhall home change SERVER",
+                        opened.group.id(),
+                        incident.server
+                    )),
                     _ => {}
                 }
             }
@@ -301,15 +319,29 @@ impl Account {
     }
 }
 
-/// Takes the home's new addresses from the card of a group that it governs.
-fn follow_home(store: &Store, group: &Group) -> Outcome {
-    match (store.home()?, group.card()) {
-        (Some(home), Some(Card { hint: server, .. }))
-            if home.server.server == server.server && home.server != server =>
-        {
-            store.set_home(Some(&Home { server, ..home }))
+/// Takes the home's new addresses from the card of a group that it governs. An address that the
+/// server did not give, such as a DNS name or a forwarded port, is not the server's to take back.
+fn follow_home(store: &Store, former: Option<Card>, card: &Card, met: &[Incident]) -> Outcome {
+    let Hint { server, addresses: new } = &card.hint;
+    let Some(home) = store.home()?.filter(|home| home.server.server == *server) else {
+        return Ok(());
+    };
+    let old = former.filter(|it| it.hint.server == *server).map(|it| it.hint.addresses);
+    let mut addresses = home.server.addresses.clone();
+    addresses.retain(|it| !new.contains(it) && !old.iter().flatten().any(|old| old == it));
+    let has_failed =
+        |it: &Incident| it.server == *server && matches!(it.fault, Fault::Call(_) | Fault::Silent);
+    let has_moved = old.map_or_else(|| met.iter().any(has_failed), |old| old != *new);
+    if !has_moved && !addresses.is_empty() {
+        return Ok(());
+    }
+    addresses.truncate(ADDRESSES_MAX.saturating_sub(new.len()));
+    addresses.extend_from_slice(new);
+    match addresses == home.server.addresses {
+        true => Ok(()),
+        false => {
+            store.set_home(Some(&Home { server: Hint { server: *server, addresses }, ..home }))
         }
-        _ => Ok(()),
     }
 }
 
@@ -327,7 +359,7 @@ fn keep_evidence(store: &Store, evidence: &Evidence) -> String {
 impl Opened {
     fn merge(&mut self, saved: Option<SavedGroup>) -> SavedGroup {
         let mut state = self.group.state();
-        let mut named = (String::new(), 0);
+        let (mut named, mut own_name) = ((String::new(), 0), String::new());
         let (mut unread, mut skipped, mut left) = Default::default();
         let own = state.clone();
         let mut silences = self.group.silences();
@@ -342,7 +374,7 @@ impl Opened {
                 None => state.merge(saved.state),
             }
             self.looked = self.looked.max(saved.looked);
-            named = (saved.name, saved.named_at);
+            (named, own_name) = ((saved.name, saved.named_at), saved.own_name);
             (unread, skipped, left) = (saved.unread, saved.skipped, saved.left);
         }
         self.basis = Some(own);
@@ -351,6 +383,7 @@ impl Opened {
         let mut saved = SavedGroup {
             name,
             named_at,
+            own_name: self.own_name.take().unwrap_or(own_name),
             unread,
             skipped,
             left,

@@ -16,6 +16,7 @@ pub mod config;
 mod demo;
 pub mod failure;
 mod files;
+mod joins;
 pub mod local;
 mod names;
 mod output;

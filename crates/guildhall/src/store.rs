@@ -34,6 +34,9 @@ pub struct SavedGroup {
     /// The size of the group-wide stream then.
     #[serde(default)]
     pub named_at: u64,
+    /// The user's own name in it then.
+    #[serde(default)]
+    pub own_name: String,
     /// For each stream, the position before which `tail` has shown every message.
     pub unread: BTreeMap<StreamId, u64>,
     /// The first commit that `tail --light` has skipped, if that is earlier.
@@ -191,6 +194,17 @@ impl Store {
             false => save(&path, after)?,
         }
         Ok(result)
+    }
+
+    /// The groups that have such a list, named `prefix` and their id, and are not saved.
+    pub fn unsaved_groups(&self, prefix: &str) -> Outcome<Vec<GroupId>> {
+        let directory = self.0.join("unanswered");
+        if !directory.exists() {
+            return Ok(Vec::new());
+        }
+        let id = |file: &String| file.strip_prefix(prefix)?.strip_suffix(".json")?.parse().ok();
+        let files = SystemDisk.list(&directory).at("list", &directory)?;
+        Ok(files.iter().filter_map(id).filter(|id| !self.group_file(*id).exists()).collect())
     }
 
     /// Marks something unanswered as this command's for as long as it runs, unless another has it.

@@ -107,3 +107,19 @@ fn an_abandoned_join_that_was_dated_far_ahead_does_not_undo_a_leave() {
         assert!(refusal.is_some(), "K80: a join from the future has landed after the leave");
     });
 }
+
+#[test]
+fn a_join_names_the_present_home_in_place_of_an_unanswered_joins() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let user = world.resident().await;
+        assert_eq!(outcome(&world, abandon_join(&world, &user).await).await, None);
+        let options = Options { home: Some(world.second.clone()), ..Options::default() };
+        let moved = world.device(user.key.clone(), options).client;
+        moved.register("moved").await.unwrap();
+        let mut session = moved.join(&world.link, &View::default()).await.unwrap();
+        let row = world.owner.member(world.stream, moved.user()).await.unwrap().unwrap();
+        assert_eq!(row.profile.home, Some(world.second.server));
+        reach(&mut session, world.stream, world.post(1).await).await;
+    });
+}

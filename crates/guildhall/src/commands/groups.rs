@@ -97,8 +97,15 @@ impl GroupCommand {
                 show(output, &visit)
             }
             Self::Forget { group } => {
-                let id = account.find_group(&group)?;
-                account.store.forget_group(id)?;
+                let joins = account.joins();
+                let id = match group.parse() {
+                    Ok(id) if joins.open()?.iter().any(|join| join.group == id) => id,
+                    _ => {
+                        let id = account.find_group(&group)?;
+                        account.store.forget_group(id).map(|()| id)?
+                    }
+                };
+                joins.forget(id);
                 output.done(json!({ "group": id }), format_args!("Forgot {id}"));
                 Ok(())
             }

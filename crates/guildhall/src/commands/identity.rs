@@ -1,14 +1,17 @@
 //! The user's key, home and name.
 
-use guildhall_client::{Client, Error};
+use std::collections::BTreeMap;
+
+use guildhall_client::{Client, Error, Fault};
 use guildhall_protocol::{GroupId, Hint, Profile};
 use serde_json::json;
 
 use super::{saved, values};
 use crate::account::Account;
-use crate::failure::{Failure, Outcome};
+use crate::failure::{Failure, Kind, Outcome};
 use crate::files;
-use crate::output::quoted;
+use crate::joins::OpenJoin;
+use crate::output::{quoted, timestamp};
 use crate::store::Home;
 
 #[derive(clap::Subcommand)]
@@ -82,8 +85,10 @@ impl IdentityCommand {
             Self::Home(HomeCommand::Clear) => settle(account, None).await,
             Self::Name { group, name } => {
                 let visit = account.visit_named(&group).await?;
-                let profile = Profile { name, home: visit.state().member().profile.home };
+                let profile =
+                    Profile { name: name.clone(), home: visit.state().member().profile.home };
                 saved(account.output, "Renamed", visit.group.set_profile(profile).await?);
+                account.name_user(&name);
                 Ok(())
             }
         }
@@ -128,14 +133,26 @@ async fn settle(account: &mut Account, home: Option<Home>) -> Outcome {
     if let Some(home) = &home {
         client.register(&home.handle).await?;
     }
+    let mut joins = account.joins().open()?;
+    joins.retain(|join| join.profile.home != client.profile().home);
     if let Some(former) = account.store.home()? {
         keep_as_source(account, &client, &former.server)?;
+        joins.iter_mut().for_each(|join| join.hints.push(former.server.clone()));
     }
     account.store.set_home(home.as_ref())?;
     let mut missed = None;
     for (id, name) in account.groups()? {
-        if let Err(failure) = tell_group(account, &client, id).await {
+        if let Err(failure) = tell_group(account, &client, id, None).await {
             account.output.warn(format_args!("{} was not told: {}", quoted(&name), failure.cause));
+            missed = Some(failure);
+        }
+    }
+    for (id, join) in BTreeMap::from_iter(joins.iter().map(|join| (join.group, join))) {
+        if let Err(failure) = tell_group(account, &client, id, Some(join)).await {
+            account.output.warn(format_args!(
+                "a group that you may have joined was not told: {}; to give it up: guildhall group forget {id}",
+                failure.cause
+            ));
             missed = Some(failure);
         }
     }
@@ -162,15 +179,54 @@ fn keep_as_source(account: &mut Account, client: &Client, former: &Hint) -> Outc
     account.save()
 }
 
-async fn tell_group(account: &mut Account, client: &Client, id: GroupId) -> Outcome {
-    let group = account.open(client, id, || client.group(id, &[]))?;
-    let snapshot = match group.snapshot().await {
-        Err(Error::NotMember) => return Ok(()),
-        result => result?,
+/// Names the client's home in a saved group, or in the one that `join` was for.
+async fn tell_group(
+    account: &mut Account,
+    client: &Client,
+    id: GroupId,
+    join: Option<&OpenJoin>,
+) -> Outcome {
+    let hints = join.map_or(&[][..], |join| &join.hints);
+    let group = account.open(client, id, || client.group(id, hints))?;
+    let home = client.profile().home;
+    let may_land = match join {
+        Some(join) if group.time().await? <= join.deadline => Some(timestamp(join.deadline)),
+        _ => None,
     };
-    let (old, home) = (&snapshot.streams()[0].member().profile, client.profile().home);
-    if old.home != home {
-        group.set_profile(Profile { name: old.name.clone(), home }).await?;
+    match group.snapshot().await {
+        Ok(snapshot) => {
+            account.saw(&snapshot);
+            let old = &snapshot.streams()[0].member().profile;
+            if old.home != home {
+                group.set_profile(Profile { name: old.name.clone(), home }).await?;
+            }
+        }
+        Err(Error::NotMember) => {
+            if let Some(until) = may_land {
+                let cause = format_args!("your join can still arrive until {until}");
+                return Err(Failure::new(Kind::OutcomeUnknown, cause));
+            }
+            join.inspect(|_| account.joins().forget(id));
+            return Ok(());
+        }
+        // Only the new home leads there, and it may pass on a write but not read the user's row.
+        Err(Error::Unreachable { tried })
+            if tried.iter().any(|it| it.fault == Fault::WrongHome) =>
+        {
+            let saved = account.store.group(id)?.map(|saved| saved.own_name);
+            let name = join.map(|join| join.profile.name.clone()).or(saved).unwrap_or_default();
+            group.take_incidents();
+            // The first client now avoids the home.
+            let client = account.client(None)?;
+            let group = account.open(&client, id, || client.group(id, hints))?;
+            group.set_profile(Profile { name: name.clone(), home }).await?;
+            account.output.warn(format_args!(
+                "your name in group {id:.8} could not be read, and is now {}; to change it: guildhall name GROUP NAME",
+                quoted(&name)
+            ));
+            account.saw(&group.snapshot().await?);
+        }
+        Err(error) => return Err(error.into()),
     }
     // Until then, no home is told when the group moves.
     Ok(group.introduce_home().await?)

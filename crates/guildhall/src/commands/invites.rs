@@ -57,7 +57,13 @@ impl Join {
             let is_shown = invited.contains(&id);
             group.restore_cursor(id, if is_shown { cursor } else { Cursor::at(PAST_THE_HEAD) });
         }
+        account.joins().begin(&link);
         let joining = group.join(&link, &View { tail: None, ..View::default() }).await;
+        // It may fail after its verdict, and a change of home must still find the group.
+        if joining.is_err() && group.state().heads().next().is_some() {
+            account.keep_group();
+        }
+        account.joins().end(link.group);
         let mut session = joining.map_err(|error| match Failure::from(error) {
             failure if failure.kind != Kind::Unreachable => failure,
             failure => failure.next("`guildhall invite diagnose LINK` shows what each source says"),

@@ -6,6 +6,7 @@ mod demo;
 mod exit_codes;
 mod fixture;
 mod governance;
+mod homes;
 mod light_tails;
 mod members;
 mod moves;

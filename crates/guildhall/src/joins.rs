@@ -1,0 +1,82 @@
+//! The joins that have no answer yet. Each may have put the user in a group, and named their home.
+
+use guildhall_client::JoinLog;
+use guildhall_protocol::{Addressed, Content, GroupId, Hint, InviteLink, Profile, Time};
+
+use crate::failure::Outcome;
+use crate::output::Output;
+use crate::store::Store;
+
+/// A join is saved before it is sent, since a signal may end the command at any time.
+pub struct SavedJoins(pub Store, pub Output);
+
+/// A join to a group that named a home.
+pub struct OpenJoin {
+    pub group: GroupId,
+    pub hints: Vec<Hint>,
+    pub profile: Profile,
+    pub deadline: Time,
+}
+
+impl JoinLog for SavedJoins {
+    fn update(&self, group: GroupId, change: &mut dyn FnMut(&mut Vec<Addressed>)) {
+        self.warn(self.0.update_unanswered(&format!("joins-{group}"), change));
+    }
+}
+
+impl SavedJoins {
+    fn warn(&self, kept: Outcome) {
+        if let Err(failure) = kept {
+            self.1.warn(format_args!("unanswered joins are not kept: {}", failure.cause));
+        }
+    }
+
+    fn joins(&self, group: GroupId) -> Outcome<Vec<Addressed>> {
+        self.0.update_unanswered(&format!("joins-{group}"), |joins| joins.clone())
+    }
+
+    fn hints<R>(&self, group: GroupId, change: impl FnOnce(&mut Vec<Hint>) -> R) -> Outcome<R> {
+        self.0.update_unanswered(&format!("hints-{group}"), change)
+    }
+
+    /// Keeps the way to the link's group, which is not saved until the user is known to be in it.
+    pub fn begin(&self, link: &InviteLink) {
+        self.warn(self.hints(link.group, |hints| {
+            hints.retain(|hint| !link.hints.contains(hint));
+            hints.splice(..0, link.hints.clone());
+        }));
+    }
+
+    /// Drops it, unless a join is still unanswered.
+    pub fn end(&self, group: GroupId) {
+        if self.joins(group).is_ok_and(|joins| joins.is_empty()) {
+            self.warn(self.hints(group, Vec::clear));
+        }
+    }
+
+    pub fn forget(&self, group: GroupId) {
+        self.update(group, &mut Vec::clear);
+        self.end(group);
+    }
+
+    /// Those to groups that are not saved.
+    pub fn open(&self) -> Outcome<Vec<OpenJoin>> {
+        let mut open = Vec::new();
+        for group in self.0.unsaved_groups("joins-")? {
+            let hints = self.hints(group, |hints| hints.clone())?;
+            for Addressed { entry, .. } in self.joins(group)? {
+                if let Content::Join { profile: profile @ Profile { home: Some(_), .. }, .. } =
+                    entry.content
+                {
+                    open.push(OpenJoin {
+                        group,
+                        hints: hints.clone(),
+                        profile,
+                        deadline: entry.deadline,
+                    });
+                }
+            }
+        }
+        Ok(open)
+    }
+}
