@@ -6,7 +6,7 @@ import { byId, element, ignoreRepeatedClicks, quoted, short } from "./dom.js";
 import { Hall } from "./hall.js";
 import { clearProblem, showProblem } from "./problems.js";
 import { outlast } from "./retry.js";
-import { askToKeep, loadGroups, loadKey, loadName, saveGroup, saveName } from "./storage.js";
+import { askToKeep, KeptGroup, loadGroups, loadKey, loadName, saveName } from "./storage.js";
 
 interface Home {
   readonly server: string;
@@ -34,15 +34,16 @@ async function enter(key: SecretKey, home: Home, name: string, id: string, link:
   const client = new Client({ key, name, home: { server: home.server, web }, transport: new WebTransport() });
   saveName(name);
   showMe(key, home);
-  const stored = loadGroups().find((group) => group.id === id);
-  const group = stored ? client.restore(stored.saved) : client.group(id);
+  const kept = new KeptGroup(client, id);
+  const { group } = kept;
   // Messages are not stored, so each visit starts with the newest. They must still descend from the stored heads.
   group.clearCursors();
   checks.set("invite", "passed", short(id), link ? " from your invite" : " from your last visit");
 
+  const register = () => client.register(`web-${key.public.slice(0, 16)}`);
   const open = async () => {
     checks.set("chain", "running", "Asking your home");
-    await client.register(`web-${key.public.slice(0, 16)}`);
+    await register();
     checks.showChain(await group.locate(link ?? undefined), group);
     checks.set("snapshot", "running", link ? "Joining" : "Resuming");
     return link ? group.join(link) : group.resume();
@@ -55,11 +56,10 @@ async function enter(key: SecretKey, home: Home, name: string, id: string, link:
     // The invite has done its work, and should not stay in the address bar.
     history.replaceState(null, "", `#${id}`);
     byId("welcome").hidden = true;
-    await new Hall(group, key.public, checks).follow(session);
+    await new Hall(kept, key.public, checks, register).follow(session);
   } catch (error) {
     // The group may have given up a former authority's heads, which must not stop the next visit too.
-    const name = loadGroups().find((group) => group.id === id)?.name;
-    if (error instanceof Forked && name !== undefined) saveGroup(group, name);
+    if (error instanceof Forked) kept.save();
     throw error;
   }
 }

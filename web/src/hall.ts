@@ -14,7 +14,7 @@ import {
 } from "guildhall";
 import type { Checks } from "./checks.js";
 import { Composer } from "./composer.js";
-import { button, byId, count, element, nextTask, quoted } from "./dom.js";
+import { byId, count, nextTask, quoted } from "./dom.js";
 import { Liveness } from "./liveness.js";
 import { Notices } from "./notices.js";
 import { Offers } from "./offers.js";
@@ -23,7 +23,8 @@ import { People } from "./people.js";
 import { clearProblem } from "./problems.js";
 import { Roster } from "./roster.js";
 import type { RowContext } from "./rows.js";
-import { saveGroup } from "./storage.js";
+import type { KeptGroup } from "./storage.js";
+import { StreamButton } from "./stream-button.js";
 import { Timeline } from "./timeline.js";
 
 const OLDER_SLOTS = 100;
@@ -31,6 +32,7 @@ const OLDER_SLOTS = 100;
 interface Stream {
   readonly timeline: Timeline;
   readonly roster: Roster;
+  readonly button: StreamButton;
   state: StreamState;
   unread: number;
 }
@@ -39,6 +41,7 @@ export class Hall {
   private readonly streams = new Map<Hash, Stream>();
   private readonly people = new People();
   private readonly notices = new Notices();
+  private readonly group: Group;
   private readonly context: RowContext;
   private readonly composer: Composer;
   private readonly outbox: Outbox;
@@ -47,26 +50,25 @@ export class Hall {
   private selected: Hash;
   private verifiedCommits = 0;
   private caughtUp = false;
-  private drawnStreams = "";
 
   constructor(
-    private readonly group: Group,
+    private readonly kept: KeptGroup,
     me: Key,
     private readonly checks: Checks,
+    register: () => Promise<void>,
   ) {
+    const { group } = kept;
+    this.group = group;
     this.selected = group.id;
     this.context = { me, checks, people: this.people, retract: (commit) => this.retract(commit) };
     this.composer = new Composer(group.id, (stream, text) => this.send(stream, text));
-    this.liveness = new Liveness(checks);
+    this.liveness = new Liveness(checks, register);
     this.outbox = new Outbox(group, {
       shown: (stream) => this.streams.get(stream)?.timeline.covered ?? null,
       reveal: (stream) => this.streams.get(stream)?.timeline.scrollToEnd(),
       doubtTail: () => this.liveness.reconnect(),
-      setAwaited: (awaited) => {
-        this.liveness.setAwaited(awaited);
-        // A receipt is kept until the tail bears it out.
-        if (awaited === "tail") this.save();
-      },
+      setAwaited: (awaited) => this.liveness.setAwaited(awaited),
+      keepReceipt: () => kept.save(),
     });
   }
 
@@ -86,8 +88,8 @@ export class Hall {
         this.liveness.handle(event);
         this.outbox.settle();
         offers.handle(event);
-        this.draw();
-        this.save();
+        this.kept.name = this.streams.get(this.group.id)?.state.settings.name ?? this.kept.name;
+        this.kept.saveSoon();
         await nextTask();
       }
     } finally {
@@ -98,11 +100,6 @@ export class Hall {
     this.notices.show(this.group.id, "You are no longer a member of this group.");
   }
 
-  private save(): void {
-    const name = this.streams.get(this.group.id)?.state.settings.name;
-    if (name !== undefined) saveGroup(this.group, name);
-  }
-
   private handle(event: Event): void {
     const { checks, group } = this;
     switch (event.kind) {
@@ -110,11 +107,13 @@ export class Hall {
         if (group.chain) checks.showChain(group.chain, group);
         checks.showSnapshot(event.snapshot);
         for (const view of event.snapshot.streams) this.open(view);
+        for (const id of this.streams.keys()) this.draw(id);
         for (const circle of event.snapshot.disputed)
           this.notices.show(circle, "A circle is left out: a former server showed you another history of it.");
         break;
       case "Commits":
         this.add(event.stream, event.commits, event.state);
+        this.draw(event.stream);
         break;
       case "CaughtUp":
         this.caughtUp = true;
@@ -154,7 +153,9 @@ export class Hall {
     timeline.root.hidden = id !== this.selected;
     byId("timelines").append(timeline.root);
     const roster = new Roster(this.group, id, this.people, () => this.drawMembers());
-    this.streams.set(id, { timeline, roster, state, unread: 0 });
+    const button = known?.button ?? new StreamButton(id === this.group.id ? "wide" : "circle", () => this.select(id));
+    if (!known) byId("streams").append(button.root);
+    this.streams.set(id, { timeline, roster, button, state, unread: 0 });
     // The group's roster has everyone's name.
     if (id === this.group.id || id === this.selected) void roster.load(state.head.position);
     this.drawMembers();
@@ -164,6 +165,7 @@ export class Hall {
     const stream = this.streams.get(id);
     if (!stream) return;
     stream.timeline.root.remove();
+    stream.button.root.remove();
     this.streams.delete(id);
     this.notices.show(id, "You are no longer in ", quoted(stream.state.settings.name), ".");
     this.drawMembers();
@@ -196,7 +198,7 @@ export class Hall {
     stream?.timeline.scrollToEnd();
     void stream?.roster.load(stream.state.head.position);
     this.drawMembers();
-    this.draw();
+    for (const each of this.streams.keys()) this.draw(each);
   }
 
   private drawMembers(): void {
@@ -205,9 +207,13 @@ export class Hall {
     this.people.draw();
   }
 
-  private draw(): void {
-    const state = this.streams.get(this.selected)?.state;
-    if (state) {
+  /** Draws one stream alone, since a user may be in a thousand busy ones. */
+  private draw(id: Hash): void {
+    const stream = this.streams.get(id);
+    if (!stream) return;
+    const { state, unread } = stream;
+    stream.button.draw(state.settings.name, unread, id === this.selected);
+    if (id === this.selected) {
       const { name, topic } = state.settings;
       document.title = `${name} · Guildhall`;
       byId("title").replaceChildren(quoted(name));
@@ -216,31 +222,12 @@ export class Hall {
         ...(topic ? [" · ", quoted(topic)] : []),
       );
     }
-    const rows = [...this.streams].map(([id, { state, unread }]) => ({
-      id,
-      name: state.settings.name,
-      unread,
-      current: id === this.selected,
-    }));
-    // Redrawing for each new message would take the buttons away from under a click.
-    if (JSON.stringify(rows) === this.drawnStreams) return;
-    this.drawnStreams = JSON.stringify(rows);
-    const items = rows.map(({ id, name, unread, current }) => {
-      const choose = button(
-        id === this.group.id ? "wide" : "circle",
-        () => this.select(id),
-        quoted(name),
-        unread ? element("span", "unread", `${unread}`) : "",
-      );
-      choose.ariaCurrent = String(current);
-      return element("li", "", choose);
-    });
-    byId("streams").replaceChildren(...items);
   }
 
   private send(id: Hash, text: string): void {
     const stream = this.streams.get(id);
     if (!stream) throw new Refused("NoAccess");
+    this.liveness.checkHistory();
     this.outbox.add(id, stream.state.settings.name, text);
   }
 

@@ -3,19 +3,34 @@
 import { type Event, type Session, Unreachable } from "guildhall";
 import type { Checks } from "./checks.js";
 import { byId } from "./dom.js";
-import { explain } from "./problems.js";
+import { explain, isSaid, lieIn, showProblem } from "./problems.js";
 
 const WAITS = { receipt: "Waiting for a receipt", tail: "Waiting for a message that is saved" };
+const OUTAGE = "This group cannot be reached. It will catch up by itself.";
+const OTHER_HISTORY =
+  "The group's server no longer shows the history that this browser has checked. Tell the group's owner";
+/** A commit that is this old when it is shown has a backlog behind it, until the tail has been quiet for a moment. */
+const [LATE_S, QUIET_MS] = [5, 2000];
 
 export class Liveness {
   /** What the tail is doing in place of following, if anything. */
   private pause: string | null = "Catching up";
   private isOut = false;
+  /** Whether an answer has lacked a verified head since the last snapshot. */
+  private isBroken = false;
+  /** The authority's time, less this page's own. */
+  private offsetS = 0;
+  /** Set while commits come late. */
+  private backlog: ReturnType<typeof setTimeout> | undefined;
+  private isRegistering = false;
   private awaited: "receipt" | "tail" | null = null;
   private session: Session | null = null;
   private readonly ended = new AbortController();
 
-  constructor(private readonly checks: Checks) {}
+  constructor(
+    private readonly checks: Checks,
+    private readonly register: () => Promise<void>,
+  ) {}
 
   /** A connection that died while the device slept or changed networks would take half a minute to fall silent. */
   watch(session: Session): void {
@@ -33,14 +48,41 @@ export class Liveness {
   }
 
   handle(event: Event): void {
-    if (event.kind === "Snapshot") [this.pause, this.isOut] = ["Catching up", false];
+    if (event.kind === "Snapshot") {
+      [this.pause, this.isOut, this.isBroken] = ["Catching up", false, false];
+      this.offsetS = event.snapshot.statement.value.time - performance.now() / 1000;
+    } else if (event.kind === "Commits" && !this.pause) this.noteAge(event.state.tip.time);
     else if (event.kind === "CaughtUp") this.pause = null;
     else if (event.kind === "Reachable") this.isOut = !event.isReachable;
     else if (event.kind === "Reconnecting") {
       this.pause = `Reconnecting. ${explain(event.cause)}`;
       this.isOut ||= event.cause instanceof Unreachable;
+      this.isBroken ||= ["Rollback", "Fork"].includes(lieIn(event.cause)?.failure ?? "");
+      if (isSaid(event.cause, "NotRegistered")) void this.registerAgain();
     } else return;
     this.draw();
+  }
+
+  /** Throws while a new message would be saved in another history than the one on screen. */
+  checkHistory(): void {
+    if (this.isBroken) throw new Error("nothing is sent until the server shows this history again");
+  }
+
+  private noteAge(time: number): void {
+    const end = () => {
+      this.backlog = undefined;
+      this.draw();
+    };
+    clearTimeout(this.backlog);
+    this.backlog = performance.now() / 1000 + this.offsetS - time > LATE_S ? setTimeout(end, QUIET_MS) : undefined;
+  }
+
+  /** The home has lost its accounts. If it gives no answer, the tail's next failure leads here again. */
+  private async registerAgain(): Promise<void> {
+    if (this.isRegistering) return;
+    this.isRegistering = true;
+    await this.register().catch((error) => error instanceof Unreachable || showProblem(error));
+    this.isRegistering = false;
   }
 
   /** What some message of the user's still waits for. */
@@ -58,8 +100,10 @@ export class Liveness {
 
   private draw(): void {
     if (this.ended.signal.aborted) return;
-    byId("outage").textContent = this.isOut ? "This group cannot be reached. It will catch up by itself." : "";
-    const doubt = this.pause ?? (this.isOut ? "Waiting for the authority" : this.awaited && WAITS[this.awaited]);
+    const outage = this.isBroken ? `${OTHER_HISTORY}.` : this.isOut ? OUTAGE : "";
+    if (byId("outage").textContent !== outage) byId("outage").textContent = outage;
+    const wait = this.backlog ? "Catching up" : this.awaited && WAITS[this.awaited];
+    const doubt = this.pause ?? (this.isOut ? "Waiting for the authority" : wait);
     this.checks.set("tail", doubt ? "running" : "passed", doubt ?? "Each commit links to the last");
   }
 }

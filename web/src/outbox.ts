@@ -46,6 +46,8 @@ export interface Screen {
   reveal(stream: Hash): void;
   /** What some message still waits for, if anything: its receipt, or the tail that is to bring it. */
   setAwaited(awaited: "receipt" | "tail" | null): void;
+  /** A receipt has come, and must be stored until the tail bears it out. */
+  keepReceipt(): void;
   /** A write went unanswered, so the tail may be cut off too. */
   doubtTail(): void;
 }
@@ -153,6 +155,7 @@ export class Outbox {
     const [result = "Misplaced"] = await this.group.submit([signed.entry]);
     if (typeof result !== "string") {
       message.position = result.position;
+      this.screen.keepReceipt();
     } else if (result === "DeadlinePassed" && (await this.wouldHaveShown(stream, signed))) {
       message.signed = null;
     } else {

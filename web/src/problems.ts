@@ -13,6 +13,14 @@ export function lieIn(error: unknown): Lie | undefined {
   return causes.find((cause) => cause instanceof Lie);
 }
 
+/** Whether one of the servers that were tried in vain answered with this kind of problem. */
+export function isSaid(error: unknown, kind: string): boolean {
+  return (
+    error instanceof Unreachable &&
+    error.errors.some(({ cause }) => cause instanceof Declined && cause.problem.kind === kind)
+  );
+}
+
 export function explain(error: unknown): string {
   if (error instanceof Refused) return REFUSALS[error.refusal] ?? `The group's authority refused: ${error.refusal}.`;
   const isFull = error instanceof Declined && error.problem.kind === "Full";
@@ -20,9 +28,7 @@ export function explain(error: unknown): string {
     return "The server is full. You can still read, leave and delete. Ask its operator for more room.";
   }
   const unsigned = error instanceof OutcomeUnknown ? error.cause : error;
-  const says = (kind: string) =>
-    unsigned instanceof Unreachable &&
-    unsigned.errors.some(({ cause }) => cause instanceof Declined && cause.problem.kind === kind);
+  const says = (kind: string) => isSaid(unsigned, kind);
   const doubt = error instanceof OutcomeUnknown ? "No receipt came, so that may or may not be saved. " : "";
   if (says("Full")) return `${doubt}Your home says that the group's server is full. Ask its operator for more room.`;
   if (says("Stopped")) return `${doubt}Your home says that the group is stopped. Ask the operator of its server.`;

@@ -1,8 +1,10 @@
 // What this browser keeps for this home: the user's key, and each group's chain and verified heads.
 
-import { type Group, SecretKey } from "guildhall";
+import { type Client, type Group, SecretKey } from "guildhall";
 
 const GROUP_PREFIX = "guildhall.group.";
+/** A save takes as long as the user has streams, so a busy tail cannot have one for each event. */
+const SAVE_PAUSE_MS = 1000;
 
 export function loadKey(): SecretKey {
   const key = new SecretKey(localStorage.getItem("guildhall.key") ?? undefined);
@@ -34,7 +36,54 @@ export function loadGroups(): StoredGroup[] {
   return names.sort().map((name) => JSON.parse(localStorage.getItem(name) ?? ""));
 }
 
-export function saveGroup(group: Group, name: string): void {
-  const stored: StoredGroup = { id: group.id, name, saved: group.save() };
-  localStorage.setItem(GROUP_PREFIX + group.id, JSON.stringify(stored));
+/** One group as this tab has it, and its place in the storage that all tabs share. */
+export class KeptGroup {
+  readonly group: Group;
+  /** As this tab last read or wrote it. */
+  private stored: StoredGroup | null;
+  /** Nothing is saved until the group has one. */
+  name: string | undefined;
+  private state: "ready" | "pausing" | "owed" = "ready";
+
+  constructor(client: Client, id: string) {
+    this.stored = loadGroup(id);
+    this.name = this.stored?.name;
+    this.group = this.stored ? client.restore(this.stored.saved) : client.group(id);
+    const flush = () => this.state === "owed" && this.save();
+    addEventListener("pagehide", flush);
+    document.addEventListener("visibilitychange", flush);
+  }
+
+  save(): void {
+    const { group, name } = this;
+    if (name === undefined) return;
+    const found = loadGroup(group.id);
+    try {
+      if (found && found.saved !== this.stored?.saved) group.merge(found.saved);
+    } catch {
+      // A tab with a later release has written it.
+      return;
+    }
+    this.stored = { id: group.id, name, saved: group.save() };
+    localStorage.setItem(GROUP_PREFIX + group.id, JSON.stringify(this.stored));
+  }
+
+  /** Saves now, or at the end of the pause after the last time. */
+  saveSoon(): void {
+    if (this.state !== "ready") {
+      this.state = "owed";
+      return;
+    }
+    this.save();
+    this.state = "pausing";
+    setTimeout(() => {
+      const isOwed = this.state === "owed";
+      this.state = "ready";
+      if (isOwed) this.saveSoon();
+    }, SAVE_PAUSE_MS);
+  }
+}
+
+function loadGroup(id: string): StoredGroup | null {
+  return JSON.parse(localStorage.getItem(GROUP_PREFIX + id) ?? "null");
 }

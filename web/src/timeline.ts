@@ -40,7 +40,8 @@ export class Timeline {
   }
 
   private get isFollowing(): boolean {
-    return this.isAtEnd || this.root.scrollTop >= this.endPx;
+    // Measuring would lay the whole page out, also for a list that is hidden.
+    return Boolean(this.root.hidden) || this.isAtEnd || this.root.scrollTop >= this.endPx;
   }
 
   private noteEnd(): void {
@@ -70,6 +71,7 @@ export class Timeline {
   }
 
   scrollToEnd(): void {
+    if (this.root.hidden) return;
     this.root.scrollTop = this.root.scrollHeight;
     this.noteEnd();
   }

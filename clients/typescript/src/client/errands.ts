@@ -13,6 +13,8 @@ export class Errands {
   /** Why the latest probe failed, and the sources of the latest round. */
   probeErrors: readonly Error[] = [];
   sourceErrors: readonly Error[] = [];
+  /** Why the latest check of the home failed. */
+  checkErrors: readonly Error[] = [];
   /**
    * A direct answer waits for this, since it may be a former authority's: the check under way has brought the home's
    * first frame, which is the chain if the home knows better, or the home is late with it.
@@ -83,12 +85,13 @@ export class Errands {
       if (frame.kind === "Status" && frame.value.kind === "CutOff") throw new Error("it is cut off");
       return isChain;
     };
-    const { outcome } = await runErrand(
+    const { outcome, errors } = await runErrand(
       (options) => this.time(home, { ...options, isInterim }, limitMs),
       limitMs,
       never(),
     );
     spoken.abort();
+    this.checkErrors = errors;
     this.router.tell({ type: "Checked", outcome });
   }
 

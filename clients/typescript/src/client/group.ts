@@ -24,6 +24,7 @@ import {
   Full,
   Incompatible,
   isSaidToBeFull,
+  OtherBranch,
   OutcomeUnknown,
   Refused,
   Stopped,
@@ -106,6 +107,22 @@ export class Group {
     });
   }
 
+  /**
+   * Takes on what another process has saved of this group beyond what is known here: a longer chain, and later heads
+   * and receipts. So the next `save` undoes none of it. A rival branch is left out.
+   */
+  merge(text: string): void {
+    const saved = readSaved(text);
+    if (saved.group !== this.id) throw new RangeError("that is another group's saved state");
+    try {
+      if (saved.chain.records.length > 0) this.parts.directory.learn(saved.chain);
+    } catch (error) {
+      if (error instanceof OtherBranch) return;
+      throw error;
+    }
+    this.parts.reader.merge(saved);
+  }
+
   /** The longest chain that has verified. */
   get chain(): Chain | null {
     return this.parts.directory.chain;
@@ -150,7 +167,20 @@ export class Group {
     // The user may leave by another device. If this fails, a leave by this one tries again.
     const entered = session.snapshot.streams.map(({ state }) => state.head.stream);
     await this.settleJoins(entered).catch(() => {});
+    try {
+      if (link.invites.some(([stream]) => stream === this.id)) await this.nameHome(session.snapshot);
+    } catch (error) {
+      session.close();
+      throw error;
+    }
     return session;
+  }
+
+  /** An earlier join that got no answer may have named another home. A device that has read the group is past that. */
+  private async nameHome({ streams: [wide] }: Snapshot): Promise<void> {
+    const [home, profile] = [this.parts.user.home?.server, wide?.member.profile];
+    if (!home || !profile || profile.home === home || this.parts.cursors.isResumed) return;
+    await this.write(this.id, { kind: "SetProfile", value: { ...profile, home } });
   }
 
   /** Follows the user's streams from where the last session stopped. */
@@ -221,7 +251,9 @@ export class Group {
     // A circle's `Create` is signed without its stream.
     encode(Hash, stream);
     const { user, requester, reader } = this.parts;
-    const probe = (signal: AbortSignal) => reader.probe(signal);
+    // A new home gets no snapshot until the profile names it.
+    const probe = (signal: AbortSignal) =>
+      content.kind === "SetProfile" ? requester.learnTime(signal) : reader.probe(signal);
     if (!requester.time.isKnown) await this.timing.untilDone(() => (requester.time.isKnown ? null : probe), never());
     return signEntry(user.key, this.id, stream, content, requester.deadline());
   }

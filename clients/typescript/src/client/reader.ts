@@ -9,7 +9,7 @@ import { type Offers, verifyOffers } from "../verify/offers.js";
 import { verifySeal } from "../verify/seal.js";
 import type { Commit } from "../verify/slots.js";
 import { type Snapshot, type StreamView, setAside, verifySnapshot, windowRange } from "../verify/snapshot.js";
-import { type VerifiedStatement, vouched } from "../verify/statement.js";
+import type { VerifiedStatement } from "../verify/statement.js";
 import type { Head } from "../wire/entries.js";
 import { type Frame, type Offer, SNAPSHOT_STREAMS_MAX } from "../wire/frames.js";
 import type { Ask, MapName, Operation, Window } from "../wire/requests.js";
@@ -20,7 +20,7 @@ import { CallFailed, Forked, Refused, Unreachable } from "./errors.js";
 import type { Terms, Won } from "./exchange.js";
 import { type Held, LEFT, RECEIPTS_MAX } from "./receipts.js";
 import type { Reply, Requester } from "./requester.js";
-import type { SavedHeads } from "./saved.js";
+import { heldIn, type SavedHeads } from "./saved.js";
 import { failedAs, type History, isAboutHeads, isBreak, sealWithout, Unsealed } from "./seals.js";
 import { newestStatements, trim } from "./trim.js";
 import { Turns } from "./turns.js";
@@ -53,6 +53,8 @@ export class GroupReader {
   private readonly unasked = new Set<Hash>();
   /** For each stream whose floor has been checked, the user's admission. */
   private readonly admitted = new Map<Hash, bigint>();
+  /** The receipts that another process saved. */
+  private readonly merged = new WeakSet<Held>();
   /** How often a false history has been given up. */
   private rewinds = 0;
   /** Whether a session is open. */
@@ -76,12 +78,27 @@ export class GroupReader {
     return { heads, receipts, own, statements: [...newestStatements([...heads, ...receipts])] };
   }
 
-  restore({ heads, receipts, own, statements }: SavedHeads): void {
-    const proofs = new Map(statements.flatMap((it) => vouched(it).map(({ id }) => [`${it.value.tenure} ${id}`, it])));
-    const ownIds = new Set(own);
-    const whole = (it: Held) => ({ ...it, isOwn: ownIds.has(it.id), statement: proofs.get(`${it.tenure} ${it.id}`) });
-    for (const head of heads) this.hold(whole(head));
-    for (const receipt of receipts) this.requester.ledger.receipts.add(whole(receipt));
+  restore(saved: SavedHeads): void {
+    const { heads, receipts } = heldIn(saved);
+    for (const head of heads) this.hold(head);
+    for (const receipt of receipts) this.requester.ledger.receipts.add(receipt);
+  }
+
+  /** Keeps what lies beyond the held heads as receipts. Those that an earlier merge brought make way for later ones. */
+  merge(saved: SavedHeads): void {
+    const [{ heads, receipts }, kept] = [heldIn(saved), this.requester.ledger.receipts];
+    const isNews = ({ stream, position, tenure, id }: Held) => {
+      const own = this.heads.get(stream);
+      // An earlier tenure's may have been given up.
+      const isBeyond = !own || (position > own.position && tenure >= own.tenure);
+      return isBeyond && !kept.of(stream).some((it) => it.id === id);
+    };
+    for (const { stream, position } of heads)
+      kept.remove(stream, (it) => this.merged.has(it) && it.position < position);
+    for (const head of [...heads, ...receipts].filter(isNews)) {
+      this.merged.add(head);
+      kept.add(head);
+    }
   }
 
   /** Whether the head is to outlast this run, and its stream's being shown. */

@@ -139,10 +139,19 @@ export class Requester {
     return this.router.errands.introduceHome();
   }
 
-  /** An ask that has already expired. Its refusal is the cheapest signed time there is. */
   askTime(via: Key | null, timeLeftMs: number): ReturnType<Attempt<unknown>> {
+    return this.attempt(this.timeQuestion(via), via, timeLeftMs);
+  }
+
+  /** Sets the clock, also through a home that the roster does not name. */
+  async learnTime(signal: AbortSignal): Promise<void> {
+    (await this.exchange("live", { signal }, (via) => this.timeQuestion(via))).hangUp();
+  }
+
+  /** An ask that has already expired. Its refusal is the cheapest signed time there is. */
+  private timeQuestion(via: Key | null): Question<Answer> {
     const { ask, request } = this.sign({ kind: "Open", joins: [], wants: [], tail: null }, via, 0);
-    return this.attempt({ request, verify: (chain, frame) => verifyVerdict(chain, ask, frame) }, via, timeLeftMs);
+    return { request, verify: (chain, frame) => verifyVerdict(chain, ask, frame) };
   }
 
   private sign(operation: Operation, via: Key | null, expires: number): { ask: Ask; request: Relayed } {

@@ -6,7 +6,7 @@ import type { Hint } from "../wire/records.js";
 import { Corroboration } from "./corroboration.js";
 import type { Directory, User } from "./directory.js";
 import { Errands } from "./errands.js";
-import { errorFor } from "./errors.js";
+import { errorFor, isDeclined } from "./errors.js";
 import { type Attempt, Exchange, type Terms, type Won } from "./exchange.js";
 import type { Link } from "./link.js";
 
@@ -106,8 +106,11 @@ export class GroupRouter {
 
   private errorOf({ Home, Direct }: Exchange<never>["errors"]): Error {
     // Once the chain is known, a source's failure is not what stands in the way.
-    const { probeErrors, sourceErrors } = this.errands;
+    const { checkErrors, probeErrors, sourceErrors } = this.errands;
     const errors = [...Home, ...(!this.directory.usable ? sourceErrors : Direct.length > 0 ? Direct : probeErrors)];
+    // No request is sent to a home that has been left, and only the application can mend this.
+    if (!this.user.dispatcher.isAtHome(this.id))
+      errors.push(...checkErrors.filter(({ cause }) => isDeclined(cause, "NotRegistered")));
     // Nobody else can say for the authority that it is full or stopped.
     const isAtHome = this.user.home?.server === this.directory.chain?.current.server;
     return errorFor(errors, Direct.length > 0 ? Direct : isAtHome ? Home : []);

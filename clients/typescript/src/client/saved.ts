@@ -1,6 +1,7 @@
 // What `Group.save` writes.
 
 import { base64urlnopad } from "@scure/base";
+import { vouched } from "../verify/statement.js";
 import { bool, decode, encode, type Infer, list, pair, struct, u8, u32, u64 } from "../wire/bcs.js";
 import { Head } from "../wire/entries.js";
 import { Statement } from "../wire/frames.js";
@@ -29,6 +30,14 @@ const Version3 = struct(resumed);
 const Version2 = struct(held);
 /** Written by release 0.1.0. */
 const Version1 = struct({ ...common, heads: list(Head), cursors: list(pair(Hash, u64)) });
+
+/** The heads and receipts, each with its statement if that was kept. */
+export function heldIn({ heads, receipts, own, statements }: SavedHeads): { heads: Held[]; receipts: Held[] } {
+  const proofs = new Map(statements.flatMap((it) => vouched(it).map(({ id }) => [`${it.value.tenure} ${id}`, it])));
+  const ownIds = new Set(own);
+  const whole = (it: Held) => ({ ...it, isOwn: ownIds.has(it.id), statement: proofs.get(`${it.tenure} ${it.id}`) });
+  return { heads: heads.map(whole), receipts: receipts.map(whole) };
+}
 
 export function writeSaved(saved: Saved): string {
   return base64urlnopad.encode(encode(pair(u8, Saved), [VERSION, saved]));
