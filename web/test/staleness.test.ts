@@ -7,7 +7,6 @@ import { readSaved, writeSaved } from "../../clients/typescript/src/client/saved
 import { decode, encode } from "../../clients/typescript/src/wire/bcs.js";
 import { Frame } from "../../clients/typescript/src/wire/frames.js";
 import { Request } from "../../clients/typescript/src/wire/requests.js";
-import { WIRE_VERSION } from "../../clients/typescript/src/wire/state.js";
 import { cluster, enterCircle, holdTails, member, messages, sees } from "./stage.js";
 
 async function stored(page: Page) {
@@ -88,7 +87,7 @@ test("a server that has lost verified commits is named as that, and is sent no m
 
 test("an open page registers again at a home that has lost its account", async (context) => {
   const page = await member(context, "Forgotten");
-  const frame = Buffer.from([WIRE_VERSION, ...encode(Frame, { kind: "Problem", value: { kind: "NotRegistered" } })]);
+  const frame = encode(Frame, { kind: "Problem", value: { kind: "NotRegistered" } });
   const body = Buffer.concat([Buffer.alloc(4), frame]);
   body.writeUInt32LE(frame.length);
   let isLost = true;
