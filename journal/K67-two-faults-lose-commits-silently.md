@@ -36,7 +36,7 @@ and in the second the server must go on. The third stores news about two entries
 
 **Cause.** After a stop of all three, a leap of up to 7 days was believed on the word of two clocks. A log that stopped in its first second had saved no time, and believed any.
 
-**Fix.** After such a stop, time goes no further than the earliest clock that could be right, and `status` says `TIME NOT CONFIRMED`. A clock that is over 10 minutes before the saved time
+**Fix.** After such a stop, messages age no further than the earliest clock that could be right, and `status` says `TIME NOT CONFIRMED`. A clock that is over 10 minutes before the saved time
 cannot be right, so one that was reset to 1970 costs nothing. A log with no saved time goes by its entries'.
 
 **Tests.** `leaps::two_clocks_that_start_days_ahead_of_the_third_purge_nothing`, which was the expected failure, and two in `crates/log/tests/log/time.rs`.
@@ -46,10 +46,36 @@ In the last, a gap of 3.4 MB cost 22 MB. They were not traced, and pass without 
 
 **Cost.** After an outage, one clock that has stood still leaves the time unconfirmed until it is set or the operator confirms. The server serves meanwhile, and purges late.
 
-**What remains.** Three clocks that start up to 7 days ahead read just as three right ones do after an outage of that length. The expected failure is in `double_faults.rs`.
+**What remains.** Three clocks that start up to 7 days ahead read just as three right ones do after an outage of that length. At first the time itself waited for the third clock, which let [one slow clock expire invites](K124-one-slow-clock-expires-invites.md).
+Now it follows the two, so two that are ahead end invites early. Both expected failures are in `double_faults.rs`.
 
 ## A replica whose state is wrong
 
 It signs until the next comparison, about 12 s. The expected failure is `a_replica_that_differs_shows_nobody_its_own_history`, in `crates/server/tests/server/divergence.rs`.
-No fix is built. A replica cannot tell alone, so each answer would have to wait until a peer had applied the same entry and agreed. That adds a round trip to every write, and with one replica down
-a single wrong one would stop the group. To compare only at a start would leave the same window for memory that fails later.
+
+**A fix is possible.** An earlier argument said that if each answer waited for a peer, a wrong replica beside a dead one would stop the group. So would its death, and the other choice is to sign two histories.
+
+**The attempt, which is not in this release.** Each replica took its digest after every entry, and published a state only once one peer had had the same. Receipts, snapshots, tails and a handoff's copy all come from
+published states. It went on applying meanwhile. One that both peers contradicted stopped at once, and two that differed refilled nobody.
+
+The expected failure then passed for each replica, and so did three new tests of a machine that goes wrong while it runs. So did 200 new seeds of the simulation. On real processes, with data from 0.3.0, all writes succeeded with each replica
+down, with one paused and after a refill.
+
+| Option | Result |
+|---|---|
+| Compare only at a start | Not built. Memory can fail later. |
+| Ask a peer before each signature | Not built. Tails are filled one after another, so each would cost a round trip. It would also miss a handoff's copy. |
+| Every replica calls both others | The busiest link in the simulation's steady load went from 0.40 full to 0.59. |
+| Only the followers call | 0.51 |
+| One follower calls, and the others if it is late | 0.45. With 10 ms between replicas, a write took 20, 30 or 40 ms by the replica that it came to, where each had taken 20. |
+
+Tests caught two mistakes of the first version. Callers waited for ever for a state that was never agreed, and a state from before a loss was published ahead of its record.
+
+**Why it was left out.** It made two things worse for a server with no such fault:
+
+- In the test of privacy, the handoff of a group with 250 circles was answered after 30 s in place of 0.25 s. That is the limit for a copy that does not move. The cause was not found. The replicas of a target no longer
+  published at one moment, which may be what the copy met.
+- A refill on a link of 2 Mbit/s began again, and took 74 s in place of 39 s, for 6 seeds of 66. Without the change none did. The replica had applied commands after the fetch began, which a refill notices only when it first stores a block.
+  To end the round as soon as that happens is worth trying.
+
+Six tests also had to change: three that count round trips, and three that rest on chance. `a_trim_during_a_read_error_loses_no_entry_and_is_made_up_for` misses its moment for 7 seeds of 16 without the change too.
