@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub enum Unfit {
     /// One of its logs does not serve, or lags.
     Behind,
-    /// It cannot mend stored history, or save a checkpoint.
+    /// It cannot mend, erase or write to stored history, or save a checkpoint.
     DiskFails,
     /// The disk under its logs is slow, and a fellow's is not.
     DiskIsSlow,
@@ -23,7 +23,7 @@ impl fmt::Display for Unfit {
         formatter.write_str(match self {
             Self::Behind => "one of its logs does not serve, or lags",
             Self::DiskFails => "the disk under its history fails",
-            Self::DiskIsSlow => "the disk under its logs is far slower than a fellow's",
+            Self::DiskIsSlow => "the disk under its logs fails, or is far slower than a fellow's",
             Self::DiskHangs => "the disk under its history does not answer",
         })
     }

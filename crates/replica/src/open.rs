@@ -162,12 +162,11 @@ pub async fn stamp_store(shard: Shard) {
                 .iter()
                 .try_for_each(|it| stamp.map_or(Ok(()), |stamp| stamp.put(&*disk, it)))
         };
-        match host.threads.blocking(put).await {
+        let done = host.threads.blocking(put).await;
+        shard.state.chores.note("stamp the store's directories", done.as_ref().err());
+        match done {
             Ok(()) => history = Some(shard.log.history_after(history).await),
-            Err(error) => {
-                tracing::warn!(%error, "cannot stamp the store's directories");
-                tokio::time::sleep(UPKEEP_PERIOD).await;
-            }
+            Err(_) => tokio::time::sleep(UPKEEP_PERIOD).await,
         }
     }
 }
@@ -270,9 +269,10 @@ pub async fn erase_damaged_store(shard: Shard) {
         let disk = host.disk.clone();
         let directories = config.store_directories(shard.log.status().number);
         let erase = move || directories.iter().try_for_each(|it| erase_set_aside(&*disk, it));
-        match host.threads.bulk(erase).await {
-            Ok(()) => return,
-            Err(error) => tracing::warn!(%error, "cannot erase the files of a damaged store"),
+        let done = host.threads.bulk(erase).await;
+        shard.state.chores.note("erase the files of a damaged store", done.as_ref().err());
+        if done.is_ok() {
+            return;
         }
         tokio::time::sleep(UPKEEP_PERIOD).await;
     }

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::Config;
 use crate::checkpoints::Checkpoints;
-use crate::disk::{Calls, Usage};
+use crate::disk::{Calls, Chores, Usage};
 use crate::peer::Digests;
 
 const PAGE_BEAT: Duration = Duration::from_millis(10);
@@ -62,6 +62,7 @@ pub struct ShardState {
     pub comparison: Comparison,
     pub usage: Usage,
     pub disk_calls: Arc<Calls>,
+    pub chores: Chores,
     /// The last repair of a damaged value failed.
     pub is_unmended: AtomicBool,
     /// Damaged values of which no fellow gave a copy when they were last asked.
@@ -94,6 +95,7 @@ impl ShardState {
             comparison: Comparison::default(),
             usage: Usage::default(),
             disk_calls: Arc::default(),
+            chores: Chores::default(),
             is_unmended: AtomicBool::new(false),
             uncopied_values: AtomicUsize::new(0),
             are_reads_given_up: watch::Sender::new(false),

@@ -4,7 +4,7 @@
 //! | Fault | It yields |
 //! |---|---|
 //! | A log does not serve, or lags | Its trunks |
-//! | Stored history cannot be mended, or a checkpoint cannot be saved | The lead of its logs too |
+//! | Stored history cannot be mended, erased or written to, or a checkpoint cannot be saved | The lead of its logs too |
 //! | A call to a store's disk does not return, or its logs' disk is far slower than a fellow's | Every request too |
 
 use std::collections::VecDeque;
@@ -55,7 +55,7 @@ impl Finding {
 
 fn fault(shard: &Shard) -> Option<Unfit> {
     let flags = [&shard.state.usage.is_failing, &shard.state.is_unmended];
-    match flags.iter().any(|flag| flag.load(Ordering::Relaxed)) {
+    match flags.iter().any(|flag| flag.load(Ordering::Relaxed)) || shard.state.chores.any_fails() {
         true => Some(Unfit::DiskFails),
         false => (!shard.status().available).then_some(Unfit::Behind),
     }

@@ -69,6 +69,8 @@ struct State {
     /// The fault, how many changes pass before it, and how many it then fails.
     fault: Option<(WriteFault, u64, u64)>,
     unreadable: Option<Unreadable>,
+    /// Under this path no file can be opened, made or removed, for this reason.
+    refusal: Option<(PathBuf, ErrorKind)>,
     changes: u64,
     last_inode: u64,
 }
@@ -93,6 +95,7 @@ impl MemoryDisk {
             files_max: None,
             fault: None,
             unreadable: None,
+            refusal: None,
             changes: 0,
             last_inode: seed,
         })))
@@ -190,10 +193,15 @@ impl MemoryDisk {
         self.0.lock().unreadable = Some(Box::new(fails));
     }
 
+    /// No file at or under `path` can be opened, made or removed. Those that are open stay so.
+    pub fn refuse(&self, path: impl Into<PathBuf>, why: ErrorKind) {
+        self.0.lock().refusal = Some((path.into(), why));
+    }
+
     /// Ends a full disk and any planned failures.
     pub fn mend(&self) {
         let mut state = self.0.lock();
-        (state.full, state.fault, state.unreadable) = (false, None, None);
+        (state.full, state.fault, state.unreadable, state.refusal) = (false, None, None, None);
     }
 
     /// How many changes were asked of this disk, for a test that fails each in turn.
@@ -243,6 +251,11 @@ impl State {
         }
         *count = count.checked_sub(1)?;
         Some(*fault)
+    }
+
+    fn allow(&self, path: &Path) -> io::Result<()> {
+        let refusal = self.refusal.as_ref().filter(|(under, _)| path.starts_with(under));
+        refusal.map_or(Ok(()), |&(_, why)| Err(why.into()))
     }
 
     fn require_directory(&self, path: &Path) -> io::Result<()> {
@@ -298,6 +311,7 @@ impl Disk for Mount {
 
     fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
         self.change(|state| {
+            state.allow(path)?;
             state.require_directory(&parent(path))?;
             if state.names.contains_key(path) {
                 return Err(ErrorKind::AlreadyExists.into());
@@ -312,6 +326,7 @@ impl Disk for Mount {
     }
 
     fn open(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        self.state()?.allow(path)?;
         Ok(self.handle(path, self.state()?.names.get(path).ok_or(ErrorKind::NotFound)?.clone()))
     }
 
@@ -324,6 +339,7 @@ impl Disk for Mount {
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
+        self.state()?.allow(path)?;
         self.change(|state| state.names.remove(path).map(drop).ok_or(ErrorKind::NotFound.into()))
     }
 

@@ -108,7 +108,7 @@ impl Archive {
             Err(StoreError::DamagedValue(_)) => Err(damaged()),
             Err(error) => {
                 tracing::warn!(%error, "cannot read history");
-                Err(ReadError::Unreadable)
+                Err(damaged())
             }
         }
     }

@@ -1,6 +1,7 @@
 //! What is measured of the disk, and of the data on its way there.
 
 mod calls;
+mod chores;
 mod inodes;
 mod pairing;
 mod reading;
@@ -9,6 +10,7 @@ mod usage;
 mod volumes;
 
 pub use calls::Calls;
+pub use chores::Chores;
 pub use pairing::Pair;
 pub use reading::{Floor, Peer, Reading, SCARCE_DIVISOR};
 pub use stamps::{Contents, Stamp};

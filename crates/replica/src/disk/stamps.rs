@@ -6,7 +6,7 @@
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
-use guildhall_host::Disk;
+use guildhall_host::{Disk, is_device_error};
 use guildhall_log::History;
 use guildhall_protocol::PublicKey;
 
@@ -32,6 +32,15 @@ impl Stamp {
     fn from_name(name: &str) -> Option<Self> {
         let (server, history) = name.strip_prefix("server-")?.split_once("-history-")?;
         Some(Self { server: server.parse().ok()?, history: history.parse().ok()? })
+    }
+
+    /// Fails if the file system of `directory` has gone read-only, or is gone. It writes nothing.
+    pub fn try_disk(self, disk: &dyn Disk, directory: &Path) -> io::Result<()> {
+        let kinds = [ErrorKind::ReadOnlyFilesystem, ErrorKind::StaleNetworkFileHandle];
+        match disk.open(&directory.join(self.name())) {
+            Err(error) if kinds.contains(&error.kind()) || is_device_error(&error) => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// Durably makes this the only stamp in `directory`.

@@ -36,6 +36,7 @@ pub struct Volumes {
     logs: usize,
     /// Held while a ballast is measured, made or removed.
     ballast: Mutex<()>,
+    last_tightest: Mutex<Option<(Volume, Option<Volume>)>>,
 }
 
 impl Volumes {
@@ -52,6 +53,7 @@ impl Volumes {
             directories: spaces.into_iter().map(|(directory, _)| directory).collect(),
             logs: config.logs.into(),
             ballast: Mutex::new(()),
+            last_tightest: Mutex::default(),
         };
         // Opening a store may need the ballast's room.
         volumes.tightest().map(|_| volumes)
@@ -69,6 +71,15 @@ impl Volumes {
     /// The volume that is nearest to its reserve, or furthest into it. Then the one for blocks, if
     /// that is another.
     pub fn tightest(&self) -> io::Result<(Volume, Option<Volume>)> {
+        self.find_tightest().inspect(|found| *self.last_tightest.lock() = Some(*found))
+    }
+
+    /// What [`Self::tightest`] gave when it last worked.
+    pub fn last_tightest(&self) -> Option<(Volume, Option<Volume>)> {
+        *self.last_tightest.lock()
+    }
+
+    fn find_tightest(&self) -> io::Result<(Volume, Option<Volume>)> {
         let data = self.room_in(&self.directories[0])?;
         let Some(sealed) = self.directories.get(1) else { return Ok((data, None)) };
         let (sealed, room) = (self.room_in(sealed)?, |it: Volume| it.free_bytes - it.reserve_bytes);

@@ -8,7 +8,7 @@ use guildhall_flow::UPKEEP_PERIOD;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Space;
-use crate::disk::{Floor, Peer, Reading, Volumes};
+use crate::disk::{Floor, Peer, Reading, Stamp, Volumes};
 use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
 use crate::shard::Shard;
 use crate::shard_state::ShardState;
@@ -27,7 +27,10 @@ pub fn measure(volumes: &Volumes, shards: &[Shard]) -> io::Result<(Reading, u64)
         failing += if usage.is_failing.load(Ordering::Relaxed) { waiting } else { 0 };
         stored += archive.store.size() as i64;
     }
-    let (volume, sealed) = volumes.tightest()?;
+    let measured = volumes.tightest();
+    shards[0].state.chores.note("measure the free space", measured.as_ref().err());
+    // What waits in memory must be counted all the more while a disk fails.
+    let (volume, sealed) = measured.or_else(|error| volumes.last_tightest().ok_or(error))?;
     let mut slack_bytes = volume.free_bytes - unsaved;
     if failing > 0 {
         slack_bytes = slack_bytes.min(volume.reserve_bytes + FAILING_BYTES_MAX - failing);
@@ -35,6 +38,15 @@ pub fn measure(volumes: &Volumes, shards: &[Shard]) -> io::Result<(Reading, u64)
     let (reserve_bytes, held_bytes) = (volume.reserve_bytes, stored + unsaved);
     let sealed = sealed.map(|it| (it.free_bytes - unsaved, it.reserve_bytes));
     Ok((Reading { slack_bytes, reserve_bytes, held_bytes, sealed }, applied))
+}
+
+/// Finds a disk that has gone read-only, although nothing may be due there for days. Blocks.
+fn try_disks(number: u8, Shard { state, log }: &Shard) {
+    let Some(history) = log.history() else { return };
+    let stamp = Stamp { server: state.config.key.public(), history };
+    let directories = state.config.store_directories(number);
+    let tried = directories.iter().try_for_each(|it| stamp.try_disk(&*state.host.disk, it));
+    state.chores.note("write to the store's directories", tried.as_ref().err());
 }
 
 impl Space {
@@ -47,9 +59,12 @@ impl Space {
                 continue;
             }
             let (volumes, shards) = (self.volumes.clone(), self.shards.clone());
-            match self.host.threads.blocking(move || measure(&volumes, &shards)).await {
-                Ok(own) => self.state.lock().own = own,
-                Err(error) => tracing::warn!(%error, "cannot measure the free space"),
+            let look = move || {
+                (0..).zip(&shards).for_each(|(number, shard)| try_disks(number, shard));
+                measure(&volumes, &shards)
+            };
+            if let Ok(own) = self.host.threads.blocking(look).await {
+                self.state.lock().own = own;
             }
             due = Instant::now() + UPKEEP_PERIOD;
             self.measured.send_replace(());

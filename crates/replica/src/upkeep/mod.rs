@@ -51,9 +51,7 @@ async fn erase(state: Arc<ShardState>) {
     loop {
         let shared = state.clone();
         let done = state.host.threads.bulk(move || shared.checkpoints.erase(&shared.archive)).await;
-        if let Err(error) = &done {
-            tracing::warn!(%error, "cannot erase from the store's files");
-        }
+        state.chores.note_store("erase from the store's files", &done);
         tokio::time::sleep(ERASE_PAUSE).await;
         if done.is_ok() {
             state.checkpoints.erase_now.notified().await;
@@ -67,8 +65,9 @@ async fn tidy(state: Arc<ShardState>) {
         state.checkpoints.tidy_now.notified().await;
         let shared = state.clone();
         let tidy = move || shared.archive.rewrite(|store| store.tidy());
-        if let Err(error) = state.host.threads.background(tidy).await {
-            tracing::warn!(%error, "cannot tidy the store's files");
+        let done = state.host.threads.background(tidy).await;
+        if state.chores.note_store("tidy the store's files", &done) {
+            state.checkpoints.tidy_now.notify_one();
         }
         tokio::time::sleep(2 * UPKEEP_PERIOD).await;
     }

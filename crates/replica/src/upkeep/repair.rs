@@ -33,15 +33,14 @@ pub async fn patrol(Shard { state, log }: Shard) {
             }
             shared.archive.rewrite(|store| store.check())
         };
-        match state.host.threads.background(check).await {
+        let checked = state.host.threads.background(check).await;
+        state.chores.note_store("check the store", &checked);
+        match checked {
             Ok(damaged) => {
                 damaged.into_iter().for_each(|key| state.archive.report_damage(key));
                 sleep(PATROL_PAUSE).await;
             }
-            Err(error) => {
-                tracing::warn!(%error, "cannot check the store");
-                sleep(FIRST_PATROL).await;
-            }
+            Err(_) => sleep(FIRST_PATROL).await,
         }
     }
 }

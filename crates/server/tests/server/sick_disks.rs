@@ -1,5 +1,7 @@
 //! A history disk dies or hangs, and its replica's other disk lives.
 
+use std::io::ErrorKind;
+
 use guildhall_client::Options;
 use guildhall_protocol::{Policy, Setting};
 use guildhall_server::Unfit;
@@ -29,14 +31,23 @@ enum Fault {
     /// It takes writes, and gives nothing back.
     Unreadable,
     Hangs,
+    /// Its files cannot be opened.
+    Refuses(ErrorKind),
 }
 
-const FAULTS: [Fault; 3] = [Fault::Dies, Fault::Unreadable, Fault::Hangs];
+const FAULTS: [Fault; 5] = [
+    Fault::Dies,
+    Fault::Unreadable,
+    Fault::Hangs,
+    Fault::Refuses(ErrorKind::ReadOnlyFilesystem),
+    Fault::Refuses(ErrorKind::PermissionDenied),
+];
 
 fn strike((scene, hangs): &(Scene, [Hang; 3]), replica: usize, fault: Fault) {
     let node = scene.first.node(replica);
     match fault {
         Fault::Hangs => hangs[replica].begin(),
+        Fault::Refuses(why) => node.disk().refuse("/sealed", why),
         _ => node.disk().fail_reads(|path, _| path.starts_with("/sealed")),
     }
     if let Fault::Dies = fault {
@@ -198,4 +209,38 @@ fn a_replica_is_not_well_while_no_disk_gives_its_history() {
                 .await;
         });
     }
+}
+
+#[test]
+fn a_history_disk_that_goes_read_only_is_noticed_while_nothing_uses_it() {
+    run(async {
+        let stage = scene().await;
+        let (site, sick) = (&stage.0.first, stage.0.first.leader());
+        strike(&stage, sick, Fault::Refuses(ErrorKind::ReadOnlyFilesystem));
+        within(seconds(10), "it yields", || !site.status(sick).serving).await;
+        assert_eq!(site.status(sick).unfit, Some(Unfit::DiskFails));
+        site.node(sick).disk().mend();
+        within(seconds(10), "it serves", || site.status(sick).serving).await;
+    });
+}
+
+#[test]
+fn a_replica_that_cannot_erase_purged_text_is_unfit_until_it_has() {
+    run(async {
+        let stage = scene().await;
+        let (scene, site) = (&stage.0, &stage.0.first);
+        // Its packs are open from here on, so no read fails.
+        history(&scene.through(site, 1), scene.stream).await;
+        let packs = || site.node(1).disk().image().files.into_keys();
+        let pack = packs()
+            .find(|it| it.starts_with("/sealed") && it.extension().is_some_and(|it| it == "pack"))
+            .unwrap();
+        site.node(1).disk().refuse(&pack, ErrorKind::PermissionDenied);
+        let _second = scene.hand_off("second").await;
+        let is_unfit = || site.status(1).unfit == Some(Unfit::DiskFails);
+        within(seconds(60), "it is unfit", is_unfit).await;
+        site.node(1).disk().mend();
+        within(seconds(30), "it is fit", || !is_unfit()).await;
+        assert!(packs().all(|it| it != pack));
+    });
 }
