@@ -100,7 +100,7 @@ async fn hand_off(
     let is_renewal = server.is_none();
     let target = server.or(group.card().map(|card| card.hint)).ok_or_else(unknown)?;
     if is_renewal {
-        account.output.note("Copying the history. The renewal goes on if you interrupt this.");
+        account.output.note("Renewing the key. The renewal goes on if you interrupt this.");
     } else if target.server != before.server {
         account.output.note(
             "Copying the history. The handoff goes on if you interrupt this; repeat it to wait again.",

@@ -74,7 +74,7 @@ enum Command {
     /// Check proof that an authority signed two histories
     #[command(subcommand)]
     Evidence(audit::EvidenceCommand),
-    /// Set a server up, or confirm its time
+    /// Set a server up, or confirm its time or its copied files
     #[command(subcommand)]
     Server(server::ServerCommand),
     /// Run one replica of a server, until SIGTERM

@@ -55,6 +55,7 @@ impl StatusCommand {
             logs.any(|log| !log.differences.is_empty() || describe_copies(log).is_some());
         let is_sick = answers.iter().flatten().any(|status| status.serving && !status.is_well());
         let has_full = answers.iter().flatten().any(|status| !status.full_groups.is_empty());
+        let step = next_step(&answers);
         for ((replica, port), answer) in ports.into_iter().zip(answers) {
             match answer {
                 Ok(status) => output.emit_lines(&status, describe(&status))?,
@@ -79,11 +80,23 @@ impl StatusCommand {
         all_serve.then_some(()).ok_or_else(|| {
             Failure::new(Kind::Unreachable, "not every replica is serving").next(match is_advised {
                 true => "take the step that is named above",
-                false => {
-                    "start or replace a missing one; one on another host is asked there, with --replica N"
-                }
+                false => step,
             })
         })
+    }
+}
+
+/// What to do about replicas that do not serve, where their own lines name no step.
+fn next_step<E>(answers: &[Result<Status, E>]) -> &'static str {
+    let phases = || answers.iter().flatten().flat_map(|it| &it.logs).map(|log| &log.phase);
+    let has_bad_disk = phases().any(|it| matches!(it, Phase::DiskTrouble { .. }))
+        || answers.iter().flatten().any(|it| it.unfit >= Some(Unfit::DiskFails));
+    if has_bad_disk {
+        "check the disks under the data and sealed directories, and their free space"
+    } else if phases().any(|it| *it == Phase::Uncalled) {
+        "check this replica's address in the other hosts' configs, and that no other process has it"
+    } else {
+        "start or replace a missing one; one on another host is asked there, with --replica N"
     }
 }
 

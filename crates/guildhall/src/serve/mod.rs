@@ -100,7 +100,7 @@ fn lock(directories: [PathBuf; 2]) -> Outcome<Arc<LockedDisk>> {
                 return Err(Failure::local(cause)
                     .next("stop it first, or check that --replica names this host's replica"));
             }
-            result => result.at("lock", &directory)?,
+            result => result.map_err(std::io::Error::from).at("lock", &directory)?,
         }
     }
     let disk = Arc::new(disk);

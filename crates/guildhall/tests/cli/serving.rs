@@ -136,3 +136,12 @@ fn a_stranger_cannot_write_to_the_log() {
     let log = fs::read_to_string(server.log_file(0)).unwrap();
     assert!(log.lines().count() < 20 && log.contains("stopped"), "{log:.2000}");
 }
+
+#[test]
+fn a_directory_that_cannot_be_locked_is_named_with_the_cause() {
+    let world = World::new();
+    let server = world.stopped_server("hearth", 1);
+    fs::create_dir_all(server.config.directory(0).join("lock")).unwrap();
+    let serve = "serve --config hearth/guildhall.toml";
+    world.user("operator").fails(serve, Kind::Local, "Is a directory");
+}
