@@ -130,6 +130,9 @@ impl LocalTenure {
     /// The answer for a tenure that is not here. A caller who names another than the chain has, or
     /// one later than this server's own, may be on a rival branch that only this server can disown.
     fn unheld(&self) -> Reply {
+        if self.follows_halted() {
+            return Problem::Stopped.into();
+        }
         let own = self.replica().config.key.public();
         let known = self.replica().known(self.id.group).filter(|known| {
             self.record.is_some_and(|record| match known.chain.tenure(self.id.number) {
@@ -141,6 +144,15 @@ impl LocalTenure {
             Some(known) => Frame::Chain(self.replica().chain_part(&known, 0)).into(),
             None => Problem::UnknownGroup.into(),
         }
+    }
+
+    /// Whether the last tenure that is known here is an earlier one, and is halted. This one may then
+    /// be among what the server has lost.
+    fn follows_halted(&self) -> bool {
+        let last = self.replica().known(self.id.group).map(|known| known.tenure());
+        let view = self.shard().view();
+        let group = last.filter(|last| *last < self.id).and_then(|last| view.groups.get(&last));
+        group.is_some_and(|group| matches!(group.tenure.phase, Phase::Halted(_)))
     }
 
     /// The local view, or a current one if this replica does not hold the tenure yet.
@@ -166,7 +178,9 @@ impl LocalTenure {
         loop {
             let is_too_soon = |cut: Cut| cut.group.is_too_soon(writes, cut.time);
             let cut = self.glance_when(TenureState::takes_writes).await?;
-            if cut.map(is_too_soon).ok_or(Problem::UnknownGroup)? {
+            if cut.is_none() && self.follows_halted() {
+                self.current().await?;
+            } else if cut.map(is_too_soon).ok_or(Problem::UnknownGroup)? {
                 tokio::time::sleep(RETURN_PAUSE).await;
                 continue;
             }
@@ -180,12 +194,14 @@ impl LocalTenure {
     }
 
     /// While the clocks claim a later time than is believed, nobody can say whether an invite that
-    /// ends between the two has expired. So its use is put off, neither admitted nor refused.
+    /// ends between the two has expired. So its use is put off, neither admitted nor refused. So is
+    /// its making, since its lifetime was counted from the time that is in doubt.
     async fn check_invites(&self, writes: &[Write]) -> Answer<()> {
         let Some(claimed) = self.shard().log.unconfirmed_time() else { return Ok(()) };
         let cut = self.current().await?;
         let expiry = |Write { addressed, .. }: &Write| {
             let key = match &addressed.entry.content {
+                Content::Invite { terms, .. } => return Some(terms.expires),
                 Content::Join { invite, .. } => invite,
                 Content::Accept => &addressed.entry.author,
                 _ => return None,

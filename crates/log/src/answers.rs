@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use guildhall_flow::TIMEOUT_MIN;
+use guildhall_flow::{TIMEOUT_MIN, WAIT_LIMIT};
 use guildhall_host::Response;
 use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, VoteRequest};
 use tokio::time::{Instant, timeout};
@@ -40,6 +40,7 @@ pub async fn respond(replica: Arc<Replica>, message: Bytes) -> Response {
     if !is_ours || !letter.body.is_sound(from) || replica.state.lock().stopped {
         return stream::empty().boxed();
     }
+    replica.is_called.send_if_modified(|was| !std::mem::replace(was, true));
     // The refusal names this replica's history. A peer that has agreed to that then goes on to it.
     let Ok(body) = replica.open_letter(letter) else {
         return stream::iter([replica.letter(peer, nonce, Answer::Refused).to_frame()]).boxed();
@@ -101,6 +102,7 @@ async fn answer(
             Some(Answer::Manifest(mark))
         }
         Request::Ping => Some(Answer::Done),
+        Request::CallBack => replica.call(peer, Request::Ping, WAIT_LIMIT).await.ok(),
         Request::Watch => {
             let route =
                 replica.service().route().filter(|it| it.leader == replica.config.replica)?;

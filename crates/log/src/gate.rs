@@ -3,7 +3,8 @@
 //! A replica cannot tell an old or empty disk from a good one. So at every start it learns from
 //! both peers the most that it could have promised, and behaves as if it had:
 //!
-//! 1. It draws a nonce, and counts only answers that echo it.
+//! 1. Once a peer has reached it at its address, which a second process of its number lacks, it
+//!    draws a nonce, and counts only answers that echo it.
 //! 2. It asks both peers for their term and last position, before it votes or acknowledges.
 //! 3. It durably adopts the highest term, with its vote in that term spent.
 //! 4. It votes for no log that is behind the best reported, its own included.

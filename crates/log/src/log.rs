@@ -21,6 +21,7 @@ use crate::proposals::Proposals;
 use crate::reads::{READERS_MAX, Reader};
 use crate::replica::{Replica, Service};
 use crate::wal::{Opened, Wal};
+use crate::wire::{Letter, Request, Unreadable};
 use crate::{
     Config, Machine, OpenError, Status, answers, election_timer, leader_watch, proposals, reads,
     refill, rtt_probe, start, status, time, time_saver,
@@ -229,6 +230,13 @@ impl<M: Machine> Log<M> {
     /// Answers a peer's request, given without its first byte.
     pub fn handle(&self, message: Bytes) -> Response {
         answers::respond(self.0.replica.clone(), message).flatten_stream().boxed()
+    }
+
+    /// Takes a message that is refused for its wire version, so that its sender does not pass for dead.
+    pub fn hear_of_other_release(&self, message: &[u8]) {
+        if let Err(Unreadable::OtherRelease { from }) = Letter::<Request>::decode(message) {
+            self.0.replica.hear_of(from, None);
+        }
     }
 
     /// Keeps this replica out of the log, as a failing disk would, until it is called with `None`.

@@ -16,7 +16,8 @@ use crate::replica::{Raft, Replica};
 use crate::wire::{Answer, Request};
 use crate::{answers, raft, timing};
 
-/// Each round is a start. There is another if the rule calls for one, or entries prove unreadable.
+/// Each round is a start. There is another if the rule calls for one, if entries prove unreadable, or
+/// if another process has been let in as this replica.
 pub async fn run(replica: Arc<Replica>) {
     while let Some(checkpoint) = replica.order(Order::Checkpoint).await {
         if replica.wal.progress().damaged || !replica.wal.meets(checkpoint.position) {
@@ -67,7 +68,13 @@ async fn pass_gate(replica: &Replica) -> bool {
             Finding::Refilling => standing.stage != Stage::Behind,
             _ => true,
         };
+        let was_called = *replica.is_called.borrow();
         ask_both(replica, None, suffices).await;
+        // Until then another process may be this replica, and promise more than the answers show.
+        if !was_called {
+            until_called(replica).await;
+            continue;
+        }
         let (from, found) = (replica.wal.progress().history, find(replica));
         replica.note_apart(if let Finding::RanApart(it) = found { Some(it) } else { None });
         match &found {
@@ -121,6 +128,22 @@ async fn pass_gate(replica: &Replica) -> bool {
     }
     replica.review_strangers();
     is_loss
+}
+
+/// Waits until a peer reaches this process at its replica's address.
+async fn until_called(replica: &Replica) {
+    let ask = async |peer| {
+        for failures in 1.. {
+            let _ = replica.call(peer, Request::CallBack, WAIT_LIMIT).await;
+            sleep(backoff_limit(failures, RETRY_MAX)).await;
+        }
+    };
+    let mut is_called = replica.is_called.subscribe();
+    tokio::select! {
+        biased;
+        _ = is_called.wait_for(|it| *it) => {}
+        _ = join_all(replica.config.peers().map(ask)) => {}
+    }
 }
 
 /// What the answers add up to. Copies that keep the gate shut are noted for the operator.
@@ -220,12 +243,13 @@ async fn take_part(replica: &Arc<Replica>, checkpoint: Mark, is_loss: bool) -> i
     replica.reconsider.notify_one();
     let result = tokio::select! {
         biased;
-        _ = replica.wal.until(|held| held.damaged) => Ok(()),
+        _ = replica.wal.until(|held| held.damaged || held.is_superseded) => Ok(()),
         error = ended(&raft) => Err(error),
         () = catch_up(replica, is_loss) => Ok(()),
     };
     let _no_install = replica.installing.lock().await;
     close_gate(replica);
+    replica.is_called.send_replace(replica.config.is_alone());
     let _ = raft.shutdown().await;
     result
 }
@@ -262,9 +286,22 @@ async fn catch_up(replica: &Replica, is_loss: bool) {
             tracing::info!(log = replica.config.number, "caught up");
             replica.losses.until_recorded().await;
             replica.wal.claim().await;
+            if is_loss {
+                set_time_after_loss(replica).await;
+            }
             std::future::pending().await
         }
         () = out_of_reach => {}
+    }
+}
+
+/// The saved time may be a backup's, of any age. Once the loss is recorded a leap can purge nothing,
+/// so three clocks that agree are believed, as they would be in a new log.
+async fn set_time_after_loss(replica: &Replica) {
+    let wall = || replica.host.clock.wall();
+    let is_unconfirmed = replica.time.lock().unconfirmed(wall()).is_some();
+    if is_unconfirmed && standings_now(replica).await.is_some() {
+        replica.time.lock().confirm_if_unanimous(wall());
     }
 }
 

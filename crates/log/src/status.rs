@@ -63,6 +63,8 @@ pub enum Phase {
         /// The replicas that have not answered.
         waiting_for: Vec<usize>,
     },
+    /// It takes no part, because both peers answer it and neither reaches it at its address.
+    Uncalled,
     /// Its files are damaged. It leaves them alone, and takes no part, until both peers have said
     /// that theirs are whole.
     Damaged {
@@ -126,6 +128,10 @@ impl fmt::Display for Phase {
                 let replicas = Vec::from_iter(replicas.iter().map(usize::to_string)).join(", ");
                 write!(formatter, "shut: replicas {replicas} lack their original files")
             }
+            Self::Uncalled => write!(
+                formatter,
+                "starting, but no other replica reaches this process at its address"
+            ),
             Self::CatchingUp => write!(formatter, "catching up"),
             Self::Ready => write!(formatter, "ready"),
             Self::DiskTrouble { error } => write!(formatter, "disk trouble: {error}"),
@@ -163,6 +169,11 @@ pub fn status(replica: &Replica) -> Status {
         (Some(error), _) => Phase::DiskTrouble { error },
         (None, Stage::Asking) if !state.copies.is_empty() => {
             Phase::Copies { replicas: state.copies.clone() }
+        }
+        (None, Stage::Asking)
+            if state.gate.waiting_for().is_empty() && !*replica.is_called.borrow() =>
+        {
+            Phase::Uncalled
         }
         (None, Stage::Asking) => Phase::Starting { waiting_for: state.gate.waiting_for() },
         (None, _) if state.is_caught_up() => Phase::Ready,

@@ -217,6 +217,14 @@ impl AgreedTime {
         true
     }
 
+    /// Confirms what the clocks say, if both peers' were just heard and are near this one's.
+    pub fn confirm_if_unanimous(&mut self, wall: Duration) {
+        let offsets = (0..3).filter_map(|peer| self.clocks.offset_ms(peer, wall));
+        if offsets.filter(|ms| Duration::from_millis(ms.unsigned_abs()) <= LEAP_MAX).count() == 2 {
+            self.confirm(wall, seconds(wall));
+        }
+    }
+
     pub fn leaps(&self) -> Vec<Range<u32>> {
         let spans = self.doubts.leaps.iter().map(|&(start, end)| start..end);
         spans.filter(|span| !span.is_empty()).collect()

@@ -71,6 +71,8 @@ pub enum Request {
     },
     Manifest,
     Ping,
+    /// Asks for a `Ping` at the address of the caller's replica.
+    CallBack,
     /// A leader answers, and then keeps the call open for each [`Answer::Synced`].
     Watch,
     /// As its difference from a manifest that has these pieces.
@@ -169,7 +171,7 @@ impl<T: Serialize + DeserializeOwned> Letter<T> {
             [WIRE_VERSION, from, VERSION, ref rest @ ..] => {
                 Ok(Self { from, ..bcs::from_bytes(rest).map_err(|_| Unreadable::Malformed)? })
             }
-            [WIRE_VERSION, from, _, ..] => Err(Unreadable::OtherRelease { from }),
+            [_, from, _, ..] => Err(Unreadable::OtherRelease { from }),
             _ => Err(Unreadable::Malformed),
         }
     }

@@ -26,12 +26,15 @@ impl Handler for Server {
     }
 
     fn handle(self: Arc<Self>, request: Incoming) -> Response {
-        if let Err(mismatch) = self.replica.versions.check_call(&request) {
-            return one(Reply::from(DecodeError::Wire(mismatch)).0);
-        }
+        let checked = self.replica.versions.check_call(&request);
         let Incoming { caller, route, body } = request;
         let log = body.first().and_then(|&number| self.replica.shards.get(usize::from(number)));
-        if let (Route::Replica, Some(shard)) = (route, log) {
+        let log = log.filter(|_| route == Route::Replica);
+        if let Err(mismatch) = checked {
+            log.inspect(|shard| shard.log.hear_of_other_release(&body[1..]));
+            return one(Reply::from(DecodeError::Wire(mismatch)).0);
+        }
+        if let Some(shard) = log {
             return shard.log.handle(body.slice(1..));
         }
         if route == Route::Replica && body.first() == Some(&REPLICA_TAG) {

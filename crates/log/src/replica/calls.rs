@@ -206,6 +206,12 @@ impl Replica {
         let may_join = self.as_sender() == Sender { history: None, ..letter.sender };
         let error = match self.open_letter(letter) {
             Ok(Answer::Refused) => CallError::Refused,
+            // Raft is about to stop, and must not make a quorum of this first.
+            Ok(Answer::Vote { .. } | Answer::Appended { .. })
+                if self.wal.progress().is_superseded =>
+            {
+                CallError::OwnDisk
+            }
             Ok(answer) => return Ok((answer, frames)),
             Err(answer @ Answer::Standing(_)) if may_join => return Ok((answer, frames)),
             Err(_) => CallError::Stranger,

@@ -48,6 +48,8 @@ pub struct Replica {
     pub failure: watch::Sender<Option<String>>,
     /// Whether it has ever passed the gate.
     pub has_started: watch::Sender<bool>,
+    /// Whether a peer's call to this replica's address has come here, since it last left Raft.
+    pub is_called: watch::Sender<bool>,
     pub leads: watch::Sender<bool>,
     /// How many entries are known to be committed.
     pub committed: watch::Sender<u64>,
@@ -136,6 +138,7 @@ impl Replica {
             strangers: Mutex::default(),
             echoes: Echoes::default(),
             failure: watch::Sender::new(None),
+            is_called: watch::Sender::new(config.is_alone()),
             host,
             config,
             wal,

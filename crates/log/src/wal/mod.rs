@@ -64,6 +64,8 @@ pub struct Progress {
     pub is_own: bool,
     /// The files are a copy, of any age, or have gone back. They have not caught up since.
     pub is_copy: bool,
+    /// Another process has begun a later generation of this replica.
+    pub is_superseded: bool,
     /// The highest that these files can have announced.
     pub watermark: Watermark,
     /// It may not be synced yet, but will be before any later change.
@@ -463,6 +465,7 @@ impl Wal {
             damaged,
             is_own: state.is_own,
             is_copy: state.is_copy || state.is_outdated(),
+            is_superseded: state.generation < state.watermarks.0[state.replica].generation,
             watermark: state.watermark(),
             history: state.lineage.history,
             is_kept_out: state.is_kept_out,

@@ -19,3 +19,4 @@ mod rollbacks;
 mod service;
 mod starts;
 mod time;
+mod twins;

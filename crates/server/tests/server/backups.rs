@@ -346,3 +346,21 @@ fn a_held_group_is_kept_while_the_last_server_that_is_known_has_only_passed_it_o
         assert_ne!(site.files_with(b"PRECIOUS"), []);
     });
 }
+
+#[test]
+fn a_held_group_is_called_stopped_although_it_was_renewed_after_the_backup() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, home) = (&scene.first, scene.home("home").await);
+        let resident = scene.resident(&home).await;
+        let backup = site.back_up().remove(2);
+        scene.owner.hand_off(&site.hint()).await.unwrap();
+        scene.join(&resident).await;
+        site.restore(&[Image::default(), Image::default(), backup]).await;
+        for group in [&scene.owner, &resident.group] {
+            let stopped = Some(Error::Stopped { server: site.key() });
+            assert_eq!(group.send_text(scene.stream, "late").await.err(), stopped);
+            assert_eq!(group.snapshot().await.err(), stopped);
+        }
+    });
+}

@@ -203,3 +203,48 @@ fn a_disputed_leap_ages_nothing_until_the_dispute_ends_in_its_favour() {
         });
     }
 }
+
+#[test]
+fn a_server_that_is_restored_from_an_old_backup_goes_by_three_clocks_that_agree() {
+    for third_days in [8, 0] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let site = &scene.first;
+            sleep(seconds(3)).await;
+            site.crash_all();
+            for replica in 0..2 {
+                site.node(replica).disk().wipe();
+                site.node(replica).set_clock_offset(8 * DAY_S);
+            }
+            site.node(2).set_clock_offset(third_days * DAY_S);
+            site.start_all().await;
+            sleep(seconds(3)).await;
+            if third_days == 0 {
+                return assert!(site.status(0).logs[0].unconfirmed_time.is_some());
+            }
+            let new = scene.owner.client().found(&site.hint(), "New", Policy::Full).await.unwrap();
+            new.invite(&[new.id().stream()], seconds(60), None).await.unwrap();
+            assert!(
+                new.time().await.unwrap().abs_diff(scene.wire(None).now() + 8 * DAY_S as u32) <= 2
+            );
+            assert!(site.statuses().iter().all(|it| it.logs[0].unconfirmed_time.is_none()));
+        });
+    }
+}
+
+#[test]
+fn no_invite_is_made_that_the_confirmation_of_the_time_would_end() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, day) = (&scene.first, seconds(DAY_S as u64));
+        sleep(seconds(3)).await;
+        site.crash_all();
+        site.each(|node| node.set_clock_offset(8 * DAY_S));
+        site.start_all().await;
+        assert!(scene.owner.invite(&[scene.stream], 7 * day, None).await.is_err());
+        join(&scene, &invite(&scene, 90 * day).await).await.unwrap();
+        site.server(1).confirm_time(scene.wire(None).now() + 8 * DAY_S as u32).await.unwrap();
+        scene.say("on time").await;
+        join(&scene, &invite(&scene, 7 * day).await).await.unwrap();
+    });
+}

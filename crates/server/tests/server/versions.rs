@@ -143,3 +143,19 @@ fn additions_to_every_request_and_frame_change_nothing() {
         assert!(session.is_via_home() && user.group.take_incidents().is_empty());
     });
 }
+
+#[test]
+fn a_replica_of_another_wire_version_is_a_stranger_to_the_log() {
+    for version in [1, 2] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let site = &scene.first;
+            site.crash(2);
+            // For log 0, from replica 2 to replica 0.
+            let letter = vec![0, version, 2, 0];
+            scene.wire(Some(site.key())).raw((site, 0), Route::Replica, letter.into()).await;
+            let differences = &site.status(0).logs[0].differences;
+            assert_eq!(differences[..], [guildhall_log::Difference::Release { replica: 2 }]);
+        });
+    }
+}
