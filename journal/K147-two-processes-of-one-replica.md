@@ -13,6 +13,6 @@ If the address does move while the first process runs, that hears of the later g
 
 **Not taken.** Letting the running replica renew itself would have removed the mark and left the two quorums. To need a call from both peers would stop the server during a change of address. A call to its own address fails behind some NATs.
 
-**Tests.** `log/tests/log/twins.rs`.
+**Tests.** `log/tests/log/twins.rs`. `a_leaders_report_lapses_when_it_returns_with_an_empty_disk` started a replica at an address that no peer knew, so it now restarts one peer too.
 
-**Cost.** Up to two more round trips at a start. As before, the old process must be gone before its address is given to a clone of its disk, which begins no new generation.
+**Cost.** Up to two more round trips at a start. A trial's first question can still cause one election in an idle log. As before, the old process must be gone before its address is given to a clone of its disk, which begins no new generation.

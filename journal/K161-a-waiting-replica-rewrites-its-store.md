@@ -7,6 +7,7 @@
 **Cause.** The server refused a call of another wire version before the log saw it. So the log took its peers for dead, and a replica that only waits for the dead may rewrite its files.
 
 **Fix.** The log is told of the refused message. Every release has the sender's number in the same place.
+That was not enough for 0.1.0, as the tester's script showed: opening a log rewrote an index of format 1 at once. That now waits for the first change.
 
 **Test.** `a_replica_of_another_wire_version_is_a_stranger_to_the_log`.
 

@@ -48,7 +48,7 @@ pub async fn respond(replica: Arc<Replica>, message: Bytes) -> Response {
     if let Request::Standing { offer: Some(offer) } = body {
         replica.wal.note_offer(offer);
     }
-    if !matches!(body, Request::Append(_) | Request::Ping | Request::Watch) {
+    if !matches!(body, Request::Append(_) | Request::Ping | Request::CallBack | Request::Watch) {
         replica.wake();
     }
     let mut rest = stream::empty().boxed();

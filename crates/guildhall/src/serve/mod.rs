@@ -100,7 +100,12 @@ fn lock(directories: [PathBuf; 2]) -> Outcome<Arc<LockedDisk>> {
                 return Err(Failure::local(cause)
                     .next("stop it first, or check that --replica names this host's replica"));
             }
-            result => result.map_err(std::io::Error::from).at("lock", &directory)?,
+            Err(TryLockError::Error(error)) => {
+                let cause = format!("cannot lock {}: {error}", directory.display());
+                return Err(Failure::local(cause)
+                    .next("check that this user owns it, and that its disk takes writes"));
+            }
+            Ok(()) => {}
         }
     }
     let disk = Arc::new(disk);

@@ -110,7 +110,8 @@ impl Files {
             last.cut()?;
             last.file.sync()?;
         }
-        if self.index == IndexState::Unwritten {
+        // An index of format 1 stays until the first change, since this start may be taken back.
+        if self.index == IndexState::Unwritten && self.stamp.is_none() {
             self.pin()?;
         }
         if self.is_own() {

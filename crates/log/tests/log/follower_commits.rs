@@ -113,6 +113,8 @@ fn a_leaders_report_lapses_when_it_returns_with_an_empty_disk() {
             cluster.kill(0);
             cluster.addresses.lock()[0] = "empty".into();
             cluster.start(0).await;
+            // One peer must know the new address. Replica 1, which has the report, runs on.
+            cluster.start(2).await;
             until("both answers", || cluster.status(0).phase == Phase::CatchingUp).await;
             // The other two may now elect a leader who has never seen the entry.
             cluster.world.isolate("r1");

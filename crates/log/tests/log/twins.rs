@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use guildhall_log::{Config, Log};
+use guildhall_log::{Config, Log, Phase};
 use guildhall_testhost::{Image, run};
 use tokio::time::sleep;
 
@@ -29,9 +29,12 @@ fn a_process_that_is_not_at_its_replicas_address_takes_no_part_and_leaves_no_mar
             let (cluster, replica) = (used(seed).await, seed as usize % 3);
             let snapshot = image(&cluster, replica);
             let disks = [snapshot.clone().copied(), snapshot, Image::default()];
-            let term = cluster.status(0).term;
             let trial = twin(&cluster, replica, &disks[seed as usize / 3]).await;
+            // Its first question may wake the followers of a leader that rests.
             sleep(seconds(10)).await;
+            let term = cluster.status(0).term;
+            sleep(seconds(20)).await;
+            assert_eq!(trial.log.status().phase, Phase::Uncalled);
             assert!(cluster.log(replica).is_whole());
             assert_eq!(cluster.status(0).term, term);
             // Nor while the real one is down, which would come back beside it.

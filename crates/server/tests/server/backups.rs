@@ -359,7 +359,11 @@ fn a_held_group_is_called_stopped_although_it_was_renewed_after_the_backup() {
         site.restore(&[Image::default(), Image::default(), backup]).await;
         for group in [&scene.owner, &resident.group] {
             let stopped = Some(Error::Stopped { server: site.key() });
-            assert_eq!(group.send_text(scene.stream, "late").await.err(), stopped);
+            let cause = match group.send_text(scene.stream, "late").await.unwrap_err() {
+                Error::OutcomeUnknown { cause, .. } => *cause,
+                error => error,
+            };
+            assert_eq!(Some(cause), stopped);
             assert_eq!(group.snapshot().await.err(), stopped);
         }
     });

@@ -244,7 +244,7 @@ fn no_invite_is_made_that_the_confirmation_of_the_time_would_end() {
         assert!(scene.owner.invite(&[scene.stream], 7 * day, None).await.is_err());
         join(&scene, &invite(&scene, 90 * day).await).await.unwrap();
         site.server(1).confirm_time(scene.wire(None).now() + 8 * DAY_S as u32).await.unwrap();
-        scene.say("on time").await;
+        said(&scene).await;
         join(&scene, &invite(&scene, 7 * day).await).await.unwrap();
     });
 }
