@@ -205,3 +205,20 @@ fn an_upgrade_in_place_needs_no_word_and_keeps_out_a_disk_from_a_trial_of_the_sa
     assert!(is_shut(&mut real, &ada, "DIFFERS"));
     ada.ok("--direct send Guild onwards");
 }
+
+#[test]
+fn a_replica_that_is_not_let_in_leaves_the_first_releases_indexes_as_they_were() {
+    let world = World::new();
+    servers::unpack("1", world.path());
+    let mut frost = servers::adopt(PROGRAM.as_ref(), world.path(), "frost");
+    let paths = indexes(&frost.config.directory(0));
+    // That makes them copies, which wait for any length of time.
+    paths.iter().for_each(|it| fs::File::open(it).unwrap().set_modified(UNIX_EPOCH).unwrap());
+    let read = || Vec::from_iter(paths.iter().map(|path| fs::read(path).unwrap()));
+    let before = read();
+    frost.start(0).unwrap();
+    let status = format!("status --config {}", frost.config_file().display());
+    eventually("it waits", || world.user("ada").run(&status, b"").1.contains("waiting for"));
+    frost.stop(0, Signal::TERM).unwrap();
+    assert!(!before.is_empty() && read() == before);
+}
