@@ -15,4 +15,7 @@ If the address does move while the first process runs, that hears of the later g
 
 **Tests.** `log/tests/log/twins.rs`. `a_leaders_report_lapses_when_it_returns_with_an_empty_disk` started a replica at an address that no peer knew, so it now restarts one peer too.
 
+The added messages tipped three tests that rested on their seeds. Over 12 seeds, with the new step switched off, that of inherited memory failed 7 times, since lapsed retries give room, and that of a reader who stops once,
+in its first round. The first now judges each round, and the second opens its tail before it times it. The third took a power cut to remove a file.
+
 **Cost.** Up to two more round trips at a start. A trial's first question can still cause one election in an idle log. As before, the old process must be gone before its address is given to a clone of its disk, which begins no new generation.

@@ -44,10 +44,10 @@ fn groups_that_had_most_of_the_memory_go_on_and_no_restart_gives_them_more() {
             site.start_all().await;
         }
 
-        let mut made = 0;
-        for round in 0..6 {
+        let mut rounds = [0; 6];
+        for (round, made) in rounds.iter_mut().enumerate() {
             while is_taken(1).await {
-                made += 1;
+                *made += 1;
             }
             site.crash(round % 3);
             site.node(round % 3).disk().wipe();
@@ -56,7 +56,9 @@ fn groups_that_had_most_of_the_memory_go_on_and_no_restart_gives_them_more() {
             site.crash_all();
             site.start_all().await;
         }
-        assert!((MIB / 4..MIB).contains(&(made * (8 << 10))), "{made} circles");
+        assert!((MIB / 4..MIB).contains(&(rounds[0] * (8 << 10))), "{rounds:?}");
+        // Room comes once more, when the retries of the first 600 lapse.
+        assert!(matches!(rounds, [_, 0, 0, 0, ..80, 0]), "{rounds:?}");
         while is_taken(1).await {}
         let full = site.status(0).full_groups;
         assert!(matches!(&full[..], [it] if it.group == scene.owner.id() && it.share == "memory"));

@@ -80,7 +80,9 @@ fn a_reader_who_stops_reading_holds_nobody_up_and_resumes_with_no_gap() {
         let mut awake = scene.join(&scene.resident(&home).await).await;
         let tail = wire.ask(&key_of("owner"), open(Vec::new(), Some(TailMode::Full)));
         let never_read = wire.begin((&scene.first, 0), &tail).await;
-        let mut last = 0;
+        // The opening of the home's subscription is not what is timed.
+        let mut last = scene.say("first").await;
+        reach(&mut awake, scene.stream, last).await;
         for _ in 0..60 {
             last = scene.chatter(20).await;
             let began = Instant::now();

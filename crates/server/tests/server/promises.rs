@@ -141,9 +141,9 @@ async fn play(seed: u64, circle_makers: usize) -> bool {
     let played = async { tokio::join!(scene.owner.hand_off(&hint), write, strike, make_circles).2 };
     let had_only_promised = timeout(seconds(120), played).await.expect("the handoff ends");
 
-    // The other program synced nothing, so a power cut gives the room back. Every entry then meets
-    // the verdict that the source gave it.
+    // With the room back, every entry meets the verdict that the source gave it.
     target.crash_all();
+    target.each(|node| _ = node.disk().mount().remove("/another-program".as_ref()));
     *target.memory_bytes.lock() = [None; 3];
     target.start_all().await;
     let mut wire = scene.wire(None);
