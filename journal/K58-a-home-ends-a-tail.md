@@ -18,7 +18,28 @@ An earlier note said that the third needs a new message on the wire. Closing the
 
 **What still ends a tail**, and is opened again at once: a backfill that the authority cannot read from its disk, more than 4,096 groups that wait on one trunk, and the second and fourth cause at a home of 0.3.0.
 
-**Runs.** In seven runs of the checker with faults after the fix, `stays_open` broke once in 5,168 checks, for a tail that was 0.1 s old. That run did not log the place, and the cause was not found.
+**Runs.** In seven runs of the checker with faults after the fix, `stays_open` broke once in 5,168 checks, for a tail that was 0.1 s old. That run did not log the place.
 
 **Tests.** `server/open_tails.rs`, `late_tails::a_tail_whose_backfill_all_replicas_refuse...` and `released_groups::a_tail_through_a_home_stays_open...`.
 Each failed without its fix, but for the one of an authority that ends every subscription, which guards the bound.
+
+## Two more causes
+
+A later tester of the record, a model, saw nine such endings in five runs. Four tails were under a second old, and five ended together with others at one replica.
+
+| Cause | Fix |
+|---|---|
+| All three replicas of a home were cut off, and a fellow's ping was the first to get through afterwards. A replica that had already used its retry, for a user's check, yielded on that and ended its tails. The times of one of the tester's runs fit: the cut was over 0.8 s before. | A fellow's first yes always has this replica dial anew, and wait as after a user's check |
+| Grants cross the trunk, and a snapshot does not. Grants from before the user joined or left a circle reached a tail that was opened after it. Found by reading: no run has shown that the young tails ended so. | A tail takes no grants whose sizes are below its snapshot's heads |
+
+**Runs.** Four runs of two minutes with a build that logs each ending, before these fixes, had one in 1,839 checks. Its replica was cut from the authority while a fellow was not.
+That is the yielding of K48, which sends the user to a replica that works. The checker's rule does not excuse it, and it stays.
+
+**Wrong guesses.** A sibling that does not know the tenure yet never showed in those logs. Nor did the authority's dropping of a group end any tail.
+
+**Cost.** A replica that stays cut off after its fellows are back yields later, by as long as the outage had lasted, up to 10 s.
+
+**Tests**, both seen to fail first: `carrying::a_tail_stays_open_although_a_fellow_is_first...` and `open_tails::a_new_tail_is_not_ended_by_grants...`.
+
+**Still open.** Old grants that merely lack the new circle, while no other stream has grown, look just like a removal from it. So do empty ones. The tail ends, and is opened again at once.
+To tell them apart, a grant would have to say how new it is, which the wire has no field for. Expected failure: `a_new_tail_outlasts_late_grants_in_a_quiet_group`, in `known/lagging_replicas.rs`.

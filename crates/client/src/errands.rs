@@ -162,6 +162,11 @@ impl Group {
         let learned = part.and_then(|part| self.learn(&part, source).map(|()| part));
         let is_silent = matches!(learned, Err(Fault::Silent));
         self.knowledge().sources.note(source, began, is_silent);
+        // The next round goes on with the handshakes that this one began. A crowd that dialled
+        // anew would keep a busy server silent.
+        if is_silent && self.location().is_none() && self.client().home().is_none() {
+            self.client().dispatcher().go_direct(self.route(), source);
+        }
         let part = learned?;
         // The request that waits for this will go by the same connection.
         if self.location().is_some_and(|(_, link)| Arc::ptr_eq(&link, source)) {

@@ -168,10 +168,12 @@ impl Connection {
                 _ => self.handle(Event::Closed),
             },
             Input::Scouted(has_reached) => {
+                let is_news = !self.scouting.has_fellow_reached
+                    || matches!(self.machine.outage(), Some(Status::Check(_)));
                 (self.scouting.call, self.scouting.has_fellow_reached) = (None, has_reached);
-                // The outage may only just have ended, so this counts as a user's check does.
-                if let Some(Status::Check(check)) = self.machine.outage().filter(|_| has_reached) {
-                    self.handle(Event::Reached(check.nonce));
+                // The outage may only just have ended, so this replica tries again before it yields.
+                if has_reached && is_news {
+                    self.handle(Event::FellowReached);
                 }
             }
             Input::Due => {}

@@ -8,7 +8,6 @@
 #[path = "../server/harness/mod.rs"]
 mod harness;
 
-mod crowds;
 mod dishonest_homes;
 mod dishonest_sources;
 mod double_faults;

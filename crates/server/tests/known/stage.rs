@@ -1,9 +1,11 @@
 //! What several of these tests do, beyond the harness.
 
+use futures::StreamExt;
 use guildhall_client::{Error, Options};
 use guildhall_protocol::{Addressed, Content, Frame, Policy, StreamId, Tenure, Verdict};
 use guildhall_server::Config;
 use guildhall_testhost::{Image, Uplink, World};
+use guildhall_trunk::Up;
 use tokio::task::JoinHandle;
 
 use crate::harness::*;
@@ -126,4 +128,18 @@ pub async fn is_taken_late(scene: &Scene, target: &Site, disks: &[Image]) -> boo
     part(scene, &scene.first, &second);
     scene.first.restore(disks).await;
     comes_true(seconds(60), || target.status(target.leader()).groups == 1).await
+}
+
+/// Holds each flush of the trunks that open from now on, but none of the answers beside them.
+pub fn delay_flushes(site: &Site, delay: Duration) {
+    site.alter(move |called, response| match called.up() {
+        Some(Up::Open { .. }) => {
+            let held = move |(index, frame)| async move {
+                sleep(delay * u32::from(index > 0)).await;
+                frame
+            };
+            response.enumerate().then(held).boxed()
+        }
+        _ => response,
+    });
 }

@@ -55,6 +55,31 @@ fn is_check(status: &Status) -> bool {
     matches!(status, Status::Check(_))
 }
 
+/// TCP tries again at long intervals, so replicas do not come back from a cut at one moment.
+#[test]
+fn a_tail_stays_open_although_a_fellow_is_first_to_get_through_after_a_cut() {
+    for replica in 0..3 {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let home = scene.site("home").await;
+            let ((user, wire), at) = (member_of(&scene, &home).await, (&home, replica));
+            let ask = wire.ask(&user.key, open(Vec::new(), Some(TailMode::Full)));
+            let mut frames = Frames::new(wire.begin(at, &ask).await, 1 << 20);
+            sleep(seconds(1)).await;
+            cut_off(&scene, &home);
+            let told = obey((&scene, &wire), (at, &mut frames), Status::CutOff, seconds(20)).await;
+            assert_eq!(told.last(), Some(&Status::CutOff));
+            sleep(ms(1750)).await;
+            scene.world.heal();
+            scene.first.each(|node| scene.world.cut(node.address(), home.node(replica).address()));
+            sleep(ms(500)).await;
+            scene.world.heal();
+            let told = obey((&scene, &wire), (at, &mut frames), Status::Idle, seconds(3)).await;
+            assert_eq!(told.last(), Some(&Status::Idle));
+        });
+    }
+}
+
 #[test]
 fn a_home_that_alone_is_cut_off_says_so_within_three_seconds_at_any_replica() {
     for (replica, has_tail) in (0..3).flat_map(|it| [(it, false), (it, true)]) {

@@ -112,6 +112,27 @@ fn a_new_tail_stays_open_although_the_homes_last_reader_has_just_been_removed() 
 }
 
 #[test]
+fn a_new_tail_is_not_ended_by_grants_that_are_older_than_its_snapshot() {
+    for has_left in [false, true] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let home = scene.home("home").await;
+            delay_flushes(&scene.first, seconds(1));
+            let user = quiet_resident(&scene, &home).await;
+            let circle = scene.circle(&Vec::from_iter(has_left.then_some(&user))).await;
+            let _earlier = open_tail(&scene, &user, &home).await;
+            match has_left {
+                true => drop(user.group.leave(circle).await.unwrap()),
+                false => drop(scene.admit(circle, &user).await),
+            }
+            scene.say("meanwhile").await;
+            let mut tail = open_tail(&scene, &user, &home).await;
+            assert_goes_on(&scene, &mut tail).await;
+        });
+    }
+}
+
+#[test]
 fn an_authority_that_ends_every_subscription_is_not_sent_them_for_ever() {
     run(async {
         let scene = Scene::new(Policy::Full).await;

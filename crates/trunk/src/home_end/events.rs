@@ -52,6 +52,8 @@ pub enum Event {
     Closed,
     /// A user has brought the authority's signature over this nonce.
     Reached(Nonce),
+    /// Another replica of this home has got through to the authority.
+    FellowReached,
     /// The authority has other addresses. All calls but requests have been dropped.
     Moved {
         siblings: usize,

@@ -176,6 +176,7 @@ impl HomeEnd {
             }
             Event::Closed => self.lose_trunk(now),
             Event::Reached(nonce) => self.reached(nonce, now),
+            Event::FellowReached => self.retry(now),
             Event::Moved { siblings, replicas } => {
                 self.withdraw_actions();
                 (0..self.peers.len()).for_each(|peer| self.recall(peer));

@@ -133,7 +133,14 @@ impl HomeEnd {
 
     /// A user has brought the authority's signature over `nonce`.
     pub(super) fn reached(&mut self, nonce: Nonce, now: Instant) {
-        if self.outage != Some(Outage::Unexplained(nonce)) {
+        if self.outage == Some(Outage::Unexplained(nonce)) {
+            self.retry(now);
+        }
+    }
+
+    /// Someone has got through, so what failed before that shows nothing.
+    pub(super) fn retry(&mut self, now: Instant) {
+        if self.outage.is_none() {
             return;
         }
         // The longer that no user got through either, the larger the crowd that is now ahead.
