@@ -35,6 +35,8 @@ A later tester of the record, a model, saw nine such endings in five runs. Four 
 **Runs.** Four runs of two minutes with a build that logs each ending, before these fixes, had one in 1,839 checks. Its replica was cut from the authority while a fellow was not.
 That is the yielding of K48, which sends the user to a replica that works. The checker's rule does not excuse it, and it stays.
 
+Two runs after the fixes had no ending in 1,066 checks, which is too few to show much.
+
 **Wrong guesses.** A sibling that does not know the tenure yet never showed in those logs. Nor did the authority's dropping of a group end any tail.
 
 **Cost.** A replica that stays cut off after its fellows are back yields later, by as long as the outage had lasted, up to 10 s.
