@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use guildhall_client::{Error, Group};
+use guildhall_client::{Error, Group, GroupState};
 use guildhall_protocol::limits::{ENTRIES_MAX, MESSAGE_BYTES_MAX};
 use guildhall_protocol::{
     Addressed, Content, Entry, Positions, Profile, Refusal, Role, Setting, StreamId, Window,
@@ -142,7 +142,7 @@ impl<'a> Actor<'a> {
             Action::Resend => self.resend().await,
             Action::Snapshot => self.snapshot().await.map(drop),
             Action::WakeUp => {
-                let handle = &handle.client().restore(self.guild.at_founding.clone());
+                let handle = &self.sleeper();
                 let mut device = Actor { handle, streams: Vec::new(), posted: Vec::new(), ..*self };
                 self.cast.stage.vet(handle, device.snapshot().await.map(drop))
             }
@@ -163,6 +163,20 @@ impl<'a> Actor<'a> {
             _ => self.write(action, stream).await,
         };
         self.cast.stage.vet(handle, result)
+    }
+
+    /// A device of this user's that has slept since the founding.
+    fn sleeper(&self) -> Group {
+        let device = self.handle.client().restore(self.guild.at_founding.clone());
+        if !self.cast.stage.plan.wakes_alone {
+            return device;
+        }
+        let chain = (*device.chain().expect("it was stored with one")).clone();
+        let mut hints = self.guild.link.hints.clone();
+        hints.retain(|hint| hint.server == chain.current().server);
+        let address = format!("sleeper{}-{:.6}", self.user, self.guild.id);
+        let client = self.cast.client(&address, &self.cast.users[self.user].key, None, None);
+        client.restore(GroupState::from_chain(chain, &hints))
     }
 
     /// The actions that are one entry.

@@ -41,6 +41,8 @@ pub struct Plan {
     pub mishap_odds: Option<u64>,
     /// Shorter than the default in most runs, so that spot checks meet faults.
     pub spot_check_after: Duration,
+    /// Whether a device that wakes up has no home and no hint to tell it of a handoff.
+    pub wakes_alone: bool,
     pub actions: Vec<(Action, u64)>,
     pub faults: Vec<(Fault, u64)>,
     pub dishonesty: Dishonesty,
@@ -76,6 +78,7 @@ impl Plan {
             } else {
                 3000
             }),
+            wakes_alone: false,
             actions: thinned(dice, ACTIONS),
             faults: thinned(dice, FAULTS),
             dishonesty,
@@ -109,6 +112,9 @@ impl Plan {
             if matches!(action, Action::Zigzag) {
                 // Two writes in turn must fit between a snapshot's first stream and its last.
                 self.circles = 24;
+            }
+            if matches!(action, Action::WakeUp) {
+                (self.wakes_alone, self.handoff_gap_ms) = (true, Some(1500));
             }
         } else if let Some(&(fault, _)) = FAULTS.iter().chain(SLIPS).find(|it| is_it(&it.0)) {
             self.faults.push((fault, 20));
