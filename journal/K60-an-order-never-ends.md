@@ -64,13 +64,26 @@ Both expected failures are in `crates/server/tests/known/former_authorities.rs`.
 hour, and the owner is away. In the other the source aborted, handed the group elsewhere, and an hour later signs the seals with the old date. The target gets the same bytes at the same times.
 If it refuses, the first group is never served again, since its source cannot take it back. It also holds for a source that finishes within seconds of the other handoff, before the homes are asked.
 
-That needs the homes to be silent too, and the owner: she orders the next handoff from another device, passes the group to another owner, or cannot reach the first target at that moment.
+This holds only if a released group must be served without its owner, and only for a target that neither the owner nor a home can reach. Two more cases are open, which could be closed and are not:
+
+- She orders the next handoff from another device, or passes the group on. Only the first device knows the first target, and it tells it only of handoffs.
+- A home knows better, but the seals come in the 20 s between two of the target's questions. The target could ask again when seals come long after its promise, which would add nothing to an ordinary pause.
+  That puts a new threshold and a wait before the activation of every delayed handoff.
 
 The client cannot withdraw the first mandate before the next handoff has ended. A source that lies names the same attempt again. In one world the first request is then still on its way, and may yet be
 released, so a withdrawal would destroy the only key that can serve the group. In the other the source has kept the promise. The client gets the same answer in both.
-Nor does a target wait for the homes before it activates: a dead one would add its wait to the pause, and a source that sends both sets of seals at once is ahead of any home.
+Nor does a target wait for the homes before every activation: a dead one would add its wait to the pause, and a source that sends both sets of seals at once is ahead of any home.
 
 **A target that lies too**, or runs 0.3.0 as its source does (`a_member_takes_no_branch_that_a_source_and_a_target_sign_from_a_failed_order`). A member has been away since before the order, and reaches only those two.
 In one world the handoff succeeded and the owner has been away since. In the other it failed, and the two sign the record later. Every signature of the owner's that the member can be shown exists in both.
-A word of the owner after the activation would tell them apart, but the group would then be unserved until the owner came back, and no stored chain has one. The source needs no order for this harm: it can as well go on
+A word of the owner after the activation would tell them apart, but the group would then be unserved until the owner came back, and no stored chain has one. So for new chains this is a price, and no impossibility. The source needs no order for this harm: it can as well go on
 with its own tenure ([K61](K61-a-former-authority-gives-receipts.md)).
+
+## A second reader's verdicts
+
+By the tester of the handoff's third fixes, a model, from reading. No alternative was built. The text above has been corrected.
+
+| Argument | Verdict |
+|---|---|
+| A promised target that hears only the source | Holds, but was stated too widely: another device, a new owner and the time between two questions to the homes are no impossibility. |
+| Source and target both lie | Holds for chains that released readers must verify. Otherwise it shows a price. |

@@ -59,8 +59,11 @@ It needs a new call to homes, and was not built.
 An order that is repeated after the promise adds nothing. The source may have released the group by then, and a refusal would leave it unserved for good.
 
 **A circle that the owner last saw over four minutes ago** (`a_target_takes_no_copy_without_a_circle_that_the_owner_last_saw_ten_minutes_ago`), and that the source leaves out of the fresh heads too.
-In one world she left it from another device just after, and it was emptied and erased. In the other the source dropped it. The ordering client and the target see the same.
+In one world she left it from another device just after, and it was emptied and erased. In the other the source dropped it. The ordering client and the target see the same, but only because an honest source keeps nothing of an erased circle.
 The age is that which the source has signed, so one that dates its answers back has the same effect. The owner's clock is not trusted to say otherwise.
+
+This could be closed, and is not. If she left there is her signed `Leave`, and if she was put out there is a signed removal. A source that kept that entry could be made to show either it or the circle,
+which says nothing of whether the circle still exists. A liar could still sign a removal, but would then have signed for it. It needs new stored state that outlives a circle, and a new part of the copy. Sources of 0.3.0 keep none.
 
 **A refusal** (`a_refusal_holds_although_the_source_keeps_it_from_the_target`). In one world the source refused an entry and hid that. In the other the entry never reached the source, and its author
 retries at the target, which must save it. The target sees the same entry, and the owner knows of neither. An entry does not say when it was signed, so to refuse all that may be older than the handoff is to refuse
@@ -69,3 +72,14 @@ every write for 300 s. Nor would it help: the source can commit the entry itself
 **An entry that the source has committed twice** (`a_target_takes_no_copy_that_has_an_entry_twice`). The target could tell, so this has no such argument. Two ways were worked out, and neither was built.
 The index of retries would show it at little cost, but holds only entries whose deadline has not passed, so a source would only have to wait 300 s. To catch all, the import must decode and index every old message,
 which it now skips, and keep five minutes of them in each checkpoint. And a refusal would mend nothing: the owner's heads pin the repeat, so the group would keep it, and stay with the server that lied.
+
+## A second reader's verdicts
+
+By the tester of the handoff's third fixes, a model, from reading. No alternative was built. The text above has been corrected.
+
+| Argument | Verdict |
+|---|---|
+| A commit that only its author saw | Holds for a member with no home. For relayed commits a fix is possible, and unbuilt. |
+| A circle last seen over four minutes ago | Refuted as an impossibility |
+| A hidden refusal | Holds, above all because the source can commit the entry itself |
+| An entry committed twice | No impossibility is claimed. The reader agrees that a refusal mends nothing. |
