@@ -59,3 +59,11 @@ newer than the look, and 28 ms if none was.
 
 **Still open.** A stay that no run saw, if a run came between its end and the return. It is pointed to, and `history` has it. The expected failure is
 `a_first_stay_is_shown_although_a_run_came_between_it_and_the_return`.
+
+## A ban took the search back to the floor
+
+A lead of the tester of the handoff's third fixes, a model. The search took every ban of the user for the end of a stay, and looked for its beginning. An outsider can be banned too, so it then read the whole circle: 1.15 MB in the test.
+
+**Fix.** After a ban, the search stops at the last look. A stay that was open then had a cursor, and is not searched for.
+
+**Tests.** `a_ban_before_the_first_entry_does_not_take_the_search_past_the_last_look`, and the same in `stays.test.ts`. Both were seen to fail without the fix.

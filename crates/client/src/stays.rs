@@ -2,7 +2,7 @@
 //! latest admission, so earlier ones are looked for in the stream.
 
 use guildhall_protocol::verify::{Commit, VerifiedStream};
-use guildhall_protocol::{Refusal, Time};
+use guildhall_protocol::{Content, Refusal, Time};
 
 use crate::{Direction, Error, Group};
 
@@ -20,17 +20,22 @@ impl Group {
     ) -> Result<u64, Error> {
         let (user, member) = (Some(self.client().user()), stream.member());
         let (mut first, mut end, mut is_inside) = (member.joined, member.joined, false);
+        // An outsider can be banned too, so a ban does not prove a stay.
+        let mut is_sure = false;
         let mut page = Vec::from_iter(screen.iter().filter(|it| it.position() < end).cloned());
         let mut slots = FIRST_PAGE_SLOTS;
         loop {
             for commit in page.iter().rev() {
-                if !is_inside && commit.header().time < looked {
+                if !(is_inside && is_sure) && commit.header().time < looked {
                     return Ok(first);
                 }
                 end = commit.position();
                 match commit.entry() {
                     Some(entry) if entry.admits() == user => (first, is_inside) = (end, false),
-                    Some(entry) if entry.removes() == user => is_inside = true,
+                    Some(entry) if entry.removes() == user => {
+                        (is_inside, is_sure) =
+                            (true, !matches!(entry.content, Content::Ban { .. }));
+                    }
                     _ => {}
                 }
             }

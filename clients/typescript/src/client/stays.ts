@@ -19,13 +19,16 @@ export async function firstAdmission(
 ): Promise<bigint> {
   const { floor, joined } = view.member;
   let [first, end, isInside] = [joined, joined, false];
+  // An outsider can be banned too, so a ban does not prove a stay.
+  let isSure = false;
   let page = view.page.filter(({ position }) => position < joined);
   for (let count = PAGE_SLOTS.first; ; count = Math.min(2 * count, PAGE_SLOTS.most)) {
     for (const commit of page.reverse()) {
-      if (!isInside && commit.header.time < looked) return first;
+      if (!(isInside && isSure) && commit.header.time < looked) return first;
       end = commit.position;
       if (admitterOf(commit, user)) [first, isInside] = [end, false];
-      else if (commit.entry && removedBy(commit.entry) === user) isInside = true;
+      else if (commit.entry && removedBy(commit.entry) === user)
+        [isInside, isSure] = [true, commit.entry.content.kind !== "Ban"];
     }
     page =
       end > floor ? (await read({ kind: "Before", end, count })).page.filter(({ position }) => position < end) : [];

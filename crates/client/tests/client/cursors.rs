@@ -183,6 +183,25 @@ fn a_new_circle_is_searched_no_further_back_than_the_last_spot_check() {
 }
 
 #[test]
+fn a_ban_before_the_first_entry_does_not_take_the_search_past_the_last_look() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (user, mut session) = world.member(false).await;
+        let (group, me) = (session.group().clone(), user.client.user());
+        let circle = world.owner.create_circle("Inner", Policy::Full).await.unwrap();
+        world.post_sized(circle, 1000, 1000).await;
+        let _ = tokio::time::timeout(HOUR / 20, session.next()).await;
+        world.owner.ban(circle, me).await.unwrap();
+        let last = world.owner.unban(circle, me).await.unwrap().position();
+        let before = group.counts().received_bytes;
+        admit(&world, &group, circle).await;
+        assert_eq!(positions(&catch_up(&mut session).await, circle), [last + 2]);
+        let bytes = group.counts().received_bytes - before;
+        assert!(bytes < 100_000, "read {bytes} bytes");
+    });
+}
+
+#[test]
 fn a_session_that_reads_on_after_a_return_restores_the_cursor_that_another_dropped() {
     run(async {
         let world = Federation::new(Policy::Full).await;
