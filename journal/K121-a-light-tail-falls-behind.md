@@ -20,3 +20,10 @@ Each time, Ctrl-C and `--resume` then showed the rest, once.
 **Test.** `messages_that_wait_share_a_lookup_of_names`, seen to fail without the fix.
 
 **Cost.** While the roster changes, lines come in bursts, a round trip late for each eight authors.
+
+## A lead: paging begins again
+
+The tester of the handoff's third fixes, a model, read that with over 256 waiting authors each change of the roster restarts the paging. That was checked by reading, not reproduced, and nothing was changed.
+
+Names are forgotten only while a batch is taken, never during a lookup. So paging begins once for each batch of over 256 authors, however many changes it has, and always ends. For 60,000 members that is at most 15 pages,
+where asking for 257 to 1,024 authors takes 33 to 128 round trips. But pages are far more bytes, so on a slow link a light tail of such a group may still fall behind. That has not been measured.

@@ -20,3 +20,13 @@ In Node, a call whose transport is closed tries no further replica.
 seen to fail without the fix. On real processes, each `send` took 1.02 s before. After, the first took 1.04 s and the next two 27 and 43 ms. Node exited 17 ms after `close()`, where it took 8,964.
 
 **Cost.** One command still waits a second whenever that time has run out. Until then, commands may miss a hint that has come back and is slower than a former authority.
+
+## Two short silences counted as a long one
+
+A lead of the tester of the handoff's third fixes, a model. Two vain waits an hour apart, with no run between them, counted as an hour's silence. So the hint was not waited for in the next hour.
+
+**Fix.** A vain wait at most doubles the silence, in both libraries. To begin anew after each gap would cost someone who runs a command every few minutes a second each time.
+
+**Tests.** "two short silences an hour apart are not taken for a long one", in both. They were seen to fail without the fix.
+
+**Cost.** It takes eight vain waits to reach an hour, however far apart they are.

@@ -60,6 +60,23 @@ test("a hint that was silent in the last run costs the next run nothing", async 
   assert.equal(waitedMs, 0, `the next run waited ${waitedMs} ms`);
 });
 
+test("two short silences an hour apart are not taken for a long one", async (context) => {
+  let isBack = false;
+  const source: Answer = (address) => (address[0] !== "s" ? chainFrame(0) : isBack ? [200, chainFrame(1)] : null);
+  const { key, transport, group, write, settled } = await scene(context, answer, {}, source);
+  assert.ok(Array.isArray(await settled(write(1))));
+  let restored = group;
+  for (const gapMs of [3_600_000, 90_000]) {
+    restored = new Client({ key, transport }).restore(restored.save());
+    await settled(sleep(11_000));
+    context.mock.timers.tick(gapMs);
+    isBack = gapMs === 90_000;
+    const entry = signEntry(key, id, id, { kind: "Message", content_type: "", body: Uint8Array.of(isBack ? 3 : 2) }, 0);
+    assert.ok(Array.isArray(await settled(restored.submit([entry]))));
+  }
+  assert.equal(restored.chain?.current.number, 1);
+});
+
 test("a later run waits again for a hint that was silent, and hears of a handoff", async (context) => {
   let isBack = false;
   const source: Answer = (address) => (address[0] !== "s" ? chainFrame(0) : isBack ? [200, chainFrame(1)] : null);

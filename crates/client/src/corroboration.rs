@@ -92,7 +92,7 @@ impl Group {
                     if asked.awaited.take_if(|own| ends.iter().any(|end| end.ptr_eq(own))).is_some()
                     {
                         let silence = known.silences.entry(asked.source.server());
-                        silence.or_insert(Silence { first: now, last: now }).last = now;
+                        silence.or_insert(Silence { first: now, last: now }).prolong(now);
                     }
                 }
             }

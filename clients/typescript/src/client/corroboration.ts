@@ -17,17 +17,26 @@ const QUESTION_LIMIT_MS = 10_000;
 /** How long a silence is expected to go on. */
 const EXPECTED_S = { least: 30, most: 3600 };
 
-/** When an answer first and last waited in vain for a source, by the user's clock. */
+/** Since when a source counts as silent, and when an answer last waited for it in vain, by the user's clock. */
 export const Silence = struct({ first: u32, last: u32 });
 export type Silence = Infer<typeof Silence>;
+
+function spanS({ first, last }: Silence): number {
+  return Math.min(Math.max(last - first, EXPECTED_S.least), EXPECTED_S.most);
+}
+
+/** After a vain wait at `last`. It at most doubles, since nobody knows what the source did while it was not asked. */
+function prolonged(silence: Silence | undefined, last: number): Silence {
+  return { first: silence ? Math.max(silence.first, last - 2 * spanS(silence)) : last, last };
+}
 
 /**
  * It is expected to last as long again. Then the source is waited for once more, since a short run would never hear one
  * that is back and slower than the authority.
  */
-function isExpected({ first, last }: Silence): boolean {
-  const sinceS = wallTime() - last;
-  return sinceS >= 0 && sinceS < Math.min(Math.max(last - first, EXPECTED_S.least), EXPECTED_S.most);
+function isExpected(silence: Silence): boolean {
+  const sinceS = wallTime() - silence.last;
+  return sinceS >= 0 && sinceS < spanS(silence);
 }
 
 /** A moment by each of the machine's clocks. The steady one stands still in a suspend. */
@@ -89,7 +98,7 @@ export class Corroboration {
     const [{ silences }, last] = [this.directory, wallTime()];
     for (const asked of open.filter(({ awaited }) => awaited)) {
       asked.awaited = null;
-      silences.set(asked.server, { first: silences.get(asked.server)?.first ?? last, last });
+      silences.set(asked.server, prolonged(silences.get(asked.server), last));
     }
     this.answered = new Moment();
   }

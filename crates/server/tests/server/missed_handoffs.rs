@@ -77,6 +77,25 @@ fn a_hint_that_knew_of_no_handoff_ten_seconds_ago_is_asked_again() {
 }
 
 #[test]
+fn two_short_silences_an_hour_apart_are_not_taken_for_a_long_one() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (mut group, second) = (scene.member().await.group, scene.site("second").await);
+        group.add_hint(second.hint());
+        second.each(|node| node.pause());
+        for gap in [HOUR, seconds(90), seconds(0)] {
+            let silences = group.silences();
+            group = group.client().restore(group.state());
+            group.restore_silences(silences);
+            let began = tokio::time::Instant::now();
+            group.snapshot().await.unwrap();
+            assert!(began.elapsed() >= seconds(1), "the hint was not waited for");
+            sleep(gap).await;
+        }
+    });
+}
+
+#[test]
 fn a_later_run_waits_for_a_silent_hint_only_once_it_may_be_back() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
