@@ -49,7 +49,52 @@ Both audits passed, and the source erased its copy once the link was back.
 A small call to the target every 5 s while an order waits. Carrying takes about 1.4 MB each way on the owner's link, so below about 300 kbit/s it needs a longer `--timeout`.
 The number of rounds shows an owner who carries how many thousands of circles there are.
 
+## The owner was there, and nothing was carried
+
+**Found by** the tester of the handoff's third fixes, a model, on real processes.
+
+| Script | What happened | Cause |
+|---|---|---|
+| `1-accept-loss-never-carries` | A repeated `handoff --accept-loss` exited 3. | Only the branch without that flag carried. |
+| `2-waiting-handoff-stops-carrying` | Once its call to the source had broken, a waiting command exited 8, or once 7. | The retry learnt of the release. That ended the attempt, and the carrying with it. |
+| `3-short-timeout-never-carries` | Nothing was carried with a `--timeout` of 5 s or less. | The source waited 5 s for a ping before each parcel. |
+| `4-a-link-that-passes-only-pings` | Nothing was carried past a link that lost large packets. | The source gave no parcel while that ping was answered. |
+
+**Fix** of the first three. The client carries until the target serves, and tries once more wherever an order finds nobody serving. Both branches of the command share that step.
+A delivery has the source's 5 s on top of its time limit.
+
+When the wait breaks off, the client asks once more for the chain. A first version asked the target. A silent one then held up the error, and `an_order_that_meets_an_outage_has_an_unknown_outcome` failed.
+
+**Tests.** `an_owner_who_has_learnt_of_the_release_still_carries` and `an_owner_with_a_short_time_limit_carries`, both seen to fail without the fix. Only its script covers the first find.
+The three scripts pass, with and without their controls.
+
+**Cost.** An order whose source or target is silent can take about one more time limit to fail.
+
+**The fourth is open.** Its expected failure is `a_source_gives_its_parcel_although_the_link_passes_pings`. Taking the ping out was built, and all four scripts passed.
+But parcels then compete with the seals on a slow link that both cross, and `the_seals_of_fewer_circles_do_not_flood_a_very_slow_link` failed. So it was undone.
+The owner's probe also queued behind a parcel, until parcels took the lane for history.
+
+| Nobody serves a group of 700 circles, in simulated time | With the ping | Without |
+|---|---|---|
+| The source's link has 64 kbit/s | 28 s | 44 s |
+| The target's has | 28 s | 53 s |
+| Either has 256 kbit/s | 6.5 s | 8 s |
+
+It could be closed by giving a parcel once the seals have stopped moving. Only the replica that sends them knows that, so it needs a new call between replicas, and was not built.
+Parcels that stay equal while the target makes no progress would show the owner when hidden circles are written to.
+
 ## What remains
 
-The owner is away too (`a_released_group_is_served_although_its_owner_is_away_too`, an expected failure), or the source runs 0.3.0. If nobody reaches both servers, the argument above holds.
-A member or a home that does could carry as well. That was not built: a target that answered them would show them a handoff before its notice, and every waiting member would draw parcels at once.
+The owner is away too (`a_released_group_is_served_although_its_owner_is_away_too`, an expected failure), the link passes pings and no seals, or the source runs 0.3.0. If nobody reaches both servers, the argument above holds.
+
+Where a member or a home reaches both, this could be closed, and is not. A carrier could show the target the signed record, which exists only after the release, and the source could give one parcel at a time.
+The carrier would learn the thousands of circles, or one bit if others could carry only for a fixed number of rounds. It needs a new rule of access on both servers, and carrying in homes or in both clients.
+
+## A second reader's verdicts
+
+By the same tester, from reading. The text above has been corrected.
+
+| Argument | Verdict |
+|---|---|
+| The two servers alone cannot end it | Holds, and the lease is rightly rejected |
+| Nobody but the owner can carry | Refuted. The reasons given were that others would see a handoff before its notice, and would all draw parcels at once. Neither holds. |

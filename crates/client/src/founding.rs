@@ -97,7 +97,16 @@ impl Client {
     }
 
     pub(crate) async fn call(&self, link: &Link, request: &Request) -> Result<Frame, Error> {
-        let (time_limit, outage_limit) = (self.options().time_limit, self.options().outage_limit);
+        self.call_within(self.options().time_limit, link, request).await
+    }
+
+    pub(crate) async fn call_within(
+        &self,
+        time_limit: Duration,
+        link: &Link,
+        request: &Request,
+    ) -> Result<Frame, Error> {
+        let outage_limit = self.options().outage_limit;
         let (began, body) = (Instant::now(), request.to_bytes());
         let mut failures = 0;
         loop {

@@ -167,14 +167,7 @@ impl Group {
         // The order does not depend on the homes or the heads, and has refusals of its own.
         let homes = self.homes().map(|homes| Ok(homes.map_or(Vec::new(), |(homes, _)| homes)));
         let heads = self.present_heads().map(|heads| Ok(heads.ok()));
-        let locate = async {
-            match self.locate().await {
-                Err(error) if error.is_passing() && self.finish_handoff(target).await => {
-                    self.locate().await
-                }
-                located => located,
-            }
-        };
+        let locate = self.once_finished(target, || self.locate());
         let (chain, homes, heads) = futures::try_join!(locate, homes, heads)?;
         let is_there = chain.current().server == target.server && wish != Wish::NewTenure;
         let mut terms = self.terms(&homes);
@@ -186,10 +179,10 @@ impl Group {
             false => self.await_order(&chain, target, terms).await?,
         };
         self.add_hint(target.clone());
-        let served = self.probe().await;
+        let served = self.until_served(tenure.number, target).await;
         // The record cannot be taken back, whether or not its server has answered.
         self.endorse(homes).await;
-        served.map(|_| tenure).map_err(|error| match error {
+        served.map(|()| tenure).map_err(|error| match error {
             Error::Lied { .. } | Error::Forked(_) | Error::Disputed { .. } => error,
             _ if is_there => error,
             _ => Error::PartlyDone { cause: error.into() },
@@ -261,6 +254,10 @@ impl Group {
             // As the source would say, if it could hear from the target.
             () = self.see_through(chain.current().number + 1, target) => Refusal::StaleChain.into(),
         };
+        // The source may have released the group, and be back already.
+        if error.is_passing() && self.successor(chain, target).is_none() {
+            let _ = self.locate().await;
+        }
         if self.successor(chain, target).is_some() || !is_verdict(&error) {
             return End::Other(error);
         }

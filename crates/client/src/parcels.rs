@@ -7,7 +7,7 @@ use guildhall_flow::WAIT_LIMIT;
 use guildhall_protocol::{Delivery, Frame, Hint, Parcel, Request};
 use tokio::time::sleep;
 
-use crate::{Group, Link};
+use crate::{Error, Group, Link};
 
 /// Each carries about a thousand seals. Two servers that lie cannot keep the owner busy for ever.
 const ROUNDS_MAX: usize = 1024;
@@ -18,6 +18,30 @@ impl Group {
     pub async fn finish_handoff(&self, target: &Hint) -> bool {
         let Some(last) = self.chain().map(|chain| *chain.current()) else { return false };
         last.server == target.server && self.carry(last.number, target).await.is_some()
+    }
+
+    /// The answer to `ask`, which is repeated if nobody served because a handoff had to be finished.
+    pub(crate) async fn once_finished<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        target: &Hint,
+        ask: impl Fn() -> F,
+    ) -> Result<T, Error> {
+        match ask().await {
+            Err(error) if error.is_passing() && self.finish_handoff(target).await => ask().await,
+            answered => answered,
+        }
+    }
+
+    /// Returns once `target` serves `tenure`, whose record shows only that the source has released it.
+    pub(crate) async fn until_served(&self, tenure: u32, target: &Hint) -> Result<(), Error> {
+        let probe = || async move {
+            tokio::select! {
+                biased;
+                served = self.probe() => served,
+                () = self.see_through(tenure, target) => self.probe().await,
+            }
+        };
+        self.once_finished(target, probe).await.map(drop)
     }
 
     /// Returns once `target` has begun `tenure`, and carries what that takes.
@@ -68,7 +92,9 @@ impl Group {
     ) -> Option<Frame> {
         let delivery = Delivery { server: link.server(), group: self.id(), tenure, parcel };
         let request = Request::Deliver(self.client().key().sign(delivery));
-        let answer = self.client().call(link, &request).await;
+        // The source first waits for the target.
+        let limit = self.client().options().time_limit.saturating_add(WAIT_LIMIT);
+        let answer = self.client().call_within(limit, link, &request).await;
         self.client().dispatcher().release(link);
         answer.ok()
     }

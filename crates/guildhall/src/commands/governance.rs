@@ -1,7 +1,7 @@
 //! What only an owner does: passing ownership on, and handing a group to another server.
 
 use guildhall_client::{Error, Group};
-use guildhall_protocol::{ClockFault, GroupId, HandoffOutcome, Hint};
+use guildhall_protocol::{ClockFault, GroupId, HandoffOutcome, Hint, Tenure};
 use serde_json::json;
 
 use super::members::Subject;
@@ -10,7 +10,7 @@ use crate::account::Account;
 use crate::failure::{Failure, Kind, Outcome};
 use crate::names::short;
 use crate::process::Stop;
-use crate::visit::{Visit, check_name, confirm_name};
+use crate::visit::{check_name, confirm_name};
 
 #[derive(clap::Subcommand)]
 pub enum GovernanceCommand {
@@ -54,24 +54,31 @@ fn open(account: &mut Account, id: GroupId) -> Outcome<Group> {
     account.open(&client, id, || client.group(id, &[]))
 }
 
-/// Nobody may answer because the group is released to `target` already, and is waiting for its owner.
-/// Also returns whether that was so.
-async fn visit(
+/// The group that the user calls `name`, and its present tenure.
+async fn locate(
     account: &mut Account,
-    id: GroupId,
-    target: Option<&Hint>,
-) -> Outcome<(Visit, bool)> {
-    let failure = match account.visit_group(id, &[]).await {
-        Ok(visit) => return Ok((visit, false)),
-        Err(failure) => failure,
-    };
-    if let Some(target) = target.filter(|_| failure.kind == Kind::Unreachable) {
-        account.save()?;
-        if open(account, id)?.finish_handoff(target).await {
-            return Ok((account.visit_group(id, &[]).await?, true));
-        }
+    (id, name): (GroupId, &str),
+    accepts_loss: bool,
+) -> Outcome<(Group, Tenure)> {
+    if accepts_loss {
+        // A snapshot would fail for the loss, and stop an honest server that was rolled back.
+        let group = open(account, id)?;
+        let tenure = *group.locate().await?.current();
+        confirm_name(name, &group).await?;
+        return Ok((group, tenure));
     }
-    Err(failure)
+    let visit = account.visit_group(id, &[]).await?;
+    check_name(name, &visit.snapshot)?;
+    let tenure = *visit.group.locate().await?.current();
+    Ok((visit.group, tenure))
+}
+
+/// Nobody may answer because the group is released to `target` already, and is waiting for its owner.
+/// Returns whether that was so.
+async fn finish(account: &mut Account, id: GroupId, target: Option<&Hint>) -> Outcome<bool> {
+    let Some(target) = target else { return Ok(false) };
+    account.save()?;
+    Ok(open(account, id)?.finish_handoff(target).await)
 }
 
 async fn hand_off(
@@ -81,20 +88,13 @@ async fn hand_off(
     accepts_loss: bool,
 ) -> Outcome {
     let id = account.find_group(group)?;
-    let (group, was_finished) = match accepts_loss {
-        // A snapshot would fail for the loss, and stop an honest server that was rolled back.
-        true => {
-            let opened = open(account, id)?;
-            confirm_name(group, &opened).await?;
-            (opened, false)
-        }
-        false => {
-            let (visit, was_finished) = visit(account, id, server.as_ref()).await?;
-            check_name(group, &visit.snapshot)?;
-            (visit.group, was_finished)
-        }
-    };
-    let before = *group.locate().await?.current();
+    let mut located = locate(account, (id, group), accepts_loss).await;
+    let was_finished = located.as_ref().is_err_and(|failure| failure.kind == Kind::Unreachable)
+        && finish(account, id, server.as_ref()).await?;
+    if was_finished {
+        located = locate(account, (id, group), accepts_loss).await;
+    }
+    let (group, before) = located?;
     let unknown =
         || Failure::usage("the authority's addresses are not known").next("name the server");
     let is_renewal = server.is_none();

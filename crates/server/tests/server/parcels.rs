@@ -78,6 +78,52 @@ fn an_owner_who_had_stopped_waiting_finishes_it_by_repeating_the_order_on_any_de
 }
 
 #[test]
+fn an_owner_who_has_learnt_of_the_release_still_carries() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (_target, wait) = strand(&scene).await;
+        assert!(scene.owner.locate().await.is_err());
+        assert_eq!(scene.owner.chain().unwrap().current().number, 1);
+        assert_eq!(timeout(seconds(15), wait).await.unwrap().unwrap().unwrap().number, 1);
+        scene.say("served").await;
+    });
+}
+
+#[test]
+fn an_owner_with_a_short_time_limit_carries() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (target, wait) = strand(&scene).await;
+        wait.abort();
+        let options = Options { time_limit: seconds(3), ..Options::default() };
+        let other = scene.device(&key_of("owner"), options).group;
+        assert_eq!(other.move_to(&target.hint()).await.unwrap().number, 1);
+    });
+}
+
+#[test]
+#[should_panic(expected = "K68: the source gave no parcel")]
+fn a_source_gives_its_parcel_although_the_link_passes_pings() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        assert!(make_circles(&scene, &scene.member().await, 700).await);
+        let (target, wait) = strand(&scene).await;
+        wait.abort();
+        sleep(HOUR).await;
+        let deliver = async |site: &Site, tenure, parcel| {
+            let word = Delivery { server: site.key(), group: scene.owner.id(), tenure, parcel };
+            scene.wire(None).call((site, 0), &Request::Deliver(key_of("owner").sign(word))).await
+        };
+        let Frame::Parcel(holdings) = deliver(&target, 1, None).await else { panic!() };
+        let trickle = Uplink { connection_bytes_per_s: Some(5000), ..Uplink::default() };
+        scene.world.set_uplink(&target.config.replicas, trickle);
+        scene.world.heal();
+        let answer = deliver(&scene.first, 0, Some(holdings)).await;
+        assert!(answer != Frame::Done, "K68: the source gave no parcel");
+    });
+}
+
+#[test]
 #[should_panic(expected = "K68: nobody served the group for two minutes")]
 fn a_released_group_is_served_although_its_owner_is_away_too() {
     run(async {
