@@ -72,7 +72,9 @@ impl<M: Machine> Log<M> {
         if let Some(version) = wal.last_command().await.and_then(|it| M::newer_format(&it)) {
             return Err(OpenError::NewerFormat { path: config.directory, version });
         }
-        let proposals = Arc::new(Proposals::new(u64::from_le_bytes(host.random.bytes())));
+        // Two replicas with one origin would take each other's batches for their own.
+        let origin = u64::from_le_bytes(host.random.bytes()) << 2 | config.replica as u64;
+        let proposals = Arc::new(Proposals::new(origin));
         let (orders, order_queue) = mpsc::unbounded_channel();
         let (readers, reader_queue) = mpsc::channel(READERS_MAX);
         let replica = Arc::new(Replica::new(host, config, wal, mark, time, orders));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use guildhall_host::{Handler, Incoming, Response, Task};
+use guildhall_host::{Handler, Incoming, Random, Response, Task};
 use guildhall_log::{Config, Log, OpenError, Status, Unavailable};
 use guildhall_testhost::{Node, World};
 use parking_lot::Mutex;
@@ -48,6 +48,8 @@ pub struct Cluster {
     pub logs: Mutex<[u8; 3]>,
     pub addresses: Mutex<Vec<Arc<str>>>,
     pub checkpoint_every: Mutex<Option<usize>>,
+    /// In place of each host's own, from its next start.
+    pub random: Mutex<Option<Arc<dyn Random>>>,
     processes: Mutex<[Option<Process>; 3]>,
     pub record: Mutex<Record>,
 }
@@ -82,6 +84,7 @@ impl Cluster {
             logs: Mutex::new([3; 3]),
             addresses: Mutex::new((0..replicas).map(|index| format!("r{index}").into()).collect()),
             checkpoint_every: Mutex::default(),
+            random: Mutex::default(),
             processes: Mutex::default(),
             record: Mutex::default(),
         })
@@ -121,7 +124,8 @@ impl Cluster {
 
     pub async fn try_start(&self, replica: usize) -> Result<(), OpenError> {
         self.kill(replica);
-        let host = self.node(replica).start(Some(KEY));
+        let mut host = self.node(replica).start(Some(KEY));
+        host.random = self.random.lock().clone().unwrap_or(host.random);
         let ledger = Ledger::open(&host);
         let window = ledger.window.clone();
         window.lock().checkpoint_every = *self.checkpoint_every.lock();

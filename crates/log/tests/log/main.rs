@@ -12,6 +12,7 @@ mod full_links;
 mod histories;
 mod ledger;
 mod losses;
+mod origins;
 mod power_cuts;
 mod read_errors;
 mod refills;
