@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use guildhall_flow::{RETRY_MAX, UPKEEP_PERIOD};
 use guildhall_host::Task;
@@ -183,7 +184,7 @@ impl<M: Machine> Applier<M> {
                 let _ = done.send((self.applied, self.machine.manifest()));
             }
             Order::Fetch(manifest, from, done) => {
-                let fetch = self.machine.fetch(manifest, from);
+                let fetch = unless_outdated(&self.replica, self.machine.fetch(manifest, from));
                 let _ = done.send(fetch.map_ok(|staged| Box::new(staged) as Staged).boxed());
             }
             Order::Install(mark, staged, done) => {
@@ -288,6 +289,24 @@ async fn applicable(replica: &Replica, next_index: u64) -> u64 {
     let _ = committed.wait_for(|count| *count > next_index).await;
     let held = replica.wal.until(|held| count_through(held.synced) > next_index).await;
     count_through(held.synced).min(*committed.borrow())
+}
+
+/// A fetch builds on the present state, so it ends as soon as the replica applies more of its own log.
+fn unless_outdated<T>(
+    replica: &Replica,
+    fetch: BoxFuture<'static, io::Result<T>>,
+) -> impl Future<Output = io::Result<T>> + use<T> {
+    let mut applied = replica.applied.subscribe();
+    let began = *applied.borrow();
+    async move {
+        tokio::select! {
+            biased;
+            fetched = fetch => fetched,
+            _ = applied.wait_for(|count| *count > began) => {
+                Err(io::Error::other("the replica has applied entries since the copy began"))
+            }
+        }
+    }
 }
 
 fn plan_trim(replica: &Replica, checkpoint: Mark) {

@@ -60,6 +60,30 @@ fn a_refill_of_many_streams_ends_on_a_link_that_takes_long_over_each_part() {
     });
 }
 
+#[test]
+fn a_refill_that_begins_while_the_replica_replays_its_own_log_fetches_the_history_once() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, text) = (&scene.first, "x".repeat(30_000));
+        scene.repeat(scene.stream, &text, 200).await;
+        site.settle().await;
+        site.crash(2);
+        for _ in 0..8 {
+            scene.repeat(scene.circle(&[]).await, &text, 40).await;
+        }
+        let last = scene.say("trims the log").await;
+        scene.owner.retract(scene.stream, last).await.unwrap();
+        sleep(seconds(60)).await;
+
+        scene.world.set_uplink(&[site.node(2).address()], link_of(2_000_000));
+        // So the first 6 MB take longer to replay than the peer's manifest takes to come.
+        site.node(2).set_disk_delay(ms(100), ms(100));
+        site.start(2).await;
+        let once = seconds(8 * 40 * 30_000 * 8 / 2_000_000);
+        within(once * 3 / 2, "the refill", || site.status(2).serving).await;
+    });
+}
+
 /// Three disks of 32 MiB hold 18 MB. While one replica is down those go, and as many come.
 #[test]
 fn a_replica_catches_up_if_what_the_others_hold_fits_its_disk() {
