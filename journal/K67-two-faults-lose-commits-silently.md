@@ -71,11 +71,14 @@ down, with one paused and after a refill.
 
 Tests caught two mistakes of the first version. Callers waited for ever for a state that was never agreed, and a state from before a loss was published ahead of its record.
 
-**Why it was left out.** It made two things worse for a server with no such fault:
+It first seemed to make two things worse for a server with no such fault. Both were older bugs, and are fixed:
 
-- In the test of privacy, the handoff of a group with 250 circles was answered after 30 s in place of 0.25 s. That is the limit for a copy that does not move. The cause was not found. The replicas of a target no longer
-  published at one moment, which may be what the copy met.
-- A refill on a link of 2 Mbit/s began again, and took 74 s in place of 39 s, for 6 seeds of 66. Without the change none did. The replica had applied commands after the fetch began, which a refill notices only when it first stores a block.
-  To end the round as soon as that happens is worth trying.
+| What was seen | Cause | The attempt with that fix |
+|---|---|---|
+| In the test of privacy, a handoff was answered after 30 s in place of 0.25 s. | [K176](K176-replicas-with-one-origin-fork-their-log.md). With that test's constant dice the target's replicas really differed, and the comparison stopped one. | The test passes. |
+| A refill on a link of 2 Mbit/s began again, and took 74 s in place of 39 s, for 6 seeds of 66. | [K177](K177-a-refill-fetches-twice-after-a-replay.md) | The test passes for all 66 seeds. The same build without the fixes failed for 2. |
 
-Six tests also had to change: three that count round trips, and three that rest on chance. `a_trim_during_a_read_error_loses_no_entry_and_is_made_up_for` misses its moment for 7 seeds of 16 without the change too.
+**Why it is still left out.** No fault of it is known, but it changes the path of every write. With those fixes it has not had the whole suite, new seeds of the simulation,
+or kills, pauses and cuts of each replica under load with handoffs. Nobody but its author has checked the tests that it changes.
+
+Six tests had to change: three that count round trips, and three that rest on chance. `a_trim_during_a_read_error_loses_no_entry_and_is_made_up_for` misses its moment for 7 seeds of 16 without the change too.
