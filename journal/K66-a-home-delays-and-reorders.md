@@ -48,7 +48,7 @@ A Rust session now compares its tail with its receipts every 10 s, and makes a s
 A home that turns a tail's frames into `Idle` is noticed only by the next spot check, within 130 s. Release 0.1.0 noticed that very lie in 10.
 The expected failure is `a_home_cannot_make_a_busy_stream_look_idle_for_long`, in `crates/server/tests/known/dishonest_homes.rs`.
 
-Take two worlds: in one the stream is idle, and in the other the home holds its commits back. The home sends the same frames in both. So only a fresh word of the authority, for each stream of the reader, tells them apart,
+Take two worlds: in one the stream is idle, and in the other the home holds its commits back. The home sends the same frames in both. So only a fresh word of the authority that covers the reader's streams tells them apart,
 and noticing within some time takes one such word in that time. It can be done, and the question is its price. More frequent spot checks were tried, on simulated time:
 
 | A check every | Noticed within | An idle user in 51 streams, a day | Signed answers a second for 100,000 tails, by arithmetic |
@@ -57,7 +57,7 @@ and noticing within some time takes one such word in that time. It can be done, 
 | 15 to 30 s | 40 s | 15.7 MB | 4,400 |
 | 5 to 10 s | 20 s | 50.7 MB | 13,300 |
 
-Both make the expected failure pass, and both break the test that such a user costs under 5 MB a day. Neither restores 10 s, since an honest home may lag by that much. Neither was kept: in an outage each check waits in its home's
+Both make the expected failure pass, and both break the test that such a user costs under 5 MB a day. Neither restores 10 s, since the client allows an honest home that much lag. Neither was kept: in an outage each check waits in its home's
 window ahead of users' own requests, and no run of that size could be made to show that the rush of joins still holds. **That is a choice of cost, and no proof.** An application can pay it with `spot_check_after`.
 
 ### Release 0.1.0 had no bound
@@ -71,12 +71,25 @@ This was tried in that release's own test harness, on simulated time, with a hom
 | 600 s | 608 s | No |
 | 3,600 s | 3,608 s | No |
 
-So bringing its heartbeats back would not restore 10 s. Today's checks catch that home too: `a_home_that_passes_a_tail_on_at_a_quarter_of_its_speed_is_caught`.
+So bringing its heartbeats back with that rule would not restore 10 s. The flaw is the rule's, which asks only that the time advance, and is no limit of heartbeats. Today's checks catch that home too: `a_home_that_passes_a_tail_on_at_a_quarter_of_its_speed_is_caught`.
 
-### Ten seconds cannot be had beside the promises about outages
+### Delivery in ten seconds cannot be had beside the promises about outages
 
 In one world the authority is down for 11 s, and an honest home says so. In the other it is up and has a commit, and the home says the same. The client hears the same in both until it calls someone else.
-To have the commit within 10 s in the second, each client with an open tail must call the authority within 10 s in the first. That is the crowd that homes are there to keep from an authority that is coming back.
+To have the commit within 10 s in the second, each client with an open tail must call someone else within 10 s in the first. At the authority, that is the crowd that homes are there to keep from one that is coming back.
 
-This rules out 10 s only while that protection is kept. It does not rule out the 50 s of the expected failure, which is a matter of cost.
-Not tried: a check whose answer is a digest of the heads. It would save most of the bytes in the table, and none of the signatures.
+This rules out only *delivery* in 10 s, past a home that claims an outage, while that protection is kept. Such a home has told the reader that the tail is not live.
+
+### That argument does not cover the open bug
+
+The tester of the homes' third fixes, a model, checked it on paper and built nothing. **Its verdict: sound for what it states, but it does not cover the open bug. K66 stays open as a choice of cost.**
+
+- The open bug's lie is `Idle`, "all is well". An honest home does not say that in an outage, so a client can tell the two apart without calling the authority.
+  "In about 10 s a tail is current, or says that it is not" is not ruled out.
+- The table prices only more spot checks. This file used to ask for a fresh word for each stream, and one for each reader does.
+- The authority could push down the trunk, every 5 s, a MAC of 16 bytes over a counter and a digest of that reader's heads, under a key agreed at a spot check.
+  That takes no signature, about 0.4 MB a day before framing, and nothing that queues in an outage. It needs a new frame.
+- A client that holds the counter to its monotonic clock since the last spot check would catch the slow replay that beat 0.1.0.
+- The 10 s that an honest home may lag are the project's own grace. They make the bound about 15 s, well inside the expected failure's 50.
+
+Not tried: that design, and a check whose answer is a digest of the heads. The latter would save most of the bytes in the table, and none of the signatures.
