@@ -8,8 +8,10 @@
 #[path = "../server/harness/mod.rs"]
 mod harness;
 
+mod balancers;
 mod dishonest_homes;
 mod dishonest_sources;
+mod disk_shares;
 mod double_faults;
 mod empty_starts;
 mod former_authorities;
@@ -19,6 +21,7 @@ mod lagging_replicas;
 mod leaving;
 mod leftovers;
 mod missed_handoffs;
+mod moved_homes;
 mod snapshots;
 #[allow(dead_code)]
 mod stage;
