@@ -244,3 +244,22 @@ fn a_backlog_of_large_messages_holds_up_no_request_of_those_who_return_to_it() {
         join_all(readers.iter().map(come_back)).await;
     });
 }
+
+#[test]
+fn a_dishonest_servers_follower_catches_up_over_a_slow_connection() {
+    guildhall_testhost::run(async {
+        let dice = Dice::new(0);
+        let mut plan = Plan::calm(&dice);
+        plan.dishonesty.servers = vec![0, 1];
+        let mut cast = Cast::new(&Stage::new(dice, plan));
+        cast.populate().await.unwrap();
+        let (server, cast) = (authority(&cast), Arc::new(cast));
+        let behind = (server.leader().unwrap() + 1) % 3;
+        server.kill(behind);
+        Actor::new(&cast, 0, 0).send(cast.groups[0].id.stream(), 40, 24 << 10).await.unwrap();
+        let slow = Uplink { connection_bytes_per_s: Some(50_000), ..Uplink::default() };
+        cast.stage.world.set_uplink(&server.hint().addresses[behind..=behind], slow);
+        server.start(behind);
+        assert_settles(&cast).await;
+    });
+}

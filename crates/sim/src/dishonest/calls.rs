@@ -2,11 +2,14 @@
 //! and keeps their answers and the keys that it draws.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt};
-use guildhall_host::{Call, Frames, Host, Net, NetError, Random, Reply, Route};
+use guildhall_host::{
+    Call, Expected, Frames, Host, Net, NetError, Random, Reply, Route, ServerKey,
+};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{PublicKey, Request, SecretKey, Submit};
 use tokio::time::timeout;
@@ -34,6 +37,22 @@ impl Net for Caller {
             Route::Replica => self.host.net.call(call),
             _ => Box::pin(self.liar.clone().tamper_with_call(self.host.net.clone(), call)),
         }
+    }
+
+    fn close(&self, address: &str) {
+        self.host.net.close(address);
+    }
+
+    fn progress(&self, address: &str) -> u64 {
+        self.host.net.progress(address)
+    }
+
+    fn round_trip(&self, address: &str) -> Option<Duration> {
+        self.host.net.round_trip(address)
+    }
+
+    fn warm(&self, server: ServerKey, address: &str, expected: Expected) {
+        self.host.net.warm(server, address, expected);
     }
 }
 
