@@ -52,3 +52,5 @@ the log's queue of 64 MiB, and another group's write waited behind them: 5.4 s i
 - The room that names took never comes back, since released clients need those entries to check a fold. It is at most about a third of what was free. Its expected failure is in `crates/server/tests/known/greedy_users.rs`.
 - By reading, many keys can still use up the plain members' allowances, and eight accounts a home's `request_bytes`.
 - By reading, a flood of writes under 8 KiB, or of ones whose caller hangs up, can still fill the log's queue.
+- By reading, a handoff's copy is charged to no share. It may leave the target's groups a quarter of the reserve, at most 128 MiB, where a flood leaves an eighth of the disk.
+  The two differ much only on disks of many GiB, and only those whom `allow.handoffs` names can do it. It was not reproduced.

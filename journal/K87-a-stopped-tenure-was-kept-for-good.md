@@ -64,3 +64,21 @@ The tester of the handoff's fixes, a model, restored a server from too old a sna
 A missing circle now counts as erased only if it is empty here too. So the second option above is taken after all for circles with members, and **a group that has lost such a circle since the backup keeps its text**.
 `a_circle_that_was_never_handed_on_is_kept` was seen to fail before. The tester's script was not rerun. One case of the earlier test is now the expected failure
 `a_server_that_was_rolled_back_keeps_no_purged_text_although_a_circle_was_erased_since`.
+
+## The remainder is narrower
+
+An erased circle can be told from a lost one by the order of the stopped tenure's own log. No commit is dated before the head that the group-wide stream had then, whatever the clocks say.
+So a circle's last commit came before the group-wide head if its date is earlier. The authority has that head, so the log that handed the group on had the whole circle, and it was erased there.
+
+The test is `an_erased_circle_is_known_to_have_been_handed_on_by_a_later_commit_of_its_group`, in `superseded.rs`, seen to fail without the change. Its other two cases lose the circle's last message
+before the handoff, and the tenure is kept. With real processes and a backup that 0.3.0 wrote, the text stayed before the change and went with it. With the message lost, it stayed.
+
+The rule would be wrong if a rolled-back server made that very head again: the same entry, at the same position, dated the same second.
+
+**Open:** the erased circle had members, and a commit as late as the group-wide stream's last, when the backup was made. The expected failure is unchanged.
+
+| Option, none of them built | Why not |
+|---|---|
+| Compare with the latest head of any circle | A circle's time can be ahead of its group's |
+| Ask the authority what it has purged, and withhold only that | The slots would lack their purges, so what may be the only copy of a branch could no longer be verified |
+| Have the authority remember erased circles | The backup may end at any commit, so it would keep an id for each, for good |
