@@ -115,6 +115,8 @@ async function keptOrder(stage: Stage): Promise<void> {
   await guest.group.snapshot();
   const secret = await say(heir, circle.stream);
 
+  // The source is the honest program, which would ask this home and so learn of its handoff.
+  for (const replica of home.replicas) replica.signal("SIGSTOP");
   await rollBackAll(source.replicas);
   const atSource = new Spy(liar.mock, parseHint(source.hint).addresses[0] ?? "", group, []);
   const order = async (attempt: bigint | null) => {
@@ -123,7 +125,7 @@ async function keptOrder(stage: Stage): Promise<void> {
   };
   const numbered = await order(null);
   const [verdict] = numbered.kind === "Verdicts" ? numbered.value.value.verdicts : [];
-  if (verdict?.kind !== "Attempt") throw new Error("the authority named no attempt");
+  if (verdict?.kind !== "Attempt") throw new Error(`the authority named no attempt, but sent ${numbered.kind}`);
   // An honest target would need this from the owner.
   await mandate(liar.mock, founder, lair.hint, verdict.value);
   // The handoff goes on if the call is given up.
@@ -133,6 +135,8 @@ async function keptOrder(stage: Stage): Promise<void> {
     if (--left === 0) throw new Error("the kept order made no rival");
   await say(usurper, group);
   const { last, ...rival } = await partOf(usurper);
+  for (const replica of home.replicas) replica.signal("SIGCONT");
+  await Promise.all(home.replicas.map((replica) => replica.serving()));
 
   // The rival is sent asks for a tenure 1, and tries them at the true one.
   const replayed = async (member: Group) => {
