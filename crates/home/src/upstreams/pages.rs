@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::join_all;
 use guildhall_machine::TenureId;
-use guildhall_machine::history::{BLOCK_SLOTS, block_positions};
+use guildhall_machine::history::{BLOCK_SLOTS, block_positions, blocks_of};
 use guildhall_protocol::tree::SIZE_MAX;
 use guildhall_protocol::{Frame, Positions, Problem, Want};
 use guildhall_trunk::{Down, Held, Kept, Thin};
@@ -23,8 +23,9 @@ use super::coming::{Claim, Origin};
 
 enum Outcome {
     Whole(Bytes),
-    /// Another read has not brought what this one counted on.
-    Short,
+    /// Another read has not brought what this one counted on, among these positions. A page may
+    /// stop far short of its window, so they are all that the second try waits for, or claims.
+    Short(Positions),
     /// What the home held is not what the authority has.
     Misfit,
 }
@@ -52,23 +53,25 @@ impl Upstreams {
         passing: &Passing<'_>,
         want: Want,
     ) -> Result<Option<Bytes>, Problem> {
-        let mut counts_on_others = !passing.is_repeated;
+        let mut needed = None;
         loop {
-            match self.ask_for_page(passing, want, counts_on_others).await? {
+            let missed = match self.ask_for_page(passing, want, needed).await? {
                 Outcome::Whole(answer) => return Ok(Some(answer)),
                 Outcome::Misfit => return Ok(None),
-                Outcome::Short => counts_on_others = false,
-            }
+                Outcome::Short(missed) => missed,
+            };
             counter!("guildhall_trunk_asks_repeated_total").increment(1);
-            self.let_others_bring(passing, want).await;
+            self.let_others_bring(passing, want, &missed).await;
+            needed = Some(missed);
         }
     }
 
-    /// Waits for as long as other reads keep bringing blocks of `want`.
-    async fn let_others_bring(&self, passing: &Passing<'_>, want: Want) {
+    /// Waits for as long as other reads keep bringing blocks of `want` that are `needed`.
+    async fn let_others_bring(&self, passing: &Passing<'_>, want: Want, needed: &Positions) {
         let mut lacked = usize::MAX;
         loop {
-            let blocks = lacking(&want, &self.kept_for(passing, &want));
+            let mut blocks = lacking(&want, &self.kept_for(passing, &want));
+            blocks.retain(|block| blocks_of(needed).contains(block));
             if blocks.len() >= std::mem::replace(&mut lacked, blocks.len()) {
                 return;
             }
@@ -80,12 +83,13 @@ impl Upstreams {
         self: &Arc<Self>,
         passing: &Passing<'_>,
         want: Want,
-        counts_on_others: bool,
+        needed: Option<Positions>,
     ) -> Result<Outcome, Problem> {
         // What the home holds is looked at last, since the reads ahead of this one add to it.
         let turn = passing.upstream.turn(passing.class).await?;
         let mut kept = self.kept_for(passing, &want);
-        let Positions { start, end } = want.window.within(0..SIZE_MAX);
+        let counts_on_others = needed.is_none() && !passing.is_repeated;
+        let Positions { start, end } = needed.unwrap_or(want.window.within(0..SIZE_MAX));
         let whole = start.div_ceil(BLOCK_SLOTS)..end / BLOCK_SLOTS;
         let (claim, mut awaited) =
             self.coming.claim(passing.origin(&want), lacking(&want, &kept), whole);
@@ -100,14 +104,16 @@ impl Upstreams {
         let Some(Down::Thin(thin)) = Down::from_prefixed(&answer) else {
             return Ok(Outcome::Whole(answer));
         };
-        for gap in Vec::from_iter(thin.gaps().flat_map(|(_, gaps)| gaps.to_vec())) {
+        let gaps = Vec::from_iter(thin.gaps().flat_map(|(_, gaps)| gaps.to_vec()));
+        let gaps_end = gaps.last().map_or(0, |gap| gap.end);
+        for gap in gaps {
             let block = gap.start / BLOCK_SLOTS;
             let Some(arrival) = awaited.remove(&block) else { continue };
             let _ = arrival.await;
             let slots = self.cache.block(passing.ask.group, want.stream, block);
             match slots.filter(|_| !self.is_past(passing)) {
                 Some(slots) => kept.runs.push((block_positions(block), slots)),
-                None => return Ok(Outcome::Short),
+                None => return Ok(Outcome::Short(gap.start..gaps_end)),
             }
         }
         let whole = self.fill_page(passing, (want, kept), *thin, claim).await;

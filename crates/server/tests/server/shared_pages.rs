@@ -71,6 +71,27 @@ fn a_gap_crosses_about_once_for_thirty_members_who_come_back_together() {
 }
 
 #[test]
+fn a_second_try_whose_page_stops_short_does_not_leave_a_crowd_to_fetch_one_page_each() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        let users = absent(&scene, &home, 12, async || ()).await;
+        scene.repeat(scene.stream, &"x".repeat(1000), 2100).await;
+        let (meter, began) = (scene.first.meter(), Instant::now());
+        // The first two pages end before the others begin, and the first brings most of the second.
+        let starts = [(0, 64), (10, 128)].into_iter().chain(std::iter::repeat((20, 1280)));
+        let read = async |(user, (late_ms, start)): (&User, (u64, u64))| {
+            sleep(ms(late_ms)).await;
+            let window = Window::From { start, count: (2048 - start) as _ };
+            user.group.read(scene.stream, window).await.unwrap();
+        };
+        join_all(users.iter().zip(starts).map(read)).await;
+        let sent = meter.bytes_since(began, is_read);
+        assert!(sent < 2048 * 1130, "{sent} bytes");
+    });
+}
+
+#[test]
 fn a_block_that_the_authority_no_longer_reads_for_a_home_still_obeys_a_purge() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
