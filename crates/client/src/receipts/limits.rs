@@ -138,4 +138,12 @@ mod tests {
         let times = || receipts.all().map(|it| it.statement.value.time);
         assert_eq!((times().count(), times().min()), (HIDDEN_MAX, Some(10)));
     }
+
+    #[test]
+    #[should_panic(expected = "K64: a head is forgotten after 4,096 more circles")]
+    fn a_head_is_kept_however_many_circles_are_left_after_its_own() {
+        let receipts = trimmed((0..=4096).map(|circle| shown(circle, 0, circle.into())));
+        let is_kept = receipts.all().any(|it| it.head == shown(0, 0, 0).head);
+        assert!(is_kept, "K64: a head is forgotten after 4,096 more circles");
+    }
 }

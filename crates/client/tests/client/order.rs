@@ -40,7 +40,7 @@ fn fifty_messages_at_once_land_in_order_in_the_time_of_one_or_through_a_home_one
                 send_fifty(session.group(), gap).await;
                 let took = began.elapsed() - gap * 49;
                 assert!(
-                    took < Duration::from_millis(160) * (round_trips + waits),
+                    took < Duration::from_millis(160 * round_trips + 120 * waits),
                     "{gap_ms}: {took:?}"
                 );
             }

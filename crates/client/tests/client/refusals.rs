@@ -64,28 +64,29 @@ fn an_order_that_meets_an_outage_has_an_unknown_outcome() {
 
 #[test]
 fn an_unsigned_no_to_an_order_is_no_verdict_on_it() {
-    run(async {
-        let world = Federation::new(Policy::Full).await;
-        let owner = world.device(SecretKey::from_seed([0; 32]), Default::default());
-        let mut is_named = false;
-        owner.net.alter(&world.first, move |frame| match frame {
-            Frame::Verdicts(it) if matches!(it.value.verdicts[..], [Verdict::Attempt(_)]) => {
-                is_named = true
-            }
-            Frame::Chain(_) if is_named => *frame = Frame::Problem(Problem::Full),
-            _ => {}
+    for does_target_tell in [true, false] {
+        run(async {
+            let world = Federation::new(Policy::Full).await;
+            let owner = world.device(SecretKey::from_seed([0; 32]), Default::default());
+            let mut is_named = false;
+            owner.net.alter(&world.first, move |frame| match frame {
+                Frame::Verdicts(it) if matches!(it.value.verdicts[..], [Verdict::Attempt(_)]) => {
+                    is_named = true
+                }
+                Frame::Chain(_) if is_named => *frame = Frame::Problem(Problem::Full),
+                _ => {}
+            });
+            owner.net.alter(&world.second, move |frame| {
+                if !does_target_tell && matches!(frame, Frame::Chain(_)) {
+                    *frame = Frame::Problem(Problem::UnknownGroup);
+                }
+            });
+            let error = owner.client.invited(&world.link).hand_off(&world.second).await.err();
+            let cause = Box::new(Error::Full { server: world.first.server });
+            assert_eq!(error, (!does_target_tell).then_some(Error::HandoffUnknown { cause }));
+            assert_eq!(world.owner.locate().await.unwrap().current().server, world.second.server);
         });
-        // Or the target would show her how it has ended.
-        owner.net.alter(&world.second, |frame| {
-            if matches!(frame, Frame::Chain(_)) {
-                *frame = Frame::Problem(Problem::UnknownGroup);
-            }
-        });
-        let error = owner.client.invited(&world.link).hand_off(&world.second).await.err();
-        let cause = Box::new(Error::Full { server: world.first.server });
-        assert_eq!(error, Some(Error::HandoffUnknown { cause }));
-        assert_eq!(world.owner.locate().await.unwrap().current().server, world.second.server);
-    });
+    }
 }
 
 #[test]

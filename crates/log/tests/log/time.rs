@@ -86,15 +86,14 @@ impl Timed {
         sleep(seconds(5)).await;
     }
 
-    /// Checks how far each replica's undisputed time, and a command's, is from the time that has passed.
+    /// Checks how far each replica's time, and a command's, is from the time that has passed.
     async fn assert_time(&self, offsets: std::ops::RangeInclusive<i64>, unconfirmed: Option<i64>) {
         for replica in self.cluster.replicas() {
             let (_, stamped) = self.cluster.propose(replica, b"").await.unwrap();
             let truth = (START_UNIX_SECONDS + self.began.elapsed().as_secs()) as i64;
             let status = self.cluster.status(replica);
-            let disputed = self.cluster.log(replica).disputed().map_or(0, |span| span.len() as i64);
             for time in [stamped, status.time] {
-                let offset = i64::from(time) - disputed - truth;
+                let offset = i64::from(time) - truth;
                 assert!(offsets.contains(&offset), "replica {replica} is off by {offset}");
             }
             let claimed = status.unconfirmed_time.map(|time| i64::from(time) - truth);
@@ -147,6 +146,15 @@ fn two_clocks_that_start_ahead_of_the_third_are_disputed() {
     for (third, is_third_right) in (0..3).flat_map(|it| [(it, true), (it, false)]) {
         run(async {
             let (log, others) = (Timed::new(3).await, [(third + 1) % 3, (third + 2) % 3]);
+            let assert_disputed = async |unconfirmed| {
+                log.assert_time(6 * DAY - 1..=6 * DAY, unconfirmed).await;
+                let truth = (START_UNIX_SECONDS + log.began.elapsed().as_secs()) as i64;
+                for replica in log.cluster.replicas().map(|it| log.cluster.log(it)) {
+                    let disputed = replica.disputed().unwrap().len() as i64;
+                    let offset = i64::from(replica.now()) - disputed - truth;
+                    assert!((DAY - 1..=DAY).contains(&offset), "{offset} s are undisputed");
+                }
+            };
             for _ in 0..2 {
                 for replica in log.cluster.replicas() {
                     log.cluster.node(replica).power_loss();
@@ -155,19 +163,23 @@ fn two_clocks_that_start_ahead_of_the_third_are_disputed() {
                 }
                 log.cluster.start_all().await;
                 sleep(seconds(5)).await;
-                log.assert_time(DAY - 1..=DAY, Some(6 * DAY)).await;
+                assert_disputed(Some(6 * DAY)).await;
             }
             // Its word stands while it is down.
             log.cluster.kill(third);
             sleep(seconds(30)).await;
             log.cluster.start(third).await;
             log.cluster.check().await;
-            log.assert_time(DAY - 1..=DAY, Some(6 * DAY)).await;
+            assert_disputed(Some(6 * DAY)).await;
 
             let (wrong, truth) =
                 if is_third_right { (&others[..], DAY) } else { (&[third][..], 6 * DAY) };
             log.set_clocks(wrong, truth).await;
-            log.assert_time(truth - 1..=truth, None).await;
+            match is_third_right {
+                // Time does not go back.
+                true => assert_disputed(None).await,
+                false => log.assert_time(truth - 1..=truth, None).await,
+            }
         });
     }
 }

@@ -16,6 +16,7 @@ mod double_faults;
 mod empty_starts;
 mod former_authorities;
 mod greedy_users;
+mod hidden_circles;
 mod hidden_load;
 mod lagging_replicas;
 mod leaving;

@@ -267,14 +267,14 @@ fn a_home_that_is_full_of_chains_serves_a_new_group_and_files_an_old_ones_handof
     });
 }
 
-#[test]
-fn the_room_that_is_left_does_not_tell_how_many_circles_are_hidden() {
+/// Compares six servers that have three hidden circles with six that have none.
+fn assert_that_the_room_tells_nothing(memory_bytes: u64) {
     let room_beside = |hidden, seed| {
         run(async move {
             let world = World::new(seed);
             let first = Site::new(&world, config("first", 3), false).await;
             let scene = Scene::on(world, first, Policy::Full).await;
-            shrink(&scene.first, 8 * MIB).await;
+            shrink(&scene.first, memory_bytes).await;
             let (wire, alice) = (scene.wire(None), scene.member().await);
             for _ in 0..hidden {
                 assert!(are_taken(&scene, circles(&wire, &alice, 1)).await);
@@ -284,8 +284,20 @@ fn the_room_that_is_left_does_not_tell_how_many_circles_are_hidden() {
     };
     let [none, three] = [0, 3]
         .map(|hidden| Vec::from_iter((0..6).map(|seed| room_beside(hidden, hidden * 6 + seed))));
+    assert!(!three.contains(&0));
     let is_told = three.iter().max() < none.iter().min();
-    assert!(!is_told, "{none:?} circles beside none, and {three:?} beside 3 hidden ones");
+    assert!(!is_told, "K119: a member counted 3 hidden circles: {none:?}, and then {three:?}");
+}
+
+#[test]
+fn the_room_that_is_left_does_not_tell_of_fewer_circles_than_it_varies_by() {
+    assert_that_the_room_tells_nothing(8 * MIB);
+}
+
+#[test]
+#[should_panic(expected = "K119: a member counted 3 hidden circles")]
+fn the_room_that_is_left_does_not_tell_how_many_circles_are_hidden() {
+    assert_that_the_room_tells_nothing(2 * MIB);
 }
 
 #[test]
