@@ -1,6 +1,6 @@
 # K119: a member could count hidden circles by filling the group
 
-**Fixed.** Found by the tester of the limits, a model, on real processes, with a control that passed.
+**Partly fixed.** Found by the tester of the limits, a model, on real processes, with a control that passed.
 
 **How it showed.** A member makes circles until `Full`: 16,336 with no hidden circle, 16,333 with 3, and 16,299 with 37. It came with [K52](K52-one-user-filled-the-memory.md)'s fix.
 A member who stays at the limit needs no like server: she sees each hidden circle go.
@@ -16,8 +16,9 @@ A member who stays at the limit needs no like server: she sees each hidden circl
 | New noise for each request | Requests are cheap, so it averages out in minutes. |
 | **New noise for each crossing** | Chosen. Each sample takes filling and freeing about 1/64 of the memory, and `status` fails meanwhile. |
 
-**Tests**, both seen to fail without the fix, in `crates/server/tests/server/growth.rs`: `the_room_that_is_left_does_not_tell_how_many_circles_are_hidden` and
+**Tests**, both seen to fail without the fix, in `crates/server/tests/server/growth.rs`: `the_room_that_is_left_does_not_tell_of_fewer_circles_than_it_varies_by` and
 `a_member_who_keeps_the_group_at_its_limit_sees_no_hidden_circle_come_or_go`. The first now compares six servers on each side, since one pair can differ by 3 by chance.
+It has 8 MiB of memory. With the 2 MiB that first showed the bug, three circles are more than the noise, so `the_room_that_is_left_does_not_tell_how_many_circles_are_hidden` is still an expected failure.
 
 **On real processes** that were told of 512 MiB, ten circles at a time: 22,450 and 22,220 beside none, 22,000 and 22,020 beside 3, and 22,410 and 22,050 beside 37.
 

@@ -23,7 +23,7 @@ back would raise the alarm. Proving every admission in every snapshot costs 250 
 **What no bounded state can do.** A member's own key enters and leaves N circles, and the authority later shows one of them again. In one world it shows the same past, and in
 the other another. The client tells them apart only by something that it kept of that circle's head, which it cannot do for every N in a state of fixed size. Refusing both stops the
 honest return. So a head still goes once 4,096 streams were left after it, of which the user has signed for 2,048 at least. Three processes that run at once and then merge their
-states can each bring in 2,048 on the authority's word.
+states can each bring in 2,048 on the authority's word. The expected failure is `a_head_is_kept_however_many_circles_are_left_after_its_own`.
 
 ## A longer history left no evidence
 

@@ -13,10 +13,21 @@
 
 None has an expected failure, since a test that fails only now and then cannot be one.
 
-## Found since, and not traced
+## Tests that hold only for their seed
 
-`shared_pages::a_gap_crosses…`, `retiring::a_home_that_was_down…` and `lost_links::users_join_and_follow…` failed in a build that made one more write at a start. The first then sent 22 MB for a gap of 3.4 MB.
-The simulation's quick set misses a rare ambush when a change shifts its draws. The story `keptOrder` fails with "the authority named no attempt", and CI does not run it.
+A second reader, a model, ran each with other seeds. None of them was changed. All are deterministic, but any change in the number of messages draws their seed anew.
 
-"a link that names a tenure which never was fails…" failed once, because the client took another replica's card, with the same content and a serial 2 ms later. It now compares all but the card's serial and signature. Nobody else has checked that change.
-The Rust test of that name later failed in the same way, by 7 ms, and has the same change.
+| Test | Seeds that failed | Cause |
+|---|---|---|
+| `shared_pages::a_gap_crosses…` | 4 of 100 | A bug of the home's, [K169](K169-a-crowd-fetched-one-page-each.md). Fixed. |
+| `queues::direct_joins_near_capacity…` | 0 of 48 | Its cause was [an early election](K1-two-histories-mixed.md#a-test-that-depended-on-luck), which is fixed. |
+| `retiring::a_home_that_was_down…` | 5 of 40, with 21 or 22 calls against a limit of 20 | **Open.** In the run that was traced, 14 told the home of the handoff. The other 8 were the restarted server's [questions for the chain](K6-a-source-learns-that-it-handed-off.md), which are newer than the limit. Both back off. |
+| `read_errors::a_trim_during…` | 6 of 16 | **Open.** Each fails in its set-up, where no replica reports the error. Presumably none had to read a record, which was not traced. |
+| `guards::a_tail_that_is_behind…` | 5 of 40 | **Open.** Each fails in its set-up: the bystander hears of the true history before all the false commits have come. |
+
+`lost_links::users_join_and_follow…` had a real race behind it, K138, and now runs six seeds. The simulation's quick set misses a rare ambush when a change shifts its draws.
+
+## The story `keptOrder`
+
+It failed with "the authority named no attempt". Its dishonest source is the honest program on old disks, which now asks the group's homes at its start, learns of its handoff, and stands down.
+The story now pauses the honest home until the rival branch exists. Its 15 trials and their rule are unchanged, and it passed with three seeds of three. CI does not run it.

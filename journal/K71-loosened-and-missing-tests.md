@@ -42,10 +42,7 @@ These three are looser than in 0.2.0, and so are not "as strict". Each asserts w
 | `timing_channel` and `bytes_on_a_trunk` are ignored | They print figures and assert no bound. [K65](K65-time-shows-hidden-circles.md) has a test of the first's subject. |
 | The run over real packets passes with `SKIPPED` where there are no network namespaces | To fail there would fail every build without those rights. |
 
-## Changed by later mends, and not yet read by anyone else
+## Changed by later mends
 
-The handoff's tests were read by its tester, a model, and found as strict, but for one mutation in `Peers::frame`. These were not:
-
-- Looser: `outages::one_write_in_two_seconds…`, fifty writes through a home, and an idle tail's bytes a day. [The list of changed tests](changed-tests.md) has the reasons.
-- Replaced or adapted: the growth of one replica to three, `a_page_that_comes_slowly_is_asked_for_once`, the tests that now demand evidence in place of a lie, TypeScript's sizes of saved state,
-  `servers::start`, `handoffs::no_request_of_an_order…`, and the simulation's `OfferTwice` and number of quick seeds.
+The handoff's tests were read by its tester, a model, and found as strict, but for one mutation in `Peers::frame`. The others were read by
+[a second reader](changed-tests.md#every-change-since-030), a model, who found two that had been loosened, and restored them.

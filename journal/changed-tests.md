@@ -107,3 +107,69 @@ The simulation's quick set has the seeds 0 to 95, where it had 0 to 31. With one
 
 `one_write_in_two_seconds_without_a_quorum_reaches_the_authority_at_most_twice` held by the luck of its seed. Where the write begins with the split, the replicas stop serving some milliseconds
 apart, and a home rightly tries the next one that still does. That made three sends for 14 of 39 seeds. It now leaves out one send to each other replica within the first 450 ms. The limit of two stays for all else.
+
+## Every change since 0.3.0
+
+A second reader, a model, who wrote none of these changes, read each removed or altered line of the tests, the checks, the simulation and the lab from `2f16cb8` to `8c8d8ba4`,
+and compared the lists of tests' names. The generated `vectors/routes.json` and `answers.json` were not read. No scenario, gate or rule was edited, and no test is newly ignored. A verdict rests on reading unless it gives a result.
+
+### Loosened, and restored
+
+| Test | Change | Now |
+|---|---|---|
+| `the_room_that_is_left_does_not_tell_how_many_circles_are_hidden` | Its server got 8 MiB in place of 2, which makes the fix's noise four times as wide | With 2 MiB it still fails, so it is an expected failure again, and K119 is partly open. The case of 8 MiB has a name of its own. |
+| The log's `assert_time` | It subtracted any disputed span for all its callers, so a time that followed a wrong clock would pass if it was called disputed | As it was. Only the test of two clocks ahead allows for the span, and pins both times. All pass. |
+
+### Rightly changed, by a recorded cost of a fix
+
+| Test | Verdict |
+|---|---|
+| Fifty writes through a home (K66) | The bound was 8 s, and they take 5.65. **Tightened** to 6.04 s, or 6.2 where the time must be learned first. TypeScript's count is exact. |
+| An idle tail's bytes a day (K56) | The bound was 100,000, and they are 86,400. **Tightened** to 87,000. The counts of statuses are exact, and `drain` still returns every byte. |
+| `an_unsigned_no_to_an_order…` (K68) | It had silenced the target. **It now runs both ways**, and with a target that answers it demands success. |
+| `two_clocks_that_start_ahead_of_the_third_are_disputed` (K124) | It asked for the slow clock's time. `two_clocks_that_start_days_ahead_of_the_third_purge_nothing` is unchanged. |
+| `serve_a_rival` (K60) | With the old set-up three tests end in `CopyFailed`, since the target refuses to begin a second branch. Their assertions are unchanged. |
+| `the_switch_is_warm…` (K60) | Exactly one request for the chain is left out of the count. |
+| `one_write_in_two_seconds…` | The old count was wrong for 14 seeds of 30, which made three sends. At most two sends are left out, both within 450 ms of the split, so its later cases are as they were. |
+| `a_page_that_comes_slowly…` | Only requests for the chain are left out, and those fetch no page. |
+| 30,000 calls on one connection (K14), on no list before | It is now between replicas. Another server has 1,024, which `another_servers_further_calls_wait…` pins, with as many cancellations. |
+| `only_the_latest_cards_of_the_rosters_homes_are_kept` (K30), on no list before | The limit of 4,096 homes was the bug. An older card is still refused if it shares an address, and a new test pins what is kept if it does not. |
+| `servers::start` (K6), and the fixtures' handoff after `confirm-time` (K4), which was on no list | The fixtures are old copies. Each of the two holds has a test of its own. |
+| The growth of one replica to three (K59) | Its expected failure became a test of the refusal. The manual of 0.3.0 did not promise growth, and the program no longer advises it. |
+| `find("ABAB")` in `names.rs` (K151) | That match was the bug. A new test demands its refusal, and pins where a prefix begins to count. |
+| `a_disputed_circle_with_no_seal…` (K28); `vectors/starts.json` and the lab's watcher (K20) | They demanded the bug. The first is now five stories. The others still demand one exact start, which the watcher takes from its own record. |
+
+### As strict, or stricter
+
+| Test | Why |
+|---|---|
+| The narrowed expected failures of K20, K60, K62 and K80 | Each old story is now an ordinary test. |
+| The expected failures that were turned round for K6, K55, K57, K68, K102, K115 to K117 and K122 to K127 | The workloads stand, and several have more cases or shorter limits. |
+| `lost_links` | Seed 1 and five more |
+| "a link that names a tenure which never was", in both libraries | A card's serial and signature differ by replica. Its server and addresses, the chain and the hints are still compared. |
+| TypeScript's sizes of saved state | The peak is still exact with the statements, and the end without them. |
+| `a_relay_that_holds_back_one_stream_is_left` | 31 s in place of 131. `spot_checks.rs` still has a home swallow a circle's messages. |
+| The tests that demand evidence in place of a lie | They also check it, and its signers. |
+| `no_request_of_an_order…` | The targets are given mandates. Without them it would pass whatever the source did. |
+| `an_older_copy_does_not_sweep…` | It now demands the refusal too, and still reads all the history back. |
+| `a_copy_that_outgrows_the_room…`, `an_owners_order_does_not_lead…`, the power cut in `promises.rs` | Set-up only |
+| `unreachable_unregistered…`, `a_replica_that_is_behind…`, the store's `check_finds_damage…` | Other exact answers. The store must still open whole after each flipped byte. Damage passes over only empty files. |
+| `a_snapshot_lists_a_whole_allowance…` | The old workload, and two more |
+| `groups_that_had_most_of_the_memory…` | Its sum was wrong, since lapsed retries give room once. It allows under 80 circles then, and none after the other four restarts. |
+| `a_reader_who_stops_reading…` | The same 60 timed rounds and limit. Before them one untimed message opens the home's subscription, which is not its subject. |
+| The simulation | Three times the seeds, and 16 more that must show `OfferTwice`. `come_back` uses `link`, which the promise now names. |
+
+## Promises that had come to say less
+
+The same reader compared `docs/promises.md` with that of 0.3.0.
+
+| Passage | Verdict |
+|---|---|
+| A former authority finds out that a circle was erased. An owner who carries a handoff counts circles by the thousand. | Both came with fixes. The promise is restored, and they are [K168](K168-handoffs-show-hidden-circles.md). |
+| A home can keep some browsers from going direct | Restored. It is [K170](K170-a-home-holds-a-browser.md). |
+| Heads are kept for the last 4,096 streams that were left | Restored. 0.3.0 kept 4,096 heads, and did not say so. It is part of [K64](K64-held-heads-are-pushed-out.md). |
+| A released copy waits until the source has heard | Restored. The case in which it never hears is K49. |
+| A floor was no longer said to be proven | Restored. It is. |
+| A former authority passes an entry on. A home cannot land one that was refused "for good". | Left. The protocol of 0.3.0 said both: an entry lands once in any tenure, and three refusals are not final. |
+| The authority can remove someone from a circle | Left. It always could, and nothing said otherwise. |
+| A member can write until the group has used its share of the disk | Left. It bounds a member more than "until the disk is full" did. |
