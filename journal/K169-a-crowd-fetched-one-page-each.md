@@ -14,7 +14,7 @@ A wait that brings nothing is the last, so all of them then asked for themselves
 | Wait for as long as anyone has a claim | Claims on blocks past the head never bring anything, so readers could hold each other without end. |
 | Allow one wait that brings nothing | Two short pages in a row would do the same. |
 
-**Test.** `a_second_try_whose_page_stops_short_does_not_leave_a_crowd_to_fetch_one_page_each`, in `shared_pages.rs`, forces that order. With claims on the whole window it sent 9.5 MB, against a limit of 2.3.
+**Test.** `a_second_try_whose_page_stops_short_does_not_leave_a_crowd_to_fetch_one_page_each`, in `shared_pages.rs`, sets that order up. With claims on the whole window it sent 9.5 MB, against a limit of 2.3, and failed in 13 seeds of 20. With the fix it passes in all.
 The first test, unchanged, now passes with 200 seeds of 200, and sends at most 3.82 MB.
 
 **Cost.** None was seen. By reading, a first try can still claim more than it brings, if it finds blocks unclaimed while others wait.
