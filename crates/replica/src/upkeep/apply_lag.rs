@@ -17,12 +17,12 @@ pub async fn watch(shard: Shard) {
         while timeout(LAG_MAX, shard.until_confirmed()).await.is_err() {}
         shard.state.keeps_up.store(true, Ordering::Relaxed);
         // Only indexes are compared from here on, since a confirmation would wake a resting log.
-        let mut due = 0;
+        let mut known = [0; 2];
         while let status = shard.log.status()
-            && status.applied_index >= due.min(status.known_index())
+            && status.applied_index >= known[0].min(status.known_index())
         {
-            due = status.known_index();
-            sleep(LAG_MAX).await;
+            known = [known[1], status.known_index()];
+            sleep(LAG_MAX / 2).await;
         }
         shard.state.keeps_up.store(false, Ordering::Relaxed);
     }
