@@ -30,7 +30,7 @@ A log too far apart to rest sends up to 24 pings a second.
 The tester of the limits, a model, found both.
 
 **A handoff to a server behind a balancer did not end** once the round trip was 10 ms or more. 0.3.0 has that too. A request's fragments are spread over a pool of
-connections, which lead to different replicas, so none had the whole. A server with fewer addresses than replicas now passes fragments on to the leader of the copy's log.
+connections, which lead to different replicas, so none had the whole. Such a server now passes fragments on to the leader of the copy's log.
 
 | Option | Verdict |
 |---|---|
@@ -44,3 +44,16 @@ A proxy that only delays bytes did not show the bug: a pool grows by the time th
 
 **On a kernel without IPv6**, the `[::]` that `server init` writes could not be bound. The listener now takes `0.0.0.0` there. Deciding in `server init` would
 go wrong for a config that is written on another host. `a_listener_on_every_interface_needs_no_ipv6_in_the_kernel` plants the kernel's error. No such kernel was tried.
+
+## A balancer with three addresses
+
+**Fixed. Found by** the tester of the homes' third fixes, a model. `public_addresses` had three that each led to any replica, as a balancer with one in each zone has. At 20 ms, 18 MB had not arrived after 60 s. 0.3.0 fails too.
+
+**Cause.** The fix above took "as many addresses as replicas" for "no balancer". A server cannot see where an address leads.
+
+**Fix.** Fragments go on to the leader unless the public addresses are the replicas' own. Gathering there always would need no rule, but would make every server pay.
+
+**Cost.** A server with a separate public address for each replica, as behind NAT, now also pays the hop, and its leader checks all of a copy's signatures. That was not measured.
+
+**Test.** `a_handoff_ends_at_a_balancer_with_an_address_for_each_replica`, in `balancers.rs`, was seen to fail without the fix, as was the tester's script. That now takes 1.3 s, like its control.
+It took 1.9 s from a source of 0.3.0, and 1.5 to 1.9 s with each of the target's replicas in turn killed during the handoff.

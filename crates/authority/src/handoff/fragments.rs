@@ -22,7 +22,8 @@ const CALL_BYTES: usize = 4 << 10;
 /// The fellow replica that fragments go on to, if this one does not gather them itself.
 pub fn gatherer(local: &LocalTenure) -> Answer<Option<usize>> {
     let config = &local.replica().config;
-    if BTreeSet::from_iter(&config.addresses).len() >= config.replicas.len() {
+    // Any address but a replica's own may be a balancer's.
+    if BTreeSet::from_iter(&config.addresses) == BTreeSet::from_iter(&config.replicas) {
         return Ok(None);
     }
     let leader = local.shard().log.status().leader.ok_or(Problem::Unavailable)?;

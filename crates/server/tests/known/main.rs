@@ -8,7 +8,6 @@
 #[path = "../server/harness/mod.rs"]
 mod harness;
 
-mod balancers;
 mod dishonest_homes;
 mod dishonest_sources;
 mod disk_shares;

@@ -1,5 +1,6 @@
-//! Handoffs to a server whose replicas are behind one address.
+//! Handoffs to a server whose replicas are behind a balancer.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -29,23 +30,26 @@ impl Handler for Balancer {
 }
 
 /// A group of 5 MB, and a server that is 20 ms from it.
-async fn scene_and_target() -> (Scene, Arc<Site>) {
+async fn scene_and_target(fronts: [&str; 3]) -> (Scene, Arc<Site>) {
     let scene = Scene::new(Policy::Full).await;
     scene.repeat(scene.stream, &"x".repeat(50_000), 100).await;
-    let addresses = vec!["balancer:0".to_string(); 3];
+    let addresses = Vec::from(fronts.map(String::from));
     let link = Uplink { delay: ms(10), bits_per_s: Some(20_000_000), ..Uplink::default() };
     let target = Arc::new(scene.site_with(Config { addresses, ..config("second", 3) }).await);
-    let node = scene.world.node("balancer:0");
-    node.start(Some(target.key().0));
-    node.serve(Arc::new(Balancer(target.clone(), 0.into())));
-    scene.world.set_uplink(&["balancer:0"], link);
+    let balancer = Arc::new(Balancer(target.clone(), 0.into()));
+    for front in BTreeSet::from(fronts) {
+        let node = scene.world.node(front);
+        node.start(Some(target.key().0));
+        node.serve(balancer.clone());
+        scene.world.set_uplink(&[front], link);
+    }
     (scene, target)
 }
 
 #[test]
 fn a_handoff_ends_although_its_fragments_reach_different_replicas() {
     run(async {
-        let (scene, target) = scene_and_target().await;
+        let (scene, target) = scene_and_target(["balancer:0"; 3]).await;
         let handed = timeout(seconds(8), scene.owner.hand_off(&target.hint())).await;
         handed.expect("the handoff ends").unwrap();
         scene.say("at the target").await;
@@ -55,7 +59,7 @@ fn a_handoff_ends_although_its_fragments_reach_different_replicas() {
 #[test]
 fn it_also_ends_if_the_targets_leader_goes_and_comes_back() {
     run(async {
-        let (scene, target) = scene_and_target().await;
+        let (scene, target) = scene_and_target(["balancer:0"; 3]).await;
         let (hint, leader) = (target.hint(), target.leader());
         let restart = async {
             sleep(seconds(1)).await;
@@ -65,6 +69,16 @@ fn it_also_ends_if_the_targets_leader_goes_and_comes_back() {
             target.start(leader).await;
         };
         let (handed, ()) = tokio::join!(timeout(seconds(40), scene.owner.hand_off(&hint)), restart);
+        handed.expect("the handoff ends").unwrap();
+        scene.say("at the target").await;
+    });
+}
+
+#[test]
+fn a_handoff_ends_at_a_balancer_with_an_address_for_each_replica() {
+    run(async {
+        let (scene, target) = scene_and_target(["balancer:0", "balancer:1", "balancer:2"]).await;
+        let handed = timeout(seconds(8), scene.owner.hand_off(&target.hint())).await;
         handed.expect("the handoff ends").unwrap();
         scene.say("at the target").await;
     });
