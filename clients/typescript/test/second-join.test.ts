@@ -17,7 +17,7 @@ after(async () => {
   await cluster.stop();
 });
 
-test("a first join names the client's home, and a device that knows the group does not undo that", async () => {
+test("a member's home is changed by a new profile, and not by a join", async () => {
   const [link, key] = [await cluster.found("Moved"), new SecretKey()];
   const named = async () => (await cluster.lines("owner", "roster", "Moved")).find(({ name }) => name === "Wren").home;
   const joinThrough = async (home: string) => {
@@ -25,11 +25,13 @@ test("a first join names the client's home, and a device that knows the group do
     await client.register("wren");
     const { group, session } = await client.join(link);
     for await (const { kind } of session) if (kind === "CaughtUp") break;
-    assert.equal(await named(), parseHint(home).server);
     return group;
   };
   const stale = await joinThrough(cluster.hearth);
-  await joinThrough(cluster.frost);
+  const moved = await joinThrough(cluster.frost);
+  assert.equal(await named(), parseHint(cluster.hearth).server);
+  await moved.write(moved.id, { kind: "SetProfile", value: { name: "Wren", home: parseHint(cluster.frost).server } });
+  await joinThrough(cluster.hearth);
   (await stale.join(parseLink(link))).close();
   assert.equal(await named(), parseHint(cluster.frost).server);
 });

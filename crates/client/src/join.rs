@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use guildhall_protocol::limits::ENTRIES_MAX;
 use guildhall_protocol::verify::VerifiedSnapshot;
-use guildhall_protocol::{InviteLink, Profile, Refusal, SecretKey, StreamId, TailMode, Window};
+use guildhall_protocol::{InviteLink, Refusal, SecretKey, StreamId, TailMode, Window};
 
 use crate::delivery::Delivery;
 use crate::open::Opener;
@@ -38,7 +38,7 @@ impl Group {
     /// Joins by `link`, and returns with verified state, the first screens and an open tail.
     ///
     /// No tenure older than the link's is accepted, whatever is stored. Joining again is harmless.
-    /// In a group that it has not read yet, a client with a home makes the roster name that home.
+    /// It never changes a member's home, even if the client has another: see [`Group::set_profile`].
     /// If the link names a rival branch of the chain, the client changes to it. One that gives up
     /// heads of its own branch by that fails once, with [`Error::Forked`].
     /// The call fails if the user is then in none of the link's streams. Otherwise a refused circle
@@ -48,17 +48,10 @@ impl Group {
             return Err(Error::InviteInvalid);
         }
         self.follow_link(link).await?;
-        let is_first = !self.knowledge().cursors.is_resumed()
-            && link.invites.iter().any(|(stream, _)| *stream == self.id().stream());
         let session = self.start(view, link.invites.clone()).await?;
         // The user may leave by another device. If this fails, a leave by this one tries again.
         let snapshot = session.snapshot().clone();
         let _ = self.settle_joins(|stream| snapshot.stream(stream).is_some()).await;
-        // An earlier join that got no answer may have named another home.
-        let (row, home) = (&snapshot.streams()[0].member().profile, self.client().profile().home);
-        if is_first && home.is_some() && row.home != home {
-            self.set_profile(Profile { name: row.name.clone(), home }).await?;
-        }
         Ok(session)
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use guildhall_client::{
-    CallError, Client, Cursor, Environment, Fault, Group, GroupState, Incident, Options, Silence,
+    CallError, Client, Cursor, Environment, Fault, Group, GroupState, Options, Silence,
 };
 use guildhall_host::{NetError, SystemClock, SystemRandom};
 use guildhall_net::{HttpNet, NetOptions};
@@ -37,6 +37,8 @@ struct Opened {
     basis: Option<GroupState>,
     /// The authority's, at the last load or save.
     card: Option<Card>,
+    /// Whether the card has been asked for since then.
+    is_located: bool,
     /// The group's, at the last load or save.
     silences: BTreeMap<PublicKey, Silence>,
 }
@@ -139,6 +141,7 @@ impl Account {
             looked: None,
             basis,
             card: group.card(),
+            is_located: false,
             silences: group.silences(),
         });
         Ok(group)
@@ -169,6 +172,7 @@ impl Account {
         // A snapshot names no addresses. Without this, a member whose last known replica keeps
         // answering would not hear that the others have moved.
         let (snapshot, _) = tokio::try_join!(group.snapshot(), group.locate().map(Ok))?;
+        self.opened.last_mut().into_iter().for_each(|it| it.is_located = true);
         self.saw(&snapshot);
         Ok(Visit { group, snapshot, stream: id.stream() })
     }
@@ -254,15 +258,18 @@ impl Account {
                 let saved = self.store.update_group(opened.group.id(), |saved| opened.merge(saved));
                 outcome = outcome.and(saved);
             }
-            let incidents = opened.group.take_incidents();
             // A card that was only loaded may be older than the saved home.
             let former = std::mem::replace(&mut opened.card, opened.group.card());
-            if let Some(card) = opened.card.as_ref().filter(|_| former != opened.card) {
-                outcome = outcome.and(follow_home(&self.store, former, card, &incidents));
+            let has_changed = former != opened.card;
+            let is_fresh = std::mem::take(&mut opened.is_located) || has_changed;
+            if let Some(card) = opened.card.as_ref().filter(|_| is_fresh) {
+                outcome = outcome.and(follow_home(&self.store, former, card));
+            }
+            if has_changed {
                 outcome = outcome.and(self.store.follow_move(&opened.group.state()));
             }
             let home = opened.group.client().profile().home;
-            for incident in incidents {
+            for incident in opened.group.take_incidents() {
                 match incident.fault {
                     Fault::Lied(_) => self.output.warn(incident),
                     Fault::Forked(evidence) => {
@@ -321,7 +328,7 @@ impl Account {
 
 /// Takes the home's new addresses from the card of a group that it governs. An address that the
 /// server did not give, such as a DNS name or a forwarded port, is not the server's to take back.
-fn follow_home(store: &Store, former: Option<Card>, card: &Card, met: &[Incident]) -> Outcome {
+fn follow_home(store: &Store, former: Option<Card>, card: &Card) -> Outcome {
     let Hint { server, addresses: new } = &card.hint;
     let Some(home) = store.home()?.filter(|home| home.server.server == *server) else {
         return Ok(());
@@ -329,14 +336,9 @@ fn follow_home(store: &Store, former: Option<Card>, card: &Card, met: &[Incident
     let old = former.filter(|it| it.hint.server == *server).map(|it| it.hint.addresses);
     let mut addresses = home.server.addresses.clone();
     addresses.retain(|it| !new.contains(it) && !old.iter().flatten().any(|old| old == it));
-    let has_failed =
-        |it: &Incident| it.server == *server && matches!(it.fault, Fault::Call(_) | Fault::Silent);
-    let has_moved = old.map_or_else(|| met.iter().any(has_failed), |old| old != *new);
-    if !has_moved && !addresses.is_empty() {
-        return Ok(());
-    }
-    addresses.truncate(ADDRESSES_MAX.saturating_sub(new.len()));
+    addresses.truncate(ADDRESSES_MAX.saturating_sub(new.len()).max(1));
     addresses.extend_from_slice(new);
+    addresses.truncate(ADDRESSES_MAX);
     match addresses == home.server.addresses {
         true => Ok(()),
         false => {
@@ -359,7 +361,7 @@ fn keep_evidence(store: &Store, evidence: &Evidence) -> String {
 impl Opened {
     fn merge(&mut self, saved: Option<SavedGroup>) -> SavedGroup {
         let mut state = self.group.state();
-        let (mut named, mut own_name) = ((String::new(), 0), String::new());
+        let (mut named, mut own_name) = ((String::new(), 0), None);
         let (mut unread, mut skipped, mut left) = Default::default();
         let own = state.clone();
         let mut silences = self.group.silences();
@@ -383,7 +385,7 @@ impl Opened {
         let mut saved = SavedGroup {
             name,
             named_at,
-            own_name: self.own_name.take().unwrap_or(own_name),
+            own_name: self.own_name.take().or(own_name),
             unread,
             skipped,
             left,

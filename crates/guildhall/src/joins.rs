@@ -54,15 +54,21 @@ impl SavedJoins {
         }
     }
 
+    /// Drops those whose deadline was at `time` or before.
+    pub fn expire(&self, group: GroupId, time: Time) {
+        self.update(group, &mut |joins| joins.retain(|join| join.entry.deadline > time));
+        self.end(group);
+    }
+
     pub fn forget(&self, group: GroupId) {
         self.update(group, &mut Vec::clear);
         self.end(group);
     }
 
-    /// Those to groups that are not saved.
+    /// Those that named a home, by rising deadline.
     pub fn open(&self) -> Outcome<Vec<OpenJoin>> {
         let mut open = Vec::new();
-        for group in self.0.unsaved_groups("joins-")? {
+        for group in self.0.unanswered_groups("joins-")? {
             let hints = self.hints(group, |hints| hints.clone())?;
             for Addressed { entry, .. } in self.joins(group)? {
                 if let Content::Join { profile: profile @ Profile { home: Some(_), .. }, .. } =
@@ -77,6 +83,7 @@ impl SavedJoins {
                 }
             }
         }
+        open.sort_by_key(|join| join.deadline);
         Ok(open)
     }
 }

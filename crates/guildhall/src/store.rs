@@ -34,9 +34,9 @@ pub struct SavedGroup {
     /// The size of the group-wide stream then.
     #[serde(default)]
     pub named_at: u64,
-    /// The user's own name in it then.
+    /// The user's own name in it, if this profile has seen that.
     #[serde(default)]
-    pub own_name: String,
+    pub own_name: Option<String>,
     /// For each stream, the position before which `tail` has shown every message.
     pub unread: BTreeMap<StreamId, u64>,
     /// The first commit that `tail --light` has skipped, if that is earlier.
@@ -196,15 +196,15 @@ impl Store {
         Ok(result)
     }
 
-    /// The groups that have such a list, named `prefix` and their id, and are not saved.
-    pub fn unsaved_groups(&self, prefix: &str) -> Outcome<Vec<GroupId>> {
+    /// The groups that have such a list, named `prefix` and their id.
+    pub fn unanswered_groups(&self, prefix: &str) -> Outcome<Vec<GroupId>> {
         let directory = self.0.join("unanswered");
         if !directory.exists() {
             return Ok(Vec::new());
         }
         let id = |file: &String| file.strip_prefix(prefix)?.strip_suffix(".json")?.parse().ok();
         let files = SystemDisk.list(&directory).at("list", &directory)?;
-        Ok(files.iter().filter_map(id).filter(|id| !self.group_file(*id).exists()).collect())
+        Ok(files.iter().filter_map(id).collect())
     }
 
     /// Marks something unanswered as this command's for as long as it runs, unless another has it.

@@ -167,20 +167,7 @@ export class Group {
     // The user may leave by another device. If this fails, a leave by this one tries again.
     const entered = session.snapshot.streams.map(({ state }) => state.head.stream);
     await this.settleJoins(entered).catch(() => {});
-    try {
-      if (link.invites.some(([stream]) => stream === this.id)) await this.nameHome(session.snapshot);
-    } catch (error) {
-      session.close();
-      throw error;
-    }
     return session;
-  }
-
-  /** An earlier join that got no answer may have named another home. A device that has read the group is past that. */
-  private async nameHome({ streams: [wide] }: Snapshot): Promise<void> {
-    const [home, profile] = [this.parts.user.home?.server, wide?.member.profile];
-    if (!home || !profile || profile.home === home || this.parts.cursors.isResumed) return;
-    await this.write(this.id, { kind: "SetProfile", value: { ...profile, home } });
   }
 
   /** Follows the user's streams from where the last session stopped. */

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use guildhall_client::{Error, Options, View};
+use guildhall_client::{Error, Fault, Options, View};
 use guildhall_protocol::{Addressed, Frame, Operation, Policy, Refusal, Request};
 use guildhall_testhost::run;
 
@@ -109,7 +109,7 @@ fn an_abandoned_join_that_was_dated_far_ahead_does_not_undo_a_leave() {
 }
 
 #[test]
-fn a_join_names_the_present_home_in_place_of_an_unanswered_joins() {
+fn a_members_home_is_changed_by_a_new_profile_and_not_by_a_join() {
     run(async {
         let world = Federation::new(Policy::Full).await;
         let user = world.resident().await;
@@ -117,7 +117,13 @@ fn a_join_names_the_present_home_in_place_of_an_unanswered_joins() {
         let options = Options { home: Some(world.second.clone()), ..Options::default() };
         let moved = world.device(user.key.clone(), options).client;
         moved.register("moved").await.unwrap();
-        let mut session = moved.join(&world.link, &View::default()).await.unwrap();
+        let group = moved.invited(&world.link);
+        let mut session = group.join(&world.link, &View::default()).await.unwrap();
+        // This might as well be a device that has missed a change of home.
+        let row = world.owner.member(world.stream, moved.user()).await.unwrap().unwrap();
+        assert_eq!(row.profile.home, Some(world.home.server));
+        assert!(group.take_incidents().iter().any(|it| it.fault == Fault::WrongHome));
+        group.set_profile(moved.profile()).await.unwrap();
         let row = world.owner.member(world.stream, moved.user()).await.unwrap().unwrap();
         assert_eq!(row.profile.home, Some(world.second.server));
         reach(&mut session, world.stream, world.post(1).await).await;

@@ -99,7 +99,12 @@ impl GroupCommand {
             Self::Forget { group } => {
                 let joins = account.joins();
                 let id = match group.parse() {
-                    Ok(id) if joins.open()?.iter().any(|join| join.group == id) => id,
+                    Ok(id)
+                        if matches!(account.store.group(id), Ok(None))
+                            && joins.open()?.iter().any(|join| join.group == id) =>
+                    {
+                        id
+                    }
                     _ => {
                         let id = account.find_group(&group)?;
                         account.store.forget_group(id).map(|()| id)?

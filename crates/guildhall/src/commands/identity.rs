@@ -59,6 +59,9 @@ pub enum HomeCommand {
         /// Your handle there [default: your present one]
         #[arg(long, value_parser = values::label)]
         handle: Option<String>,
+        /// Your name in a group where it cannot be read, and this profile has not seen it
+        #[arg(long = "as", value_name = "NAME", value_parser = values::label)]
+        name: Option<String>,
     },
     /// Do without a home: tell each of your groups, and call their authorities directly
     Clear,
@@ -70,19 +73,20 @@ impl IdentityCommand {
             Self::Key(command) => command.run(account),
             Self::Register { server, handle } => {
                 account.ensure_key()?;
-                settle(account, Some(Home { server, handle })).await
+                settle(account, Some(Home { server, handle }), None).await
             }
             Self::Home(HomeCommand::Show) => {
                 let (value, line) = describe_home(account.store.home()?);
                 account.output.emit(value, line)
             }
-            Self::Home(HomeCommand::Change { server, handle }) => {
+            Self::Home(HomeCommand::Change { server, handle, name }) => {
                 let handle = handle.or(account.store.home()?.map(|home| home.handle));
                 let missing =
                     || Failure::usage("you have no handle yet").next("add --handle HANDLE");
-                settle(account, Some(Home { server, handle: handle.ok_or_else(missing)? })).await
+                let home = Home { server, handle: handle.ok_or_else(missing)? };
+                settle(account, Some(home), name).await
             }
-            Self::Home(HomeCommand::Clear) => settle(account, None).await,
+            Self::Home(HomeCommand::Clear) => settle(account, None, None).await,
             Self::Name { group, name } => {
                 let visit = account.visit_named(&group).await?;
                 let profile =
@@ -128,27 +132,29 @@ fn describe_home(home: Option<Home>) -> (serde_json::Value, String) {
 }
 
 /// Moves to `home`. Repeating it finishes a move that some group missed.
-async fn settle(account: &mut Account, home: Option<Home>) -> Outcome {
+async fn settle(account: &mut Account, home: Option<Home>, name: Option<String>) -> Outcome {
     let client = account.client_at(home.clone(), None)?;
     if let Some(home) = &home {
         client.register(&home.handle).await?;
     }
     let mut joins = account.joins().open()?;
     joins.retain(|join| join.profile.home != client.profile().home);
-    if let Some(former) = account.store.home()? {
+    let sources = NameSources { former: account.store.home()?, given: name };
+    if let Some(former) = &sources.former {
         keep_as_source(account, &client, &former.server)?;
         joins.iter_mut().for_each(|join| join.hints.push(former.server.clone()));
     }
     account.store.set_home(home.as_ref())?;
+    let mut joins = BTreeMap::from_iter(joins.iter().map(|join| (join.group, join)));
     let mut missed = None;
     for (id, name) in account.groups()? {
-        if let Err(failure) = tell_group(account, &client, id, None).await {
+        if let Err(failure) = tell_group(account, &client, id, joins.remove(&id), &sources).await {
             account.output.warn(format_args!("{} was not told: {}", quoted(&name), failure.cause));
             missed = Some(failure);
         }
     }
-    for (id, join) in BTreeMap::from_iter(joins.iter().map(|join| (join.group, join))) {
-        if let Err(failure) = tell_group(account, &client, id, Some(join)).await {
+    for (id, join) in joins {
+        if let Err(failure) = tell_group(account, &client, id, Some(join), &sources).await {
             account.output.warn(format_args!(
                 "a group that you may have joined was not told: {}; to give it up: guildhall group forget {id}",
                 failure.cause
@@ -179,12 +185,46 @@ fn keep_as_source(account: &mut Account, client: &Client, former: &Hint) -> Outc
     account.save()
 }
 
+/// Where to get the user's name, which a change of home must repeat, if the new home cannot read it.
+struct NameSources {
+    former: Option<Home>,
+    given: Option<String>,
+}
+
+impl NameSources {
+    /// The name, and whether it was read from the roster just now.
+    async fn name_in(
+        &self,
+        account: &mut Account,
+        id: GroupId,
+        join: Option<&OpenJoin>,
+    ) -> Outcome<Option<(String, bool)>> {
+        let asked = match account.store.group(id)?.map(|saved| saved.own_name) {
+            Some(Some(seen)) => return Ok(Some((seen, false))),
+            // A join by a member does not change their name.
+            Some(None) => None,
+            None => join.map(|join| join.profile.name.clone()),
+        };
+        let present = account.store.home()?.map(|home| home.server.server);
+        if self.former.as_ref().is_some_and(|former| Some(former.server.server) != present) {
+            let client = account.client_at(self.former.clone(), None)?;
+            let hints = join.map_or(&[][..], |join| &join.hints);
+            let group = account.open(&client, id, || client.group(id, hints))?;
+            if let Ok(snapshot) = group.snapshot().await {
+                return Ok(Some((snapshot.streams()[0].member().profile.name.clone(), true)));
+            }
+        }
+        Ok(self.given.clone().or(asked).map(|name| (name, false)))
+    }
+}
+
 /// Names the client's home in a saved group, or in the one that `join` was for.
 async fn tell_group(
     account: &mut Account,
     client: &Client,
     id: GroupId,
     join: Option<&OpenJoin>,
+    sources: &NameSources,
 ) -> Outcome {
     let hints = join.map_or(&[][..], |join| &join.hints);
     let group = account.open(client, id, || client.group(id, hints))?;
@@ -206,24 +246,28 @@ async fn tell_group(
                 let cause = format_args!("your join can still arrive until {until}");
                 return Err(Failure::new(Kind::OutcomeUnknown, cause));
             }
-            join.inspect(|_| account.joins().forget(id));
+            join.inspect(|join| account.joins().expire(id, join.deadline));
             return Ok(());
         }
         // Only the new home leads there, and it may pass on a write but not read the user's row.
         Err(Error::Unreachable { tried })
             if tried.iter().any(|it| it.fault == Fault::WrongHome) =>
         {
-            let saved = account.store.group(id)?.map(|saved| saved.own_name);
-            let name = join.map(|join| join.profile.name.clone()).or(saved).unwrap_or_default();
             group.take_incidents();
+            let Some((name, is_read)) = sources.name_in(account, id, join).await? else {
+                let cause = "your name there cannot be read; give it: guildhall home change SERVER --as NAME";
+                return Err(Failure::new(Kind::Unreachable, cause));
+            };
             // The first client now avoids the home.
             let client = account.client(None)?;
             let group = account.open(&client, id, || client.group(id, hints))?;
             group.set_profile(Profile { name: name.clone(), home }).await?;
-            account.output.warn(format_args!(
+            if !is_read {
+                account.output.warn(format_args!(
                 "your name in group {id:.8} could not be read, and is now {}; to change it: guildhall name GROUP NAME",
                 quoted(&name)
             ));
+            }
             account.saw(&group.snapshot().await?);
         }
         Err(error) => return Err(error.into()),

@@ -24,7 +24,7 @@ pub async fn offer(
     let store = Store::at(Some(directory.join("owner")))?;
     files::save_key(&store.key_file(), &owner.key)?;
     let saved = SavedGroup {
-        own_name: group.client().profile().name,
+        own_name: Some(group.client().profile().name),
         looked: None,
         silences: Default::default(),
         named_at: 0,

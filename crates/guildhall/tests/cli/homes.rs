@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use guildhall::failure::Kind;
-use guildhall::local::Port;
+use guildhall::local::{LocalServer, Port};
 use rustix::process::Signal;
 use serde_json::Value;
 use tokio::net::{TcpListener, TcpStream};
@@ -38,6 +38,61 @@ fn a_change_of_home_reaches_a_group_whose_join_got_no_answer() {
     assert_eq!(home_of_bob(&ada), new.hint.server.to_string());
 }
 
+#[test]
+fn a_change_of_home_is_not_done_while_a_rejoin_can_arrive() {
+    let world = World::new();
+    let mut ember = world.server("ember", 3);
+    let [mut old, new] = ["old", "new"].map(|name| world.server(name, 1));
+    let ((ada, link), bob) = (world.guild(&ember), world.user("bob"));
+    bob.ok(&format!("register {} bob", old.hint));
+    bob.ok(&format!("join {link}"));
+    ada.ok("kick Guild bob");
+    [&mut ember, &mut old].into_iter().for_each(|server| stop_all(server, Signal::TERM));
+    bob.fails(&format!("--timeout 2s join {link}"), Kind::Unreachable, "");
+    start(&mut ember);
+    let change = format!("home change {}", new.hint);
+    let (code, _, errors) = bob.run(&change, b"");
+    assert!(code == 7 && errors.contains("can still arrive"), "{code} {errors}");
+
+    let id = bob.column("group list", "group").remove(0);
+    bob.ok(&format!("group forget {}", id.as_str().unwrap()));
+    assert!(bob.json("group list").is_empty());
+    bob.ok(&change);
+}
+
+#[test]
+fn a_link_does_not_undo_a_change_of_home_that_a_device_has_missed() {
+    let world = World::new();
+    let (ember, old) = (world.server("ember", 3), world.server("old", 1));
+    let ((ada, link), bob, twin) = (world.guild(&ember), world.user("bob"), world.user("twin"));
+    bob.ok(&format!("register {} bob", old.hint));
+    copy_tree(&bob.profile, &twin.profile);
+    bob.ok(&format!("join {link}"));
+    bob.ok(&format!("home change {}", ember.hint));
+    let (code, _, errors) = twin.run(&format!("join {link}"), b"");
+    assert_eq!(home_of_bob(&ada), ember.hint.server.to_string());
+    assert!(code == 0 && errors.contains("names another home"), "{errors}");
+}
+
+#[test]
+fn a_home_that_was_given_by_one_name_outlives_that_replica() {
+    let world = World::new();
+    let mut ember = world.server("ember", 3);
+    let ((ada, link), bob) = (world.guild(&ember), world.user("bob"));
+    let (_, port) = ember.hint.addresses[0].rsplit_once(':').unwrap();
+    let register = format!("register {}@localhost:{port} bob", ember.hint.server);
+    // The second time, the group's card is no news.
+    for command in [&format!("join {link}"), "send Guild hello"] {
+        bob.ok(&register);
+        bob.ok(command);
+        let home = bob.ok("home show");
+        assert!(home.contains("localhost") && home.contains(&ember.hint.addresses[2]), "{home}");
+    }
+    ember.stop(0, Signal::TERM).unwrap();
+    ada.ok("send Guild served");
+    bob.ok("group create Other");
+}
+
 /// Passes on only the connections from 127.0.0.2.
 async fn admit_homes(listener: TcpListener, replica: String) {
     loop {
@@ -50,21 +105,56 @@ async fn admit_homes(listener: TcpListener, replica: String) {
     }
 }
 
-#[test]
-fn a_member_who_reaches_the_authority_only_through_homes_changes_home() {
-    let (world, runtime) = (World::new(), Runtime::new().unwrap());
+/// An authority whose public address admits only homes, and two of those.
+fn gated(world: &World, runtime: &Runtime) -> [LocalServer; 3] {
     let mut ember = world.stopped_server("ember", 3);
     let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
     let public = format!("public_addresses = [\"{}\"] #", listener.local_addr().unwrap());
     runtime.spawn(admit_homes(listener, ember.hint.addresses[0].clone()));
     edit_config(&ember, "# public_addresses", &public);
     start(&mut ember);
-    let [mut old, new] = ["old", "new"].map(|name| {
+    let [old, new] = ["old", "new"].map(|name| {
         let mut home = world.stopped_server(name, 1);
         edit_config(&home, "\noperator =", "\nsource_ip = \"127.0.0.2\"\noperator =");
         start(&mut home);
         home
     });
+    [ember, old, new]
+}
+
+/// Leaves the group's file without the user's name, as 0.3.0 wrote it.
+fn drop_own_name(user: &User) {
+    let id = user.column("group list", "group").remove(0);
+    let path = user.profile.join(format!("groups/{}.json", id.as_str().unwrap()));
+    let mut file: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    file["contents"].as_object_mut().unwrap().remove("own_name").unwrap();
+    std::fs::write(path, file.to_string()).unwrap();
+}
+
+#[test]
+fn a_change_of_home_keeps_a_name_that_the_profile_has_not_seen() {
+    let (world, runtime) = (World::new(), Runtime::new().unwrap());
+    let [ember, old, mut new] = gated(&world, &runtime);
+    let ((ada, link), bob) = (world.guild(&ember), world.user("bob"));
+    bob.ok(&format!("register {} handle", old.hint));
+    bob.ok(&format!("join {link} --as bob"));
+    drop_own_name(&bob);
+    bob.ok(&format!("home change {}", new.hint));
+    assert_eq!(home_of_bob(&ada), new.hint.server.to_string());
+
+    drop_own_name(&bob);
+    stop_all(&mut new, Signal::KILL);
+    let (code, _, errors) = bob.run(&format!("home change {}", old.hint), b"");
+    assert!(code == 3 && errors.contains("--as NAME"), "{errors}");
+    assert_eq!(home_of_bob(&ada), new.hint.server.to_string());
+    bob.ok(&format!("home change {} --as bob", old.hint));
+    assert_eq!(home_of_bob(&ada), old.hint.server.to_string());
+}
+
+#[test]
+fn a_member_who_reaches_the_authority_only_through_homes_changes_home() {
+    let (world, runtime) = (World::new(), Runtime::new().unwrap());
+    let [ember, mut old, new] = gated(&world, &runtime);
     let ((ada, link), bob) = (world.guild(&ember), world.user("bob"));
     bob.ok(&format!("register {} handle", old.hint));
     bob.ok(&format!("join {link} --as bob"));
@@ -85,7 +175,10 @@ fn a_home_keeps_an_address_that_its_config_does_not_have() {
     ada.ok(&format!("register {} ada", ember.hint));
     ada.ok("group create Guild");
     ada.ok("send Guild hello");
-    assert_eq!(ada.column("home show", "home"), [ember.hint.to_string()]);
+    assert_eq!(
+        ada.column("home show", "home"),
+        [format!("{},{first},{first},{first}", ember.hint)]
+    );
 
     stop_all(&mut ember, Signal::TERM);
     edit_config(&ember, &first, &second);
@@ -95,5 +188,6 @@ fn a_home_keeps_an_address_that_its_config_does_not_have() {
     ada.ok("send Guild moved");
     let home = ada.ok("home show");
     assert!(home.contains(&ember.hint.to_string()) && home.contains(&second), "{home}");
+    assert!(!home.contains(&first), "{home}");
     ada.ok("group create Other");
 }
