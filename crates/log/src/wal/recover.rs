@@ -33,7 +33,7 @@ pub fn recover(
     let found = files.read_all().and_then(|slots| match slots.meets(checkpoint) {
         true => Ok(slots),
         // A peer's state was saved, and the entries that it replaces had not gone yet.
-        false if !is_alone && files.index == IndexState::Current && checkpoint > slots.trimmed => {
+        false if !is_alone && files.has_index() && checkpoint > slots.trimmed => {
             Ok(Slots::new(checkpoint))
         }
         false => Err(files.damaged("it does not meet the checkpoint".into())),
@@ -99,6 +99,11 @@ impl Files {
             (Ok(_) | Err(OpenError::Damaged { .. }), Some(error)) => Err(error),
             (index, _) => index.map(Some),
         }
+    }
+
+    /// Whether one has been read, of any format.
+    fn has_index(&self) -> bool {
+        self.index == IndexState::Current || self.stamp.is_some()
     }
 
     fn read_all(&mut self) -> Result<Slots, OpenError> {

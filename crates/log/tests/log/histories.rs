@@ -187,6 +187,25 @@ fn a_disk_from_an_earlier_releases_trial_of_a_backup_is_kept_out_of_the_first_st
     });
 }
 
+/// A seed's index is read as one of format 1 is.
+#[test]
+fn checkpoints_that_an_earlier_release_saved_beyond_its_logs_are_no_damage() {
+    run(async {
+        let cluster = upgraded(0);
+        for replica in cluster.replicas() {
+            cluster.node(replica).disk().wipe();
+            let disk = cluster.node(replica).disk().mount();
+            let mut mark = guildhall_log::seed(&*disk, "/log".as_ref(), 3, 500).unwrap();
+            // A mark's index is followed by 29 bytes.
+            mark.last_chunk_mut::<37>().unwrap()[0] = 5;
+            ledger::save(&*disk, &mark, &[(901, 400)]).unwrap();
+        }
+        cluster.start_all().await;
+        until("all serve", || cluster.replicas().all(|it| cluster.status(it).available)).await;
+        assert!(cluster.replicas().all(|it| cluster.lines(it).len() == 1));
+    });
+}
+
 /// It has had no leader and no loss that the others lack.
 #[test]
 #[should_panic(expected = "K1: other data is let in at the first start")]
