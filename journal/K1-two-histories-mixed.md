@@ -94,7 +94,7 @@ A trial has run under 0.3.0, and its disk is put in during the upgrade's own sto
 refuted that: a leader had a vote.
 
 **Fix.** Under the common name, the gate stays shut if one replica has entries of a later term than the ballots of two originals, or a later loss than both hold. The second sign is needed because the real server's
-terms may have risen too, and every trial of one backup records a loss. `status` says `DIFFERS`. A loss is no longer taken from a letter under the common name, or the trial's would hold the real groups once its disk had gone.
+terms may have risen too, and every trial of one backup records a loss, except under 0.1.0, which recorded none. `status` says `DIFFERS`. A loss is no longer taken from a letter under the common name, or the trial's would hold the real groups once its disk had gone.
 Beside a copy or an empty replica the signs prove nothing, since that may have been the voter.
 
 **Tests.** `histories::a_disk_from_an_earlier_releases_trial...`, and the gate's `earlier_data_has_run_apart...`.

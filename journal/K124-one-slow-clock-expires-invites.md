@@ -18,5 +18,5 @@ operator confirms. The start of the dispute is saved with the leaps, as an empty
 **Tests.** In `leaps.rs`, `after_an_outage_one_slow_clock_expires_no_invite`, which was the expected failure, and `a_disputed_leap_ages_nothing_until_the_dispute_ends_in_its_favour`.
 The log's test of two clocks ahead asked for the slow clock's time, which is this bug. It now asks the same of the time less the disputed span.
 
-**Cost.** Two clocks that start days ahead move the time again, as in 0.3.0. They purge nothing, but end invites early. The replicas see the same in both cases, and an invite's end is one signed date, so one of the two must lose.
+**Cost.** Two clocks that start days ahead move the time again, as in 0.3.0. They purge nothing, but end invites early. If they began 2 days ahead and are set right, `status` exits 0, but handoffs are refused for up to 32 days. The replicas see the same in both cases, and an invite's end is one signed date, so one of the two must lose.
 The case with two faults does, and is listed under K67.
