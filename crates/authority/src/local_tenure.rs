@@ -83,7 +83,7 @@ impl LocalTenure {
 
     /// The local view once it is `fit`. `None` if this replica does not hold the tenure.
     async fn glance_when(&self, fit: fn(&TenureState) -> bool) -> Answer<Option<Cut>> {
-        let mut waiting = None;
+        let (mut waiting, mut is_confirmed) = (None, false);
         loop {
             // A copy that is not ready must look like none, or anyone could time it.
             let is_copying =
@@ -92,7 +92,13 @@ impl LocalTenure {
             self.redirect()?;
             match cut {
                 Some(cut) if matches!(cut.group.tenure.phase, Phase::Halted(_)) => {
-                    return Err(Problem::Stopped.into());
+                    if is_confirmed {
+                        return Err(Problem::Stopped.into());
+                    }
+                    // The caller takes it for good, and this replica may be on another history's disk.
+                    self.shard().log.confirm().await?;
+                    is_confirmed = true;
+                    continue;
                 }
                 Some(cut) if !fit(&cut.group.tenure) => {}
                 Some(cut) if !self.is_meant_by_caller(&cut.group.tenure.chain) => {

@@ -248,6 +248,25 @@ fn a_replica_that_differs_changes_no_file() {
 }
 
 #[test]
+fn a_replica_that_is_kept_out_tells_nobody_that_their_group_is_stopped() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, real) = (&scene.first, scene.first.back_up());
+        site.restore(&[real[0].clone(), Image::default(), Image::default()]).await;
+        // Until a checkpoint has the hold.
+        sleep(seconds(700)).await;
+        let trial = site.back_up().remove(1);
+        site.restore(&real).await;
+        site.crash(1);
+        site.node(1).disk().restore(&trial);
+        site.start(1).await;
+        let error = scene.through(site, 1).send_text(scene.stream, "lost").await.unwrap_err();
+        assert!(!format!("{error:?}").contains("Stopped"), "{error}");
+        scene.say("the others go on").await;
+    });
+}
+
+#[test]
 fn a_replica_that_only_waits_for_a_dead_fellow_erases_purged_text() {
     run(async {
         let (scene, disks) = before_a_rewrite().await;
