@@ -1,21 +1,23 @@
 //! Opens a log and its store from disk.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use guildhall_flow::UPKEEP_PERIOD;
 use guildhall_host::{Host, erase_set_aside};
-use guildhall_log::{History, Log};
+use guildhall_log::{History, Log, was_being_filled};
 use guildhall_machine::View;
 use guildhall_machine::history::Archive;
-use guildhall_store::{PackStore, StoreError};
+use guildhall_store::{PackStore, Space, StoreError};
 use guildhall_tail::Fanout;
 
 use crate::Config;
 use crate::disk::{Calls, Contents, Pair, Stamp, Volumes};
 use crate::driver::{Machine, log_makes};
-use crate::peer::{ReplicaRequest, all_replicas_say};
+use crate::peer::{PeerFrame, ReplicaRequest, all_replicas_say, ask_replica};
 use crate::shard::Shard;
 use crate::shard_state::ShardState;
 
@@ -23,6 +25,8 @@ use crate::shard_state::ShardState;
 const PEER_WAIT_S: u32 = 60;
 /// A file that the disk has not given in so many tries, a second apart, counts as damaged.
 const READS_MAX: u32 = 5;
+/// How many spaces of unlisted packs the peers are asked about.
+const SPACES_MAX: usize = 1024;
 const LAST_RESORT: &str = "If this is the only replica that does not start, and it cannot be \
     mended, move its directories aside, keep them, and start it empty. Never do that to a second \
     one: the server would lose its groups";
@@ -61,6 +65,20 @@ pub enum OpenError {
         damage: StoreError,
         /// The sealed directory.
         directory: PathBuf,
+    },
+    /// The sealed directory, which an earlier release wrote, has only packs that no replica knows.
+    #[error(
+        "{} holds only packs that the data directory does not list, and does not say whose they \
+         are. It was left as it is: check the data and sealed directories in the configuration, and \
+         start the other two replicas. If this replica last ran on these very directories, move \
+         those packs away, keep them, and start it again",
+        directory.display()
+    )]
+    Unlisted {
+        /// The sealed directory.
+        directory: PathBuf,
+        /// Some of those that the packs have blocks of.
+        spaces: Vec<Space>,
     },
     /// The sealed directory, which an earlier release wrote, has history that the log never had.
     #[error(
@@ -104,6 +122,7 @@ impl Config {
 }
 
 /// What one log's directories say of themselves.
+#[derive(Clone)]
 pub struct Survey {
     settings: guildhall_log::Config,
     history: Option<History>,
@@ -176,7 +195,7 @@ type Loaded = (Archive, View, Option<Vec<u8>>);
 /// Blocks.
 fn load(
     (host, config): (&Host, &Config),
-    settings: &guildhall_log::Config,
+    Survey { settings, unstamped, .. }: &Survey,
     volumes: Arc<Volumes>,
     set_aside: bool,
 ) -> Result<Loaded, OpenError> {
@@ -190,13 +209,24 @@ fn load(
     let store = PackStore::open_as_it_is(disk.clone(), current, sealed, volumes.store_limits())?;
     pair.check(&store)?;
     let (in_doubt, first_number) = (store.keys_in_doubt()?, store.next_listed_number());
+    let may_be_foreign =
+        unstamped.is_some() && !store.has_sealed_packs().map_err(StoreError::Io)?;
     let mut archive = Archive::new(Arc::new(store));
     archive.volumes = Some(volumes);
     let (view, mark) = guildhall_machine::load(&archive)?;
-    if !log_makes((host, settings), (view.clone(), mark.as_deref()), in_doubt)? {
-        return Err(OpenError::Outdated { directory: sealed.clone(), first_number });
+    let spaces = BTreeSet::from_iter(in_doubt.iter().map(|key| key.space));
+    // A refill stores what a peer has. The log has none of that.
+    let may_be_refill = pair.has_same_marks().map_err(StoreError::Io)?;
+    if log_makes((host, settings), (view.clone(), mark.as_deref()), in_doubt)?
+        || may_be_refill && was_being_filled(host, settings, mark.as_deref())?
+    {
+        return Ok((archive, view, mark));
     }
-    Ok((archive, view, mark))
+    let (directory, spaces) = (sealed.clone(), spaces.into_iter().take(SPACES_MAX).collect());
+    Err(match may_be_foreign {
+        true => OpenError::Unlisted { directory, spaces },
+        false => OpenError::Outdated { directory, first_number },
+    })
 }
 
 /// What a failure to open says of the files.
@@ -211,7 +241,9 @@ enum Harm {
 impl OpenError {
     fn harm(&self) -> Option<Harm> {
         match self {
-            Self::Store(StoreError::Damaged(_)) | Self::Outdated { .. } => Some(Harm::Certain),
+            Self::Store(StoreError::Damaged(_)) | Self::Outdated { .. } | Self::Unlisted { .. } => {
+                Some(Harm::Certain)
+            }
             Self::Store(StoreError::DamagedValue(_) | StoreError::Unreadable { .. }) => {
                 Some(Harm::Suspected)
             }
@@ -242,7 +274,7 @@ async fn open_or_set_aside<T, F: Future<Output = Result<T, OpenError>>>(
         }
         if harm == Harm::Certain || failures >= READS_MAX {
             let is_over = failures >= PEER_WAIT_S || !config.can_govern();
-            match (error, unstamped.clone()) {
+            let are_ours = match (error, unstamped.clone()) {
                 (OpenError::Store(damage), Some(directory)) => {
                     return Err(OpenError::Unstamped { damage, directory });
                 }
@@ -250,10 +282,15 @@ async fn open_or_set_aside<T, F: Future<Output = Result<T, OpenError>>>(
                     return Err(OpenError::Damaged(damage));
                 }
                 (error, _) if is_over => return Err(error),
-                _ => {}
-            }
+                (OpenError::Unlisted { spaces, .. }, _) => {
+                    let request = ReplicaRequest::UsesAny { log, spaces };
+                    let asked = config.peers().map(|it| ask_replica(host, config, it, &request));
+                    join_all(asked).await.iter().any(|it| matches!(it, Some(PeerFrame::Yes)))
+                }
+                _ => true,
+            };
             let intact = ReplicaRequest::Intact { log, history: *history };
-            if all_replicas_say(host, config, &intact).await {
+            if are_ours && all_replicas_say(host, config, &intact).await {
                 return open(true).await;
             }
         }
@@ -297,8 +334,8 @@ pub async fn open_store(
     let watched = Host { disk: calls.watch(host.disk.clone()), ..host.clone() };
     let open = |set_aside| {
         let (watched, config) = (watched.clone(), config.clone());
-        let (settings, volumes) = (survey.settings.clone(), volumes.clone());
-        host.threads.blocking(move || load((&watched, &config), &settings, volumes, set_aside))
+        let (survey, volumes) = (survey.clone(), volumes.clone());
+        host.threads.blocking(move || load((&watched, &config), &survey, volumes, set_aside))
     };
     let loaded = open_or_set_aside((host, config), &survey, report, open).await?;
     Ok(OpenStore { survey, calls, loaded })

@@ -20,6 +20,7 @@ use guildhall_protocol::{
     Record, Signature, Signed, StreamId, Succession, Time, WIRE_VERSION, decode_message,
     decode_versioned, encode, encode_versioned,
 };
+use guildhall_store::Space;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -138,6 +139,8 @@ pub enum ReplicaRequest {
     /// A block of a stream that cannot be folded again, for a replica that is catching up. `Yes` says
     /// that it is lost.
     BlockOrHole { tenure: TenureId, stream: StreamId, index: u64 },
+    /// Does that log have a stream whose blocks go in one of these spaces? No other server has.
+    UsesAny { log: u8, spaces: Vec<Space> },
 }
 
 /// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.

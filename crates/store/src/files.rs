@@ -92,18 +92,14 @@ impl Files {
         let [_, directory] = &self.directories[..] else { return Ok(()) };
         let names = self.disk.list(directory)?;
         let listed = names.iter().filter_map(|name| name.strip_prefix(LISTED)?.parse().ok()).max();
-        let packs = names.iter().filter_map(|name| PackId::from_file_name(name));
-        let (known, strays): (Vec<_>, Vec<_>) =
-            packs.partition(|id| manifest.packs.contains_key(id));
-        let damaged = |fault| Err(StoreError::Damaged(format!("the sealed directory {fault}")));
+        let mut packs = names.iter().filter_map(|name| PackId::from_file_name(name));
         match listed {
-            Some(listed) if listed > manifest.next_number => match strays.is_empty() {
-                true => Ok(self.disk.remove(&directory.join(format!("{LISTED}{listed}")))?),
-                false => damaged("is newer than the manifest"),
-            },
-            // Earlier releases kept no such file.
-            None if known.is_empty() && !strays.is_empty() => {
-                damaged("holds only packs that the manifest does not list")
+            Some(listed) if listed > manifest.next_number => {
+                if packs.any(|id| !manifest.packs.contains_key(&id)) {
+                    let fault = "the sealed directory is newer than the manifest";
+                    return Err(StoreError::Damaged(fault.into()));
+                }
+                Ok(self.disk.remove(&directory.join(format!("{LISTED}{listed}")))?)
             }
             _ => {
                 *self.listed.lock() = listed;
@@ -112,12 +108,12 @@ impl Files {
         }
     }
 
-    /// The packs in a separate sealed directory that `manifest` does not list.
-    pub fn sealed_strays(&self, manifest: &Manifest) -> io::Result<Vec<PackId>> {
-        let [_, directory] = &self.directories[..] else { return Ok(Vec::new()) };
+    /// The packs in a separate sealed directory: those that `manifest` lists, and the others.
+    pub fn sealed_packs(&self, manifest: &Manifest) -> io::Result<(Vec<PackId>, Vec<PackId>)> {
+        let [_, directory] = &self.directories[..] else { return Ok(<_>::default()) };
         let names = self.disk.list(directory)?;
         let packs = names.iter().filter_map(|name| PackId::from_file_name(name));
-        Ok(packs.filter(|id| !manifest.packs.contains_key(id)).collect())
+        Ok(packs.partition(|id| manifest.packs.contains_key(id)))
     }
 
     /// Whether a separate sealed directory says which manifest last added to it.

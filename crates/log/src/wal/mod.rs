@@ -35,7 +35,7 @@ use self::recover::{Recovered, recover};
 pub use self::seed::seed;
 use self::segment::Place;
 use self::slots::{Slot, Slots};
-pub use self::unopened::{Logged, inspect, read_beyond, set_aside};
+pub use self::unopened::{Logged, inspect, read_beyond, set_aside, was_being_filled};
 use self::write_times::WriteTimes;
 use crate::entry::{Ballot, Entry, Mark, Position, count_through};
 use crate::history::{History, Lineage, Offer};

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use guildhall_host::Host;
 
 use super::files::Files;
-use super::recover::recover;
+use super::recover::{Recovered, recover};
 use crate::entry::{Mark, count_through};
 use crate::history::History;
 use crate::{Config, OpenError};
@@ -21,6 +21,21 @@ pub fn inspect(host: &Host, config: &Config) -> Result<Option<History>, OpenErro
         }
         _ => Ok(files.lineage.history),
     }
+}
+
+/// Whether a leader had begun to fill a log's files anew when it stopped. It changes nothing.
+pub fn was_being_filled(
+    host: &Host,
+    config: &Config,
+    mark: Option<&[u8]>,
+) -> Result<bool, OpenError> {
+    let Some((mark, history)) = mark.map_or(Some(<_>::default()), Mark::decode) else {
+        return Ok(false);
+    };
+    let Recovered { files, slots, damage } = recover(Files::new(host, config), mark, history)?;
+    // Format 1 counts as stamped from the first.
+    let is_unfinished = files.stamp.is_none() || slots.last().is_none();
+    Ok(is_unfinished && files.ballot.term > 0 && damage.is_none())
 }
 
 /// Renames the files of a log that cannot be read, so that it opens without them. They are erased

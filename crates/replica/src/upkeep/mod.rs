@@ -6,6 +6,7 @@ mod repair;
 mod retention;
 mod sweep;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -80,6 +81,16 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
             let is_whole = replica.shards.iter().all(|shard| shard.log.is_whole())
                 && (history.is_none() || history == shard.log.history());
             return Ok(if is_whole { PeerFrame::Yes } else { PeerFrame::No });
+        }
+        ReplicaRequest::UsesAny { log, spaces } => {
+            let view = replica.shards.get(usize::from(log)).ok_or(PeerFrame::No)?.view();
+            let search = move || {
+                let spaces = BTreeSet::from_iter(spaces);
+                let mut streams = view.groups.values().flat_map(|group| group.streams.values());
+                streams.any(|stream| spaces.contains(&stream.space))
+            };
+            let is_used = replica.host.threads.bulk(search).await;
+            return Ok(if is_used { PeerFrame::Yes } else { PeerFrame::No });
         }
         ReplicaRequest::Fit { waited_periods } => {
             return Ok(if replica.is_fit(waited_periods) { PeerFrame::Yes } else { PeerFrame::No });

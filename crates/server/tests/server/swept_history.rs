@@ -1,6 +1,6 @@
 //! A start on the wrong data directory removes no history from a sealed one that 0.3.0 wrote.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use futures::future::join_all;
 use guildhall_log::Phase;
@@ -66,6 +66,102 @@ fn packs_of_a_checkpoint_that_was_cut_short_on_all_three_stop_no_upgrade_and_are
         site.restore(&cut_short).await;
         owner.retract(scene.stream, secret).await.unwrap();
         within(seconds(35), "erasure", || site.files_with(b"SECRET").is_empty()).await;
+    });
+}
+
+#[test]
+fn a_logs_first_sealed_write_that_was_cut_short_on_all_three_stops_no_upgrade() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, secret) = (&scene.first, scene.say("SECRET").await);
+        let [before, after] = seal(&scene, "first").await;
+        site.restore(&mix(before, &after)).await;
+        scene.through(site, 0).retract(scene.stream, secret).await.unwrap();
+        within(seconds(35), "erasure", || site.files_with(b"SECRET").is_empty()).await;
+    });
+}
+
+#[test]
+fn a_first_sealed_write_that_was_cut_short_in_catching_up_stops_no_upgrade() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let site = &scene.first;
+        site.crash(2);
+        let [behind, _] = seal(&scene, "missed").await;
+        site.start_all().await;
+        let (late, expected) = (site.back_up(), ids(&history(&scene.owner, scene.stream).await));
+        site.restore(&[late[0].clone(), late[1].clone(), mix(behind, &late).remove(2)]).await;
+        assert_eq!(ids(&history(&scene.through(site, 2), scene.stream).await), expected);
+    });
+}
+
+#[test]
+fn two_refills_that_were_cut_short_in_a_restore_stop_no_upgrade() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, [_, whole]) = (&scene.first, seal(&scene, "RESTORED").await);
+        site.crash_all();
+        for replica in [1, 2] {
+            site.node(replica).disk().wipe();
+            site.start(replica).await;
+            site.node(replica).set_disk_delay(seconds(1) / 20, seconds(1) / 20);
+        }
+        site.start(0).await;
+        // Each disk as it last was before its first pack.
+        let mut cut_short = site.back_up();
+        let is_pack = |path: &PathBuf| path.extension().is_some_and(|it| it == "pack");
+        for _ in 0..1000 {
+            for (kept, now) in cut_short.iter_mut().zip(site.back_up()) {
+                if !now.files.keys().any(is_pack) {
+                    *kept = now;
+                }
+            }
+            sleep(seconds(1) / 50).await;
+        }
+        cut_short[0] = site.back_up().remove(0);
+        for replica in [1, 2] {
+            let packs = whole[0].contents().filter(|(path, _)| is_sealed(path));
+            let files = &mut cut_short[replica].files;
+            files.extend(packs.map(|(path, bytes)| (path.clone(), bytes.clone())));
+            files.retain(|path, _| !path.to_string_lossy().contains("listed-"));
+        }
+        site.restore(&cut_short).await;
+        let holders = site.files_with(b"RESTORED");
+        assert!(site.replicas().all(|replica| holders.iter().any(|it| it.0 == replica)));
+    });
+}
+
+#[test]
+fn another_servers_packs_are_not_given_up_although_both_fellows_are_whole() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let ([_, theirs], site) = (seal(&scene, "theirs").await, scene.site("other").await);
+        site.crash(0);
+        let mixed = mix(site.back_up(), &theirs).remove(0);
+        site.node(0).disk().restore(&mixed);
+        assert!(site.try_start(0).await.is_err());
+        assert!(site.back_up()[0] == mixed, "files have changed");
+    });
+}
+
+#[test]
+#[should_panic(expected = "K179: the start waits for the operator")]
+fn packs_that_outlasted_a_logs_only_group_stop_no_upgrade() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, [_, before]) = (&scene.first, seal(&scene, "LEAVING").await);
+        let target = scene.site("second").await;
+        scene.owner.hand_off(&target.hint()).await.unwrap();
+        within(seconds(120), "erasure", || site.files_with(b"LEAVING").is_empty()).await;
+        site.crash(0);
+        let mut image = mix(site.back_up(), &before).remove(0);
+        site.node(0).disk().restore(&image);
+        let Err(error) = site.try_start(0).await else { return };
+        assert!(error.to_string().contains("move those packs away"), "{error}");
+        image.files.retain(|path, _| !is_sealed(path));
+        site.node(0).disk().restore(&image);
+        site.start_all().await;
+        panic!("K179: the start waits for the operator");
     });
 }
 

@@ -63,7 +63,7 @@ fn another_servers_data_or_sealed_directory_is_refused() {
         let error = refusal(&other, &with(&theirs, "/sealed", &ours)).await;
         assert!(matches!(error, OpenError::Foreign(path) if path == Path::new("/sealed/store-0")));
         let error = refusal(&other, &with(&theirs, "/sealed", &unstamped(ours.clone()))).await;
-        assert!(matches!(error, OpenError::Unstamped { .. }), "{error}");
+        assert!(matches!(error, OpenError::Unlisted { .. }), "{error}");
 
         // Its own directories need no stamp, and get one.
         site.restore(&unstamped(ours)).await;
