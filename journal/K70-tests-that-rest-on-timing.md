@@ -31,3 +31,6 @@ A second reader, a model, ran each with other seeds. None of them was changed. A
 
 It failed with "the authority named no attempt". Its dishonest source is the honest program on old disks, which now asks the group's homes at its start, learns of its handoff, and stands down.
 The story now pauses the honest home until the rival branch exists. Its 15 trials and their rule are unchanged, and it passed with three seeds of three. CI does not run it.
+
+"users whose home is cut off write and read again within 5 s" in `cut-off.test.ts` failed once, with one tail at 5,089 ms, while the machine's load was several times its cores. At a load of 40 on 32 cores
+the slowest tail of four runs took 3.6 to 3.8 s. It times a promise on real processes, so its limit stays.
