@@ -65,17 +65,17 @@ A missing circle now counts as erased only if it is empty here too. So the secon
 `a_circle_that_was_never_handed_on_is_kept` was seen to fail before. The tester's script was not rerun. One case of the earlier test is now the expected failure
 `a_server_that_was_rolled_back_keeps_no_purged_text_although_a_circle_was_erased_since`.
 
-## The remainder is narrower
+## A further attempt, taken back
 
-An erased circle can be told from a lost one by the order of the stopped tenure's own log. No commit is dated before the head that the group-wide stream had then, whatever the clocks say.
+The idea was that an erased circle can be told from a lost one by the order of the stopped tenure's own log. No commit is dated before the head that the group-wide stream had then, whatever the clocks say.
 So a circle's last commit came before the group-wide head if its date is earlier. The authority has that head, so the log that handed the group on had the whole circle, and it was erased there.
 
-The test is `an_erased_circle_is_known_to_have_been_handed_on_by_a_later_commit_of_its_group`, in `superseded.rs`, seen to fail without the change. Its other two cases lose the circle's last message
-before the handoff, and the tenure is kept. With real processes and a backup that 0.3.0 wrote, the text stayed before the change and went with it. With the message lost, it stayed.
+With real processes and a backup that 0.3.0 wrote, the text stayed before the change and went with it. With the message lost, it stayed.
 
-The rule would be wrong if a rolled-back server made that very head again: the same entry, at the same position, dated the same second.
+The rule is wrong if a rolled-back server makes that very head again: the same entry, at the same position, dated the same second. The tester of the last fixes, a model, did that on real processes,
+with the clocks rolled back too and the entry sent again. In 3 of 16 groups the only copy of a circle, with its receipts, was erased. Kept text is the lesser harm, so the change was reverted.
 
-**Open:** the erased circle had members, and a commit as late as the group-wide stream's last, when the backup was made. The expected failure is unchanged.
+**Open:** the erased circle had members when the backup was made. The expected failure is unchanged.
 
 | Option, none of them built | Why not |
 |---|---|

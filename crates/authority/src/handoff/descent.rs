@@ -56,17 +56,14 @@ impl LocalTenure {
     /// Whether the last tenure of `known` has every commit of this one's. `None` if it has not said.
     pub(super) async fn is_continued_by(&self, known: &Known) -> Option<bool> {
         let group = self.glance()?.group;
-        let latest = group.group_wide()?.head().time;
         for streams in Vec::from_iter(group.streams.values()).chunks(COMMITS_MAX) {
             let heads = streams.iter().map(|stream| stream.head().head()).collect();
             let (held, sealed) = self.ask_for_commits(known, heads).await?;
             let missing = streams.iter().zip(held).filter(|(_, is_held)| !is_held);
             let missing = Vec::from_iter(missing.map(|(stream, _)| Arc::clone(stream)));
-            // A circle of which nothing at all is there was erased, or lost before the handoff. No commit
-            // is dated before its group-wide stream's head, so a log that had that head had all older ones.
-            let is_old = |it: &Arc<Stream>| {
-                it.head().time < latest || it.state().roster.is_empty() && it.head().time < sealed
-            };
+            // An empty circle from before the seal, of which nothing at all is there, has been erased.
+            // One with members may instead have been lost before the handoff.
+            let is_old = |it: &Arc<Stream>| it.state().roster.is_empty() && it.head().time < sealed;
             if !missing.iter().all(is_old) || self.has_any_of(known, missing).await? {
                 return Some(false);
             }

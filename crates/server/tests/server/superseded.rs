@@ -1,6 +1,5 @@
 //! A server erases what it has of a group that is safe elsewhere, and nothing that only it has.
 
-use guildhall_client::Group;
 use guildhall_host::Route;
 use guildhall_protocol::{Addressed, Content, Policy, Request, StreamId, Verdict};
 use guildhall_server::peers::{PeerFrame, PeerRequest, TenureId};
@@ -11,12 +10,8 @@ const REGRET: &str = "REGRETTED TEXT";
 
 /// Shows the first server the owner's chain, which ends at `last`.
 async fn show_chain(scene: &Scene, last: &Site) {
-    show(scene, &scene.owner, last).await;
-}
-
-async fn show(scene: &Scene, group: &Group, last: &Site) {
-    let card = last.config.key.sign(group.card().unwrap());
-    let chain = group.chain().unwrap().part(0, Some(card));
+    let card = last.config.key.sign(scene.owner.card().unwrap());
+    let chain = scene.owner.chain().unwrap().part(0, Some(card));
     let shown = Request::Witness { group: scene.owner.id(), chain, statement: None };
     scene.wire(None).call((&scene.first, 0), &shown).await;
 }
@@ -70,48 +65,6 @@ fn a_circle_that_was_never_handed_on_is_kept() {
         sleep(seconds(90)).await;
         assert_ne!(site.files_with(b"ONLY HERE"), []);
     });
-}
-
-/// The circle is erased at the second server. That has had its last message only if the first was not
-/// rolled back before the handoff.
-#[test]
-fn an_erased_circle_is_known_to_have_been_handed_on_by_a_later_commit_of_its_group() {
-    for (is_lost, is_followed) in [(false, true), (true, true), (true, false)] {
-        run(async {
-            let scene = Scene::new(Policy::Full).await;
-            let (site, circle) = (&scene.first, scene.circle(&[]).await);
-            sleep(seconds(2)).await;
-            let position = scene.say(REGRET).await;
-            site.settle().await;
-            let too_old = site.back_up();
-            scene.owner.send_text(circle, "LAST WORDS").await.unwrap();
-            sleep(seconds(2)).await;
-            if is_followed {
-                scene.say("later").await;
-            }
-            site.settle().await;
-            let later = site.back_up();
-            if is_lost {
-                site.restore(&too_old).await;
-            }
-            // The owner's own client would notice what was lost.
-            scene.world.isolate("owner:0");
-            let (owner, second) =
-                (scene.device(&key_of("owner"), <_>::default()), scene.site("second").await);
-            owner.group.hand_off(&second.hint()).await.unwrap();
-            owner.group.leave(circle).await.unwrap();
-            owner.group.retract(scene.stream, position).await.unwrap();
-            sleep(seconds(400)).await;
-            assert_eq!(second.files_with(b"LAST WORDS"), []);
-            site.restore(&later).await;
-            show(&scene, &owner.group, &second).await;
-            sleep(seconds(90)).await;
-            for text in ["LAST WORDS", REGRET] {
-                let is_kept = !site.files_with(text.as_bytes()).is_empty();
-                assert_eq!(is_kept, is_lost, "{text}, followed: {is_followed}");
-            }
-        });
-    }
 }
 
 #[derive(Clone, Copy, Debug)]
