@@ -181,6 +181,8 @@ fn a_large_group_is_listed_exported_and_audited_in_parts() {
         })
         .await;
         let stream = group.id().stream();
+        // Otherwise every kick waits for the authority to be found, and they all land at once.
+        assert_eq!(group.roster(stream).await.unwrap().members.len(), 9001);
         let kicks = join_all((0..40).map(async |index| {
             sleep(Duration::from_millis(index.into())).await;
             group.kick(stream, key(index).public()).await.unwrap();
