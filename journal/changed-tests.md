@@ -159,6 +159,18 @@ and compared the lists of tests' names. The generated `vectors/routes.json` and 
 | `a_reader_who_stops_reading…` | The same 60 timed rounds and limit. Before them one untimed message opens the home's subscription, which is not its subject. |
 | The simulation | Three times the seeds, and 16 more that must show `OfferTwice`. `come_back` uses `link`, which the promise now names. |
 
+## Homes, unlisted packs and balancers
+
+A second reader, a model, who wrote none of these changes, judged them by reading.
+
+| Test | Verdict |
+|---|---|
+| `a_members_home_is_changed_by_a_new_profile…` and `second-join.test.ts` (`c5418908`) | Rightly turned round, since the old rule let a stale device undo a change of home. Both pin the home before and after the new profile, and Rust's also demands `WrongHome`. The old case is given up: a join no longer mends the home that an unanswered one named. That is a [recorded cost](K149-a-former-home-stays.md). |
+| `a_home_keeps_an_address_that_its_config_does_not_have` (`c5418908`) | Rightly changed, by a recorded cost of K153. The list is still exact, with the user's address first. It now also demands that the card's former address goes. |
+| `a_member_who_reaches_the_authority_only_through_homes…` (`c5418908`) | As strict. Its set-up only moved into `gated`. |
+| `another_servers_data_or_sealed_directory_is_refused` (`3137fc9e`) | As strict. The same disks must meet one exact refusal, now `Unlisted`. No test names `Unstamped` any more, which the product can still return. |
+| `scene_and_target`, in `balancers.rs` (`4eab6e03`) | As strict. The two old tests get the same single balancer, link and limits. The third is K59's expected failure, turned round with its workload and its 8 s. |
+
 ## Promises that had come to say less
 
 The same reader compared `docs/promises.md` with that of 0.3.0.
