@@ -170,6 +170,7 @@ A second reader, a model, who wrote none of these changes, judged them by readin
 | `a_member_who_reaches_the_authority_only_through_homes…` (`c5418908`) | As strict. Its set-up only moved into `gated`. |
 | `another_servers_data_or_sealed_directory_is_refused` (`3137fc9e`) | As strict. The same disks must meet one exact refusal, now `Unlisted`. No test names `Unstamped` any more, which the product can still return. |
 | `scene_and_target`, in `balancers.rs` (`4eab6e03`) | As strict. The two old tests get the same single balancer, link and limits. The third is K59's expected failure, turned round with its workload and its 8 s. |
+| `a_large_group_is_listed…` reads a roster before its kicks | As strict. That read is asserted too. The workload and the assertions stand, also that some roster falls among the kicks. |
 
 ## Promises that had come to say less
 
