@@ -78,7 +78,9 @@ It first seemed to make two things worse for a server with no such fault. Both w
 | In the test of privacy, a handoff was answered after 30 s in place of 0.25 s. | [K176](K176-replicas-with-one-origin-fork-their-log.md). With that test's constant dice the target's replicas really differed, and the comparison stopped one. | The test passes. |
 | A refill on a link of 2 Mbit/s began again, and took 74 s in place of 39 s, for 6 seeds of 66. | [K177](K177-a-refill-fetches-twice-after-a-replay.md) | The test passes for all 66 seeds. The same build without the fixes failed for 2. |
 
-**Why it is still left out.** No fault of it is known, but it changes the path of every write. With those fixes it has not had the whole suite, new seeds of the simulation,
-or kills, pauses and cuts of each replica under load with handoffs. Nobody but its author has checked the tests that it changes.
+**Why it is still left out.** It can hang an honest server, which is worse than the bug. Its tester, a model, paused one replica until the log was trimmed, killed another under writes, and resumed the first.
+The server never served again in 8 runs of 29, and did in all 11 without the change. A refill's manifest describes the leader's applied state, but its slots and blocks came from the published one.
+So the leader waited for its only peer to agree, and that peer for its refill. Serving refills from the applied state might mend this, and was not tried.
+By reading, a checkpoint could also erase blocks that the published state still names. Two runs of the record's checker, with 296 faults, lost nothing.
 
 Six tests had to change: three that count round trips, and three that rest on chance. `a_trim_during_a_read_error_loses_no_entry_and_is_made_up_for` misses its moment for 7 seeds of 16 without the change too.
