@@ -83,4 +83,4 @@ The server never served again in 8 runs of 29, and did in all 11 without the cha
 So the leader waited for its only peer to agree, and that peer for its refill. Serving refills from the applied state might mend this, and was not tried.
 By reading, a checkpoint could also erase blocks that the published state still names. Two runs of the record's checker, with 296 faults, lost nothing.
 
-Six tests had to change: three that count round trips, and three that rest on chance. `a_trim_during_a_read_error_loses_no_entry_and_is_made_up_for` misses its moment for 7 seeds of 16 without the change too.
+Six tests had to change: three that count round trips, and three that rest on chance. A second reader, a model, found three of them weaker than before. `a_trim_during_a_read_error_loses_no_entry_and_is_made_up_for` misses its moment for 7 seeds of 16 without the change too.

@@ -41,6 +41,22 @@ since without it a newcomer with an old link can get a false first screen. Every
 `stampede` was void in all six runs of the first series: the generator was 4.3 to 4.7 s behind at `2f16cb8`, and 15 to 19 s at `f60af21`. The run that was 19 s behind also broke a gate. Its output was cut before the gate's name;
 joins took up to 20 s there, which is their deadline.
 
+## All the mends up to `97a528d`
+
+By the same method. Every gate and budget held in all twelve runs.
+
+| Scenario | Figure | `2f16cb8` | `97a528d` |
+|---|---|---|---|
+| `smoke` | Calm join p99, ms | 9.6, 10.6, 11.5 | 9.8, 10.8, 11.3 |
+| | Commit p99, ms | 7.1, 6.4, 7.0 | 7.4, 7.6, 7.0 |
+| | Handoff, s | 0.39, 0.40, 0.39 | 0.41, 0.42, 0.40 |
+| `stampede-direct` with `count = 10_000` | Authority's processor time for a join, µs | 8,687, 8,964, 8,644 | 9,564, 9,739, 9,352 |
+| | Commit p99, ms | 15.6, 20.4, 22.4 | 19.9, 18.1, 20.4 |
+| | Calm join p99, ms | 27.9, 32.3, 27.6 | 37.6, 28.2, 37.3 |
+| | Join p99 at the switch, ms | 29.4, 38.6, 37.2 | 48.6, 56.5, 48.1 |
+| | Pause in writes, ms | 27.9, 38.6, 30.5 | 40.6, 40.6, 44.6 |
+| | Handoff, s | 3.35, 3.16, 2.92 | 3.25, 3.33, 3.12 |
+
 ## Connections at a start
 
 After a start of all three replicas, each asks the largest homes of every group for its chain. At first those connections stayed until they were idle. The lab relays all of a federation's
