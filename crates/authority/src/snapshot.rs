@@ -97,9 +97,10 @@ impl LocalTenure {
         // `Busy` says that nothing was done. A command that is applied twice finds its own join earlier.
         let has_joined = written.iter().any(|written| !matches!(written, Written::Refused(_)));
         let no_room = |busy| if has_joined { Problem::Unavailable.into() } else { busy };
+        let (group, reader) = (self.id.group, Reader { user, relay });
         // One that is sure to be large is not even built while there is no room for it.
         if grants.iter().map(Grant::state_bytes_min).sum::<usize>() >= SNAPSHOT_PART_BYTES {
-            admission.check(&Load::of_snapshots(Reader { user, relay })).map_err(no_room)?;
+            admission.check(&Load::of_snapshots(group, reader)).map_err(no_room)?;
         }
 
         let heads: Vec<_> = grants.iter().map(Grant::head).collect();
@@ -121,8 +122,7 @@ impl LocalTenure {
             trunks.add_sent(home, tenure, held);
         }
         let frame = frame(statement, (streams, &settings), held.as_ref(), &Blanks::new());
-        let snapshot =
-            one(admission.hold_snapshot(Reader { user, relay }, frame).map_err(no_room)?);
+        let snapshot = one(admission.hold_snapshot(group, reader, frame).map_err(no_room)?);
         metrics::counter!("guildhall_snapshots_total").increment(1);
         if let Some(trunk) = relay.zip(held.and_then(|held| held.trunk))
             && open.tail.is_some()

@@ -194,7 +194,7 @@ impl Home {
                 let answer = self
                     .replica
                     .admission
-                    .hold_snapshot(Reader { user, relay: None }, answer)
+                    .hold_snapshot(known.tenure().group, Reader { user, relay: None }, answer)
                     .or(Err(Problem::Unavailable))?;
                 let (id, upstreams) = (known.tenure(), self.upstreams.clone());
                 // The snapshot is this tenure's grant of each stream, from its head on.

@@ -17,6 +17,9 @@ use crate::answer::{Answer, Reply};
 pub const COPY_PIECES_MAX: usize = 64;
 /// A snapshot of this size or more is large, and counts once for each such part that it begins.
 pub const SNAPSHOT_PART_BYTES: usize = 256 << 10;
+/// A group's snapshots leave one part free for each such number that they hold. So one group
+/// stops at 7/8 of the room, and its slow readers keep no other group waiting.
+const SNAPSHOT_PARTS_PER_FREE: usize = 7;
 /// A page counts once for each whole such part of it, so a short one never does.
 pub const PAGE_PART_BYTES: usize = 64 << 10;
 /// A request counts once for each whole such part of it, so a small one never does.
@@ -76,6 +79,8 @@ pub enum Load {
     CopyBytes,
     /// Parts of one reader's large snapshots that have not been sent yet.
     ReaderSnapshots(Reader),
+    /// The same, of one group's readers.
+    GroupSnapshots(GroupId),
     /// The same, of all readers.
     Snapshots,
     /// Parts of all pages and listings that have not been sent yet.
@@ -97,9 +102,9 @@ pub enum Load {
 }
 
 impl Load {
-    /// What one part of a large snapshot for `reader` counts against.
-    pub fn of_snapshots(reader: Reader) -> [Self; 2] {
-        [Self::ReaderSnapshots(reader), Self::Snapshots]
+    /// What one part of a large snapshot of `group` for `reader` counts against.
+    pub fn of_snapshots(group: GroupId, reader: Reader) -> [Self; 3] {
+        [Self::ReaderSnapshots(reader), Self::GroupSnapshots(group), Self::Snapshots]
     }
 
     fn refusals(self) -> metrics::Counter {
@@ -134,7 +139,9 @@ impl Load {
             Self::ReaderSnapshots(_) => {
                 ("snapshot_bytes_per_reader", (24 << 20) / SNAPSHOT_PART_BYTES, 500)
             }
-            Self::Snapshots => ("snapshot_bytes", (256 << 20) / SNAPSHOT_PART_BYTES, 500),
+            Self::GroupSnapshots(_) | Self::Snapshots => {
+                ("snapshot_bytes", (256 << 20) / SNAPSHOT_PART_BYTES, 500)
+            }
             Self::UnsentPages => ("page_bytes", (128 << 20) / PAGE_PART_BYTES, 500),
             Self::UnsentPagesOf(_) => ("page_bytes", usize::MAX, 500),
             // All the snapshots and pages that an authority lets one user have under way.
@@ -168,6 +175,17 @@ struct Counts {
     fired: BTreeMap<&'static str, u64>,
 }
 
+impl Counts {
+    /// What counts against the limit of `load`, if it has anything in flight.
+    fn used(&self, load: Load) -> Option<usize> {
+        let own = *self.in_flight.get(&load)?;
+        Some(match load {
+            Load::GroupSnapshots(_) => self.used(Load::Snapshots)? + own / SNAPSHOT_PARTS_PER_FREE,
+            _ => own,
+        })
+    }
+}
+
 #[derive(Clone)]
 pub struct Admission {
     counts: Arc<Mutex<Counts>>,
@@ -190,7 +208,9 @@ impl Admission {
     /// stays below that, or readers would lose their answers and ask for them again without end.
     fn limit(&self, load: Load) -> usize {
         load.limit().1.min(match load {
-            Load::Snapshots => self.memory_bytes / 8 / SNAPSHOT_PART_BYTES,
+            Load::GroupSnapshots(_) | Load::Snapshots => {
+                self.memory_bytes / 8 / SNAPSHOT_PART_BYTES
+            }
             Load::UnsentPages => self.memory_bytes / 16 / PAGE_PART_BYTES,
             _ => usize::MAX,
         })
@@ -254,12 +274,12 @@ impl Admission {
     }
 
     /// Counts a large snapshot against its limits until the transport has let go of it.
-    pub fn hold_snapshot(&self, reader: Reader, frame: Bytes) -> Answer<Bytes> {
+    pub fn hold_snapshot(&self, group: GroupId, reader: Reader, frame: Bytes) -> Answer<Bytes> {
         if frame.len() < SNAPSHOT_PART_BYTES {
             return Ok(frame);
         }
         let parts = frame.len().div_ceil(SNAPSHOT_PART_BYTES);
-        Ok(self.admit(Load::of_snapshots(reader).repeat(parts))?.attach(frame))
+        Ok(self.admit(Load::of_snapshots(group, reader).repeat(parts))?.attach(frame))
     }
 
     /// Counts a page or a listing until the transport has let go of it.
@@ -309,9 +329,8 @@ impl Admission {
     /// The indices of those of `loads` that are at their limits.
     pub fn full(&self, loads: &[Load]) -> Vec<usize> {
         let counts = self.counts.lock();
-        let is_full = |load: &Load| {
-            counts.in_flight.get(load).is_some_and(|&count| count >= self.limit(*load))
-        };
+        let is_full =
+            |load: &Load| counts.used(*load).is_some_and(|used| used >= self.limit(*load));
         (0..loads.len()).filter(|&index| is_full(&loads[index])).collect()
     }
 

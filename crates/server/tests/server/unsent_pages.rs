@@ -112,3 +112,38 @@ fn a_home_with_no_room_for_pages_still_passes_one_to_a_user_who_holds_none() {
         assert!(!is_served(&fast).await);
     });
 }
+
+#[test]
+fn unread_snapshots_of_one_group_leave_room_for_anothers() {
+    for is_via_home in [false, true] {
+        run(async move {
+            let scene = Scene::new(Policy::Full).await;
+            let home = scene.home("home").await;
+            let site = if is_via_home { &home } else { &scene.first };
+            // That is room for 8 MiB of snapshots.
+            *site.memory_bytes.lock() = [Some(64 << 20); 3];
+            site.crash_all();
+            site.start_all().await;
+            let (slow, fast) = (scene.resident(&home).await, scene.resident(&home).await);
+            scene.join(&slow).await;
+            let (hint, long) = (scene.first.hint(), "x".repeat(30_000));
+            let other = fast.group.client().found(&hint, "Other", Policy::Full).await.unwrap();
+            for _ in 0..30 {
+                scene.say(&long).await;
+                other.send_text(other.id().stream(), &long).await.unwrap();
+            }
+            let (mut wire, at, mut unread) = (scene.wire(None), (site, 0), Vec::new());
+            wire.via = is_via_home.then(|| home.key());
+            let large = wire.ask(&slow.key, open(vec![whole_screen(scene.stream)], None));
+            for _ in 0..10 {
+                unread.push(wire.begin(at, &large).await);
+                sleep(ms(100)).await;
+            }
+            assert!(site.fired("snapshot_bytes") > 0);
+            (wire.group, wire.reader) = (other.id(), Some(other.clone()));
+            let large = wire.ask(&fast.key, open(vec![whole_screen(other.id().stream())], None));
+            let answer = wire.call(at, &large).await;
+            assert!(matches!(answer, Frame::Snapshot { .. }), "{answer:?}");
+        });
+    }
+}
