@@ -19,4 +19,6 @@ deadline is a multiple of 300 s.
 
 **Tests**, each seen to fail without the fix: the two on withheld slots in `crates/server/tests/server/false_sources.rs`, and the
 vectors "receipt: of another class" and "receipt: by another author", which failed in TypeScript until it had the check.
-The script passes, also with `HALF=1` and as its control.
+
+**The script** passed with this fix. It can no longer be set up, since a target now declines an offer without the owner's mandate. A copy whose mock owner first sends one, and which is otherwise the same,
+fails on 0.3.0. It passes now, also with `HALF=1` and as its control: the ban is committed, and the banned user is out.

@@ -16,4 +16,7 @@
 **Checked by reading.** No member's entry can follow a `Close`: it exists only in format 2, where every invite and offer dies with its maker's place.
 
 **Tests**, each seen to fail without the fix: the first three in `crates/server/tests/server/false_sources.rs`, and
-`a_halt_that_comes_behind_a_release_leaves_the_seals_to_be_sent` in `machine`. Both scripts pass, and so do their controls. It costs nothing.
+`a_halt_that_comes_behind_a_release_leaves_the_seals_to_be_sent` in `machine`. Both scripts passed, and so did their controls. It costs nothing.
+
+**`stress/02` can no longer be set up**, since a target now declines an offer without the owner's mandate. A copy whose mock owner first sends one, and which is otherwise the same, ends in `Stopped` on 0.3.0.
+It passes now, and so does its control: the seal gets no receipt, and the owner's messages get theirs, also after a restart.

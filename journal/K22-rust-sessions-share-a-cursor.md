@@ -18,6 +18,9 @@ a merge that brings another process's false cursor brings its false head too, so
 **Tests.** `crates/client/tests/client/cursors.rs`, the seeded `mixed.rs`, and the two about rewinds in the server's
 `sealed_history.rs`. All eight failed without the fix. The scripts pass now, with and without their controls.
 
+`returns/1` can no longer be set up, since its former authority now [stays shut on three copies](K6-copies-passed-for-the-disks.md). A copy of the script that runs `confirm-copies` there, and is otherwise the same,
+misses positions 5 to 12 on 0.3.0. It now delivers every true position, and so does its control.
+
 **A test that changed.** `a_snapshot_lists_a_whole_allowance_...` asked for screens of one commit in 24 new circles of a group that had
 been read, and so expected the very skip that is the bug. It now opens once with 1,024 gaps and once, unread, with 88 screens, which
 outweigh a snapshot's pages too. Each opening keeps the limit on bytes.

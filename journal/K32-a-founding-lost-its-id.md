@@ -16,5 +16,15 @@ for applications that must outlast a restart. A first commit that is refused bec
 
 The library's test was seen to fail without the fix.
 
-**Script.** `field/3` still exited 1, and its control passed. It wants the id after the failed command, and in that run its cut came before the founding's answer, when no client can know
-the id. A copy that cuts 0.4 s later passes. So does one that keeps the cut, repeats the command, and requires that the server has one group, which works.
+**Script.** `field/3` still exits 1, and its control passes. It wants the id after the failed command. Its cut is meant to follow the founding's answer, but comes before it, when no client can know
+the id: that is a hash over a key which the server draws. A copy that cuts 0.4 s later passes. So does one that keeps the cut, repeats the command, and requires that the server has one group, which works.
+Both copies fail on 0.3.0, and their controls pass.
+
+## What remains
+
+A founding whose answer is lost, and which nobody repeats, leaves an empty group for good. Its expected failure is in `crates/server/tests/known/lost_foundings.rs`.
+
+| Option, judged by reading | What stands against it |
+|---|---|
+| Derive the id from the charter alone | Released clients could not verify such a chain. |
+| Drop a group that has no first commit after some time | A new rule of erasure. A late repeat would then get another id than the one that its profile has saved. |

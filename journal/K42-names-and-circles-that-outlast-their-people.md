@@ -32,4 +32,6 @@ Released clients could neither read nor write such a stream, and names that are 
 
 Hiding the name in the command line and the page was not built either: the libraries, `--json` and the disks would still have it.
 
-**Expected failure.** `a_purged_name_is_not_shown_to_a_newcomer`, in `crates/client/tests/client/governing.rs`.
+`older/39` therefore still fails, in both its stories. In the second a member renames, is refused the retraction of their join, and leaves.
+
+**Expected failures.** `a_purged_name_is_not_shown_to_a_newcomer` and `a_member_can_take_their_name_back_before_they_leave`, in `crates/client/tests/client/governing.rs`.

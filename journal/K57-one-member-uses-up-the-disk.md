@@ -43,12 +43,59 @@ the log's queue of 64 MiB, and another group's write waited behind them: 5.4 s i
 | Only the limit at the home | The user goes direct. |
 | Keep the turn until the write is answered | A frozen group would keep it from the others. It is held only in the log. |
 
-**Tests**, both seen to fail without the fix: `crates/server/tests/server/large_writes.rs`. **Scripts.** `18` and `19` pass. In `19` the longest wait was 0.5 s, on a busy machine. `21` passed in one run before this fix.
+**Tests**, both seen to fail without the fix: `crates/server/tests/server/large_writes.rs`. **Scripts.** `18` and `19` pass. In `19` the longest wait was 0.5 s, on a busy machine.
 
 **Cost.** One more signature to check for each large write through a home. A replica commits at most 4 MiB of large writes in each round of a log. Neither was measured.
 
+## Large snapshots
+
+**How it showed.** In `21`, 300 users behind one link of 20 Mbit/s kept opening a screen of 1 MB. Their unsent snapshots filled `snapshot_bytes`, and another group's users, on a fast link, got `Busy`.
+The script had passed once with no fix, so this was wrongly taken to be gone.
+
+**Cause.** Only a reader had a share of that room, and a crowd is many readers.
+
+**Fix.** A group takes room only while a seventh of what it holds stays free, as with memory. That holds at an authority and at a home.
+
+| Option | Verdict |
+|---|---|
+| A share for each home | Its users can go direct, over the same link. |
+| Spare each group's first snapshot | The bound would grow with the number of groups. |
+| Leave as much free as the group holds | A group that is alone would lose half of its room. |
+
+**Test**, seen to fail without the fix: `unread_snapshots_of_one_group_leave_room_for_anothers`, in `crates/server/tests/server/unsent_pages.rs`.
+
+| `21`, on a busy machine | The other group's longest wait, against 2 s |
+|---|---|
+| 0.3.0 | 5.8 s |
+| Before the fix | 6.1, 7.0 and 13.8 s |
+| With it | 0.13, 0.07 and 0.10 s |
+| With it, a home of 0.3.0, and a replica killed and restarted | 0.20 s |
+
+The slow users ask for twelve times what their link carries. None of their opens ended in time, in any of these runs.
+
+**Cost.** A group that is alone has 224 MiB of unsent snapshots, where it had 256.
+
+## Emptied circles stretch a handoff's pause
+
+**Open.** In `15`, 160 keys make and leave 150,000 circles, and the owner then hands off. The handoff worked and no write failed, but writes waited up to 8.3 and 9.0 s in two runs on a busy machine,
+where the script allows 3. With 1,500 circles it was 0.24 s.
+
+**Cause.** The release signs a seal for each stream, and the target checks them all before it serves. The limit of 3 s on a freeze ends at the release, which cannot be taken back.
+An emptied circle is erased only after five minutes, and not during a handoff.
+
+| Option, judged by reading | What stands against it |
+|---|---|
+| Leave emptied circles out, or erase them sooner | A retry would lose its receipt, and a creation could land twice. Members who stay in their circles cause the same pause. |
+| One seal for all streams | A new form of commit, which released clients cannot check. |
+| Refuse such a handoff | Members could keep the owner from ever moving the group. |
+| Limit a group's circles | The refusal would count the hidden ones. |
+
+**Expected failure.** `emptied_circles_do_not_stretch_a_handoffs_pause`, in `crates/server/tests/known/greedy_users.rs`. Signing takes no simulated time, so the seals cross a link of 1 Mbit/s there:
+a write waits 7.5 s beside 3,000 emptied circles, and 7 ms beside none.
+
 ## What remains
 
+- Slow readers can still keep members of their own group from large snapshots. Its expected failure is in the same file. By the rule, slow crowds in three or more groups can leave others next to nothing.
 - The room that names took never comes back, since released clients need those entries to check a fold. It is at most about a third of what was free. Its expected failure is in `crates/server/tests/known/greedy_users.rs`.
 - By reading, many keys can still use up the plain members' allowances, and eight accounts a home's `request_bytes`.
 - By reading, a flood of writes under 8 KiB, or of ones whose caller hangs up, can still fill the log's queue.

@@ -25,4 +25,5 @@ read a value, purged text in the same pack stays on disk. Pages still withhold i
 **Tests.** `server/read_errors.rs` has the error that passes on all three, and the sector that stays bad on one. Both failed before the fix.
 `store/damage.rs` fails each byte of each pack in turn, takes the packs away, and fails the reading back.
 
-**The script** failed at `2f16cb8`, and passes with and without its control.
+**The script** failed at `2f16cb8`, and passed with and without its control. It polls for the checkpoint before it begins the error, and cannot run when the rewrite wins that race.
+In a copy the preloaded library looks for the checkpoint itself, before each read. That copy leaves 0 of 140 messages on 0.3.0. It now leaves all 140, in two runs of two, after 25 s of errors on each replica. Its control passes.

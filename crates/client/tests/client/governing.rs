@@ -180,12 +180,36 @@ fn a_purged_name_is_not_shown_to_a_newcomer() {
         join(&world, &troll).await;
         let banned = world.owner.ban(world.stream, troll.client.user()).await.unwrap().position();
         world.owner.purge(world.stream, Vec::from_iter(Some(0..banned))).await.unwrap();
-        let mut session =
-            world.homeless().client.join(&world.link, &View::default()).await.unwrap();
-        let events = catch_up(&mut session).await;
-        let is_shown = commits(&events, world.stream).filter_map(|commit| commit.entry()).any(
-            |entry| matches!(&entry.content, Content::Join { profile, .. } if profile.name == "abuse"),
+        assert!(
+            !is_shown_to_a_newcomer(&world, "abuse").await,
+            "K42: a newcomer is shown the purged name"
         );
-        assert!(!is_shown, "K42: a newcomer is shown the purged name");
     });
+}
+
+#[test]
+#[should_panic(expected = "K42: a newcomer is shown the name that its owner gave up")]
+fn a_member_can_take_their_name_back_before_they_leave() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let leaver = world.user_with(Options { name: "private".into(), ..Options::default() });
+        join(&world, &leaver).await;
+        let group = leaver.client.invited(&world.link);
+        let rename = Content::SetProfile(<_>::default());
+        let renamed = group.write(world.stream, rename).await.unwrap().position();
+        let _refused = group.retract(world.stream, renamed - 1).await;
+        group.leave(world.stream).await.unwrap();
+        assert!(
+            !is_shown_to_a_newcomer(&world, "private").await,
+            "K42: a newcomer is shown the name that its owner gave up"
+        );
+    });
+}
+
+async fn is_shown_to_a_newcomer(world: &Federation, name: &str) -> bool {
+    let mut session = world.homeless().client.join(&world.link, &View::default()).await.unwrap();
+    let events = catch_up(&mut session).await;
+    commits(&events, world.stream).filter_map(|commit| commit.entry()).any(
+        |entry| matches!(&entry.content, Content::Join { profile, .. } if profile.name == name),
+    )
 }

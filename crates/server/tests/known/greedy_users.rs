@@ -68,3 +68,61 @@ fn pages_give_way_to_a_join_on_a_full_link() {
         );
     });
 }
+
+#[test]
+#[should_panic(expected = "K57: a slow reader kept a fellow member from a large screen")]
+fn unread_snapshots_leave_room_for_a_member_of_the_same_group() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        // That is room for 8 MiB of snapshots, so one reader stands for a crowd.
+        *scene.first.memory_bytes.lock() = [Some(64 * MIB); 3];
+        scene.first.crash_all();
+        scene.first.start_all().await;
+        let (slow, fast) = (scene.member().await, scene.member().await);
+        scene.repeat(scene.stream, &"x".repeat(30_000), 30).await;
+        let (wire, at, mut unread) = (scene.wire(None), (&scene.first, 0), Vec::new());
+        let large = |user: &User| wire.ask(&user.key, open(vec![whole_screen(scene.stream)], None));
+        assert!(!is_busy(&wire.call(at, &large(&fast)).await));
+        for _ in 0..10 {
+            unread.push(wire.begin(at, &large(&slow)).await);
+            sleep(ms(20)).await;
+        }
+        assert!(
+            !is_busy(&wire.call(at, &large(&fast)).await),
+            "K57: a slow reader kept a fellow member from a large screen"
+        );
+    });
+}
+
+/// A writer's longest wait during a handoff, once so many members have each made and left 1,000
+/// circles. Signing takes no simulated time, so a slow link stands for the cost of a seal.
+async fn longest_wait_in_a_handoff(makers: usize) -> Duration {
+    let scene = Scene::new(Policy::Full).await;
+    for _ in 0..makers {
+        let maker = scene.member().await;
+        assert!(make_circles(&scene, &maker, 1000).await);
+        maker.group.leave(scene.stream).await.unwrap();
+    }
+    let (writer, target) = (scene.member().await, scene.site("second").await);
+    scene.world.set_uplink(&target.config.replicas, link_of(1_000_000));
+    let (handoff, mut longest) = (order(&scene, &target), Duration::ZERO);
+    while !handoff.is_finished() {
+        let began = Instant::now();
+        writer.group.send_text(scene.stream, "hello").await.unwrap();
+        longest = longest.max(began.elapsed());
+        sleep(ms(200)).await;
+    }
+    handoff.await.unwrap().unwrap();
+    longest
+}
+
+#[test]
+#[should_panic(expected = "K57: emptied circles made a handoff pause writes for over 3 s")]
+fn emptied_circles_do_not_stretch_a_handoffs_pause() {
+    let [calm, wait] = [0, 3].map(|makers| run(longest_wait_in_a_handoff(makers)));
+    assert!(calm < seconds(1));
+    assert!(
+        wait <= seconds(3),
+        "K57: emptied circles made a handoff pause writes for over 3 s: {wait:?} for {calm:?}"
+    );
+}

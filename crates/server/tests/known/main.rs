@@ -21,6 +21,7 @@ mod hidden_load;
 mod lagging_replicas;
 mod leaving;
 mod leftovers;
+mod lost_foundings;
 mod missed_handoffs;
 mod moved_homes;
 mod snapshots;
