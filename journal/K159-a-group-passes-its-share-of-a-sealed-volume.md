@@ -24,6 +24,6 @@ The error is up to about 4 MB for each stream, whatever the disk's size. So on a
 | Option | What stands against it |
 |---|---|
 | Count all that the stores hold in the data directory as due | Rosters and replaced values never move. A server with room could be full after its upgrade, as in [K118](K118-an-upgrade-stops-a-large-server.md). |
-| Count the unfinished blocks | The right figure. It takes a running total in each log's view, or a walk of all streams at each reading. |
+| Count the unfinished blocks | The right figure. It takes a running total in each log's view, or a walk of all streams at each reading. A quiet stream's block may never be finished, so many of them could also make a server with room full after its upgrade. |
 
 **Tests.** The expected failure, and its control on a single volume, are in `crates/server/tests/known/disk_shares.rs`.

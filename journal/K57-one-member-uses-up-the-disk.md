@@ -97,7 +97,9 @@ a write waits 7.5 s beside 3,000 emptied circles, and 7 ms beside none.
 
 - Slow readers can still keep members of their own group from large snapshots. Its expected failure is in the same file. By the rule, slow crowds in three or more groups can leave others next to nothing.
 - The room that names took never comes back, since released clients need those entries to check a fold. It is at most about a third of what was free. Its expected failure is in `crates/server/tests/known/greedy_users.rs`.
-- By reading, many keys can still use up the plain members' allowances, and eight accounts a home's `request_bytes`.
-- By reading, a flood of writes under 8 KiB, or of ones whose caller hangs up, can still fill the log's queue.
+- Ten accounts' writes to a dead authority filled their home's `request_bytes`, and another user's large write got `Busy`. By the limits about eight are enough. A smaller share for each would only take more accounts.
+- Behind 8,000 writes of just under 8 KiB, another group's write waited 1.9 s, with 100 Mbit/s between the replicas. Turns for small writes would change the path of every commit, and were not tried.
+  This and the last were shown on simulated time only. Their expected failures are in `crates/server/tests/known/floods.rs`.
+- By reading, many keys can still use up the plain members' allowances, and large writes whose callers hang up can fill the log's queue.
 - By reading, a handoff's copy is charged to no share. It may leave the target's groups a quarter of the reserve, at most 128 MiB, where a flood leaves an eighth of the disk.
   The two differ much only on disks of many GiB, and only those whom `allow.handoffs` names can do it. It was not reproduced.

@@ -14,6 +14,7 @@ mod dishonest_sources;
 mod disk_shares;
 mod double_faults;
 mod empty_starts;
+mod floods;
 mod former_authorities;
 mod greedy_users;
 mod hidden_circles;
