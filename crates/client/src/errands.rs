@@ -163,8 +163,10 @@ impl Group {
         let is_silent = matches!(learned, Err(Fault::Silent));
         self.knowledge().sources.note(source, began, is_silent);
         // The next round goes on with the handshakes that this one began. A crowd that dialled
-        // anew would keep a busy server silent.
+        // anew would keep a busy server silent. But a dead handshake looks like one that waits, so
+        // the replica that is asked first gets a new one.
         if is_silent && self.location().is_none() && self.client().home().is_none() {
+            source.close_only(source.replica());
             self.client().dispatcher().go_direct(self.route(), source);
         }
         let part = learned?;

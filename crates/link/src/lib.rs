@@ -148,7 +148,16 @@ impl Link {
 
     /// Closes the connections to every replica but `kept`, each once its calls have ended.
     pub fn close(&self, kept: Option<usize>) {
-        let kept = kept.map_or(0, |replica| 1 << replica);
+        self.keep(kept.map_or(0, |replica| 1 << replica));
+    }
+
+    /// Closes the connections to `replica`, each once its calls have ended.
+    pub fn close_only(&self, replica: usize) {
+        self.keep(!(1 << replica));
+    }
+
+    /// Closes the connections to each replica whose bit is not in `kept`.
+    fn keep(&self, kept: u32) {
         let mut health = self.health.lock();
         let closed = health.called & !kept;
         health.called &= kept;

@@ -8,7 +8,6 @@
 #[path = "../server/harness/mod.rs"]
 mod harness;
 
-mod dead_handshakes;
 mod dishonest_homes;
 mod dishonest_sources;
 mod disk_shares;

@@ -8,6 +8,7 @@ mod balancers;
 mod carrying;
 mod chain_first;
 mod circles;
+mod dead_handshakes;
 mod delaying_homes;
 mod disk_shares;
 mod disputes;

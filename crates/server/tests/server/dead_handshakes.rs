@@ -39,7 +39,6 @@ impl Net for Nat {
 }
 
 #[test]
-#[should_panic(expected = "K182: the joiner still waits on dead handshakes")]
 fn a_joiner_whose_handshakes_died_gets_in_soon_after_a_pause() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
@@ -56,6 +55,6 @@ fn a_joiner_whose_handshakes_died_gets_in_soon_after_a_pause() {
         scene.first.each(|node| node.resume());
         // This ends before a real handshake would time out, which `Nat` leaves out.
         let joined = timeout(seconds(2), join).await;
-        joined.expect("K182: the joiner still waits on dead handshakes").unwrap().unwrap();
+        joined.expect("the joiner still waits on dead handshakes").unwrap().unwrap();
     });
 }
