@@ -4,7 +4,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { backoffMs } from "../src/client/timing.js";
 import { Client, Declined, Full, Incompatible, Lie, SecretKey, type Transport, Unreachable } from "../src/index.js";
+import { decode } from "../src/wire/bcs.js";
 import type { Frame } from "../src/wire/frames.js";
+import { Request } from "../src/wire/requests.js";
 import {
   type Answer,
   authority,
@@ -207,6 +209,42 @@ test("a chain that the home sends before it waits is learned at once", async (co
   const { write, settled, addresses } = await scene(context, answer, { home });
   assert.match(String(await settled(write(1))), /OutcomeUnknown/);
   assert.deepEqual(addresses(), ["h1", "s1"]);
+});
+
+/** For each request through the home from now on, whether it found a connection open. */
+function reusedAtHome(transport: Transport, connected: ReadonlySet<string>): readonly boolean[] {
+  const { call } = transport;
+  const reused: boolean[] = [];
+  transport.call = (it) => {
+    if (decode(Request, it.body.subarray(1)).kind === "ViaHome") reused.push(connected.has(it.address));
+    return call(it);
+  };
+  return reused;
+}
+
+test("a snapshot that a handoff has overtaken is asked for again on a new connection", async (context) => {
+  const answer: Answer = (_, request) => {
+    const signed = signedAnswer(request);
+    if (asked.length > 1 || signed.kind !== "Verdicts") return status("Waiting");
+    return [chainFrame(1), { kind: "Snapshot", statement: signed.value, streams: [] }];
+  };
+  const { settled, group, asked, transport, connected } = await scene(context, answer, { home });
+  const reused = reusedAtHome(transport, connected);
+  await settled(group.resume());
+  assert.deepEqual(reused.slice(0, 2), [true, false]);
+});
+
+test("a snapshot that is still awaited when the search finds a handoff is asked for on a new connection", async (context) => {
+  const answer: Answer = (address) => (address.startsWith("h") ? status("Waiting") : null);
+  let hasMoved = false;
+  const source: Answer = (address) => chainFrame(hasMoved && address.startsWith("s") ? 1 : 0);
+  const { settled, group, transport, connected } = await scene(context, answer, { home }, source);
+  const reused = reusedAtHome(transport, connected);
+  const resumed = group.resume();
+  await settled(sleep(1000));
+  hasMoved = true;
+  await settled(resumed);
+  assert.deepEqual(reused.slice(0, 2), [true, false]);
 });
 
 test("a user who is asked brings the authority's signature to that replica of the home, once", async (context) => {

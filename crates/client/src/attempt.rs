@@ -138,6 +138,9 @@ impl<'a> Attempt<'a> {
         if tenure > asked && frame.statement().is_none_or(|it| it.value.tenure < tenure)
             || bound_to.is_some() && bound_to != record()
         {
+            if question.lock().has_tail() && matches!(frame, Frame::Snapshot { .. }) {
+                link.close_only(reply.replica);
+            }
             return Err(Setback::Again);
         }
         let chain = group.knowledge().directory.usable().cloned().ok_or(Fault::Behind)?;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use futures::future::{Fuse, join_all};
+use futures::future::{Fuse, FusedFuture, join_all};
 use futures::{FutureExt, select_biased};
 use guildhall_protocol::Problem;
 use guildhall_protocol::verify::Lie;
@@ -84,6 +84,9 @@ impl<'a> Exchange<'a> {
                     self.direct.note_doubt();
                     match decision {
                         Decision::Send { way: Way::Home, .. } => {
+                            if !home.is_terminated() && question.lock().has_tail() {
+                                group.client().home().inspect(|link| link.close(None));
+                            }
                             (home, direct, last) = (call(&self.home), Fuse::terminated(), &self.home)
                         }
                         Decision::Send { .. } => (direct, last) = (call(&self.direct), &self.direct),

@@ -31,6 +31,12 @@ pub(crate) trait Question {
 
     fn routing(&self) -> Routing;
 
+    /// Whether a tail follows the answer. Dropping its call does not recall what the server has
+    /// handed to the connection, so on a slow link the next try needs a new one.
+    fn has_tail(&self) -> bool {
+        false
+    }
+
     fn request(
         &mut self,
         group: &Group,

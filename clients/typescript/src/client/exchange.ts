@@ -60,7 +60,10 @@ export class Exchange<T> {
   }
 
   send(way: Way, link: Link | null): void {
+    const isRepeatedAtHome = way === "Home" && this.calls.Home?.signal.aborted === false;
     this.drop("Direct", way);
+    // As in `discard`: the call may have been answered by now.
+    if (isRepeatedAtHome && this.terms.lane === "live") link?.disconnect();
     const call = new AbortController();
     [this.calls[way], this.way] = [call, way];
     const { signal } = call;
@@ -128,11 +131,21 @@ export class Exchange<T> {
     if (first.kind === "Problem" && first.value.kind === "UnknownGroup") link.avoid(address);
     try {
       const value = await sent.accept(first);
-      if (value === null) throw new Error("its tenure has ended");
-      if (!signal.aborted) this.win(way, value, link, connection);
+      if (signal.aborted) return;
+      if (value === null) this.discard(way, link, connection);
+      else this.win(way, value, link, connection);
     } catch (cause) {
       if (!signal.aborted) this.fail(way, [new CallFailed(address, cause)]);
     }
+  }
+
+  /** Gives up an answer that a later tenure has overtaken. */
+  private discard(way: Way, link: Link, { address, first }: Connection): void {
+    this.drop(way);
+    // Cancelling a tail does not recall what the server has handed to its connection. On a slow link the next answer
+    // would wait behind that.
+    if (this.terms.lane === "live" && first.kind === "Snapshot") link.disconnect([address]);
+    this.fail(way, [new CallFailed(address, new Error("its tenure has ended"))]);
   }
 
   private win(way: Way, value: T, link: Link, { address, next }: Connection): void {

@@ -24,6 +24,7 @@ mod leftovers;
 mod lost_foundings;
 mod missed_handoffs;
 mod moved_homes;
+mod slow_phones;
 mod snapshots;
 #[allow(dead_code)]
 mod stage;

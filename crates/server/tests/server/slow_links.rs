@@ -141,3 +141,55 @@ fn writes_go_on_within_half_a_second_of_the_death_of_any_replica_of_the_authorit
         });
     }
 }
+
+#[test]
+fn a_slow_join_that_a_handoff_overtakes_does_not_wait_behind_the_tail_that_it_dropped() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, second) = (scene.home("home").await, scene.site("second").await);
+        let user = scene.resident(&home).await;
+        let screen = async || scene.repeat(scene.stream, &"x".repeat(800), 50).await;
+        screen().await;
+        let phone = Uplink { bits_per_s: Some(150_000), ..Uplink::default() };
+        scene.world.set_uplink(&[user.node.address()], phone);
+        let (view, began) = (View::default(), Instant::now());
+        // All this happens while the first snapshot is on its way.
+        let overtake = async {
+            sleep(ms(300)).await;
+            scene.repeat(scene.stream, &"x".repeat(50_000), 5).await;
+            screen().await;
+            scene.owner.hand_off(&second.hint()).await.unwrap();
+            user.group.locate().await.unwrap();
+        };
+        let join = async { (user.group.join(&scene.link, &view).await.unwrap(), began.elapsed()) };
+        let ((session, took), ()) = tokio::join!(join, overtake);
+        assert_eq!(session.snapshot().statement().value.tenure, 1);
+        assert!(took < seconds(12), "{took:?}");
+    });
+}
+
+#[test]
+fn a_join_that_is_sent_again_for_a_handoff_does_not_share_the_connection_of_its_first_call() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, second) = (scene.site_with(config("home", 1)).await, scene.site("second").await);
+        let user = scene.resident(&home).await;
+        user.group.add_hint(second.hint());
+        user.group.time().await.unwrap();
+        let address = &home.config.replicas[0];
+        scene.first.each(|node| scene.world.cut(node.address(), address));
+        second.each(|node| scene.world.cut(node.address(), address));
+        scene.world.set_capacity(address, 100_000);
+        scene.world.set_handshake_price(8);
+        let overtake = async {
+            sleep(ms(300)).await;
+            scene.owner.hand_off(&second.hint()).await.unwrap();
+            scene.first.crash_all();
+            (scene.world.usage(address).handshakes, home.meter())
+        };
+        let (_session, (before, meter)) = tokio::join!(scene.join(&user), overtake);
+        let is_relayed = |it: &Called| matches!(it.request(), Some(Request::ViaHome { .. }));
+        assert!(!meter.calls(is_relayed).is_empty(), "the home was asked again");
+        assert_eq!(scene.world.usage(address).handshakes - before, 1);
+    });
+}
