@@ -1,6 +1,6 @@
 # K182: A joiner keeps handshakes that have died
 
-**Open. Caused by the fix of [K55](K55-a-pause-outlasts-itself.md), `0cd27539`. No fix has been tried.** Found by the tester of the last fixes, a model.
+**Fixed. Caused by the fix of [K55](K55-a-pause-outlasts-itself.md), `0cd27539`.** Found by the tester of the last fixes, a model.
 
 ## How it shows
 
@@ -9,19 +9,28 @@ loses its state. New ones work. A Rust joiner then gets in later than it did, or
 
 | On real processes | Joins that exit 3, of 30 | Median wait once the server is back |
 |---|---|---|
-| Before the fix | 2 | 1.6 s |
+| Before K55's fix | 2 | 1.6 s |
 | With it | 9, in both runs | 5.0 s |
 | With it, and the connections alive | 0 | |
 
 ## Cause
 
-By reading, since the commits were not bisected: `consult`, in `crates/client/src/errands.rs`, keeps a silent source's connections for the next round
-of the search. A dead handshake looks just like one that waits at a busy server, so it is kept until its own time limit.
+`consult`, in `crates/client/src/errands.rs`, kept all of a silent source's connections for the next round of the search. A dead handshake looks just like
+one that waits at a busy server, so it was kept until its own time limit.
 
-K55's fix stays, because the old bug was worse. Joiners who dialled anew in each round kept a server swamped, and in that test all 200 joins failed half a minute after the pause.
+## Fix
 
-## Expected failure
+Only a new connection tells the two apart. Each round now dials one replica anew, the one that it asks first, and goes on with its handshakes to the others.
+K55's measurements had shown that a server recovers under one handshake for each joiner and round, and not under three. No other option was tried.
 
-`a_joiner_whose_handshakes_died_gets_in_soon_after_a_pause`, in `crates/server/tests/known/dead_handshakes.rs`. The pause lasts 2 s, and the joiner has 2 s more.
+| The tester's script, one run each | Joins that exit 3, of 30 | Median and longest wait once the server is back |
+|---|---|---|
+| Without this fix | 7 | 4.5 s, 8.5 s |
+| With it | 0 | 1.1 s, 5.2 s |
+| With it, and the connections alive | 0 | 0.2 s, 0.2 s |
 
-It was also run once with the connections alive, and once with a new connection for each call. The joiner got in both times.
+**Cost.** One handshake more in each silent round, so three in a join's 20 s. A server with one address is dialled in each round, as by 0.3.0.
+By reading, a joiner waits another round if its connections have died and the replica that it dials anew is down too.
+
+**Tests.** `dead_handshakes::a_joiner_whose_handshakes_died_gets_in_soon_after_a_pause` was the expected failure.
+K55's `overload::direct_joins_get_in_again_soon_after_a_pause` still passes, unchanged.

@@ -17,7 +17,7 @@ A joiner has no chain, so it begins with a search. Each round gave up after 2, 4
 ## Fix
 
 A Rust client with no home and no chain keeps the connections of a source that was silent, and the next round goes on with them. It keeps those of one source at a time, so a link
-with several hints that are all silent is dialled as before. The TypeScript client is unchanged: by reading, its search already asks one replica in a round, which is the third row below.
+with several hints that are all silent is dialled as before. Since [K182](K182-a-joiner-keeps-dead-handshakes.md), each round dials one replica anew. The TypeScript client is unchanged: by reading, its search already asks one replica in a round, which is the third row below.
 
 | Option | Simulated: joins that miss, of 200 | Their handshakes | `older/02` at 160 joins a second: connections for 11,040 joins |
 |---|---|---|---|

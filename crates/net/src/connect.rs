@@ -25,6 +25,9 @@ use crate::{Identity, NetOptions, SERVER_PREFIX, address, lane_name};
 
 /// The largest that HTTP/2 allows, so that unread replies leave room for the others.
 const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
+/// The lowest limit that HTTP/2 allows. A frame is handed over only once it is whole, and until
+/// then a user on a slow link cannot tell that their answer is arriving.
+const FRAME_BYTES_MIN: u32 = 16 << 10;
 /// Calls sent before the server has stated its limit. No server's is lower.
 const FIRST_CALLS_MAX: usize = 100;
 /// How long one of a name's addresses is tried alone before the next joins it.
@@ -108,12 +111,13 @@ pub(crate) async fn connect(
         return Err(NetError::WrongKey);
     }
     let link = SharedSession::new(session, (socket, descriptor), gauge);
+    let is_users_live = options.identity.is_none() && target.lane == Lane::Live;
     let (sender, connection) = h2::client::Builder::new()
         .enable_push(false)
         .initial_window_size(reply_window_bytes(target.lane))
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .initial_max_send_streams(FIRST_CALLS_MAX)
-        .max_frame_size(FRAME_BYTES_MAX)
+        .max_frame_size(if is_users_live { FRAME_BYTES_MIN } else { FRAME_BYTES_MAX })
         .max_header_list_size(HEADER_BYTES_MAX)
         .max_concurrent_reset_streams(SERVER_CALLS_MAX as usize)
         .max_local_error_reset_streams(Some(STREAM_ERRORS_MAX))

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use futures::StreamExt;
 use futures::future::join_all;
 use guildhall_host::{Call, Lane, NetError, Route};
 use guildhall_net::{HttpNet, Identity, Limits, NetOptions};
@@ -30,6 +31,15 @@ async fn bytes_arrive_whole_on_every_lane() {
             assert!(mixed.unwrap() == mixed_chunks().concat());
         }
     }
+}
+
+#[tokio::test]
+async fn a_user_is_handed_a_live_reply_16_kib_at_a_time() {
+    let (server, net) = (Server::start(Limits::default()), user());
+    let reply = guildhall_host::Net::call(&net, server.call(vec![0; 60_000])).await.unwrap();
+    let sizes: Vec<_> = reply.map(|chunk| chunk.unwrap().len()).collect().await;
+    assert_eq!(sizes.iter().sum::<usize>(), 60_000);
+    assert!(sizes.iter().all(|size| *size <= 16 << 10), "{sizes:?}");
 }
 
 #[tokio::test]

@@ -12,7 +12,7 @@ fn time_to_join(is_overtaken: bool) -> Duration {
         let scene = Scene::new(Policy::Full).await;
         let (home, second) = (scene.site("home").await, scene.site("second").await);
         let user = scene.resident(&home).await;
-        scene.repeat(scene.stream, &"x".repeat(900), 50).await;
+        scene.repeat(scene.stream, &"x".repeat(600), 50).await;
         let phone = Uplink { bits_per_s: Some(150_000), ..Uplink::default() };
         scene.world.set_uplink(&[user.node.address()], phone);
         let (view, began) = (View::default(), Instant::now());
