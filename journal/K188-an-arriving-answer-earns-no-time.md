@@ -11,7 +11,7 @@ The simulated network hands over about 16 KiB at a time, so no test of slow link
 **Fix.** A user's live connection allows frames of 16 KiB, which is HTTP/2's lowest limit and its default. The TypeScript client never raised it.
 Servers keep the large frames, and so do pages: at 32 kbit/s one takes 16 s, which is within a read's time limit.
 
-K183 has the runs. With the fix, the longest of 3,234 slow joins took 22.7 s, where it was 35.4 s.
+K183 has the runs. Of 3,234 slow joins, two failed and had to be repeated without the fix. With it none did, although nine took over 20 s.
 
 **Cost.** Up to four times as many frames for a large snapshot or batch to a Rust client. The processor time was not measured.
 
