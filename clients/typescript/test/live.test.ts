@@ -180,6 +180,17 @@ test("a resume delivers a long gap whole, and pages stop at the floor", limit, a
   await assert.rejects(restored.resume(), /already has an open session/);
 });
 
+test("pages end at the head that the first one had", limit, async () => {
+  const { group, session } = await direct().join(await cluster.found("Growing"));
+  session.close();
+  const { position } = await group.sendText(group.id, "last");
+  const ends: unknown[] = [];
+  for await (const page of group.pages(group.id)) {
+    if (ends.push(page.at(-1)?.position) < 3) await group.sendText(group.id, "later");
+  }
+  assert.deepEqual(ends, [position]);
+});
+
 test("a session gains a circle, loses it, and ends with a ban", limit, async ({ signal }) => {
   const link = await cluster.found("Circles");
   await cluster.owner("circle", "create", "Circles", "Inner", "--history", "full");

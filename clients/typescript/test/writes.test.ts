@@ -61,6 +61,18 @@ test("a full server's refusal of one write does not take the next with it", asyn
   assert.deepEqual([first?.reason.cause, second?.status], [new Full(), "fulfilled"]);
 });
 
+test("a full server's refusal of one write does not take earlier ones with it", async (context) => {
+  const full = { kind: "Problem", value: { kind: "Full" } } as const;
+  const { write, settled } = await scene(context, (_, request) =>
+    held({ request }).includes(3) ? full : signedAnswer(request),
+  );
+  const results = (await settled(Promise.allSettled([1, 2, 3, 4].map((it) => write(it))))) as PromiseRejectedResult[];
+  assert.deepEqual(
+    results.map(({ status, reason }) => reason?.cause ?? status),
+    ["fulfilled", "fulfilled", new Full(), "fulfilled"],
+  );
+});
+
 test("a home is given each write only once the one before is answered", async (context) => {
   const { write, settled, asked, times } = await scene(context, (_, request) => [80, signedAnswer(request)], { home });
   await settled(Promise.all([write(1), write(2), sleep(30).then(() => write(3))]));

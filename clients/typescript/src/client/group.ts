@@ -190,7 +190,7 @@ export class Group {
     return this.parts.reader.read(stream, window, never());
   }
 
-  /** All that the user may read in `start..end`, oldest first. */
+  /** All that the user may read in `start..end`, oldest first, up to the head at the first page. */
   pages(stream: Hash, start = 0n, end = 2n ** 53n): AsyncIterable<readonly Commit[]> {
     return this.parts.reader.pages(stream, start, end, never());
   }

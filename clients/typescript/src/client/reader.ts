@@ -309,10 +309,11 @@ export class GroupReader {
     signal: AbortSignal,
     isGap = false,
   ): AsyncGenerator<readonly Commit[], void> {
-    for (let next = start; next < end; ) {
-      const count = Math.min(Number(end - next), PAGE_SLOTS);
-      const { page } = await this.read(stream, { kind: "From", start: next, count }, signal, isGap);
-      const wanted = page.filter(({ position }) => position < end);
+    for (let next = start, stop = end; next < stop; ) {
+      const count = Math.min(Number(stop - next), PAGE_SLOTS);
+      const { page, state } = await this.read(stream, { kind: "From", start: next, count }, signal, isGap);
+      if (state.head.position < stop) stop = state.head.position + 1n;
+      const wanted = page.filter(({ position }) => position < stop);
       const last = wanted.at(-1);
       if (!last) return;
       yield wanted;

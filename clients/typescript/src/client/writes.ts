@@ -44,6 +44,8 @@ interface Write {
   readonly callers: { resolve(result: Result): void; reject(error: unknown): void }[];
   /** Its time limit runs from here: its latest call, or the last answer to a write ahead of it. */
   since: number;
+  /** Whether a full server has turned away a request that held it. It is then sent by itself. */
+  metFull: boolean;
 }
 
 interface Request {
@@ -94,6 +96,7 @@ export class Writes {
         bytes: encoded.length,
         callers: [],
         since: now,
+        metFull: false,
       };
       this.unanswered.set(name, write);
       write.callers.push({ resolve, reject });
@@ -113,6 +116,7 @@ export class Writes {
     for (const write of this.unanswered.values()) {
       const isAlone = writes.length === 0 && this.requests.size === 0;
       if (isRelayed && write.call !== (writes[0] ?? write).call) break;
+      if (writes[0]?.metFull) break;
       if (writes.length === LIMITS.entries || (bytes + write.bytes > roomBytes && !isAlone)) break;
       writes.push(write);
       bytes += write.bytes;
@@ -159,8 +163,10 @@ export class Writes {
       this.windowBytes = Math.min(Math.max(carriedBytes, WINDOW.leastBytes), WINDOW.mostBytes);
     } catch (error) {
       if (cancel.signal.aborted) return;
-      // A full server still takes removals, but not behind a message.
-      this.fail(error instanceof Full ? writes.slice(0, 1) : (this.overdue(since) ?? writes), error);
+      if (!(error instanceof Full)) this.fail(this.overdue(since) ?? writes, error);
+      else if (writes.length === 1) this.fail(writes, error);
+      // A full server still takes removals, but not beside a message.
+      else for (const write of writes) write.metFull = true;
     }
   }
 
