@@ -1,6 +1,7 @@
 //! One run's use of a profile: the client, the groups that it opened, and saving them again.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -20,7 +21,7 @@ use crate::files;
 use crate::joins::SavedJoins;
 use crate::names::Search;
 use crate::output::Output;
-use crate::store::{Home, SavedGroup, Store};
+use crate::store::{Hold, Home, SavedGroup, Store};
 use crate::visit::{Place, Visit, check_name};
 
 struct Opened {
@@ -50,12 +51,25 @@ pub struct Account {
     /// The most to wait, and whether to go around the home.
     options: Options,
     opened: Vec<Opened>,
+    home_lock: Option<File>,
 }
 
 impl Account {
     pub fn new(output: Output, store: Store, options: Options) -> Self {
         let options = Options { joins: Arc::new(SavedJoins(store.clone(), output)), ..options };
-        Self { output, store, options, opened: Vec::new() }
+        Self { output, store, options, opened: Vec::new(), home_lock: None }
+    }
+
+    /// Waits for its turn, which lasts until all is saved. A profile that cannot be locked cannot
+    /// be written either, so its home stays as it is.
+    pub fn hold_home(&mut self, hold: Hold) {
+        let waiting = || self.output.note("Waiting for another command that uses this profile.");
+        self.home_lock = self.store.hold_home(hold, waiting).ok();
+    }
+
+    /// Ends that turn early.
+    pub fn release_home(&mut self) {
+        self.home_lock = None;
     }
 
     pub fn joins(&self) -> SavedJoins {
@@ -341,9 +355,7 @@ fn follow_home(store: &Store, former: Option<Card>, card: &Card) -> Outcome {
     addresses.truncate(ADDRESSES_MAX);
     match addresses == home.server.addresses {
         true => Ok(()),
-        false => {
-            store.set_home(Some(&Home { server: Hint { server: *server, addresses }, ..home }))
-        }
+        false => store.readdress_home(&home.server, addresses),
     }
 }
 

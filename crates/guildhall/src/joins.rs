@@ -1,7 +1,7 @@
 //! The joins that have no answer yet. Each may have put the user in a group, and named their home.
 
 use guildhall_client::JoinLog;
-use guildhall_protocol::{Addressed, Content, GroupId, Hint, InviteLink, Profile, Time};
+use guildhall_protocol::{Addressed, Content, GroupId, Hint, InviteLink, PublicKey, Time};
 
 use crate::failure::Outcome;
 use crate::output::Output;
@@ -14,13 +14,31 @@ pub struct SavedJoins(pub Store, pub Output);
 pub struct OpenJoin {
     pub group: GroupId,
     pub hints: Vec<Hint>,
-    pub profile: Profile,
+    pub home: PublicKey,
+    /// 0 if only its home is kept.
     pub deadline: Time,
+}
+
+fn home_in(join: &Addressed) -> Option<PublicKey> {
+    match &join.entry.content {
+        Content::Join { profile, .. } => profile.home,
+        _ => None,
+    }
 }
 
 impl JoinLog for SavedJoins {
     fn update(&self, group: GroupId, change: &mut dyn FnMut(&mut Vec<Addressed>)) {
-        self.warn(self.0.update_unanswered(&format!("joins-{group}"), change));
+        let named = self.0.update_unanswered(&format!("joins-{group}"), |joins| {
+            change(joins);
+            Vec::from_iter(joins.iter().filter_map(home_in))
+        });
+        self.warn(named.and_then(|named| {
+            self.homes(group, |homes| {
+                homes.extend(named);
+                homes.sort();
+                homes.dedup();
+            })
+        }));
     }
 }
 
@@ -39,6 +57,15 @@ impl SavedJoins {
         self.0.update_unanswered(&format!("hints-{group}"), change)
     }
 
+    /// Those that joins have named. They outlast a verdict, which comes before the group is saved.
+    fn homes<R>(
+        &self,
+        group: GroupId,
+        change: impl FnOnce(&mut Vec<PublicKey>) -> R,
+    ) -> Outcome<R> {
+        self.0.update_unanswered(&format!("homes-{group}"), change)
+    }
+
     /// Keeps the way to the link's group, which is not saved until the user is known to be in it.
     pub fn begin(&self, link: &InviteLink) {
         self.warn(self.hints(link.group, |hints| {
@@ -50,6 +77,7 @@ impl SavedJoins {
     /// Drops it, unless a join is still unanswered.
     pub fn end(&self, group: GroupId) {
         if self.joins(group).is_ok_and(|joins| joins.is_empty()) {
+            self.warn(self.homes(group, Vec::clear));
             self.warn(self.hints(group, Vec::clear));
         }
     }
@@ -70,17 +98,15 @@ impl SavedJoins {
         let mut open = Vec::new();
         for group in self.0.unanswered_groups("joins-")? {
             let hints = self.hints(group, |hints| hints.clone())?;
-            for Addressed { entry, .. } in self.joins(group)? {
-                if let Content::Join { profile: profile @ Profile { home: Some(_), .. }, .. } =
-                    entry.content
-                {
-                    open.push(OpenJoin {
-                        group,
-                        hints: hints.clone(),
-                        profile,
-                        deadline: entry.deadline,
-                    });
-                }
+            for join in self.joins(group)? {
+                let (hints, deadline) = (hints.clone(), join.entry.deadline);
+                open.extend(home_in(&join).map(|home| OpenJoin { group, hints, home, deadline }));
+            }
+        }
+        for group in self.0.unanswered_groups("homes-")? {
+            let hints = self.hints(group, |hints| hints.clone())?;
+            for home in self.homes(group, |homes| homes.clone())? {
+                open.push(OpenJoin { group, hints: hints.clone(), home, deadline: 0 });
             }
         }
         open.sort_by_key(|join| join.deadline);

@@ -26,6 +26,15 @@ pub struct Home {
     pub handle: String,
 }
 
+/// What a command needs of the home while it writes it into a roster.
+#[derive(Clone, Copy)]
+pub enum Hold {
+    /// That no other changes it.
+    Keep,
+    /// That no other holds it.
+    Change,
+}
+
 /// What is kept of one group.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SavedGroup {
@@ -124,7 +133,38 @@ impl Store {
     }
 
     pub fn set_home(&self, home: Option<&Home>) -> Outcome {
+        let lock = files::lock_file(&self.0)?;
+        lock.lock().at("lock", &self.0)?;
         save(&self.home_file(), home)
+    }
+
+    /// Gives the home other addresses, unless another command has changed it from `read`.
+    pub fn readdress_home(&self, read: &Hint, addresses: Vec<String>) -> Outcome {
+        let lock = files::lock_file(&self.0)?;
+        lock.lock().at("lock", &self.0)?;
+        let Some(mut home) = self.home()?.filter(|home| home.server == *read) else {
+            return Ok(());
+        };
+        home.server.addresses = addresses;
+        save(&self.home_file(), Some(home))
+    }
+
+    /// Lasts until the file is closed. Calls `waiting` if another command is in the way.
+    pub fn hold_home(&self, hold: Hold, waiting: impl FnOnce()) -> std::io::Result<File> {
+        let path = self.0.join("home.lock");
+        let file = File::options().create(true).read(true).append(true).open(path)?;
+        let tried = match hold {
+            Hold::Keep => file.try_lock_shared(),
+            Hold::Change => file.try_lock(),
+        };
+        if let Err(TryLockError::WouldBlock) = tried {
+            waiting();
+        }
+        match hold {
+            Hold::Keep => file.lock_shared()?,
+            Hold::Change => file.lock()?,
+        }
+        Ok(file)
     }
 
     pub fn group(&self, group: GroupId) -> Outcome<Option<SavedGroup>> {

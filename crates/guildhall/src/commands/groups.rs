@@ -11,6 +11,7 @@ use crate::commits::role_name;
 use crate::failure::{Failure, Outcome};
 use crate::names::short;
 use crate::output::{Output, quoted};
+use crate::store::Hold;
 use crate::visit::{Visit, check_name};
 
 #[derive(clap::Subcommand)]
@@ -75,6 +76,7 @@ impl GroupCommand {
                     || Failure::usage("you have no home").next("add --server KEY@HOST:PORT");
                 let server = server.ok_or_else(missing)?;
                 account.ensure_key()?;
+                account.hold_home(Hold::Keep);
                 let client = account.client(own_name)?;
                 let id = found(account, &client, &server, &name, history.into()).await?;
                 output.done(

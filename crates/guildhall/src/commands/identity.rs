@@ -12,7 +12,7 @@ use crate::failure::{Failure, Kind, Outcome};
 use crate::files;
 use crate::joins::OpenJoin;
 use crate::output::{quoted, timestamp};
-use crate::store::Home;
+use crate::store::{Hold, Home};
 
 #[derive(clap::Subcommand)]
 pub enum IdentityCommand {
@@ -59,7 +59,7 @@ pub enum HomeCommand {
         /// Your handle there [default: your present one]
         #[arg(long, value_parser = values::label)]
         handle: Option<String>,
-        /// Your name in a group where it cannot be read, and this profile has not seen it
+        /// Your name in a group where it cannot be read [default: the one that this profile last saw]
         #[arg(long = "as", value_name = "NAME", value_parser = values::label)]
         name: Option<String>,
     },
@@ -73,6 +73,7 @@ impl IdentityCommand {
             Self::Key(command) => command.run(account),
             Self::Register { server, handle } => {
                 account.ensure_key()?;
+                account.hold_home(Hold::Change);
                 settle(account, Some(Home { server, handle }), None).await
             }
             Self::Home(HomeCommand::Show) => {
@@ -80,14 +81,19 @@ impl IdentityCommand {
                 account.output.emit(value, line)
             }
             Self::Home(HomeCommand::Change { server, handle, name }) => {
+                account.hold_home(Hold::Change);
                 let handle = handle.or(account.store.home()?.map(|home| home.handle));
                 let missing =
                     || Failure::usage("you have no handle yet").next("add --handle HANDLE");
                 let home = Home { server, handle: handle.ok_or_else(missing)? };
                 settle(account, Some(home), name).await
             }
-            Self::Home(HomeCommand::Clear) => settle(account, None, None).await,
+            Self::Home(HomeCommand::Clear) => {
+                account.hold_home(Hold::Change);
+                settle(account, None, None).await
+            }
             Self::Name { group, name } => {
+                account.hold_home(Hold::Keep);
                 let visit = account.visit_named(&group).await?;
                 let profile =
                     Profile { name: name.clone(), home: visit.state().member().profile.home };
@@ -138,7 +144,7 @@ async fn settle(account: &mut Account, home: Option<Home>, name: Option<String>)
         client.register(&home.handle).await?;
     }
     let mut joins = account.joins().open()?;
-    joins.retain(|join| join.profile.home != client.profile().home);
+    joins.retain(|join| Some(join.home) != client.profile().home);
     let sources = NameSources { former: account.store.home()?, given: name };
     if let Some(former) = &sources.former {
         keep_as_source(account, &client, &former.server)?;
@@ -199,12 +205,6 @@ impl NameSources {
         id: GroupId,
         join: Option<&OpenJoin>,
     ) -> Outcome<Option<(String, bool)>> {
-        let asked = match account.store.group(id)?.map(|saved| saved.own_name) {
-            Some(Some(seen)) => return Ok(Some((seen, false))),
-            // A join by a member does not change their name.
-            Some(None) => None,
-            None => join.map(|join| join.profile.name.clone()),
-        };
         let present = account.store.home()?.map(|home| home.server.server);
         if self.former.as_ref().is_some_and(|former| Some(former.server.server) != present) {
             let client = account.client_at(self.former.clone(), None)?;
@@ -214,7 +214,9 @@ impl NameSources {
                 return Ok(Some((snapshot.streams()[0].member().profile.name.clone(), true)));
             }
         }
-        Ok(self.given.clone().or(asked).map(|name| (name, false)))
+        // Never the name in `join`, which is not the user's if they were a member already.
+        let seen = account.store.group(id)?.and_then(|saved| saved.own_name);
+        Ok(self.given.clone().or(seen).map(|name| (name, false)))
     }
 }
 

@@ -13,6 +13,7 @@ use crate::account::Account;
 use crate::failure::{Failure, Kind, OrFail, Outcome};
 use crate::files;
 use crate::names::short;
+use crate::store::Hold;
 use crate::visit::Place;
 
 /// A link as it was pasted. Not parsed by clap, whose errors would repeat the secret.
@@ -46,6 +47,7 @@ impl Join {
     pub async fn run(self, account: &mut Account) -> Outcome {
         let (link, output) = (self.link.parse()?, account.output);
         account.ensure_key()?;
+        account.hold_home(Hold::Keep);
         let client = account.client(self.name)?;
         let group = account.open(&client, link.group, || client.invited(&link))?;
         // In a group that has been read before, the link's streams go on where they stopped, and
@@ -59,17 +61,22 @@ impl Join {
         }
         account.joins().begin(&link);
         let joining = group.join(&link, &View { tail: None, ..View::default() }).await;
-        // It may fail after its verdict, and a change of home must still find the group.
-        if joining.is_err() && group.state().heads().next().is_some() {
-            account.keep_group();
+        match &joining {
+            Ok(session) => account.saw(session.snapshot()),
+            // It may fail after its verdict, and a change of home must still find the group.
+            Err(_) if group.state().heads().next().is_some() => account.keep_group(),
+            Err(_) => {}
         }
-        account.joins().end(link.group);
+        // A signal may end the command while it prints. `finish` reports what cannot be saved.
+        if account.save().is_ok() {
+            account.joins().end(link.group);
+        }
+        account.release_home();
         let mut session = joining.map_err(|error| match Failure::from(error) {
             failure if failure.kind != Kind::Unreachable => failure,
             failure => failure.next("`guildhall invite diagnose LINK` shows what each source says"),
         })?;
         let snapshot = session.snapshot().clone();
-        account.saw(&snapshot);
         for (stream, _) in link.invites.iter().filter(|(id, _)| snapshot.stream(*id).is_none()) {
             output.warn(format_args!("the link's invite to circle {} is not valid", short(stream)));
         }

@@ -1,11 +1,12 @@
 //! The home that a profile has is the one that its groups name, at the address that the user gave.
 
+use std::io::Read;
 use std::time::Duration;
 
 use guildhall::failure::Kind;
 use guildhall::local::{LocalServer, Port};
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 
@@ -190,4 +191,98 @@ fn a_home_keeps_an_address_that_its_config_does_not_have() {
     assert!(home.contains(&ember.hint.to_string()) && home.contains(&second), "{home}");
     assert!(!home.contains(&first), "{home}");
     ada.ok("group create Other");
+}
+
+#[test]
+fn a_join_that_is_killed_while_it_prints_has_saved_its_group() {
+    let world = World::new();
+    let ember = world.server("ember", 3);
+    let ((ada, link), bob) = (world.guild(&ember), world.user("bob"));
+    // More than a pipe holds.
+    (0..4).for_each(|_| assert_eq!(ada.run("send Guild", &[b'x'; 50_000]).0, 0));
+    let mut join = bob.command(&format!("--json join {link} --as bob")).spawn().unwrap();
+    join.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    join.kill().unwrap();
+    join.wait().unwrap();
+    bob.ok("send Guild hello");
+}
+
+#[test]
+fn a_change_of_home_reaches_a_group_whose_join_ended_just_after_its_verdict() {
+    let world = World::new();
+    let (ember, old) = (world.server("ember", 3), world.server("old", 1));
+    let ((ada, link), bob) = (world.guild(&ember), world.user("bob"));
+    bob.ok(&format!("register {} bob", old.hint));
+    let id = bob.column(&format!("join {link}"), "group").remove(0);
+    // All that such a join leaves.
+    std::fs::remove_dir_all(bob.profile.join("groups")).unwrap();
+    for (list, item) in [("hints", json!(ember.hint)), ("homes", json!(old.hint.server))] {
+        let path = bob.profile.join(format!("unanswered/{list}-{}.json", id.as_str().unwrap()));
+        std::fs::write(path, json!({ "version": 1, "contents": [item] }).to_string()).unwrap();
+    }
+    bob.ok("home clear");
+    assert_eq!(home_of_bob(&ada), Value::Null);
+}
+
+#[test]
+fn commands_that_overlap_a_change_of_home_undo_nothing() {
+    let world = World::new();
+    let ember = world.server("ember", 3);
+    let homes = ["old", "new"].map(|name| world.server(name, 1));
+    let ((ada, link), bob) = (world.guild(&ember), world.user("bob"));
+    bob.ok(&format!("register {} bob", homes[1].hint));
+    bob.ok(&format!("join {link}"));
+    for round in 0..24 {
+        let (home, name) = (&homes[round % 2].hint, format!("name{round}"));
+        let (command, group) = match round % 3 {
+            0 => (format!("name Guild {name}"), "Guild"),
+            1 => {
+                ada.ok(&format!("kick Guild {}", bob.key()));
+                (format!("join {link} --as {name}"), "Guild")
+            }
+            _ => (format!("group create {name} --as {name} --server {}", ember.hint), &*name),
+        };
+        std::thread::scope(|scope| {
+            scope.spawn(|| bob.ok(&format!("home change {home}")));
+            std::thread::sleep(Duration::from_millis(round as u64));
+            bob.ok(&command);
+        });
+        let roster = bob.json(&format!("--direct roster {group}"));
+        let is_right = |row: &Value| row["name"] == name && row["home"] == home.server.to_string();
+        assert!(roster.iter().any(is_right), "{command}: {roster:?}");
+    }
+}
+
+#[test]
+fn a_change_of_home_does_not_bring_back_a_name_that_another_device_has_changed() {
+    let (world, runtime) = (World::new(), Runtime::new().unwrap());
+    let [ember, old, mut new] = gated(&world, &runtime);
+    let ((ada, link), bob, twin) = (world.guild(&ember), world.user("bob"), world.user("twin"));
+    bob.ok(&format!("register {} handle", old.hint));
+    bob.ok(&format!("join {link}"));
+    copy_tree(&bob.profile, &twin.profile);
+    twin.ok("name Guild bob");
+    bob.ok(&format!("home change {}", new.hint));
+    assert_eq!(home_of_bob(&ada), new.hint.server.to_string());
+
+    stop_all(&mut new, Signal::KILL);
+    bob.ok(&format!("home change {} --as given", old.hint));
+    assert!(ada.column("roster Guild", "name").contains(&json!("given")));
+}
+
+#[test]
+fn a_change_of_home_takes_no_name_from_a_join_that_got_no_answer() {
+    let (world, runtime) = (World::new(), Runtime::new().unwrap());
+    let [mut ember, mut old, new] = gated(&world, &runtime);
+    let ((ada, link), bob, twin) = (world.guild(&ember), world.user("bob"), world.user("twin"));
+    bob.ok(&format!("register {} handle", old.hint));
+    copy_tree(&bob.profile, &twin.profile);
+    bob.ok(&format!("join {link} --as bob"));
+    [&mut ember, &mut old].into_iter().for_each(|server| stop_all(server, Signal::TERM));
+    twin.fails(&format!("--timeout 2s join {link}"), Kind::Unreachable, "");
+    start(&mut ember);
+    let (code, _, errors) = twin.run(&format!("home change {}", new.hint), b"");
+    assert!(code == 3 && errors.contains("--as NAME"), "{errors}");
+    twin.ok(&format!("home change {} --as bob", new.hint));
+    assert_eq!(home_of_bob(&ada), new.hint.server.to_string());
 }

@@ -1,0 +1,14 @@
+# K199: `home change` renames the user, where only homes reach the authority
+
+**Fixed.** Found by the tester of the clients, a model, on real processes, with a control that passed. The fix of K149 caused it.
+
+**How it showed.** A member's `join` on a second device got no answer, and her home died. `home change` replaced her pseudonym by her handle, with a warning. On a device that had seen an older name, it committed that one in spite of `--as`.
+
+**Cause.** The name in a join is the user's only if that join admitted them. And the name last seen came before better sources.
+
+**Fix.** The order is now: the roster through the former home, `--as`, the name last seen. A join's name is never used.
+Asking for `--as` whenever the roster cannot be read was not built: it would fail every such move from a dead home, also for users with one device. So with a dead home and no `--as`, the name last seen is still written, with a warning, as the manual says.
+
+**Tests.** `a_change_of_home_takes_no_name_from_a_join_that_got_no_answer` and `a_change_of_home_does_not_bring_back_a_name_that_another_device_has_changed` in the command line's `homes.rs`. Both failed before.
+
+**Cost.** A dead former home is waited for in each group that only homes reach. With one group the command took 4.4 s in place of 2.1 s if that home refused connections, and 41 s in place of 21 s if it was silent. `--as` holds for every group whose roster cannot be read.
