@@ -57,7 +57,7 @@ impl Standing {
 
     /// Whether this data of an earlier release has had a leader or a loss that the original `other`
     /// knows nothing of. A leader needs a vote, and no second original is made until a loss is
-    /// committed, so one of two originals knows each.
+    /// committed, so one of two originals knows each. But an old disk may pass for one of those.
     fn outran(&self, other: &Self) -> bool {
         let has_later_leader = self.last.is_some_and(|last| last.term > other.term);
         self.history.is_some_and(History::is_common)
@@ -80,6 +80,7 @@ pub enum Finding {
     /// They hold more than one history.
     Apart,
     /// They have the name of all earlier data, but this replica has run without the other two.
+    /// Either it is a stranger, or one of them has gone back. Only the operator knows which.
     RanApart(usize),
     /// This replica is empty, and the others hold this history.
     Joinable(History),

@@ -39,7 +39,8 @@ pub enum Difference {
         /// This replica's.
         ours: u8,
     },
-    /// Under an earlier release, one replica's data has run without the other two's.
+    /// Under an earlier release, one replica's data has run without the other two's. It may be a
+    /// stranger, or the only one with every commit.
     RanApart {
         /// That one.
         replica: usize,
@@ -61,7 +62,10 @@ impl fmt::Display for Difference {
                 write!(formatter, "replica {replica} has {theirs} logs, and this one {ours}")
             }
             Self::RanApart { replica } => {
-                write!(formatter, "replica {replica} holds data that has run without the other two")
+                write!(
+                    formatter,
+                    "replica {replica} has had a leader or a restore that the other two know nothing of"
+                )
             }
             Self::Histories(histories) => {
                 let held = (0..).zip(histories).filter_map(|(replica, history)| {

@@ -26,7 +26,7 @@ pub enum ServerCommand {
     },
     /// Have a running server believe its clocks, after a leap or a long outage
     ConfirmTime(ConfirmTime),
-    /// Have a server start on copied directories. Only if no replica has run since it was copied
+    /// Have a server start on copied directories. Only if each has all that its replica last held
     ConfirmCopies(Recipient),
 }
 

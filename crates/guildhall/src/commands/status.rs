@@ -213,7 +213,14 @@ fn describe_differences(logs: &[guildhall_log::Status]) -> Vec<String> {
             Difference::Logs { .. } => {
                 "  Set `logs` to what the server was made with, and restart the replica that had it wrong."
             }
-            Difference::Histories(_) | Difference::RanApart { .. } => {
+            Difference::RanApart { .. } => {
+                "  The replica that is named may be the only one with every commit, so go by what was done to the \
+                 disks. If one replica was put back to a backup or snapshot and did not serve on it before the \
+                 upgrade, empty that one. If instead one has a disk from a trial of a backup, empty that one. To \
+                 empty a replica, stop it, move its data and sealed directories aside, keep them, and start it. \
+                 Unless exactly one replica fits, empty none: see \"Replicas that differ\" in the manual."
+            }
+            Difference::Histories(_) => {
                 "  Histories never mix, and the one that two replicas hold may be the wrong one. Check that \
                  every volume is mounted. Stop each replica that holds an unwanted history, move its data and \
                  sealed directories aside, and start it on the right ones, or empty. Keep what you move: a group \
@@ -228,8 +235,9 @@ fn describe_differences(logs: &[guildhall_log::Status]) -> Vec<String> {
 fn describe_copies(log: &guildhall_log::Status) -> Option<String> {
     matches!(log.phase, Phase::Copies { .. }).then(|| {
         "  COPIES NOT CONFIRMED: a copy or an earlier state of a disk may lack later commits. If the latest \
-         files exist, start on those. If none of those replicas has run since, run `guildhall server confirm-copies`. \
-         Otherwise keep the newest directory and move the other two aside, which holds the groups."
+         files exist, start on those. If each copy has all that its replica held when it last served, as after \
+         a move, run `guildhall server confirm-copies`. Otherwise keep the newest directory and move the other \
+         two aside, which holds the groups."
             .into()
     })
 }
@@ -265,4 +273,33 @@ fn describe_log(log: &guildhall_log::Status) -> String {
     let mended = log.damage_found.iter().filter(|_| !is_waiting);
     line.extend(mended.map(|damage| format!("; refetched after damage: {damage}")));
     line
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn log(phase: Phase, differences: &[Difference]) -> guildhall_log::Status {
+        let status = json!({
+            "number": 0, "phase": phase, "available": false, "role": "follower", "term": 1,
+            "last_index": 0, "applied_index": 0, "trimmed_index": 0, "followers": [], "elections": 0,
+            "clock_offsets_ms": [], "time": 0, "differences": differences,
+        });
+        serde_json::from_value(status).unwrap()
+    }
+
+    #[test]
+    fn a_replica_that_ran_apart_may_be_the_only_whole_one() {
+        let starting = Phase::Starting { waiting_for: Vec::new() };
+        let lines = describe_differences(&[log(starting, &[Difference::RanApart { replica: 1 }])]);
+        for case in ["put back to a backup", "trial of a backup", "empty none"] {
+            assert!(lines[1].contains(case), "{case}");
+        }
+    }
+
+    #[test]
+    fn copies_that_have_served_since_a_move_may_be_confirmed() {
+        let advice = describe_copies(&log(Phase::Copies { replicas: vec![1, 2] }, &[])).unwrap();
+        assert!(advice.contains("when it last served"));
+    }
 }

@@ -37,7 +37,7 @@ impl Files {
     }
 
     /// Whether the directory was made after the last second that the log knows. An original is older
-    /// than that, unless 0.1.0 refilled it and wrote nothing more.
+    /// than that, unless it was refilled or moved under 0.1.0, and has had no entry since.
     fn is_all_new(&self) -> io::Result<bool> {
         let last = self.time.as_ref().map_or(0, |saved| saved.time).max(self.reached.time);
         let born = self.disk.born(&self.directory)?;
