@@ -8,7 +8,10 @@ use futures::StreamExt;
 use futures::future::{join, join_all};
 use guildhall_client::{Event, Group, View};
 use guildhall_host::{Call, Lane, Route};
-use guildhall_protocol::{Charter, Frame, Policy, Profile, RECORD_VERSION, Request, decode};
+use guildhall_protocol::{
+    Charter, Content, Frame, Policy, Profile, RECORD_VERSION, Request, decode,
+};
+use guildhall_server::peers::{NextStep, PeerRequest};
 use guildhall_testhost::Uplink;
 use tokio::time::{sleep, timeout};
 
@@ -45,6 +48,21 @@ fn is_in(operator: &Operator, replica: usize, phase: &str) -> bool {
 
 fn is_fetch(call: &Call) -> bool {
     call.route == Route::Replica && call.body.starts_with(SLOTS_REQUEST)
+}
+
+/// The step of a piece of a copy, and whether the piece has a seal.
+fn step_of(call: &Call) -> Option<(NextStep, bool)> {
+    let request =
+        PeerRequest::from_bytes(&call.body).ok().filter(|_| call.route == Route::Server)?;
+    let PeerRequest::Copy { runs, then, .. } = request else { return None };
+    let mut slots = runs.iter().flat_map(|(run, _)| run.slots.iter().flatten());
+    let has_seal =
+        slots.any(|it| it.entry().is_some_and(|it| matches!(it.content, Content::Seal { .. })));
+    Some((then, has_seal))
+}
+
+fn is_last_step(call: &Call) -> bool {
+    matches!(step_of(call), Some((NextStep::Ready(_) | NextStep::Activate(_), _)))
 }
 
 async fn assert_settles(cast: &Cast) {
@@ -149,6 +167,74 @@ fn a_piece_of_a_copy_that_arrives_again_does_not_bring_purged_text_back() {
         };
         // The owner tires of waiting for the activation.
         let _ = tokio::join!(owner.hand_off(&target), repeat);
+        assert_settles(&cast).await;
+    });
+}
+
+#[test]
+fn a_leader_that_has_yet_to_apply_the_release_sends_no_seal_ahead_of_the_remainder() {
+    for sync_ms in [20, 40, 80, 160] {
+        guildhall_testhost::run(async {
+            let cast = calm(10).await;
+            let (source, owner) = (authority(&cast), cast.owner(0).unwrap());
+            let target =
+                cast.operators.iter().find(|other| other.name != source.name).unwrap().hint();
+            cast.stage.hold(|call| step_of(call).is_some());
+            let restart = async {
+                // The purge brings a checkpoint, in which the copy is under way.
+                sleep(seconds(1)).await;
+                owner.purge(owner.id().stream(), vec![0..5, 5..15]).await.unwrap();
+                sleep(seconds(12)).await;
+                cast.stage.hold(is_last_step);
+                while !is_in(&source, source.leader().unwrap(), "released") {
+                    sleep(ms(10)).await;
+                }
+                for replica in source.replicas() {
+                    source.kill(replica);
+                    source.node(replica).set_disk_delay(ms(sync_ms), ms(sync_ms));
+                }
+                sleep(ms(100)).await;
+                let (early, sent) = std::sync::mpsc::channel();
+                cast.stage.hold(move |call| {
+                    matches!(step_of(call), Some((NextStep::Wait, true))) && early.send(()).is_err()
+                });
+                source.replicas().for_each(|replica| source.start(replica));
+                sleep(seconds(20)).await;
+                sent.try_iter().count()
+            };
+            let (_, early) = tokio::join!(owner.hand_off(&target), timeout(seconds(120), restart));
+            assert_settles(&cast).await;
+            assert_eq!(early, Ok(0), "{sync_ms} ms");
+        });
+    }
+}
+
+#[test]
+fn seals_that_an_earlier_release_sends_ahead_of_the_remainder_do_not_strand_the_group() {
+    guildhall_testhost::run(async {
+        let cast = calm(10).await;
+        let (source, owner) = (authority(&cast), cast.owner(0).unwrap());
+        let target = cast.operators.iter().find(|other| other.name != source.name).unwrap().hint();
+        let (held, mut steps) = tokio::sync::mpsc::unbounded_channel();
+        cast.stage.hold(move |call| is_last_step(call) && held.send(call.clone()).is_ok());
+        let overtake = async {
+            let mut seals = steps.recv().await.unwrap();
+            while !matches!(step_of(&seals), Some((_, true))) {
+                seals = steps.recv().await.unwrap();
+            }
+            let Ok(PeerRequest::Copy { tenure, attempt, runs, .. }) =
+                PeerRequest::from_bytes(&seals.body)
+            else {
+                unreachable!()
+            };
+            seals.body =
+                PeerRequest::Copy { tenure, attempt, runs, then: NextStep::Wait }.to_bytes();
+            let sender = cast.stage.world.node("early:1").start(Some(source.hint().server.0));
+            sender.net.call(seals).await.unwrap().next().await.unwrap().unwrap();
+            cast.stage.hold(|_| false);
+        };
+        let handoff = timeout(seconds(60), join(owner.hand_off(&target), overtake));
+        handoff.await.expect("the handoff ends").0.unwrap();
         assert_settles(&cast).await;
     });
 }

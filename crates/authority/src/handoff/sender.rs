@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_machine::{Group, NextStep, Refusals, Run};
+use guildhall_machine::{Group, NextStep, Phase, Refusals, Run};
 use guildhall_protocol::{HandoffOutcome, Slots, StreamId, Time};
 use guildhall_replica::COPY_PIECES_MAX;
 use guildhall_replica::peer::{Part, PeerFrame, PeerRequest};
@@ -133,6 +133,10 @@ impl Sender {
     ) -> Result<usize, Failure> {
         let (tenure, attempt) = (self.local.id.next(), self.attempt);
         if !matches!(then, NextStep::Activate(_)) {
+            // A new leader can begin an earlier step before it has applied the release.
+            if matches!(group.tenure.phase, Phase::Released { .. }) {
+                return Err(again("the group has been released meanwhile"));
+            }
             let none = Refusals::default();
             let sent = self.sent.as_ref().map_or(&none, |sent| &sent.tenure.refusals);
             for rows in Vec::from_iter(group.tenure.refusals.since(sent)).chunks(REFUSALS_MAX) {

@@ -7,8 +7,8 @@ use guildhall_machine::{
     Outcome, Refused, TargetStep, TenureId, View, footprint,
 };
 use guildhall_protocol::{
-    Card, Chain, ChainError, ClockFault, Hint, Order, Problem, PublicKey, Record, SecretKey,
-    Signed, Succession,
+    Card, Chain, ChainError, ClockFault, Content, Entry, Hint, Order, Problem, PublicKey, Record,
+    SecretKey, Signed, Succession,
 };
 use guildhall_replica::peer::{
     FOREIGN_LEAD_S_MAX, Part, PeerFrame, ReplicaRequest, all_replicas_say,
@@ -189,6 +189,8 @@ pub async fn copy(
     };
     if matches!(then, NextStep::Activate(_)) {
         guard_dates(local, caller, attempt, &runs).await?;
+    } else {
+        refuse_early_seals(local, caller, attempt, &runs).await?;
     }
     let checked = came.elapsed();
     let import =
@@ -222,6 +224,29 @@ pub async fn copy(
         (_, None) => return gone(local),
         _ => PeerFrame::No,
     })
+}
+
+/// A copy that is sealed before it is ready can never become so. A source of 0.3.0 may send the seals
+/// first after a restart, and keeps to the order when it tries again.
+async fn refuse_early_seals(
+    local: &LocalTenure,
+    caller: PublicKey,
+    attempt: u64,
+    runs: &[Hashed],
+) -> Answer<()> {
+    let are_early = |view: &View| {
+        incoming(view, local.id, attempt, caller).is_some_and(|(copy, incoming)| {
+            let source = copy.tenure.chain.current().key;
+            let is_seal =
+                |it: &Entry| matches!(it.content, Content::Seal { .. }) && it.author == source;
+            let mut slots = runs.iter().flat_map(|it| it.run().slots.iter().flatten());
+            incoming.is_promised() && slots.any(|slot| slot.entry().is_some_and(is_seal))
+        })
+    };
+    if are_early(&local.shard().view()) && are_early(&*local.shard().confirmed_view().await?) {
+        return Err(Problem::Unavailable.into());
+    }
+    Ok(())
 }
 
 /// A source of an earlier release says nothing of its leaps. If its copy shows one, all retention
