@@ -29,6 +29,6 @@ pub use status::{FullGroup, GroupStatus, Status, Unreached};
 pub mod peers {
     pub use guildhall_machine::{Foretold, NextStep, Refused, Run, TenureId};
     pub use guildhall_replica::peer::{
-        Assembly, Heard, PeerFrame, PeerRequest, REPLICA_TAG, ReplicaRequest,
+        Assembly, Fragment, Heard, PeerFrame, PeerRequest, REPLICA_TAG, ReplicaRequest,
     };
 }

@@ -99,6 +99,9 @@ pub async fn run(cast: Arc<Cast>, group: usize, user: usize) {
         };
         if result.is_ok() {
             stage.record.count(&format!("action: {action:?}"));
+            if matches!(action, Action::Leave) && user < KEEPERS {
+                stage.record.count("action: Leave, by a keeper");
+            }
         }
     }
 }

@@ -172,7 +172,9 @@ impl Answer {
             Move::ReplayFrame => vec![dice.pick(&liar.memory().frames)],
             _ => Vec::new(),
         };
-        lies.retain(|lie| self.handoff.iter().all(|request| !copies::answer_strands(request, lie)));
+        lies.retain(|lie| {
+            self.handoff.iter().all(|request| !copies::answer_strands(request, &frame, lie))
+        });
         match made {
             Move::RepeatFrame => lies = vec![frame; 2],
             Move::SwapFrames => self.swapped = Some(frame),

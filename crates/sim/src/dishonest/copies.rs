@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use guildhall_host::{Call, Net, Route};
-use guildhall_protocol::{Content, GroupId, Hash, PublicKey, Setting, Signature, Slot, StreamId};
+use guildhall_protocol::{
+    Content, GroupId, Hash, PublicKey, Setting, Signature, Signed, Slot, StreamId, Succession,
+};
 use guildhall_server::peers::{Assembly, Heard, NextStep, PeerFrame, PeerRequest, Run, TenureId};
 
 use super::{Liar, Move, Role, forgery};
@@ -73,14 +75,28 @@ pub fn role_of_receiver(request: &PeerRequest) -> Role {
     if matches!(request, PeerRequest::Fate { .. }) { Role::Source } else { Role::Target }
 }
 
-/// Whether `lie` would tell the other side that a handoff has ended, one way or the other.
-pub fn answer_strands(request: &PeerRequest, lie: &[u8]) -> bool {
+/// Whether `lie` would tell the other side that a handoff has ended, one way or the other, or have
+/// the group released to a key that the target has given up.
+pub fn answer_strands(request: &PeerRequest, real: &[u8], lie: &[u8]) -> bool {
     let Some(Heard::Peer(frame)) = Heard::from_prefixed(lie) else { return false };
     match request {
         PeerRequest::Copy { then: NextStep::Activate(_), .. } | PeerRequest::Fate { .. } => true,
         PeerRequest::Fragment { .. } => matches!(frame, PeerFrame::Yes),
-        PeerRequest::Offer { .. } => matches!(frame, PeerFrame::Yes),
+        PeerRequest::Offer { order, .. } => {
+            let other = accepted(lie).filter(|it| accepted(real).as_ref() != Some(it));
+            matches!(frame, PeerFrame::Yes)
+                || other.is_some_and(|it| {
+                    it.value.order == *order && it.claim(order.value.server).holds()
+                })
+        }
         _ => false,
+    }
+}
+
+fn accepted(answer: &[u8]) -> Option<Signed<Succession>> {
+    match Heard::from_prefixed(answer)? {
+        Heard::Peer(PeerFrame::Accepted { succession, .. }) => Some(succession),
+        _ => None,
     }
 }
 
@@ -275,5 +291,54 @@ impl Liar {
             let detail = format!("server {target:.6} imported a false run: {made:?}");
             self.stage().record.violate(Rule::Fold, detail);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use guildhall_protocol::{Card, Hint, Order, RECORD_VERSION, SecretKey};
+    use guildhall_server::peers::Fragment;
+
+    use super::*;
+
+    const GROUP: GroupId = GroupId([0; 32]);
+
+    #[test]
+    fn a_target_does_not_accept_with_the_key_of_an_earlier_attempt() {
+        let [target, earlier, present] = [0, 1, 2].map(|seed| SecretKey::from_seed([seed; 32]));
+        let (server, previous) = (target.public(), Hash::ZERO);
+        let order = target.sign(Order {
+            version: RECORD_VERSION,
+            group: GROUP,
+            previous,
+            tenure: 1,
+            server,
+        });
+        let hint = Hint { server, addresses: vec!["target:1".into()] };
+        let answer = |signer: &SecretKey, key: &SecretKey, serial| {
+            let succession = signer.sign(Succession { order: order.clone(), key: key.public() });
+            let card =
+                target.sign(Card { hint: hint.clone(), serial, name: "target".into(), web: None });
+            PeerFrame::Accepted { succession, card, sizes: Vec::new() }.to_bytes()
+        };
+        let (order, source) = (order.clone(), hint.clone());
+        let offer = PeerRequest::Offer { attempt: 2, records: Vec::new(), order, source };
+        let strands = |lie: Bytes| answer_strands(&offer, &answer(&target, &present, 1), &lie);
+        assert!(strands(answer(&target, &earlier, 1)));
+        // These the source must see through, or survive.
+        assert!(!strands(answer(&earlier, &earlier, 1)));
+        assert!(!strands(answer(&target, &present, 0)));
+    }
+
+    #[test]
+    #[should_panic(expected = "K71: no lie may touch a fragment")]
+    fn a_source_may_alter_a_fragment_of_a_request_with_no_seals() {
+        let (tenure, attempt) = (TenureId { group: GROUP, number: 1 }, 1);
+        let whole = PeerRequest::Copy { tenure, attempt, runs: Vec::new(), then: NextStep::Wait };
+        let real = Fragment::cut(0, &whole.to_bytes(), 1).remove(0);
+        let lie = Fragment { bytes: real.bytes.iter().map(|byte| !byte).collect(), ..real };
+        let [real, lie] =
+            [real, lie].map(|fragment| PeerRequest::Fragment { tenure, attempt, fragment });
+        assert!(!request_strands(&real, &lie), "K71: no lie may touch a fragment");
     }
 }

@@ -57,7 +57,7 @@ pub struct Adversary {
     /// Tells the errands that a group is about to be handed away.
     leaving: Notify,
     /// The keys of some users, for their clients and the judge. No server signs with them.
-    dupe: SecretKey,
+    pub dupe: SecretKey,
     visitor: SecretKey,
     stray: SecretKey,
     historian: SecretKey,

@@ -1,5 +1,6 @@
 //! The simulation's quick set, its planted faults, and the proof that a seed repeats.
 
+mod blind_spots;
 mod crowd;
 mod planted;
 mod quick;
