@@ -1,6 +1,6 @@
 // Stories that need a server to themselves: a crowd, very many circles, closed doors, bad entries, an heir, restarts.
 
-import { once } from "node:events";
+import { EventEmitter, once } from "node:events";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import {
@@ -17,6 +17,7 @@ import {
 } from "guildhall";
 import { PinnedTransport } from "guildhall/node";
 import { restartAll, startServer } from "./cluster.js";
+import { bodiesOf, frameOf, Request, versioned } from "./dishonest/wire.js";
 import { backUp, rollBackAll } from "./faults.js";
 import { Founder, QuickKey } from "./founder.js";
 import { type FrameHead, FrameHeads } from "./frames.js";
@@ -32,6 +33,8 @@ const USERS_PER_CONNECTION = 200;
 const FLOOD_BATCHES = 32;
 /** Less than a request waits for a quorum. */
 const FLOOD_LIMIT_MS = 7000;
+/** A replica that stalls just then may never fill the stream. Each flood is judged. */
+const FLOODS_MAX = 4;
 const CIRCLES = 900;
 const UNREAD_SNAPSHOTS = 8;
 
@@ -85,24 +88,39 @@ async function crowd(): Promise<void> {
   });
 }
 
-/** Messages pile up in the same way. A sender whose first answer is `Busy` never calls again. */
-async function flood(): Promise<void> {
-  const founder = await found("flood");
+/** Messages pile up in the same way. A sender whose first answer is `Busy` never calls again. True if there was one. */
+async function flood(round: number): Promise<boolean> {
+  const founder = await found(`flood-${round}`);
+  // A replica turns new callers away half a second after it has lost its quorum, and so many entries can take longer
+  // to encode. So the pause begins only once every request is ready to leave.
+  const gate = new EventEmitter();
+  const paused = once(gate, "open").then(() => {
+    for (const replica of replicas.slice(1)) replica.signal("SIGSTOP");
+  });
+  const ready = new Set<Transport>();
+  let isLocated = false;
   const senders = Array.from({ length: FLOOD_BATCHES }, () => {
     const [answers, leaving] = [[] as string[], new AbortController()];
     const inner = through(addresses[0], ({ problem }) => {
       if (problem && answers.push(problem) === 1 && problem === "Busy") leaving.abort();
     });
-    const call = (call: Call) => leaving.signal.throwIfAborted() ?? inner.call(call);
+    async function* call(call: Call) {
+      leaving.signal.throwIfAborted();
+      if (isLocated) {
+        if (ready.add(inner).size === FLOOD_BATCHES) gate.emit("open");
+        await paused;
+      }
+      yield* inner.call(call);
+    }
     const entries = Array.from({ length: 256 }, () => founder.sign(message()));
     return { answers, signal: leaving.signal, entries, group: founder.seenBy(founder.key, { ...inner, call }) };
   });
   for (const { group } of senders) await group.locate();
-  for (const replica of replicas.slice(1)) replica.signal("SIGSTOP");
+  isLocated = true;
   const sent = senders.map(({ group, entries, signal }) =>
     Promise.race([outcomeOf(group.submit(entries)), once(signal, "abort")]),
   );
-  await sleep(1);
+  await paused;
   await sleep(1500);
   // Entries count only once their signatures are checked, which takes a busy machine longer.
   const isRefused = Promise.any(senders.map(({ signal }) => signal.aborted || once(signal, "abort")));
@@ -116,6 +134,7 @@ async function flood(): Promise<void> {
     for (const commits of new Set(entries.map(({ entry }) => saved.get(entry.salt) ?? 0)))
       note({ kind: "crowded", answers, gaveUp: signal.aborted, joined: outcomes[at] === "served", commits });
   });
+  return senders.some(({ signal }) => signal.aborted);
 }
 
 async function manyCircles(): Promise<void> {
@@ -223,6 +242,19 @@ async function doors(): Promise<void> {
   await inn.replicas[0]?.stop();
 }
 
+/** The server's verdict on an entry that the client would not even send. */
+async function submitUnchecked(group: string, entry: Addressed): Promise<unknown[]> {
+  const value = { group, tenure: 0, record: null, nonce: "00".repeat(16), entries: [entry] };
+  const [body, signal] = [versioned(Request, { kind: "Submit", value }), AbortSignal.timeout(20_000)];
+  const call: Call = { server: parseHint(hint).server, address: addresses[0] ?? "", lane: "live", body, signal };
+  for await (const bytes of bodiesOf(new PinnedTransport().call(call))) {
+    const frame = frameOf(bytes);
+    if (frame.kind === "Verdicts")
+      return frame.value.value.verdicts.map((it) => (it.kind === "Refused" ? it.value : it));
+  }
+  return ["no verdict"];
+}
+
 async function badEntries(): Promise<void> {
   const founder = await found("entries");
   const group = founder.seenBy(founder.key);
@@ -246,7 +278,8 @@ async function badEntries(): Promise<void> {
     }),
   };
   for (const [setting, entry] of Object.entries(entries)) {
-    const [before, [result]] = [await head(), await group.submit([entry])];
+    const before = await head();
+    const [result] = await (setting === "one byte more" ? submitUnchecked(founder.id, entry) : group.submit([entry]));
     const outcome = `${typeof result === "string" ? result : "saved"}, ${(await head()) - before} more`;
     note({ kind: "trial", story: "entry", setting, outcome });
   }
@@ -350,7 +383,7 @@ await statuses(root, note);
 await manyCircles();
 await Promise.all([badEntries(), heir()]);
 await crowd();
-await flood();
+for (let round = 0; round < FLOODS_MAX; round++) if (await flood(round)) break;
 await rollingRestart();
 await restore();
 await Promise.all(replicas.map((replica) => replica.stop()));

@@ -7,6 +7,7 @@ import { Client, Declined, Full, Incompatible, Lie, SecretKey, type Transport, U
 import { decode } from "../src/wire/bcs.js";
 import type { Frame } from "../src/wire/frames.js";
 import { Request } from "../src/wire/requests.js";
+import { knownBug } from "./known.js";
 import {
   type Answer,
   authority,
@@ -45,6 +46,19 @@ test("tries thin out in a lasting outage, and the next request does not begin wi
 
   await settled(group.snapshot());
   assert.deepEqual(times("a0").slice(15, 19), [20_050, 22_550, 25_050, 27_550]);
+});
+
+// The rule of the story `strangers` in `checks/`, at the longest pause that can be drawn.
+knownBug("K70: in after over 5 s")("a user is in within 5 s of when a full server has room again", async (context) => {
+  let roomAt = Infinity;
+  const { write, settled } = await scene(context, (address, request) => {
+    if (Date.now() > roomAt) return [100, signedAnswer(request)];
+    if (Date.now() >= 6000 && address === "a0") roomAt = Date.now();
+    return new Error("closed");
+  });
+  context.mock.method(Math, "random", () => 0.999);
+  assert.ok(Array.isArray(await settled(write(1))));
+  assert.ok(Date.now() - roomAt <= 5000, `K70: in after over 5 s: ${Date.now() - roomAt} ms`);
 });
 
 test("a busy replica is asked again when it said, and nobody else is", async (context) => {

@@ -28,6 +28,8 @@ const GROUPS_AT_ONCE: usize = 16;
 const GROUPS_HOMES_AT_ONCE: usize = 48;
 /// The operator is told of a home that has failed this often in a row.
 const UNREACHED_FAILURES: u32 = 2;
+/// No request waits for these calls, so the backoff leaves out its quickest steps.
+const STEPS_SKIPPED: u32 = 4;
 /// The longest wait between two calls to a home that does not answer.
 const BACKOFF_MAX: Duration = Duration::from_secs(300);
 
@@ -88,7 +90,8 @@ async fn lead(authority: Arc<Authority>, shard: Shard) {
     let mut rounds = FuturesUnordered::new();
     let round = async |line: Line, tenures: Vec<TenureId>, failures: u32| {
         if failures > 0 {
-            sleep(backoff(failures, BACKOFF_MAX, host.random.below(u64::MAX))).await;
+            let step = failures.saturating_add(STEPS_SKIPPED);
+            sleep(backoff(step, BACKOFF_MAX, host.random.below(u64::MAX))).await;
         }
         let _place = places.take(tenures[0], 1).await;
         let link = Link::new(&line.hint, host.net.clone(), host.random.clone());

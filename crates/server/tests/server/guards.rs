@@ -58,67 +58,74 @@ fn a_home_hears_nothing_of_a_group_from_another_server_or_for_another_tenure() {
 
 #[test]
 fn a_tail_that_is_behind_gets_nothing_that_a_former_authority_signed_past_the_true_end() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let (home, second) = (scene.home("home").await, scene.site("second").await);
-        let [reader, bystander] = [scene.resident(&home).await, scene.resident(&home).await];
-        for user in [&reader, &bystander] {
-            user.group.join(&scene.link, &NO_TAIL).await.unwrap();
-        }
-        scene.first.settle().await;
-        let before = scene.first.back_up();
-        let ways = [&scene.first, &second].into_iter().flat_map(|site| &site.config.replicas);
-        ways.for_each(|address| scene.world.cut(address, "home:0"));
-        scene.world.cut("owner:0", "home:0");
-        scene.owner.hand_off(&second.hint()).await.unwrap();
-        scene.chatter(3).await;
-        sleep(seconds(600)).await;
-        scene.first.restore(&before).await;
-        scene.world.heal();
-
-        // The reader's tail stands still after one commit, as if their link were full.
-        let (gate, id) = (Arc::new(Notify::new()), reader.id);
-        let opened = gate.clone();
-        home.alter(move |called, response| {
-            if called.request().is_none_or(|it| it.ask().is_none_or(|ask| ask.value.user != id)) {
-                return response;
+    for seed in 1..=8 {
+        run(async {
+            let scene = Scene::seeded(seed, Policy::Full).await;
+            let (home, second) = (scene.home("home").await, scene.site("second").await);
+            let [reader, bystander] = [scene.resident(&home).await, scene.resident(&home).await];
+            for user in [&reader, &bystander] {
+                user.group.join(&scene.link, &NO_TAIL).await.unwrap();
             }
-            let next = async |(mut response, gate, is_held): (Response, Arc<Notify>, bool)| {
-                if is_held {
-                    gate.notified().await;
-                }
-                let frame = response.next().await?;
-                let is_held = contains(&frame, b"LAST");
-                Some((frame, (response, gate, is_held)))
-            };
-            stream::unfold((response, opened.clone(), false), next).boxed()
-        });
-        let mut wire = scene.wire(None);
-        wire.via = Some(home.key());
-        let request = wire.ask(&reader.key, open(vec![], Some(TailMode::Full)));
-        let mut reply = wire.begin((&home, 0), &request).await;
-        let mut session = bystander.group.resume(&View::default()).await.unwrap();
-        sleep(seconds(1)).await;
-        let wire = scene.wire(None);
-        let last = wire.entry(&key_of("owner"), scene.stream, text("LAST"));
-        wire.call((&scene.first, 0), &wire.submit(vec![last])).await;
-        sleep(seconds(1)).await;
-        let entries = (0..20).map(|_| wire.entry(&key_of("owner"), scene.stream, text("FALSE")));
-        wire.call((&scene.first, 0), &wire.submit(entries.collect())).await;
-        let events = read_for(&mut session, seconds(1)).await;
-        assert_eq!(texts(&delivered(&events, scene.stream))[1..], ["FALSE"; 20]);
+            scene.first.settle().await;
+            let before = scene.first.back_up();
+            let ways = [&scene.first, &second].into_iter().flat_map(|site| &site.config.replicas);
+            ways.for_each(|address| scene.world.cut(address, "home:0"));
+            scene.world.cut("owner:0", "home:0");
+            scene.owner.hand_off(&second.hint()).await.unwrap();
+            scene.chatter(3).await;
+            sleep(seconds(600)).await;
+            scene.first.restore(&before).await;
+            scene.world.heal();
+            // The true authority keeps calling the home, and must not get through before the false commits.
+            second.config.replicas.iter().for_each(|address| scene.world.cut(address, "home:0"));
 
-        // A device that knows better moves the home on, and the true authority grants the reader too.
-        let options = Options { home: Some(home.hint()), ..Options::default() };
-        let device = scene.device(&bystander.key, options);
-        let device = device.group.client().restore(scene.owner.state());
-        let _moved = device.resume(&View::default()).await.unwrap();
-        sleep(seconds(1)).await;
-        // Those commits would carry the reader past their own removal in the true history.
-        gate.notify_one();
-        let (bytes, has_ended) = drain(&mut reply, seconds(2)).await;
-        assert_eq!((contains(&bytes, b"FALSE"), has_ended), (false, true));
-    });
+            // The reader's tail stands still after one commit, as if their link were full.
+            let (gate, id) = (Arc::new(Notify::new()), reader.id);
+            let opened = gate.clone();
+            home.alter(move |called, response| {
+                if called.request().is_none_or(|it| it.ask().is_none_or(|ask| ask.value.user != id))
+                {
+                    return response;
+                }
+                let next = async |(mut response, gate, is_held): (Response, Arc<Notify>, bool)| {
+                    if is_held {
+                        gate.notified().await;
+                    }
+                    let frame = response.next().await?;
+                    let is_held = contains(&frame, b"LAST");
+                    Some((frame, (response, gate, is_held)))
+                };
+                stream::unfold((response, opened.clone(), false), next).boxed()
+            });
+            let mut wire = scene.wire(None);
+            wire.via = Some(home.key());
+            let request = wire.ask(&reader.key, open(vec![], Some(TailMode::Full)));
+            let mut reply = wire.begin((&home, 0), &request).await;
+            let mut session = bystander.group.resume(&View::default()).await.unwrap();
+            sleep(seconds(1)).await;
+            let wire = scene.wire(None);
+            let last = wire.entry(&key_of("owner"), scene.stream, text("LAST"));
+            wire.call((&scene.first, 0), &wire.submit(vec![last])).await;
+            sleep(seconds(1)).await;
+            let entries =
+                (0..20).map(|_| wire.entry(&key_of("owner"), scene.stream, text("FALSE")));
+            wire.call((&scene.first, 0), &wire.submit(entries.collect())).await;
+            let events = read_for(&mut session, seconds(1)).await;
+            assert_eq!(texts(&delivered(&events, scene.stream))[1..], ["FALSE"; 20]);
+
+            // A device that knows better moves the home on, and the true authority grants the reader too.
+            scene.world.heal();
+            let options = Options { home: Some(home.hint()), ..Options::default() };
+            let device = scene.device(&bystander.key, options);
+            let device = device.group.client().restore(scene.owner.state());
+            let _moved = device.resume(&View::default()).await.unwrap();
+            sleep(seconds(1)).await;
+            // Those commits would carry the reader past their own removal in the true history.
+            gate.notify_one();
+            let (bytes, has_ended) = drain(&mut reply, seconds(2)).await;
+            assert_eq!((contains(&bytes, b"FALSE"), has_ended), (false, true));
+        });
+    }
 }
 
 #[test]

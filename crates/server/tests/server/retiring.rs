@@ -96,27 +96,29 @@ fn a_newcomer_with_an_old_link_finds_it_through_the_homes_that_the_link_names() 
 
 #[test]
 fn a_home_that_was_down_is_told_when_it_returns_and_costs_few_calls_until_then() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let home = scene.home("home").await;
-        let member = visitor(&scene, &home).await;
-        sleep(seconds(1)).await;
-        home.crash_all();
-        let second = retire(&scene, &scene.first, "second").await;
-        second.crash_all();
-        second.start_all().await;
+    for seed in 1..=8 {
+        run(async {
+            let scene = Scene::seeded(seed, Policy::Full).await;
+            let home = scene.home("home").await;
+            let member = visitor(&scene, &home).await;
+            sleep(seconds(1)).await;
+            home.crash_all();
+            let second = retire(&scene, &scene.first, "second").await;
+            second.crash_all();
+            second.start_all().await;
 
-        let unwell = Arc::new(Unwell::default());
-        home.node(0).start(Some(home.key().0));
-        home.node(0).serve(unwell.clone());
-        sleep(seconds(120)).await;
-        let calls = unwell.0.load(Ordering::Relaxed);
-        assert!((1..=20).contains(&calls), "{calls} calls");
-        home.node(0).power_loss();
-        home.start_all().await;
-        sleep(seconds(300)).await;
-        assert_eq!(tenure_found_by(&member).await, 1);
-    });
+            let unwell = Arc::new(Unwell::default());
+            home.node(0).start(Some(home.key().0));
+            home.node(0).serve(unwell.clone());
+            sleep(seconds(120)).await;
+            let calls = unwell.0.load(Ordering::Relaxed);
+            assert!((1..=20).contains(&calls), "{calls} calls");
+            home.node(0).power_loss();
+            home.start_all().await;
+            sleep(seconds(300)).await;
+            assert_eq!(tenure_found_by(&member).await, 1);
+        });
+    }
 }
 
 #[test]

@@ -45,7 +45,11 @@ pub fn text(body: &str) -> Content {
 
 impl Scene {
     pub async fn new(history: Policy) -> Self {
-        let world = World::new(1);
+        Self::seeded(1, history).await
+    }
+
+    pub async fn seeded(seed: u64, history: Policy) -> Self {
+        let world = World::new(seed);
         world.set_delay(ms(1), ms(2));
         let first = Site::new(&world, config("first", 3), false).await;
         Self::on(world, first, history).await

@@ -1,10 +1,11 @@
 // A home that is cut off from a healthy authority, on real processes.
+// It is timed by the real clock, so it runs after the other files, which all start at once.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Client, parseHint, SecretKey } from "../src/index.js";
-import { PinnedTransport } from "../src/net/pinned.js";
-import { startPartitionable } from "./partition.js";
+import { Client, parseHint, SecretKey } from "../../src/index.js";
+import { PinnedTransport } from "../../src/net/pinned.js";
+import { startPartitionable } from "../partition.js";
 
 test("users whose home is cut off write and read again within 5 s", { timeout: 120_000 }, async (context) => {
   const servers = await startPartitionable();
