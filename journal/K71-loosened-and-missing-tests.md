@@ -21,6 +21,9 @@
 | The simulation excuses a refusal that a source keeps from its successor | [K62](K62-a-source-leaves-commits-out.md) |
 | It does not judge what a former authority signs for a member who was away | [K61](K61-a-former-authority-gives-receipts.md) |
 | A home may hold a request for 17.2 s, where it was 14.5, and mute a tail for longer | [K66](K66-a-home-delays-and-reorders.md) |
+| The simulation's liars leave fragments alone | `a_source_may_alter_a_fragment_of_a_request_with_no_seals`. A liar cannot yet tell from one fragment whether its request has seals. |
+| Its forks go to one idle user | `forks_go_to_a_user_who_writes` in `blind_spots.rs`, seen to turn once she writes |
+| Its owners never leave | `owners_leave_too`, beside it, seen to turn once they do. The final check reads each stream as its maker. |
 
 ## Left as it is
 
@@ -32,10 +35,11 @@ These three are looser than in 0.2.0, and so are not "as strict". Each asserts w
 | TypeScript tries 15 times in an outage's first 20 s, where it was 12, and then twice as often | The test pins each time, and both libraries follow one backoff, by `vectors/routes.json`. |
 | It has 16 requests under way for one user's writes, where it was 4 | That is the stated limit of both libraries, and the count is exact. |
 
+These have no expected failure. Each is a test that nobody has written, or a choice of a harness, with no wrong behaviour of the product to assert. A test could only look for words in the source.
+
 | Still open | Note |
 |---|---|
 | The simulation excuses text that a liar hands to the wrong user, and a trunk that a liar spoils for good | No honest server can prevent either. |
-| Its forks go to one idle user, and its owners never leave | Not widened |
 | The check from outside asks for no replies in pieces, and forges no frames of a trunk | Not added |
 | The lab's relay resets connections itself | `a_server_leaves_no_open_connection_at_a_frozen_peer` tests the product's own reset. |
 | The lab restarts users' deadlines after the loss of a whole server | Unchanged |

@@ -1,0 +1,19 @@
+# K184: a distant home is slow to say that it is cut off
+
+**Open.** A model found it while tracing [a timed test](K70-tests-that-rest-on-timing.md#a-home-that-is-cut-off). The manual says that the users of such a home are going again within 5 s.
+These are the slowest of 20 tails, on simulated time, with the home and its users equally far from the authority. It was not shown on real packets.
+
+| Round trip, ms | 20 | 80 | 150 | 200 | 300 | 500 |
+|---|---|---|---|---|---|---|
+| Seconds | 4.5 | 4.3 | 4.8 | **5.4** | **7.1** | **10.2** |
+
+## Cause
+
+By reading, every step waits for the one before: a ping, the other two replicas in turn, a user's `Attest`, and those two replicas again. Each lasts a timeout, which begins at three round trips.
+The tails then spread over 2 s and connect.
+
+No fix was tried. To call the replicas side by side would save two of the timeouts, but changes what every outage costs an authority.
+
+## Test
+
+`the_tails_of_a_distant_home_that_is_cut_off_are_going_again_in_five_seconds`, in `crates/client/tests/client/routes.rs`, is an expected failure. It took 6.8 to 7.2 s in 30 seeds.
