@@ -9,6 +9,7 @@
 | In the story `strangers`, a TypeScript user may need a little over the rule's 5 s | The client pauses for up to 5 s between tries, as the protocol says, and must then join. | **Open**, with an expected failure at the longest pause in `routing.test.ts`. The rule was not loosened. A shorter pause would bring more calls in every outage, and was not tried. CI does not run the story. |
 | `checks`' `faults` exits 1 if no request of its flood meets `Busy` | The first guess, slow checks of signatures, was wrong. The story paused two replicas and only then encoded 8,192 entries, and a replica turns callers away 0.44 s after losing its quorum. | **Mended.** The pause begins once every request is ready to leave. At a load of about 160, 3 floods of 8 met `Busy` before, and 12 of 12 after. One that meets none is now judged and repeated, up to four in all. |
 | `faults` crashed at its oversized entry | The TypeScript client now refuses to send one. | **Mended.** The story sends that entry by itself, so the server is still the one that is judged. |
+| `faults` called a true refusal of an `Accept` false | Its user had left the group and come back since the offer. That ends an offer, which `refusalsAreTrue` did not know. | **Mended.** The rule allows that refusal if the user was out at some time since the last offer. |
 | A server did not serve within 30 s of a restart, under a load of 700 | Unknown. It was an older build, and no logs were kept. | **Open.** That load was not tried again. |
 | A killed leader once paused writes for 289 ms, where 18 to 90 is usual | Unknown. It is near the 270 ms after which a silent leader is replaced. | Nothing. It is a measurement, on which no test rests. |
 

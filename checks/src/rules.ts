@@ -33,6 +33,15 @@ function mayBeStranger(streams: Model["streams"], asked: { stream: string; user:
   return group?.during(asked).some(({ roster }) => !roster.has(asked.user)) ?? true;
 }
 
+/** The latest offer of a place in `stream` to `user` that was saved `before` then. */
+function lastOffer(facts: Model["facts"], { stream, user }: Fact<"write">, before: number) {
+  const offers = only(facts, "write").filter(({ deed }) => deed.kind === "Offer" && deed.user === user);
+  return offers
+    .filter((it) => it.stream === stream && it.receipt && it.end < before)
+    .sort((one, other) => (one.receipt?.position ?? 0) - (other.receipt?.position ?? 0))
+    .at(-1);
+}
+
 const saved = {
   receiptsKept({ facts, streams }, expect) {
     for (const write of only(facts, "write")) {
@@ -75,11 +84,14 @@ const saved = {
       const span = { start: firstSent.get(entryName(write))?.start ?? write.start, end: write.end };
       const reasons = stream?.during(span).map((state) => refusal(state, write.user, write.deed, stream.isCircle));
       const outside = ({ roster }: State) => !roster.has(write.deed.user ?? write.user);
+      // An offer ends once its holder is out of the group, even if they have come back since.
+      const offer = write.deed.kind === "Accept" && lastOffer(facts, write, span.start);
+      const start = offer ? (firstSent.get(entryName(offer)) ?? offer).start : span.start;
       if (
         ["Offer", "Accept"].includes(write.deed.kind) &&
         streams
           .get(stream?.history.group ?? "")
-          ?.during(span)
+          ?.during({ ...span, start })
           .some(outside)
       )
         reasons?.push(write.deed.kind === "Offer" ? "NoSuchTarget" : "InviteInvalid");
