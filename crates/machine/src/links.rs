@@ -29,7 +29,9 @@ impl Group {
         let (state, user) = (self.streams.get(&sent.stream)?.state(), sent.entry.author);
         let invite = state.live_invite(key, time)?;
         let uses = invite.uses?;
-        let account = PublicKey(hash(Tag::Server, &("uses", sent.stream, key)).0);
+        // A key that is published again is another invite.
+        let position = state.invite_position(key);
+        let account = PublicKey(hash(Tag::Server, &("uses", sent.stream, key, position)).0);
         let entry = hash(Tag::Server, &("use", account, user));
         let refusal = Refusal::InviteInvalid;
         Some(LimitedJoin {

@@ -120,6 +120,12 @@ impl State {
         self.invites.get(key).filter(|invite| invite.is_live(time, maker(invite)))
     }
 
+    /// The position of the commit that made the invite under `key`. An upgrade does not change it.
+    pub fn invite_position(&self, key: &PublicKey) -> Option<u64> {
+        let noted = || Some(self.makers.origin(key)?.0);
+        Some(self.invites.get(key)?.origin.or_else(noted)?.position)
+    }
+
     /// Whether a state that was decoded must be given the [`Makers`] of its whole stream, by
     /// [`crate::Ledger::recall`], before it folds anything.
     pub fn needs_makers(&self) -> bool {

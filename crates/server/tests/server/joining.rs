@@ -1,7 +1,7 @@
 //! A join is small, lands once, and needs nobody but the authority.
 
 use guildhall_client::{Error, View};
-use guildhall_protocol::{Content, Policy, Profile};
+use guildhall_protocol::{Content, InviteTerms, Policy, Profile};
 
 use crate::harness::*;
 
@@ -107,5 +107,22 @@ fn an_invite_works_while_any_source_leads_to_the_authority() {
         assert!(began.elapsed() < seconds(3));
         scene.owner.revoke(scene.stream, link.invites[0].1.public()).await.unwrap();
         assert_eq!(join(scene.resident(&bystanders).await).await, Err(Error::InviteInvalid));
+    });
+}
+
+#[test]
+fn an_invite_that_is_published_again_has_all_its_uses() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (circle, view) = (scene.circle(&[]).await, View::default());
+        let link = scene.owner.invite(&[scene.stream, circle], HOUR, Some(1)).await.unwrap();
+        scene.member().await.group.join(&link, &view).await.unwrap();
+        let terms = InviteTerms { expires: scene.owner.time().await.unwrap() + 60, uses: Some(1) };
+        for (stream, secret) in &link.invites {
+            let invite = Content::Invite { key: secret.public(), terms };
+            scene.owner.write(*stream, invite).await.unwrap();
+        }
+        scene.user().group.join(&link, &view).await.unwrap();
+        assert!(scene.user().group.join(&link, &view).await.is_err());
     });
 }
