@@ -4,12 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::FutureExt;
+use guildhall_flow::RETRY_MAX;
 use guildhall_protocol::limits::CHAIN_RECORDS_MAX;
 use guildhall_protocol::verify::{Lie, Receipt, Verifier};
 use guildhall_protocol::{
     Ask, Chain, Content, Endorsement, Frame, HandoffOutcome, Hint, Operation, Order, PublicKey,
     Refusal, Request, Signed, StreamId, Tenure, Terms, Verdict,
 };
+use tokio::time::sleep;
 
 use crate::ask::{Asker, is_about_time};
 use crate::mandate::Mandated;
@@ -231,7 +233,7 @@ impl Group {
         };
         question.attempt = Some(attempt);
         let outcome = async {
-            match self.exchange(&mut question).await.expect_err("an attempt has no answer") {
+            match self.await_end(&mut question).await {
                 error @ (Error::Lied { .. } | Error::Forked(_)) => error,
                 error if is_verdict(&error) => error,
                 // A request that names its attempt can begin it until it expires, whatever was said of it.
@@ -273,6 +275,23 @@ impl Group {
         };
         mandate.withdraw().await;
         end
+    }
+
+    /// What ends the wait for an attempt. A source that is down may have released the group, and
+    /// need the owner to carry it when it is back.
+    async fn await_end(&self, question: &mut HandOff<'_>) -> Error {
+        let options = self.client().options();
+        // Only outages count, each for the least that it has lasted. The copy may take any time.
+        let mut time_left = options.time_limit;
+        loop {
+            let error = self.exchange(question).await.expect_err("an attempt has no answer");
+            time_left = time_left.saturating_sub(options.outage_limit).saturating_sub(RETRY_MAX);
+            let may_be_released = self.has_promised(question.order.value.tenure, question.target);
+            if !error.is_passing() || time_left.is_zero() || !may_be_released.await {
+                return error;
+            }
+            sleep(RETRY_MAX).await;
+        }
     }
 
     /// The tenure after the last of `chain`, if it is known and is that of `target`.

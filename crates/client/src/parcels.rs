@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::future::select_ok;
 use guildhall_flow::WAIT_LIMIT;
 use guildhall_protocol::{Delivery, Frame, Hint, Parcel, Request};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{Error, Group, Link};
 
@@ -52,6 +52,13 @@ impl Group {
                 return;
             }
         }
+    }
+
+    /// Whether `target` says that it awaits the rest of its copy. No release comes before that.
+    pub(crate) async fn has_promised(&self, tenure: u32, target: &Hint) -> bool {
+        let link = self.client().link(target);
+        let answer = timeout(WAIT_LIMIT, self.deliver(&link, tenure, None)).await;
+        matches!(answer, Ok(Some(Frame::Parcel(_))))
     }
 
     async fn carry(&self, tenure: u32, target: &Hint) -> Option<()> {

@@ -90,6 +90,19 @@ fn an_owner_who_has_learnt_of_the_release_still_carries() {
 }
 
 #[test]
+fn a_waiting_owner_still_carries_after_a_restart_of_the_source() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (_target, wait) = strand(&scene).await;
+        scene.first.crash_all();
+        sleep(seconds(10)).await;
+        scene.first.start_all().await;
+        assert_eq!(timeout(seconds(30), wait).await.unwrap().unwrap().unwrap().number, 1);
+        scene.say("served").await;
+    });
+}
+
+#[test]
 fn an_owner_with_a_short_time_limit_carries() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
