@@ -178,6 +178,24 @@ test("a change of home that went direct is followed by a request through that ho
   assert.deepEqual(requests, ["direct Submit", "home Open"]);
 });
 
+test("a join that went around a restarting home is followed by a request through it", limit, async ({ signal }) => {
+  const [key, home, link] = [new SecretKey(), parseHint(cluster.hearth), await cluster.found("Restarting")];
+  let [isDown, isPassedOn] = [false, false];
+  async function* call(call: Call) {
+    if (isDown && call.server === home.server) throw new Error("refused");
+    isPassedOn ||= decode(Request, call.body.subarray(1)).kind === "ViaHome";
+    yield* pinned.call(call);
+  }
+  const client = new Client({ key, home, transport: { addresses: pinned.addresses, call } });
+  await client.register(key.public.slice(0, 16));
+  isDown = true;
+  (await client.join(link, { signal })).session.close();
+  await setTimeout(1500);
+  isDown = false;
+  for (let looks = 0; looks < 100 && !isPassedOn; looks++) await setTimeout(50);
+  assert.ok(isPassedOn);
+});
+
 test("a join that was given up does not undo a leave", limit, async ({ signal }) => {
   const link = await cluster.found("Abandoned");
   const [kept, giveUp] = [[] as Call[], new AbortController()];

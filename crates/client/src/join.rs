@@ -8,6 +8,7 @@ use guildhall_protocol::{InviteLink, Refusal, SecretKey, StreamId, TailMode, Win
 
 use crate::delivery::Delivery;
 use crate::open::Opener;
+use crate::router::Way;
 use crate::{Client, Error, Group, Session};
 
 /// What a session shows.
@@ -87,12 +88,21 @@ impl Group {
         for stream in view.streams.clone().unwrap_or_else(usual) {
             opener.windows.entry(stream).or_insert(Window::newest(view.first_screen));
         }
+        let is_joining = invites.iter().any(|(stream, _)| *stream == self.id().stream());
         opener.invites = invites;
         opener.last_look = delivery.last_look();
         let opened = opener.run(self.clone()).await?;
         if opened.snapshot.streams().is_empty() {
             return Err(Error::NotMember);
         }
-        Ok(Session::new(self.clone(), view.tail, delivery, opened))
+        // A group learns where a home is only from a request through it.
+        let named = opened.snapshot.streams()[0].member().profile.home;
+        let is_owed = is_joining
+            && opened.connection.way == Way::Direct
+            && self.client().home().is_some_and(|home| Some(home.server()) == named);
+        let mut session = Session::new(self.clone(), view.tail, delivery, opened);
+        session.introduction =
+            is_owed.then(|| tokio::spawn(self.clone().introduce_home_when_back()));
+        Ok(session)
     }
 }

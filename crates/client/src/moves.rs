@@ -4,13 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use guildhall_flow::WAIT_LIMIT;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::router::{Outcome, Way};
 use crate::{Error, Group, Link};
 
 /// How long a card is taken to be the latest: less than it takes to move one replica.
 const CARD_FRESH: Duration = Duration::from_secs(2);
+/// Between two calls to a home that is down.
+const INTRODUCTION_PAUSE: Duration = Duration::from_secs(1);
 
 impl Group {
     /// Asks for the card of an authority that has just answered on `link`, unless it was seen just
@@ -37,6 +39,17 @@ impl Group {
     /// [`Group::set_profile`] tries this by itself. It does nothing for a client that goes direct.
     pub async fn introduce_home(&self) -> Result<(), Error> {
         self.introduce_home_within(self.client().options().time_limit).await
+    }
+
+    /// After a join that went around the home, which may only have been restarting.
+    pub(crate) async fn introduce_home_when_back(self) {
+        let deadline = Instant::now() + self.client().options().time_limit.min(WAIT_LIMIT);
+        let left = || deadline.duration_since(Instant::now());
+        while self.introduce_home_within(left()).await.is_err_and(|error| error.is_passing())
+            && left() > INTRODUCTION_PAUSE
+        {
+            sleep(INTRODUCTION_PAUSE).await;
+        }
     }
 
     pub(crate) async fn introduce_home_within(&self, limit: Duration) -> Result<(), Error> {

@@ -9,6 +9,11 @@ import { type CallOptions, type Errand, type Link, runErrand } from "./link.js";
 import type { GroupRouter } from "./router.js";
 import { never, sleep } from "./timing.js";
 
+/** Between two calls to a home that is down. */
+const INTRODUCTION_PAUSE_MS = 1000;
+
+const isRefused = (errors: readonly Error[]) => ["Lied", "Declined"].includes(`${failureOf(errors)}`);
+
 export class Errands {
   /** Why the latest probe failed, and the sources of the latest round. */
   probeErrors: readonly Error[] = [];
@@ -47,12 +52,22 @@ export class Errands {
     return frame.kind === "Chain";
   }
 
-  async introduceHome(): Promise<void> {
-    const { home, timeLimitMs } = this.router.user;
-    if (!home) return;
-    const limitMs = Math.min(SOURCE_LIMIT_MS, timeLimitMs);
+  /** Returns whether another try could help. */
+  async introduceHome(limitMs = Math.min(SOURCE_LIMIT_MS, this.router.user.timeLimitMs)): Promise<boolean> {
+    const { home } = this.router.user;
+    if (!home) return false;
     const isInterim = (frame: Frame, address: string) => this.heed(frame, address);
-    await runErrand((options) => this.time(home, { ...options, isInterim }, limitMs), limitMs, never());
+    const ask: Errand = (options) => this.time(home, { ...options, isInterim }, limitMs);
+    const { outcome, errors } = await runErrand(ask, limitMs, never());
+    return outcome === "Waiting" || (outcome !== "Answered" && !isRefused(errors));
+  }
+
+  /** After a join that went around the home, which may only have been restarting. */
+  async introduceHomeWhenBack(): Promise<void> {
+    const deadline = performance.now() + Math.min(SOURCE_LIMIT_MS, this.router.user.timeLimitMs);
+    const leftMs = () => Math.max(Math.ceil(deadline - performance.now()), 0);
+    while ((await this.introduceHome(leftMs())) && leftMs() > INTRODUCTION_PAUSE_MS)
+      await sleep(INTRODUCTION_PAUSE_MS, never());
   }
 
   /** A server may leave an idle tail without a frame for long, so `replica` is asked once it has. */
@@ -125,7 +140,6 @@ export class Errands {
     this.sourceErrors = [...(index > 0 ? this.sourceErrors : []), ...errors];
     const isLast = index + 1 >= sources.length;
     if (isLast && !router.authority) {
-      const isRefused = (errors: readonly Error[]) => ["Lied", "Declined"].includes(`${failureOf(errors)}`);
       router.failHopeless((atHome) => (directory.usable ? isRefused(atHome) : !!incompatibility(this.sourceErrors)));
     }
     router.tell({ type: "Searched", outcome, is_last: isLast });

@@ -164,6 +164,8 @@ export class Group {
         );
       });
     const session = await this.follow(view, joins);
+    // A group learns where a home is only from a request through it.
+    if (session.snapshot.streams[0]?.member.profile.home === user.home?.server) requester.introduceBypassedHome();
     // The user may leave by another device. If this fails, a leave by this one tries again.
     const entered = session.snapshot.streams.map(({ state }) => state.head.stream);
     await this.settleJoins(entered).catch(() => {});

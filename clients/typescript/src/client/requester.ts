@@ -135,8 +135,13 @@ export class Requester {
   }
 
   /** Has the home pass one request on. If the roster names it, the group then tells it of every handoff. */
-  introduceHome(): Promise<void> {
-    return this.router.errands.introduceHome();
+  async introduceHome(): Promise<void> {
+    await this.router.errands.introduceHome();
+  }
+
+  /** The same in the background, if requests are going around the home. */
+  introduceBypassedHome(): void {
+    if (!this.router.isAtHome) void this.router.errands.introduceHomeWhenBack();
   }
 
   askTime(via: Key | null, timeLeftMs: number): ReturnType<Attempt<unknown>> {

@@ -45,9 +45,13 @@ export class GroupRouter {
     return [...this.exchanges.values()].some(({ way }) => way === "Direct");
   }
 
+  get isAtHome(): boolean {
+    return this.user.dispatcher.isAtHome(this.id);
+  }
+
   /** Whether requests go by way of a home that only passes them on. */
   get isRelayed(): boolean {
-    return this.user.dispatcher.isAtHome(this.id) && this.directory.isRelay(this.user.home?.server ?? null);
+    return this.isAtHome && this.directory.isRelay(this.user.home?.server ?? null);
   }
 
   /** The first true answer. Nothing above this retries. */
