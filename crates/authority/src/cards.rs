@@ -1,11 +1,18 @@
 //! Takes the card that a home's trunk opens with, and has each of that home's groups keep it.
 
+use std::future::ready;
 use std::sync::{Arc, Weak};
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use guildhall_flow::{RETRY_MAX, WAIT_LIMIT, backoff};
 use guildhall_machine::{Command, HomeStep};
 use guildhall_protocol::{Card, PublicKey, Signed};
-use guildhall_replica::peer::{PeerFrame, ReplicaRequest, all_replicas_say};
+use guildhall_replica::peer::{PeerFrame, ReplicaRequest, ask_replica};
 use guildhall_replica::{Answer, Floor, Load, bad_request};
+use guildhall_trunk::LINGER;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
 
 use crate::{Authority, LocalTenure};
 
@@ -48,25 +55,50 @@ impl Authority {
 }
 
 impl LocalTenure {
-    /// Notes that `home` knows this group. If the proposal is lost, its next request makes another.
-    pub(crate) fn keep_card_of(&self, home: PublicKey) {
-        let Some(cut) = self.glance() else { return };
+    /// Notes that `home` knows this group. If that begins to bring its first card, the result ends
+    /// with the first try.
+    pub(crate) fn keep_card_of(&self, home: PublicKey) -> Option<oneshot::Receiver<()>> {
+        let cut = self.glance()?;
         let (shown, homes) = (self.trunk_cards(home), &cut.group.homes);
         let is_wanted = homes.lacks(&home) || shown.iter().any(|card| homes.wants(&card.value));
-        if is_wanted && self.authority.trunk_cards.proposed.lock().insert((self.id, home)) {
-            let local = self.clone();
-            self.replica().spawn(async move {
-                // A busy home spreads its requests, and shows its card only on its trunk.
-                if shown.is_empty() {
-                    let request = ReplicaRequest::KeepCard { tenure: local.id, home };
-                    let replica = local.replica();
-                    all_replicas_say(&replica.host, &replica.config, &request).await;
+        if !is_wanted || !self.authority.trunk_cards.proposed.lock().insert((self.id, home)) {
+            return None;
+        }
+        let (local, (trying, tried)) = (self.clone(), oneshot::channel());
+        self.replica().spawn(async move {
+            let began = Instant::now();
+            local.try_to_keep_card_of(home).await;
+            drop(trying);
+            // The home may make no other request, so this goes on for as long as its trunk would.
+            for failures in 1.. {
+                let lacks = local.glance().is_some_and(|cut| cut.group.homes.lacks(&home));
+                if !lacks || began.elapsed() > LINGER {
+                    break;
                 }
-                for card in shown {
-                    local.propose_card(card).await;
-                }
-                local.authority.trunk_cards.proposed.lock().remove(&(local.id, home));
-            });
+                let random = local.replica().host.random.below(u64::MAX);
+                sleep(RETRY_MAX + backoff(failures, WAIT_LIMIT, random)).await;
+                local.try_to_keep_card_of(home).await;
+            }
+            local.authority.trunk_cards.proposed.lock().remove(&(local.id, home));
+            // A renewal may have come between the request and the card.
+            if local.glance().is_none() {
+                local.authority.tenure(local.id.next()).keep_card_of(home);
+            }
+        });
+        homes.lacks(&home).then_some(tried)
+    }
+
+    async fn try_to_keep_card_of(&self, home: PublicKey) {
+        let (shown, replica) = (self.trunk_cards(home), self.replica());
+        // A busy home spreads its requests, and shows its card only on its trunk.
+        if shown.is_empty() {
+            let request = ReplicaRequest::KeepCard { tenure: self.id, home };
+            let ask = |fellow| ask_replica(&replica.host, &replica.config, fellow, &request);
+            let answers = FuturesUnordered::from_iter(replica.config.peers().map(ask));
+            answers.any(|answer| ready(matches!(answer, Some(PeerFrame::Yes)))).await;
+        }
+        for card in shown {
+            self.propose_card(card).await;
         }
     }
 
@@ -76,7 +108,8 @@ impl LocalTenure {
         if shown.is_empty() {
             return Ok(PeerFrame::No);
         }
-        self.current().await?;
+        // Also a released group takes it, and passes it on.
+        self.shard().log.confirm().await?;
         for card in shown {
             self.propose_card(card).await;
         }

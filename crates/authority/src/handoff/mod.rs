@@ -7,6 +7,7 @@ mod descent;
 mod fate;
 mod foretelling;
 mod fragments;
+mod heirs;
 mod import;
 mod mandate;
 #[cfg(test)]

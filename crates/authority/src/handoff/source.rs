@@ -63,6 +63,7 @@ struct Driver {
     is_announced: bool,
     /// A try after the release has failed, perhaps because it flooded the link.
     has_failed_since_release: bool,
+    has_sent_late_cards: bool,
 }
 
 pub async fn drive(local: LocalTenure, number: u64, attempt: Attempt, courier: Arc<Courier>) {
@@ -79,6 +80,7 @@ pub async fn drive(local: LocalTenure, number: u64, attempt: Attempt, courier: A
         largest_pass: (0, Duration::ZERO),
         is_announced: false,
         has_failed_since_release: false,
+        has_sent_late_cards: false,
     };
     tokio::select! {
         biased;
@@ -177,6 +179,7 @@ impl Driver {
                 if !self.local.is_safe_further_on().await {
                     return Err(again("the group is not known to be safe with its last authority"));
                 }
+                self.local.leave_cards_to_heir(self.number).await;
                 self.propose(SourceStep::Erase).await?;
             }
             (Phase::Released { activated: true, .. }, _) => {
@@ -186,6 +189,9 @@ impl Driver {
                     // Its word that it had activated does not end the repeats. Only this does.
                     if let Some(mut sender) = self.offer(&group).await? {
                         self.activate(group, &mut sender).await?;
+                    } else if !std::mem::replace(&mut self.has_sent_late_cards, true) {
+                        // A replica there may be down for longer than this server lasts.
+                        self.send_cards(&group).await?;
                     }
                     return Err(again("not all of the target's replicas have the group"));
                 }
@@ -474,14 +480,10 @@ impl Driver {
         Ok((bytes + shares.iter().map(|share| share.bytes).sum::<usize>(), true))
     }
 
-    /// Sends the cards of the roster's homes, this server's included. The target keeps those that
-    /// its own copy of the roster names.
+    /// The target keeps those that its own copy of the roster names.
     async fn send_cards(&self, group: &Group) -> Result<(), Failure> {
-        let own =
-            Some(Arc::new(self.local.replica().card())).filter(|it| group.homes.wants(&it.value));
-        let cards = group.homes.cards().map(|home| home.card.clone()).chain(own);
         let (tenure, attempt) = (self.local.id.next(), self.number);
-        for cards in Vec::from_iter(cards).chunks(CARDS_AT_ONCE) {
+        for cards in self.local.cards_to_pass_on(group).chunks(CARDS_AT_ONCE) {
             self.call(PeerRequest::Cards { tenure, attempt, cards: cards.to_vec() }).await?;
         }
         Ok(())

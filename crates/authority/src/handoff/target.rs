@@ -298,8 +298,8 @@ pub(super) fn gone(local: &LocalTenure) -> Answer<PeerFrame> {
     }
 }
 
-/// Keeps the cards of the roster's homes. `No` alike for a tenure that is not here, a caller who is
-/// not its source, and a lack of room.
+/// Keeps the cards of the roster's homes. `No` alike for a tenure that is not here, a caller who
+/// has had no earlier one, and a lack of room.
 pub async fn cards(
     local: &LocalTenure,
     caller: PublicKey,
@@ -311,7 +311,11 @@ pub async fn cards(
         return Err(bad_request("too many cards"));
     }
     let (shard, id) = (local.shard(), local.id);
-    let is_from_caller = |group: &Arc<Group>| is_from(group, caller, attempt);
+    let is_from_caller = |group: &Arc<Group>| {
+        let mut before_source = group.tenure.chain.tenures().iter().rev().skip(2);
+        is_from(group, caller, attempt)
+            || !group.tenure.is_copy() && before_source.any(|it| it.server == caller)
+    };
     let group = shard.confirmed_view().await?.groups.get(&id).cloned().filter(is_from_caller);
     let Some(group) = group.filter(|_| local.replica().space.has_room(Floor::Additions)) else {
         return Ok(PeerFrame::No);
@@ -321,6 +325,10 @@ pub async fn cards(
     };
     let verify = move || {
         cards.retain(|card| card.is_valid() && group.homes.wants(&card.value));
+        // An earlier authority only fills gaps, so its old cards can push out no present one.
+        if !is_from(&group, caller, attempt) {
+            cards.retain(|card| group.homes.lacks(&card.value.hint.server));
+        }
         cards
     };
     // Also with none left, so that a former authority learns nothing of the roster.

@@ -1,5 +1,6 @@
 //! Whatever has befallen a home, it hears where its users' groups have gone.
 
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use guildhall_client::{Group, Options, View};
 use guildhall_host::Route;
@@ -7,18 +8,26 @@ use guildhall_protocol::{
     Card, Content, Entry, Frame, GroupId, Hint, Policy, Problem, Profile, Request, encode_versioned,
 };
 use guildhall_server::Config;
+use guildhall_server::peers::PeerRequest;
+use guildhall_testhost::World;
 use guildhall_trunk::Up;
 
 use crate::harness::*;
 use crate::moves::{fill, make_room, restored, retire, small_home};
 
-/// Someone who joins through `home`, and stays away until its trunk has closed. The owner's client
-/// cannot call that home, so only an authority can tell it of a handoff.
-async fn visitor(scene: &Scene, home: &Site, user: User) -> User {
+const BRIEF: View = View { first_screen: 1, streams: None, tail: None };
+
+/// The owner's client cannot call `home`, so only an authority can tell it of a handoff.
+fn deafen_to_owners(home: &Site) {
     home.alter(|called, response| match called.request() {
         Some(Request::Endorse(_)) => stream::empty().boxed(),
         _ => response,
     });
+}
+
+/// Someone who joins through such a home, and stays away until its trunk has closed.
+async fn visitor(scene: &Scene, home: &Site, user: User) -> User {
+    deafen_to_owners(home);
     scene.join(&user).await;
     sleep(seconds(120)).await;
     user
@@ -234,5 +243,193 @@ fn a_home_that_runs_twice_during_a_handoff_is_told_whichever_goes_on() {
         for site in [&home, &twin] {
             assert_eq!(records_at(&scene, site, &scene.owner).await, 2);
         }
+    });
+}
+
+/// Someone who joins through `home` while the handoff to `target` gives notice, and goes away.
+async fn latecomer(scene: &Scene, home: &Site, (target, meter): (&Site, Meter)) -> User {
+    deafen_to_owners(home);
+    let member = scene.resident(home).await;
+    let join = async {
+        let is_cards = |it: &Called| matches!(it.peer_request(), Some(PeerRequest::Cards { .. }));
+        while meter.calls(is_cards).is_empty() {
+            sleep(ms(1)).await;
+        }
+        let session = member.group.join(&scene.link, &BRIEF).await.unwrap();
+        assert_eq!(session.snapshot().statement().value.tenure, 0);
+    };
+    let hint = target.hint();
+    tokio::join!(biased; scene.owner.hand_off(&hint), join).0.unwrap();
+    member
+}
+
+#[test]
+fn a_home_that_came_during_the_notice_is_told_although_the_group_goes_on_at_once() {
+    for is_renewed in [false, true] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let (early, home) = (scene.home("early").await, scene.home("home").await);
+            visitor(&scene, &early, scene.resident(&early).await).await;
+            let (second, third) = (scene.site("second").await, scene.site("third").await);
+            let sites = [&scene.first, &second, &third];
+            let meter = second.meter();
+            second.crash((second.leader() + 1) % 3);
+            let member = latecomer(&scene, &home, (&second, meter)).await;
+            scene.first.crash_all();
+            let next = if is_renewed { &second } else { &third };
+            scene.owner.hand_off(&next.hint()).await.unwrap();
+            second.start_all().await;
+            scene.first.start_all().await;
+            sleep(seconds(120)).await;
+            let _last = scene.hand_off("last").await;
+            sleep(seconds(5)).await;
+            assert!(!sites.iter().any(|site| site.is_in_phase("")));
+            sites.into_iter().for_each(Site::crash_all);
+            assert_finds_the_group(&scene, &member, &home).await;
+        });
+    }
+}
+
+#[test]
+fn a_home_that_came_during_the_notice_is_told_while_a_replica_of_the_target_is_down() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (early, home) = (scene.home("early").await, scene.home("home").await);
+        visitor(&scene, &early, scene.resident(&early).await).await;
+        let second = scene.site("second").await;
+        let meter = second.meter();
+        second.crash((second.leader() + 1) % 3);
+        let member = latecomer(&scene, &home, (&second, meter)).await;
+        sleep(seconds(120)).await;
+        scene.first.crash_all();
+        let _third = scene.hand_off("third").await;
+        sleep(seconds(5)).await;
+        second.crash_all();
+        assert_finds_the_group(&scene, &member, &home).await;
+    });
+}
+
+/// Whether the home of someone who joins, and ends their client, is told. It is down for `outage`.
+async fn is_told_after_a_join(outage: Duration, direct: bool) -> bool {
+    let scene = Scene::new(Policy::Full).await;
+    let home = scene.home("home").await;
+    let options = Options { home: Some(home.hint()), direct, ..Options::default() };
+    let member = scene.device(&scene.resident(&home).await.key, options);
+    home.crash_all();
+    let join = async {
+        let mut session = member.group.join(&scene.link, &BRIEF).await.unwrap();
+        while session.next().await.unwrap().is_some() {}
+        member.node.kill();
+    };
+    let restart = async {
+        sleep(outage).await;
+        home.start_all().await;
+    };
+    tokio::join!(biased; join, restart);
+    deafen_to_owners(&home);
+    sleep(seconds(120)).await;
+    let _second = retire(&scene).await;
+    records_at(&scene, &home, &scene.owner).await == 2
+}
+
+#[test]
+fn a_home_that_was_restarting_at_the_join_is_told() {
+    run(async { assert!(is_told_after_a_join(seconds(4), false).await) });
+}
+
+#[test]
+#[should_panic(expected = "K202: the home was not told")]
+fn a_home_that_was_down_until_the_joiner_had_gone_is_told() {
+    run(async {
+        assert!(is_told_after_a_join(seconds(60), false).await, "K202: the home was not told");
+    });
+}
+
+#[test]
+#[should_panic(expected = "K202: the home was not told")]
+fn a_home_that_the_joiner_chose_to_leave_out_is_told() {
+    run(async {
+        assert!(is_told_after_a_join(Duration::ZERO, true).await, "K202: the home was not told");
+    });
+}
+
+/// Whether each of a home's members, who are the first there to join their groups, has made it known.
+/// They come while the link between two of the authority's replicas is cut, for `spell`.
+async fn are_cards_kept_despite_a_cut(replica: usize, spell: Duration) -> bool {
+    let world = World::new(1);
+    world.set_delay(ms(1), ms(2));
+    let first = Site::new(&world, Config { logs: 3, ..config("first", 3) }, false).await;
+    let scene = Scene::on(world, first, Policy::Full).await;
+    sleep(seconds(30)).await;
+    let (home, mut crowd) = (scene.home("home").await, Vec::new());
+    for _ in 0..12 {
+        let group = scene.owner.client().found(&scene.first.hint(), "Other", Policy::Full).await;
+        let group = group.unwrap();
+        let link = group.invite(&[group.id().stream()], HOUR, None).await.unwrap();
+        crowd.push((group, link, scene.resident(&home).await));
+    }
+    scene.join(&scene.resident(&home).await).await;
+    let replicas = &scene.first.config.replicas;
+    scene.world.cut(&replicas[replica], &replicas[(replica + 1) % 3]);
+    let joins = (0..).zip(&crowd).map(async |(turn, (_, link, user))| {
+        sleep(ms(250 * turn)).await;
+        replicas.iter().for_each(|replica| scene.world.cut(user.node.address(), replica));
+        user.group.client().join(link, &BRIEF).await.unwrap();
+    });
+    let heal = async {
+        sleep(spell).await;
+        scene.world.heal();
+    };
+    tokio::join!(biased; join_all(joins), heal);
+    sleep(seconds(30)).await;
+    for (group, ..) in &crowd {
+        let link = group.invite(&[group.id().stream()], HOUR, None).await.unwrap();
+        if !link.hints.contains(&home.hint()) {
+            return false;
+        }
+    }
+    true
+}
+
+#[test]
+fn a_card_is_kept_although_two_replicas_are_parted_at_the_join() {
+    for (replica, spell_s) in (0..3).flat_map(|it| [(it, 15), (it, 300)]) {
+        run(async { assert!(are_cards_kept_despite_a_cut(replica, seconds(spell_s)).await) });
+    }
+}
+
+#[test]
+fn a_card_is_kept_although_a_renewal_comes_right_behind_the_join() {
+    for delay_ms in (0..200).step_by(10) {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let (home, hint) = (scene.home("home").await, scene.first.hint());
+            let member = scene.resident(&home).await;
+            scene.first.each(|node| node.set_disk_delay(ms(20), ms(20)));
+            let join = async {
+                sleep(ms(delay_ms)).await;
+                member.group.join(&scene.link, &BRIEF).await.unwrap();
+            };
+            tokio::join!(biased; scene.owner.hand_off(&hint), join).0.unwrap();
+            sleep(seconds(5)).await;
+            let link = scene.owner.invite(&[scene.stream], HOUR, None).await.unwrap();
+            assert!(link.hints.contains(&home.hint()), "{delay_ms} ms");
+        });
+    }
+}
+
+#[test]
+fn a_card_is_kept_although_the_authority_ends_as_it_answers_the_join() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        let member = scene.resident(&home).await;
+        scene.first.each(|node| node.set_disk_delay(ms(50), ms(50)));
+        member.group.join(&scene.link, &BRIEF).await.unwrap();
+        scene.first.crash_all();
+        scene.first.start_all().await;
+        sleep(seconds(5)).await;
+        let link = scene.owner.invite(&[scene.stream], HOUR, None).await.unwrap();
+        assert!(link.hints.contains(&home.hint()));
     });
 }

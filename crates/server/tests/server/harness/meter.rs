@@ -7,6 +7,7 @@ use futures::StreamExt;
 use guildhall_host::{Handler, Incoming, Response, Route};
 use guildhall_protocol::{Operation, PublicKey, Request, decode_versioned};
 use guildhall_server::Server;
+use guildhall_server::peers::PeerRequest;
 use guildhall_trunk::Up;
 use parking_lot::Mutex;
 
@@ -25,6 +26,10 @@ pub struct Called {
 impl Called {
     pub fn up(&self) -> Option<Up> {
         decode_versioned(&self.body).ok().filter(|_| self.route == Route::Trunk)
+    }
+
+    pub fn peer_request(&self) -> Option<PeerRequest> {
+        decode_versioned(&self.body).ok().filter(|_| self.route == Route::Server)
     }
 
     /// A user's request, whether they sent it or their home did.
