@@ -1,7 +1,7 @@
 // When the client asks whom, and what it keeps open, against mock servers in virtual time.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { type Mock, test } from "node:test";
 import { backoffMs } from "../src/client/timing.js";
 import { Client, Declined, Full, Incompatible, Lie, SecretKey, type Transport, Unreachable } from "../src/index.js";
 import { decode } from "../src/wire/bcs.js";
@@ -56,7 +56,7 @@ knownBug("K70: in after over 5 s")("a user is in within 5 s of when a full serve
     if (Date.now() >= 6000 && address === "a0") roomAt = Date.now();
     return new Error("closed");
   });
-  context.mock.method(Math, "random", () => 0.999);
+  (Math.random as Mock<() => number>).mock.mockImplementation(() => 0.999);
   assert.ok(Array.isArray(await settled(write(1))));
   assert.ok(Date.now() - roomAt <= 5000, `K70: in after over 5 s: ${Date.now() - roomAt} ms`);
 });
