@@ -10,10 +10,11 @@
 | `checks`' `faults` exits 1 if no request of its flood meets `Busy` | The first guess, slow checks of signatures, was wrong. The story paused two replicas and only then encoded 8,192 entries, and a replica turns callers away 0.44 s after losing its quorum. | **Mended.** The pause begins once every request is ready to leave. At a load of about 160, 3 floods of 8 met `Busy` before, and 12 of 12 after. One that meets none is now judged and repeated, up to four in all. |
 | `faults` crashed at its oversized entry | The TypeScript client now refuses to send one. | **Mended.** The story sends that entry by itself, so the server is still the one that is judged. |
 | `faults` called a true refusal of an `Accept` false | Its user had left the group and come back since the offer. That ends an offer, which `refusalsAreTrue` did not know. | **Mended.** The rule allows that refusal if the user was out at some time since the last offer. |
+| In one run of all the stories, beside `faults` and `siege` at a load of over 100, 47 requests of `stalls` missed their 12 s | Not traced. Each had turned to the authority, and had no answer in time. | **Open.** Alone it passed 3 runs of 3, at a load of 85. CI does not run it. |
 | A server did not serve within 30 s of a restart, under a load of 700 | Unknown. It was an older build, and no logs were kept. | **Open.** That load was not tried again. |
 | A killed leader once paused writes for 289 ms, where 18 to 90 is usual | Unknown. It is near the 270 ms after which a silent leader is replaced. | Nothing. It is a measurement, on which no test rests. |
 
-The last two have no expected failure, since neither has been seen again and no cause is known.
+The last three have no expected failure, since none has been seen again and no cause is known.
 
 ## Tests that hold only for their seed
 
