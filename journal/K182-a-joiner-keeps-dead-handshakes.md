@@ -21,7 +21,7 @@ one that waits at a busy server, so it was kept until its own time limit.
 ## Fix
 
 Only a new connection tells the two apart. Each round now dials one replica anew, the one that it asks first, and goes on with its handshakes to the others.
-K55's measurements had shown that a server recovers under one handshake for each joiner and round, and not under three. No other option was tried.
+K55's measurements had shown that a server recovers under one handshake for each joiner and round, and not under three.
 
 | The tester's script, one run each | Joins that exit 3, of 30 | Median and longest wait once the server is back |
 |---|---|---|
@@ -30,6 +30,7 @@ K55's measurements had shown that a server recovers under one handshake for each
 | With it, and the connections alive | 0 | 0.2 s, 0.2 s |
 
 **Cost.** One handshake more in each silent round, so three in a join's 20 s. A server with one address is dialled in each round, as by 0.3.0.
+A nearly full server [recovers less well](K55-a-pause-outlasts-itself.md#still-open) from a pause than without this fix, though better than 0.3.0: on a simulated link at up to 61% of its capacity, where it was 68%.
 By reading, a joiner waits another round if its connections have died and the replica that it dials anew is down too.
 
 **Tests.** `dead_handshakes::a_joiner_whose_handshakes_died_gets_in_soon_after_a_pause` was the expected failure.

@@ -1,6 +1,6 @@
 # K55: Direct joins do not recover from a pause
 
-**Fixed on a simulated link. Not shown fixed on a full core.** Found in the lab's runs, and again by a tester, a model, with their script `older/02`.
+**Fixed for a server with room to spare. Open for one that is nearly full.** Found in the lab's runs, and again by a tester, a model, with their script `older/02`.
 
 ## How it shows
 
@@ -36,10 +36,31 @@ Each figure is from one run.
 
 **Test.** `overload::direct_joins_get_in_again_soon_after_a_pause`, seen to fail first.
 
-## What is not shown
+## Still open
 
-The machine was busy with other work. The script's own rate of 800 was void. At 400 and 500 joins did not recover with any option that was run, although the fix cut the connections by a quarter or more.
-But the control at 400, with no pause, broke down as well, so the load did not fit the core that it got. Under that lasting overload only about a tenth of the joins got in, even with one handshake in a round.
-So handshakes may not be the only cause on a full core. The script has to be run on an idle machine.
+On a busy machine the script is void at its own rate of 800, and at 300 its result followed the machine's load. So a copy gave the three replicas a share of processor time in place of a core,
+by stopping them whenever they had used it up. These are the joins a second that got in 36 to 48 s after the pause, of 200. Each figure is one run, of release servers.
+
+| Share of a core | No pause | 0.3.0 | With this fix | And with K182's |
+|---|---|---|---|---|
+| 0.5 | 199 | 199, with the backlog gone after 36 s | 199, after 24 s | 200, after 28 s |
+| 0.4 | 199 | 118 | | 174 |
+| 0.32 | 199 | 36 | 110, 198, 109 | 68, 126, 61 |
+
+The script's own bar is 100. The server uses all of its share even with no pause, since it batches less when it has room. So how full it was is not known.
+
+The simulated link shows the same. This is how many of 200 joins fail half a minute after the pause:
+
+| Load on the leader's link | 61% | 64% | 68% | 72% | 77% | 83% |
+|---|---|---|---|---|---|---|
+| With this fix | | 0 | 0 | 6 | 200 | 200 |
+| And with K182's | 0 | 56 | 51 | 200 | 200 | 200 |
+
+By reading, the cause is that a joiner who is not answered at once still dials all three replicas. So a late join costs a server more than a prompt one, and a backlog can keep itself up for as long as the load lasts.
+The options above that ask fewer replicas would slow every join that meets a paused one.
+
+K182's fix gives back part of the gain. Dialling anew only after a round with no byte from any replica hardly helped: 124 and 76, beside 126 and 61.
+
+**Expected failure.** `direct_joins_that_nearly_fill_a_server_get_in_again_after_a_pause`, in `crates/server/tests/known/full_servers.rs`. It first checks that the load fits with no pause.
 
 No test shows returns through homes after a long pause, or after a retirement. Those were seen only on many machines.

@@ -15,6 +15,7 @@ mod double_faults;
 mod empty_starts;
 mod floods;
 mod former_authorities;
+mod full_servers;
 mod greedy_users;
 mod hidden_circles;
 mod hidden_load;
