@@ -1,6 +1,6 @@
 # K213: a replica ended between a join's answer and its home's card
 
-**Fixed.** Found by the tester of the record, a model, on real processes.
+**Fixed, but for one case.** Found by the tester of the record, a model, on real processes.
 
 **How it showed.** A replica was killed while members joined, each the first from their home. After a retirement 2 to 4 of 180 could not find their group.
 
@@ -8,6 +8,7 @@
 
 **Fix.** The request that brings a home's first card is answered once that is committed. If the replica ends first, the request comes again.
 The wait ends after 500 ms, well before a client would go around its home, and [the tries go on](K214-a-cut-link-lost-cards.md). So a replica that is stuck for longer and then ends can still lose a card.
+That is open, and `a_card_is_kept_although_an_authority_with_very_slow_disks_ends_as_it_answers` is its expected failure.
 
 | Option | Why not |
 |---|---|

@@ -8,12 +8,13 @@ use guildhall_protocol::{
     Card, Content, Entry, Frame, GroupId, Hint, Policy, Problem, Profile, Request, encode_versioned,
 };
 use guildhall_server::Config;
-use guildhall_server::peers::PeerRequest;
-use guildhall_testhost::World;
+use guildhall_server::peers::{PeerFrame, PeerRequest};
+use guildhall_testhost::{Uplink, World};
 use guildhall_trunk::Up;
 
 use crate::harness::*;
 use crate::moves::{fill, make_room, restored, retire, small_home};
+use crate::stage::part;
 
 const BRIEF: View = View { first_screen: 1, streams: None, tail: None };
 
@@ -418,18 +419,85 @@ fn a_card_is_kept_although_a_renewal_comes_right_behind_the_join() {
     }
 }
 
+/// Whether the group has the card if its server loses power right after its answer to the join.
+async fn is_card_kept_despite_a_crash(sync: Duration) -> bool {
+    let scene = Scene::new(Policy::Full).await;
+    let home = scene.home("home").await;
+    let member = scene.resident(&home).await;
+    scene.first.each(|node| scene.world.cut(member.node.address(), node.address()));
+    scene.first.each(|node| node.set_disk_delay(sync, sync));
+    member.group.join(&scene.link, &BRIEF).await.unwrap();
+    scene.first.crash_all();
+    scene.first.each(|node| node.set_disk_delay(ms(0), ms(0)));
+    scene.first.start_all().await;
+    sleep(seconds(5)).await;
+    is_in_links(&scene, &home).await
+}
+
 #[test]
 fn a_card_is_kept_although_the_authority_ends_as_it_answers_the_join() {
+    run(async { assert!(is_card_kept_despite_a_crash(ms(50)).await) });
+}
+
+#[test]
+#[should_panic(expected = "K213: the group lacks the card")]
+fn a_card_is_kept_although_an_authority_with_very_slow_disks_ends_as_it_answers() {
+    run(async {
+        assert!(is_card_kept_despite_a_crash(ms(700)).await, "K213: the group lacks the card")
+    });
+}
+
+async fn is_in_links(scene: &Scene, home: &Site) -> bool {
+    scene.owner.invite(&[scene.stream], HOUR, None).await.unwrap().hints.contains(&home.hint())
+}
+
+#[test]
+fn a_late_card_follows_a_carried_handoff_once_the_servers_talk_again() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
-        let home = scene.home("home").await;
-        let member = scene.resident(&home).await;
-        scene.first.each(|node| node.set_disk_delay(ms(50), ms(50)));
-        member.group.join(&scene.link, &BRIEF).await.unwrap();
-        scene.first.crash_all();
-        scene.first.start_all().await;
+        let (early, home) = (scene.home("early").await, scene.home("home").await);
+        visitor(&scene, &early, scene.resident(&early).await).await;
+        let second = scene.site("second").await;
+        let far = Uplink { delay: ms(40), ..Uplink::default() };
+        scene.world.set_uplink(&second.config.replicas, far);
+        let parting = async {
+            while !scene.first.is_in_phase("released") {
+                sleep(ms(1)).await;
+            }
+            part(&scene, &scene.first, &second);
+            sleep(seconds(1)).await;
+            assert_eq!(second.status(0).groups, 0, "there is nothing to carry");
+        };
+        tokio::join!(biased; latecomer(&scene, &home, (&second, second.meter())), parting);
+        scene.owner.hand_off(&second.hint()).await.unwrap();
+        sleep(seconds(120)).await;
+        assert!(scene.first.is_in_phase("released"), "the source looks ready to be retired");
+        scene.world.heal();
+        within(seconds(120), "the source's erasure", || !scene.first.is_in_phase("")).await;
         sleep(seconds(5)).await;
-        let link = scene.owner.invite(&[scene.stream], HOUR, None).await.unwrap();
-        assert!(link.hints.contains(&home.hint()));
+        assert!(is_in_links(&scene, &home).await);
+    });
+}
+
+#[test]
+#[should_panic(expected = "K204: the group lacks the card")]
+fn a_late_card_is_kept_although_the_target_has_no_room_until_the_source_has_erased() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (early, home) = (scene.home("early").await, scene.home("home").await);
+        visitor(&scene, &early, scene.resident(&early).await).await;
+        let (second, meter) = (scene.site("second").await, Meter::default());
+        let counter = meter.clone();
+        second.alter(move |called, response| match called.peer_request() {
+            Some(PeerRequest::Cards { .. }) => {
+                counter.count(called, stream::iter([PeerFrame::No.to_bytes()]).boxed())
+            }
+            _ => response,
+        });
+        latecomer(&scene, &home, (&second, meter)).await;
+        sleep(seconds(60)).await;
+        second.alter(|_, response| response);
+        sleep(seconds(60)).await;
+        assert!(is_in_links(&scene, &home).await, "K204: the group lacks the card");
     });
 }
