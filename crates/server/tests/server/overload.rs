@@ -2,8 +2,8 @@
 
 use std::cell::Cell;
 
-use futures::future::join_all;
-use guildhall_client::{Direction, View};
+use futures::future::{join, join_all};
+use guildhall_client::{Direction, Group, View};
 use guildhall_host::Route;
 use guildhall_protocol::{Frame, Operation, Policy, Problem, Refusal, TailMode, decode};
 use guildhall_server::peers::{NextStep, PeerRequest, TenureId};
@@ -238,5 +238,65 @@ fn direct_joins_get_in_again_soon_after_a_pause() {
             missed == 0,
             "half a minute after the pause, joins miss their deadline: {missed} of 200"
         );
+    });
+}
+
+#[test]
+fn a_retiring_server_that_is_swamped_and_loses_power_keeps_every_commit_with_a_receipt() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (source, target) = (&scene.first, scene.site("second").await);
+        let (mut groups, mut receipts) = (Vec::new(), Vec::new());
+        for _ in 0..20 {
+            let client = scene.owner.client();
+            groups.push(client.found(&source.hint(), "Guest", Policy::Full).await.unwrap());
+            receipts.push(Vec::new());
+        }
+        for address in &source.hint().addresses {
+            scene.world.set_capacity(address, 1500);
+        }
+        let mut watchers = JoinSet::new();
+        for (turn, group) in (0..3000).zip(groups.iter().cycle()) {
+            let watcher = scene.user().group.client().group(group.id(), &[source.hint()]);
+            watchers.spawn(async move {
+                sleep(ms(4 * turn)).await;
+                loop {
+                    let _ = watcher.locate().await;
+                    sleep(seconds(1)).await;
+                }
+            });
+        }
+        let (hint, slowest) = (target.hint(), Cell::new(Duration::ZERO));
+        let write = async |(group, receipts): (&Group, &mut Vec<_>)| loop {
+            let began = Instant::now();
+            receipts.extend(group.write(group.id().stream(), text("kept")).await);
+            slowest.set(slowest.get().max(began.elapsed()));
+            sleep(ms(200)).await;
+        };
+        let order = async |(turn, group): (u64, &Group)| {
+            sleep(ms(500 * turn)).await;
+            group.move_to(&hint).await
+        };
+        let writes = join_all(groups.iter().zip(&mut receipts).map(write));
+        let orders = join_all((0..).zip(&groups).map(order));
+        let _ = timeout(seconds(15), join(writes, orders)).await;
+        assert!(slowest.get() > seconds(1), "the server was not swamped");
+        assert!((1..groups.len()).contains(&target.status(0).groups), "none or all have moved");
+
+        source.crash_all();
+        target.crash_all();
+        drop(watchers);
+        join(source.start_all(), target.start_all()).await;
+        for group in &groups {
+            group.move_to(&hint).await.unwrap();
+        }
+        source.crash_all();
+        for (group, receipts) in groups.iter().zip(receipts) {
+            let kept = ids(&history(group, group.id().stream()).await);
+            assert!(!receipts.is_empty());
+            for receipt in receipts {
+                assert_eq!(kept.get(receipt.position() as usize), Some(&receipt.id()));
+            }
+        }
     });
 }
