@@ -73,6 +73,22 @@ test("a full server's refusal of one write does not take earlier ones with it", 
   );
 });
 
+test("a submit that has failed sends no more of its entries, so a repeat keeps their order", async (context) => {
+  const saved = new Set<unknown>();
+  const { key, group, settled } = await scene(context, (_, request) => {
+    if (Date.now() < 100) return [40, { kind: "Problem", value: { kind: "Full" } }];
+    for (const number of held({ request })) saved.add(number);
+    return [40, signedAnswer(request)];
+  });
+  const numbers = [1, 2, 3, 4, 5];
+  const entries = numbers.map((number) =>
+    signEntry(key, id, id, { kind: "Message", content_type: "", body: Uint8Array.of(number) }, 0),
+  );
+  await settled(assert.rejects(group.submit(entries), OutcomeUnknown));
+  await settled(sleep(500).then(() => group.submit(entries)));
+  assert.deepEqual([...saved], numbers);
+});
+
 test("a home is given each write only once the one before is answered", async (context) => {
   const { write, settled, asked, times } = await scene(context, (_, request) => [80, signedAnswer(request)], { home });
   await settled(Promise.all([write(1), write(2), sleep(30).then(() => write(3))]));

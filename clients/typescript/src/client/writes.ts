@@ -41,7 +41,7 @@ interface Write {
   /** Null once it has left. */
   leaving: Leaving | null;
   readonly bytes: number;
-  readonly callers: { resolve(result: Result): void; reject(error: unknown): void }[];
+  readonly callers: { call: object; resolve(result: Result): void; reject(error: unknown): void }[];
   /** Its time limit runs from here: its latest call, or the last answer to a write ahead of it. */
   since: number;
   /** Whether a full server has turned away a request that held it. It is then sent by itself. */
@@ -99,7 +99,7 @@ export class Writes {
         metFull: false,
       };
       this.unanswered.set(name, write);
-      write.callers.push({ resolve, reject });
+      write.callers.push({ call, resolve, reject });
       write.since = now;
     });
   }
@@ -194,7 +194,10 @@ export class Writes {
   }
 
   private fail(writes: readonly Write[], error: unknown): void {
-    for (const write of writes) for (const { reject } of this.take(write)) reject(error);
+    // The rest of a failed call stays unsent, or it would land ahead of those that are submitted again.
+    const failed = new Set(writes.flatMap(({ callers }) => callers.map(({ call }) => call)));
+    const rest = [...this.unanswered.values()].filter(({ callers }) => callers.every(({ call }) => failed.has(call)));
+    for (const write of [...writes, ...rest]) for (const { reject } of this.take(write)) reject(error);
     this.windowBytes = WINDOW.leastBytes;
   }
 
