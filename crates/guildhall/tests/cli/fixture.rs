@@ -180,8 +180,12 @@ pub struct Running {
 }
 
 impl Running {
-    pub fn spawn(mut command: Command) -> Self {
-        let mut child = command.stderr(Stdio::inherit()).spawn().unwrap();
+    pub fn spawn(command: Command) -> Self {
+        Self::spawn_to(command, Stdio::inherit())
+    }
+
+    pub fn spawn_to(mut command: Command, errors: impl Into<Stdio>) -> Self {
+        let mut child = command.stderr(errors).spawn().unwrap();
         let output = BufReader::new(child.stdout.take().unwrap());
         let (sender, lines) = mpsc::channel();
         std::thread::spawn(move || {
@@ -199,6 +203,11 @@ impl Running {
             seen.push(serde_json::from_str(&line).unwrap());
         }
         seen
+    }
+
+    /// The lines that have come and are not yet read.
+    pub fn printed(&self) -> impl Iterator<Item = Value> {
+        self.lines.try_iter().map(|line| serde_json::from_str(&line).unwrap())
     }
 
     pub fn id(&self) -> u32 {

@@ -1,5 +1,6 @@
 //! The home that a profile has is the one that its groups name, at the address that the user gave.
 
+use std::fs::File;
 use std::io::Read;
 use std::time::Duration;
 
@@ -10,9 +11,9 @@ use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 
-use crate::fixture::{User, World, copy_tree, edit_config, start, stop_all};
+use crate::fixture::{Running, User, World, copy_tree, edit_config, eventually, start, stop_all};
 
-fn home_of_bob(owner: &User) -> Value {
+pub fn home_of_bob(owner: &User) -> Value {
     owner.json("roster Guild").iter().find(|row| row["name"] == "bob").unwrap()["home"].clone()
 }
 
@@ -285,4 +286,44 @@ fn a_change_of_home_takes_no_name_from_a_join_that_got_no_answer() {
     assert!(code == 3 && errors.contains("--as NAME"), "{errors}");
     twin.ok(&format!("home change {} --as bob", new.hint));
     assert_eq!(home_of_bob(&ada), new.hint.server.to_string());
+}
+
+#[test]
+#[should_panic(expected = "K217: the tail has lost a group that the new home reaches")]
+fn a_running_tail_follows_a_change_of_home() {
+    let (world, runtime) = (World::new(), Runtime::new().unwrap());
+    let [ember, old, new] = gated(&world, &runtime);
+    let ((ada, link), bob) = (world.guild(&ember), world.user("bob"));
+    bob.ok(&format!("register {} bob", old.hint));
+    bob.ok(&format!("join {link}"));
+    let errors = world.path().join("errors");
+    let tail = Running::spawn_to(bob.command("--json tail Guild"), File::create(&errors).unwrap());
+    ada.ok("send Guild before");
+    tail.until(|line| line["text"] == "before");
+    bob.ok(&format!("home change {}", new.hint));
+    ada.ok("send Guild after");
+    assert_eq!(bob.messages("Guild"), ["before", "after"]);
+    let is_lost = || std::fs::read_to_string(&errors).unwrap().contains("it is not your home");
+    eventually("the tail goes on, or says why not", || {
+        is_lost() || tail.printed().any(|line| line["text"] == "after")
+    });
+    assert!(!is_lost(), "K217: the tail has lost a group that the new home reaches");
+}
+
+#[test]
+#[should_panic(expected = "K218: the group was not told of the home")]
+fn a_first_home_reaches_a_group_whose_join_got_no_answer() {
+    let world = World::new();
+    let (mut ember, home) = (world.server("ember", 3), world.server("new", 1));
+    let ((ada, link), bob, twin) = (world.guild(&ember), world.user("bob"), world.user("twin"));
+    stop_all(&mut ember, Signal::TERM);
+    bob.fails(&format!("--timeout 2s join {link} --as bob"), Kind::Unreachable, "");
+    start(&mut ember);
+    // As if it had arrived after all.
+    copy_tree(&bob.profile, &twin.profile);
+    twin.ok(&format!("join {link} --as bob"));
+
+    bob.ok(&format!("home change {} --handle bob", home.hint));
+    let is_told = home_of_bob(&ada) == home.hint.server.to_string();
+    assert!(is_told, "K218: the group was not told of the home");
 }

@@ -7,6 +7,7 @@ mod exit_codes;
 mod fixture;
 mod governance;
 mod homes;
+mod late_names;
 mod light_tails;
 mod members;
 mod moves;

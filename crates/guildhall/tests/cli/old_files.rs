@@ -188,6 +188,20 @@ fn three_backups_from_before_the_upgrade_are_served_only_on_the_operators_word()
 }
 
 #[test]
+#[should_panic(expected = "K207: the upgrade waits for confirm-copies")]
+fn files_that_the_first_release_has_served_on_since_a_move_need_no_word() {
+    let world = World::new();
+    let mut frost = unpacked(&world, "1");
+    // The files' times, as that release leaves them in a log that takes no write.
+    rewrite_indexes(&frost, |_| {});
+    let mut touch = Command::new("find");
+    touch.arg(data(&frost)).args(["-name", "*.wal", "-exec", "touch", "{}", "+"]);
+    assert!(touch.status().unwrap().success());
+    let waits = waits_for_a_word(&mut frost, &world.user("ada"));
+    assert!(!waits, "K207: the upgrade waits for confirm-copies");
+}
+
+#[test]
 fn an_upgrade_in_place_needs_no_word_and_keeps_out_a_disk_from_a_trial_of_the_same_data() {
     let worlds = [World::new(), World::new()];
     let [mut real, mut trial] = worlds.each_ref().map(|world| {

@@ -187,6 +187,36 @@ fn a_disk_from_an_earlier_releases_trial_of_a_backup_is_kept_out_of_the_first_st
     });
 }
 
+/// Replica 0 was down while the others elected a leader, and replica 2 was then put back to a backup.
+#[test]
+#[should_panic(expected = "K205: the log stays shut beside its only whole replica")]
+fn an_upgrade_with_one_replica_behind_and_one_put_back_goes_on_from_the_third() {
+    run(async {
+        let cluster = upgraded(0);
+        cluster.node(1).disk().wipe();
+        let disk = cluster.node(1).disk().mount();
+        let mut mark = guildhall_log::seed(&*disk, "/log".as_ref(), 3, 500).unwrap();
+        // The term and index of the mark.
+        (mark[2], mark[10]) = (2, 5);
+        ledger::save(&*disk, &mark, &[(900, 400), (901, 450)]).unwrap();
+        let mut whole = image(&cluster, 1);
+        let index = whole.files.get_mut(std::path::Path::new("/log/wal.index")).unwrap();
+        // The term of the ballot, and the term and index of the last entry.
+        (index[26], index[37], index[45]) = (2, 2, 5);
+        let end = index.len() - 5;
+        let checksum = crc32fast::hash(&index[24..end]);
+        index[end..end + 4].copy_from_slice(&checksum.to_le_bytes());
+        cluster.node(1).disk().restore(&whole);
+
+        cluster.start_all().await;
+        sleep(seconds(20)).await;
+        let is_blamed = cluster.status(0).differences == [Difference::RanApart { replica: 1 }];
+        let is_shut = is_blamed && cluster.replicas().all(|it| !cluster.status(it).available);
+        assert!(!is_shut, "K205: the log stays shut beside its only whole replica");
+        assert!(cluster.replicas().all(|it| cluster.lines(it).len() == 2));
+    });
+}
+
 /// A seed's index is read as one of format 1 is.
 #[test]
 fn checkpoints_that_an_earlier_release_saved_beyond_its_logs_are_no_damage() {

@@ -71,3 +71,22 @@ fn two_clocks_that_start_days_ahead_end_no_invite() {
         joined.unwrap();
     });
 }
+
+#[test]
+#[should_panic(expected = "K67: after a restore a leap of a year was believed")]
+fn three_clocks_that_are_a_year_ahead_at_a_restore_wait_for_the_operator() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let site = &scene.first;
+        sleep(seconds(3)).await;
+        site.crash_all();
+        (0..2).for_each(|it| site.node(it).disk().wipe());
+        site.each(|node| node.set_clock_offset((365 * DAY_S).into()));
+        site.start_all().await;
+        sleep(seconds(10)).await;
+        site.each(|node| node.set_clock_offset(0));
+        sleep(seconds(60)).await;
+        let lead_s = site.status(0).logs[0].time.saturating_sub(scene.wire(None).now());
+        assert!(lead_s < DAY_S, "K67: after a restore a leap of a year was believed: {lead_s} s");
+    });
+}
