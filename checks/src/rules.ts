@@ -2,7 +2,7 @@
 
 import { isDeepStrictEqual as equal } from "node:util";
 import { DISHONEST_RULES, SIEGE_RULES } from "./dishonest/rules.js";
-import { BY_TENURE, covers, entryName, type Model, type Rule, refusal, type State } from "./model.js";
+import { BY_TENURE, covers, entryName, type Model, type Rule, refusal, type State, type Stream } from "./model.js";
 import { type Fact, only, type Slot } from "./record.js";
 import { EDGE_RULES, SWITCH_RULES, UPGRADE_RULES } from "./rules-edges.js";
 import { LARGE_RULES } from "./rules-large.js";
@@ -33,13 +33,13 @@ function mayBeStranger(streams: Model["streams"], asked: { stream: string; user:
   return group?.during(asked).some(({ roster }) => !roster.has(asked.user)) ?? true;
 }
 
-/** The latest offer of a place in `stream` to `user` that was saved `before` then. */
-function lastOffer(facts: Model["facts"], { stream, user }: Fact<"write">, before: number) {
-  const offers = only(facts, "write").filter(({ deed }) => deed.kind === "Offer" && deed.user === user);
-  return offers
-    .filter((it) => it.stream === stream && it.receipt && it.end < before)
-    .sort((one, other) => (one.receipt?.position ?? 0) - (other.receipt?.position ?? 0))
-    .at(-1);
+/** The earliest time of the last offer to `user` that is known to have been saved `before` then, answered or not. */
+function lastOffered(stream: Stream | undefined, user: string, before: number): number | undefined {
+  const offer = stream?.history.slots.findLast(
+    ({ entry, position }) =>
+      entry?.deed.kind === "Offer" && entry.deed.user === user && (stream.knownBy[position] ?? before) < before,
+  );
+  return offer && stream?.notBefore[offer.position];
 }
 
 const saved = {
@@ -85,8 +85,8 @@ const saved = {
       const reasons = stream?.during(span).map((state) => refusal(state, write.user, write.deed, stream.isCircle));
       const outside = ({ roster }: State) => !roster.has(write.deed.user ?? write.user);
       // An offer ends once its holder is out of the group, even if they have come back since.
-      const offer = write.deed.kind === "Accept" && lastOffer(facts, write, span.start);
-      const start = offer ? (firstSent.get(entryName(offer)) ?? offer).start : span.start;
+      const offered = write.deed.kind === "Accept" ? lastOffered(stream, write.user, span.start) : undefined;
+      const start = offered ?? span.start;
       if (
         ["Offer", "Accept"].includes(write.deed.kind) &&
         streams
