@@ -1,6 +1,6 @@
 # K198: overlapping commands undo a change of home or of name
 
-**Fixed.** Found by the tester of the clients, a model, on real processes, with a control that passed. Release 0.3.0 has it too.
+**Partly fixed.** Found by the tester of the clients, a model, on real processes, with a control that passed. Release 0.3.0 has it too.
 
 **How it showed.** With `name` started within 80 ms of `home change`, both exited 0, and one was undone in 5 of 40 tries. With two of `home change` it was 1 of 40. The new test showed it for a `join` too.
 
@@ -17,3 +17,6 @@ The tester also saw, by reading, that any command could write the former home ba
 **Test.** `commands_that_overlap_a_change_of_home_undo_nothing` in the command line's `homes.rs`, which failed before. The tester's script now has 0 of 40 both ways.
 
 **Cost.** Those commands wait for a change of home to end, and it for them, with a note. `--timeout` does not limit that wait.
+
+**What remains.** A change of name on one device, which has read the roster before a change of home on another and lands after it, brings the former home back. Both exit 0.
+The expected failure is `a_change_of_name_on_one_device_keeps_a_change_of_home_on_another` in the command line's `late_names.rs`. On one device, see [K219](K219-a-late-name-undoes-a-home.md).

@@ -31,3 +31,6 @@ empty the one that was put back, or the one from a trial, and none unless exactl
 **Test.** `a_replica_that_ran_apart_may_be_the_only_whole_one` in `crates/guildhall/src/commands/status.rs`, which failed without the fix. It checks the words. The table is from real processes of those releases.
 
 **Cost.** The log stays shut until the operator acts, where 0.3.0 would have recovered by itself. An upgrade that begins with all three serving does not meet this.
+
+**Expected failure** for that: `an_upgrade_with_one_replica_behind_and_one_put_back_goes_on_from_the_third` in `crates/log/tests/log/histories.rs`, on seeds that stand for the earlier data.
+It was seen to turn with the gate's finding taken out.

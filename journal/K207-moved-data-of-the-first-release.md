@@ -18,3 +18,6 @@
 The tester's script still reports that the server waits. It then confirms, and finds the history whole.
 
 **Cost.** Such an upgrade needs one `confirm-copies`, which holds no group.
+
+**Expected failure** for that: `files_that_the_first_release_has_served_on_since_a_move_need_no_word` in the command line's `old_files.rs`. It moves all three replicas of 0.1.0's fixture, and sets the files' times as a run would.
+It was seen to turn with `is_all_new` taken out.

@@ -49,6 +49,14 @@ In the last, a gap of 3.4 MB cost 22 MB. They were not traced, and pass without 
 **What remains.** Three clocks that start up to 7 days ahead read just as three right ones do after an outage of that length. At first the time itself waited for the third clock, which let [one slow clock expire invites](K124-one-slow-clock-expires-invites.md).
 Now it follows the two, so two that are ahead end invites early. Both expected failures are in `double_faults.rs`.
 
+## Three clocks that are far ahead at a restore
+
+The promise is that a leap of over 7 days waits for the operator. After a restore, `set_time_after_loss` believes three clocks that agree at any distance, since a backup may be of any age.
+The groups are held, so nothing is purged. But with clocks a year ahead that were then set right, the server's time stayed a year ahead.
+
+No fix has been tried. The expected failure is `three_clocks_that_are_a_year_ahead_at_a_restore_wait_for_the_operator` in `double_faults.rs`, seen to turn with that step taken out.
+`leaps::a_server_that_is_restored_from_an_old_backup_goes_by_three_clocks_that_agree` asks for today's rule, and would have to change with a fix.
+
 ## A replica whose state is wrong
 
 It signs until the next comparison, about 12 s. The expected failure is `a_replica_that_differs_shows_nobody_its_own_history`, in `crates/server/tests/server/divergence.rs`.
