@@ -9,6 +9,9 @@
 **Fix.** After a join that had to go direct, both libraries send an `Open` through the home, once a second for up to 5 s. That covers a restart and a brief stall.
 The join does not wait for it. The end of a Rust session with no tail does, and so `guildhall join`.
 
+The model that tested this found that a waiting `join` then saved its read position over that of a later `tail --resume`. It now saves before it waits.
+`a_join_that_waits_for_its_home_does_not_put_a_later_reading_back`, in the command line's `homes.rs`, failed before.
+
 **Open.** A home that stays down for longer, unless the client still follows the group when it is back. And `--direct`. The tester's script, whose home starts once `join` has ended, still fails.
 Any later use of the group through that home, before the retirement, mends it.
 

@@ -59,7 +59,7 @@ pub enum HomeCommand {
         /// Your handle there [default: your present one]
         #[arg(long, value_parser = values::label)]
         handle: Option<String>,
-        /// Your name in a group where it cannot be read [default: the one that this profile last saw]
+        /// Your name in a group where it cannot be read, and this profile has never seen it
         #[arg(long = "as", value_name = "NAME", value_parser = values::label)]
         name: Option<String>,
     },
@@ -216,7 +216,8 @@ impl NameSources {
         }
         // Never the name in `join`, which is not the user's if they were a member already.
         let seen = account.store.group(id)?.and_then(|saved| saved.own_name);
-        Ok(self.given.clone().or(seen).map(|name| (name, false)))
+        // The given one may be meant for another group, and would give a pseudonym away.
+        Ok(seen.or_else(|| self.given.clone()).map(|name| (name, false)))
     }
 }
 

@@ -99,7 +99,10 @@ impl Join {
             if saved.is_empty() && matches!(event, Event::Snapshot(_)) {
                 snapshot.streams().iter().for_each(|stream| account.shown(stream.id()));
             }
-            if printed.is_ok() && !matches!(event, Event::CaughtUp) {
+            if matches!(event, Event::CaughtUp) {
+                // Others may read on while this waits for the home. `finish` reports a failure.
+                let _ = account.save();
+            } else if printed.is_ok() {
                 printed = screen.show(account, event).await;
             }
             if printed.is_err() {

@@ -1,7 +1,7 @@
 //! The home that a profile has is the one that its groups name, at the address that the user gave.
 
 use std::fs::File;
-use std::io::Read;
+use std::io::{BufRead, BufReader, Read};
 use std::time::Duration;
 
 use guildhall::failure::Kind;
@@ -266,9 +266,27 @@ fn a_change_of_home_does_not_bring_back_a_name_that_another_device_has_changed()
     bob.ok(&format!("home change {}", new.hint));
     assert_eq!(home_of_bob(&ada), new.hint.server.to_string());
 
+    // The name may be meant for another group.
     stop_all(&mut new, Signal::KILL);
     bob.ok(&format!("home change {} --as given", old.hint));
-    assert!(ada.column("roster Guild", "name").contains(&json!("given")));
+    assert_eq!(home_of_bob(&ada), old.hint.server.to_string());
+}
+
+#[test]
+fn a_join_that_waits_for_its_home_does_not_put_a_later_reading_back() {
+    let world = World::new();
+    let (ember, mut home) = (world.server("ember", 3), world.server("home", 1));
+    let ((ada, link), bob) = (world.guild(&ember), world.user("bob"));
+    bob.ok(&format!("register {} bob", home.hint));
+    ada.ok("send Guild earlier");
+    stop_all(&mut home, Signal::KILL);
+    let mut join = bob.command(&format!("join {link}")).spawn().unwrap();
+    let mut lines = BufReader::new(join.stdout.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("earlier")));
+    ada.ok("send Guild later");
+    assert!(bob.ok("tail Guild --resume --no-follow").contains("later"));
+    assert!(join.wait().unwrap().success());
+    assert!(!bob.ok("tail Guild --resume --no-follow").contains("later"));
 }
 
 #[test]
