@@ -1,6 +1,6 @@
 # K214: one cut link between two replicas lost homes' cards
 
-**Fixed.** Found by the tester of the record, a model, on real processes. Release 0.3.0 has it too.
+**Partly fixed.** Found by the tester of the record, a model, on real processes. Release 0.3.0 has it too.
 
 **How it showed.** The link was cut for 7 s while members joined, each the first from their home. After a retirement 15 to 21 of 72 could not find their group.
 
@@ -14,3 +14,7 @@
 fail without their parts of the fix. The tester's script strands 0 of 72.
 
 **Cost.** For a home that shows no card, a request sets off calls to the fellows for 30 s, at most two a second to each, and further requests in that time set off none.
+
+**What remains.** Found by the model that tested the fix, on real processes. With a handoff a second after the join, still in the cut, 15 of 72 members lost their group. With two renewals it was 7 of 72.
+By reading, the tries outlive the source's copy, whose erasure does not wait for them, and go on only to the next tenure on the same server. No fix has been tried.
+The expected failure is `a_card_is_kept_although_the_group_moves_while_two_replicas_are_parted`, in the same file. It shows the handoff.

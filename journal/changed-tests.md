@@ -186,3 +186,21 @@ The same reader compared `docs/promises.md` with that of 0.3.0.
 | A former authority passes an entry on. A home cannot land one that was refused "for good". | Left. The protocol of 0.3.0 said both: an entry lands once in any tenure, and three refusals are not final. |
 | The authority can remove someone from a circle | Left. It always could, and nothing said otherwise. |
 | A member can write until the group has used its share of the disk | Left. It bounds a member more than "until the disk is full" did. |
+
+## Seeds, liars and the check from outside
+
+A second reader, a model, who wrote none of these changes, judged those made since `3a0ef071`.
+
+| Test | Verdict |
+|---|---|
+| `refusalsAreTrue` (`765bee9a`) | The old rule was wrong, since the protocol ends an offer once its holder has been out of the group. The new one was **too loose, and is mended**. It overlooked a later offer whose answer was lost, and let a planted false refusal pass. It now takes the offer from the history. Of four made-up records it allows the true refusal, and names the three false ones. |
+| `answer_strands` (`22e66785`) | The old liar was wrong to throw a group away. But the new one also keeps back a second key within one attempt, which a source must see through. **`a_source_ends_an_attempt_in_which_the_target_changes_its_key` now tells that lie**, and fails with the source's comparison taken out. The judge is unchanged. |
+| `read_errors::a_trim_during…` | The old set-up could miss its moment. Stricter: 37 of its 48 runs are judged, the old three among them. It fails if a trim stores unread bytes, and if it drops the error. |
+| `guards::a_tail_that_is_behind…` | The old set-up raced. As strict, with the same assertions and eight seeds. It fails with the check of `granted_size` taken out. |
+| `retiring::a_home_that_was_down…` | The test was right, and the server was mended. Stricter: the same limit, and eight seeds. |
+| The flood of `faults` | The old pause began too early. As strict, by reading: the same entries and limit, each flood is judged, and an untried rule is still no pass. |
+| Its oversized entry | It could no longer be sent. As strict, by reading: the server must give the same verdict. |
+| `cut-off.test.ts` | It was not wrong, and its limit and workload stand. It now runs alone, so it loses the chance load of the other files. K184 pins a case that breaks the bound. |
+| `a_change_of_home_does_not_bring_back_a_name…` (`c318e775`) | Rightly turned round with the rule for `--as`. It still pins the name, by which it finds the row, and now the home too. |
+| `dead_handshakes.rs` | Turned round, with its workload and its 2 s. |
+| `a_purged_name_is_not_shown…`, `a_card_is_kept_although_the_authority_ends…` | As strict. Their steps moved into helpers. The second's member now cannot go direct, and its disks are quick after the crash. |

@@ -487,3 +487,49 @@ fn a_link_to_an_earlier_invite_names_a_record_that_its_maker_had_not_heard_of() 
         assert_eq!(maker.group.link(scene.link.invites.clone()).await.unwrap().last, last);
     });
 }
+
+/// The simulation's liars do not tell this lie.
+#[test]
+fn a_source_ends_an_attempt_in_which_the_target_changes_its_key() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let second = scene.site("second").await;
+        let (hint, server) = (second.hint(), second.config.key.clone());
+        second.alter(|called, response| match called.peer_request() {
+            Some(PeerRequest::Copy { .. } | PeerRequest::Fragment { .. }) => {
+                stream::empty().boxed()
+            }
+            _ => response,
+        });
+        let order = key_of("owner").sign(scene.owner.chain().unwrap().order(second.key()));
+        let other = server.sign(Succession { order, key: key_of("dead").public() });
+        let rekey = move |frame: bytes::Bytes| match Heard::from_prefixed(&frame) {
+            Some(Heard::Peer(PeerFrame::Accepted { card, sizes, .. })) => {
+                PeerFrame::Accepted { succession: other.clone(), card, sizes }.to_bytes()
+            }
+            _ => frame,
+        };
+        let attempts = Arc::new(Mutex::new(std::collections::BTreeSet::new()));
+        let offered = attempts.clone();
+        let change = async {
+            sleep(seconds(2)).await;
+            // A new leader makes the offer again.
+            scene.first.crash_all();
+            second.alter(move |called, response| {
+                if let Some(PeerRequest::Offer { attempt, .. }) = called.peer_request() {
+                    offered.lock().insert(attempt);
+                }
+                if offered.lock().len() > 1 {
+                    response
+                } else {
+                    response.map(rekey.clone()).boxed()
+                }
+            });
+            scene.first.start_all().await;
+        };
+        let handoff = timeout(seconds(120), scene.owner.hand_off(&hint));
+        tokio::join!(biased; handoff, change).0.expect("the handoff ends").unwrap();
+        assert_eq!(attempts.lock().len(), 2);
+        scene.say("served").await;
+    });
+}

@@ -356,7 +356,7 @@ fn a_home_that_the_joiner_chose_to_leave_out_is_told() {
 
 /// Whether each of a home's members, who are the first there to join their groups, has made it known.
 /// They come while the link between two of the authority's replicas is cut, for `spell`.
-async fn are_cards_kept_despite_a_cut(replica: usize, spell: Duration) -> bool {
+async fn are_cards_kept_despite_a_cut(replica: usize, spell: Duration, moves: bool) -> bool {
     let world = World::new(1);
     world.set_delay(ms(1), ms(2));
     let first = Site::new(&world, Config { logs: 3, ..config("first", 3) }, false).await;
@@ -370,12 +370,17 @@ async fn are_cards_kept_despite_a_cut(replica: usize, spell: Duration) -> bool {
         crowd.push((group, link, scene.resident(&home).await));
     }
     scene.join(&scene.resident(&home).await).await;
+    let second = if moves { Some(scene.site("second").await) } else { None };
     let replicas = &scene.first.config.replicas;
     scene.world.cut(&replicas[replica], &replicas[(replica + 1) % 3]);
-    let joins = (0..).zip(&crowd).map(async |(turn, (_, link, user))| {
+    let joins = (0..).zip(&crowd).map(async |(turn, (group, link, user))| {
         sleep(ms(250 * turn)).await;
         replicas.iter().for_each(|replica| scene.world.cut(user.node.address(), replica));
         user.group.client().join(link, &BRIEF).await.unwrap();
+        if let Some(second) = &second {
+            sleep(seconds(1)).await;
+            group.hand_off(&second.hint()).await.unwrap();
+        }
     });
     let heal = async {
         sleep(spell).await;
@@ -395,7 +400,18 @@ async fn are_cards_kept_despite_a_cut(replica: usize, spell: Duration) -> bool {
 #[test]
 fn a_card_is_kept_although_two_replicas_are_parted_at_the_join() {
     for (replica, spell_s) in (0..3).flat_map(|it| [(it, 15), (it, 300)]) {
-        run(async { assert!(are_cards_kept_despite_a_cut(replica, seconds(spell_s)).await) });
+        run(async {
+            assert!(are_cards_kept_despite_a_cut(replica, seconds(spell_s), false).await)
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "K214: a group that moved during the cut lacks the card")]
+fn a_card_is_kept_although_the_group_moves_while_two_replicas_are_parted() {
+    for replica in 0..3 {
+        let are_kept = run(are_cards_kept_despite_a_cut(replica, seconds(15), true));
+        assert!(are_kept, "K214: a group that moved during the cut lacks the card");
     }
 }
 
