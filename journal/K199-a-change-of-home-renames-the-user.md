@@ -1,6 +1,6 @@
 # K199: `home change` renames the user, where only homes reach the authority
 
-**Fixed.** Found by the tester of the clients, a model, on real processes, with a control that passed. The fix of K149 caused it.
+**Partly fixed.** Found by the tester of the clients, a model, on real processes, with a control that passed. The fix of K149 caused it.
 
 **How it showed.** A member's `join` on a second device got no answer, and her home died. `home change` replaced her pseudonym by her handle, with a warning. On a device that had seen an older name, it committed that one in spite of `--as`.
 
@@ -11,6 +11,9 @@ Asking for `--as` whenever the roster cannot be read was not built: it would fai
 
 **Taken back.** `--as` first came before the name last seen. The model that tested the fix gave it for one group, as the command asked, and it replaced a pseudonym in another.
 That is worse than one's own older name coming back. So the first tester's variant with `--as` still gets the older name, with the warning.
+
+**Open.** That variant is the expected failure `a_change_from_a_dead_home_does_not_bring_back_a_name_that_another_device_has_changed`. Also, a profile of 0.3.0 has seen no names, so `--as` goes to
+each of its groups that cannot be read. Both need an entry that changes the home alone, which is a new kind of commit.
 
 **Tests.** `a_change_of_home_takes_no_name_from_a_join_that_got_no_answer` and `a_change_of_home_does_not_bring_back_a_name_that_another_device_has_changed` in the command line's `homes.rs`. Both failed before.
 

@@ -12,6 +12,9 @@ The join does not wait for it. The end of a Rust session with no tail does, and 
 The model that tested this found that a waiting `join` then saved its read position over that of a later `tail --resume`. It now saves before it waits.
 `a_join_that_waits_for_its_home_does_not_put_a_later_reading_back`, in the command line's `homes.rs`, failed before.
 
+The next tester filled the profile's disk for just that save. The position was then lost, since a save that failed forgot what it was to write. It now keeps that for the next.
+`what_one_save_could_not_write_is_written_by_the_next`, in `account.rs`, failed before. A `group forget` during the wait is undone, as if the `join` had come second.
+
 **Open.** A home that stays down for longer, unless the client still follows the group when it is back. And `--direct`. The tester's script, whose home starts once `join` has ended, still fails.
 Any later use of the group through that home, before the retirement, mends it.
 

@@ -269,7 +269,12 @@ impl Account {
         let mut outcome = Ok(());
         for opened in &mut self.opened {
             if opened.basis.is_some() || opened.name.is_some() {
+                let unsaved =
+                    (opened.unread.clone(), opened.own_name.clone(), opened.basis.clone());
                 let saved = self.store.update_group(opened.group.id(), |saved| opened.merge(saved));
+                if saved.is_err() {
+                    (opened.unread, opened.own_name, opened.basis) = unsaved;
+                }
                 outcome = outcome.and(saved);
             }
             // A card that was only loaded may be older than the saved home.
@@ -426,4 +431,32 @@ impl Opened {
 pub fn environment() -> Environment {
     let net = Arc::new(HttpNet::new(NetOptions::user()));
     Environment { net, clock: Arc::new(SystemClock), random: Arc::new(SystemRandom) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn what_one_save_could_not_write_is_written_by_the_next() {
+        let profile = tempfile::tempdir().unwrap();
+        let store = Store::at(Some(profile.path().into())).unwrap();
+        let mut account = Account::new(Output::new(true), store, Options::default());
+        account.ensure_key().unwrap();
+        let (client, id) = (account.client(None).unwrap(), GroupId([1; 32]));
+        account.open(&client, id, || client.group(id, &[])).unwrap();
+        account.keep_group();
+        account.name_user("bob");
+        let cursor = Some(Cursor { commits: 7, messages: 7 });
+        account.shown_to(id.stream(), cursor);
+
+        // Beyond a dangling link a file is missing, and cannot be made.
+        let groups = profile.path().join("groups");
+        std::os::unix::fs::symlink("nowhere", &groups).unwrap();
+        assert!(account.save().is_err());
+        std::fs::remove_file(groups).unwrap();
+        account.save().unwrap();
+        let saved = account.store.group(id).unwrap().unwrap();
+        assert_eq!((saved.cursor(id.stream()), saved.own_name.as_deref()), (cursor, Some("bob")));
+    }
 }

@@ -273,6 +273,22 @@ fn a_change_of_home_does_not_bring_back_a_name_that_another_device_has_changed()
 }
 
 #[test]
+#[should_panic(expected = "K199: the older name is back")]
+fn a_change_from_a_dead_home_does_not_bring_back_a_name_that_another_device_has_changed() {
+    let (world, runtime) = (World::new(), Runtime::new().unwrap());
+    let [ember, mut old, new] = gated(&world, &runtime);
+    let ((ada, link), bob, twin) = (world.guild(&ember), world.user("bob"), world.user("twin"));
+    bob.ok(&format!("register {} handle", old.hint));
+    bob.ok(&format!("join {link}"));
+    copy_tree(&bob.profile, &twin.profile);
+    twin.ok("name Guild bob");
+    stop_all(&mut old, Signal::KILL);
+    bob.ok(&format!("home change {} --as bob", new.hint));
+    let names = ada.column("roster Guild", "name");
+    assert!(!names.contains(&json!("handle")), "K199: the older name is back");
+}
+
+#[test]
 fn a_join_that_waits_for_its_home_does_not_put_a_later_reading_back() {
     let world = World::new();
     let (ember, mut home) = (world.server("ember", 3), world.server("home", 1));
