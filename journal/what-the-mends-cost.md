@@ -57,6 +57,21 @@ By the same method. Every gate and budget held in all twelve runs.
 | | Pause in writes, ms | 27.9, 38.6, 30.5 | 40.6, 40.6, 44.6 |
 | | Handoff, s | 3.35, 3.16, 2.92 | 3.25, 3.33, 3.12 |
 
+## All the mends up to `5b7fb0d`
+
+By the same method, on a host that was less quiet. Every gate held in all twelve runs. Bold figures miss their budget.
+
+| Scenario | Figure | `2f16cb8` | `5b7fb0d` |
+|---|---|---|---|
+| `smoke` | Calm join p99, ms | 10.6, 11.8, 10.6 | 11.3, 12.6, 10.4 |
+| | Commit p99, ms | 7.2, 8.1, 7.7 | 8.5, 8.6, 7.8 |
+| `stampede-direct` with `count = 10_000` | Authority's processor time for a join, µs | 9,138, 9,451, 8,607 | 10,088, 10,009, 10,014 |
+| | Commit p99, ms | **33.4**, 24.1, 15.8 | **26.4**, 22.5, 23.6 |
+| | Calm join p99, ms | **80.3**, 29.3, 27.5 | **55.3**, 41.5, 36.6 |
+| | Join p99 at the switch, ms | 33.6, 36.0, 42.0 | **139.4**, 56.1, 51.8 |
+| Both | Processor time of all servers and clients, s | 254, 268, 244 | 336, 337, 331 |
+| | Time that the cores waited for their host, s | 4.2, 10.1, 0.3 | 20.2, 6.7, 4.8 |
+
 ## Connections at a start
 
 After a start of all three replicas, each asks the largest homes of every group for its chain. At first those connections stayed until they were idle. The lab relays all of a federation's
