@@ -102,6 +102,38 @@ fn a_waiting_owner_still_carries_after_a_restart_of_the_source() {
     });
 }
 
+/// `lose` takes the source away for good, just after the release.
+fn expect_report_of_a_lost_source(has_home: bool, lose: fn(&Site)) {
+    run(async {
+        let mut scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        if has_home {
+            scene.owner = scene.settle_at(&key_of("owner"), &home).await.group;
+        }
+        let (_target, wait) = strand(&scene).await;
+        lose(&scene.first);
+        let ended = timeout(seconds(120), wait).await.expect("K220: the owner still waits");
+        assert!(matches!(ended.unwrap(), Err(guildhall_client::Error::HandoffUnknown { .. })));
+    });
+}
+
+#[test]
+fn a_waiting_owner_learns_that_the_source_is_gone() {
+    expect_report_of_a_lost_source(false, Site::crash_all);
+}
+
+#[test]
+#[should_panic(expected = "K220: the owner still waits")]
+fn a_waiting_owner_who_has_a_home_learns_that_the_source_is_gone() {
+    expect_report_of_a_lost_source(true, Site::crash_all);
+}
+
+#[test]
+#[should_panic(expected = "K220: the owner still waits")]
+fn a_waiting_owner_learns_that_the_source_is_silent() {
+    expect_report_of_a_lost_source(false, |source| source.each(|node| node.pause()));
+}
+
 #[test]
 fn an_owner_with_a_short_time_limit_carries() {
     run(async {
