@@ -342,3 +342,22 @@ fn a_promised_copy_takes_whatever_an_honest_source_commits_after_the_promise() {
         assert!(target.takes(sealed.parts(), sealed.release()), "seed {seed}");
     }
 }
+
+#[test]
+#[should_panic(expected = "K185: a copy that took its seals early is never served")]
+fn a_copy_that_an_earlier_release_sealed_before_it_was_ready_is_served() {
+    let is_served = |are_seals_early: bool| {
+        let (mut source, mut target, _) = copied();
+        assert!(target.takes(Vec::new(), source.promise()));
+        let ready = source.ready();
+        source.seal(SERVER);
+        if are_seals_early {
+            // A target of 0.3.0 let this into its log.
+            assert!(target.takes(source.parts(), NextStep::Wait));
+        }
+        let mut target = target.restarted();
+        target.takes(Vec::new(), ready) && target.takes(source.parts(), source.release())
+    };
+    assert!(is_served(false));
+    assert!(is_served(true), "K185: a copy that took its seals early is never served");
+}
