@@ -1,6 +1,6 @@
 # K185: seals overtook the remainder, and nobody served the group
 
-**Fixed.** The simulation found it, in one seed of 10,000 (5005894 at `3a0ef07`). No server lied. It was not shown on real processes.
+**Fixed, except for a group that is stuck already.** The simulation found it, in one seed of 10,000 (5005894 at `3a0ef07`). No server lied. It was not shown on real processes.
 
 A source released a group on its target's promise, and all its replicas restarted before the remainder had left. The handoff then never ended.
 The target logged "the streams do not end where the source says" at each try.
@@ -30,3 +30,27 @@ In `crates/sim/src/regressions.rs`. Each was seen to fail without its half, and 
 
 - `a_leader_that_has_yet_to_apply_the_release_sends_no_seal_ahead_of_the_remainder`
 - `seals_that_an_earlier_release_sends_ahead_of_the_remainder_do_not_strand_the_group`
+
+**Expected failure,** for a group that is stuck already: `a_copy_that_an_earlier_release_sealed_before_it_was_ready_is_served` in `crates/replica/src/fuzzing/tests.rs`.
+It gives today's state machine the command that 0.3.0 let in, and uses no data of 0.3.0. The same steps without the early seals pass.
+
+## The same warning, with no harm
+
+The model that tested K201's fix saw the warning 18 times for one group, with the fix on every authority, while replicas were killed and paused. Each handoff ended. Those logs were not kept.
+Another model looked into it, and found no other way to strand a group.
+
+| Run | With the warning | Stranded |
+|---|---|---|
+| The tester's script on real processes, 10 runs of 24 groups | One group: a line at each of the target's replicas, about 15 ms after an election there. The handoff ended 20 ms later. | 0 |
+| 3,145 handoffs on simulated time, with a crash, pause or cut at either server, just after the freeze or the release | 25, with 3 or 4 lines each. A restart of the target then logged 3 more, each time. | 0 |
+
+In all 25 the first fault struck the target, and nobody was writing, although about half of the seeds had a writer.
+
+**The cause is from reading, and fits those runs.** The seals follow `Ready` once it is proposed, and do not wait until it is applied. A change of leader at the target can lose `Ready`, or put it second.
+If the remainder has commits, the seals then do not fit the streams' ends, and are ignored in silence. If it is empty, they fit, and `Activate` is rejected with this warning, since the copy is not ready.
+
+**It strands nothing.** A rejected command changes only a clone, so its seals are dropped with it, and a promised copy is kept. The source's next try begins with `Ready`.
+In K185 the seals came as plain runs, which succeeded and so stayed.
+
+The state machine writes the warning, so each replica does, and again whenever it replays its log. One rejection and five restarts of the target would give 18 lines.
+A stuck group differs: its lines keep coming with no restart, and the handoff does not end.
