@@ -204,3 +204,22 @@ A second reader, a model, who wrote none of these changes, judged those made sin
 | `a_change_of_home_does_not_bring_back_a_name…` (`c318e775`) | Rightly turned round with the rule for `--as`. It still pins the name, by which it finds the row, and now the home too. |
 | `dead_handshakes.rs` | Turned round, with its workload and its 2 s. |
 | `a_purged_name_is_not_shown…`, `a_card_is_kept_although_the_authority_ends…` | As strict. Their steps moved into helpers. The second's member now cannot go direct, and its disks are quick after the crash. |
+
+## The mended `refusalsAreTrue`
+
+A model that did not write `222755d7` read it. **It stands. It is at least as strict wherever the record proves a refusal false, though it allows some that the old rule named.**
+
+Where the old rule found an answered offer, the new one finds that or a later one, so its window is never longer. Where every offer went unanswered, the old rule looked back to none, which was wrong.
+Both judged 3,906 made-up records: up to five offers (answered, unanswered or lost) and removals with a return, and then a refused `Accept`.
+
+| The refusal | Records | Old rule | New rule |
+|---|---|---|---|
+| False | 2,422 | Names it | Names it |
+| False | 140 | Allows it | Names it |
+| True | 707 | Allows it | Allows it |
+| True | 274 | Names it | Allows it |
+| Either: nobody saw the live offer, which may have landed after the refusal | 287 | Allows it | Allows it |
+| The same | 76 | Names it | Allows it |
+
+The new rule needs each saved offer's request to be in the record. Without it the window can reach back to before the user's join, and a false refusal passed that the old rule named.
+Both places that make offers for this rule use `User.submit`, which records failed requests too.
