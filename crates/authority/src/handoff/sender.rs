@@ -282,10 +282,12 @@ impl Sender {
         self.requests.spawn(async move {
             match courier.send(&request, pace).await? {
                 PeerFrame::No => Err(Failure::Final(HandoffOutcome::CopyFailed)),
-                answer => {
+                answer
+                @ (PeerFrame::Yes | PeerFrame::Promised { .. } | PeerFrame::Ready { .. }) => {
                     courier.patience.note_progress();
                     Ok((number, cargo, answer))
                 }
+                _ => Err(again("the target did not say that it has taken a request")),
             }
         });
         Ok(())

@@ -10,7 +10,7 @@ use guildhall_protocol::{
 };
 use guildhall_server::Server;
 use guildhall_server::peers::{Heard, NextStep, PeerFrame, PeerRequest, Run, TenureId};
-use guildhall_testhost::SeededRandom;
+use guildhall_testhost::{START_UNIX_SECONDS, SeededRandom};
 
 use crate::harness::*;
 
@@ -125,6 +125,24 @@ fn only_a_yes_to_the_seals_counts_as_an_activation() {
         .await;
         let _ = timeout(seconds(30), scene.owner.hand_off(&hint)).await;
         assert!(scene.first.is_in_phase("released, waiting for the target to activate"));
+    });
+}
+
+#[test]
+fn a_target_that_only_says_that_requests_have_come_is_not_released_to() {
+    run(async {
+        let (scene, hint, _) = false_target(|_, then| match then {
+            NextStep::Promise(_) => {
+                Some(PeerFrame::Promised { time_limit: START_UNIX_SECONDS as u32 + 3600 })
+            }
+            _ => Some(PeerFrame::Received),
+        })
+        .await;
+        let _ = timeout(seconds(30), scene.owner.hand_off(&hint)).await;
+        assert!(!scene.first.is_in_phase("released"));
+        within(HOUR / 2, "the attempt ends", || !scene.first.is_in_phase("")).await;
+        assert_eq!(crate::handoffs::abort_notices(&scene).await, 1);
+        scene.owner.send_text(scene.stream, "still served").await.unwrap();
     });
 }
 
