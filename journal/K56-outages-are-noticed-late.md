@@ -1,6 +1,6 @@
 # K56: an outage was noticed late
 
-**Fixed.** Found by a model that read the manual, and in other ways by testers, models too, with their scripts `record/3`, `older/46`, `47` and `51`, `2a-lone-writer-waits` and `2b-stall-then-cut`.
+**Partly fixed:** a second outage [can still be noticed late](#still-open-a-new-trunk-after-an-outage). Found by a model that read the manual, and in other ways by testers, models too, with their scripts `record/3`, `older/46`, `47` and `51`, `2a-lone-writer-waits` and `2b-stall-then-cut`.
 
 ## A home's second outage
 
@@ -8,6 +8,44 @@ It took 13 s to notice, where the first took 2. The home first dialled the autho
 silent before it has any estimate now starts from a fellow's. One that really is much farther learns that from its pings.
 
 The test is `replicas_that_were_first_called_in_an_outage_do_not_hide_the_next`, in `trunk/src/home_end/tests.rs`, and fails without the fix. `record/3` passes, with and without its control.
+
+## Still open: a new trunk after an outage
+
+After that fix `record/3` failed once, at a load average of about 25. `send` took 2.4 s in the first cut and 13.3 s in the second, and `tail` was as late. It then passed 14 runs of 14, and as many on an earlier build.
+Some processes of such runs had been killed by accident about 5 s after its first cut. Whether one was its own is not known, but the first row below matches it.
+
+A model varied the script, and found three ways that repeat. The times are of `send` in the last cut, where 5 s are promised. `tail` was about as late, at worst 15.4 s. Every such `send` succeeded.
+
+| Before the last cut | `send`, in seconds |
+|---|---|
+| A cut of 12 s, and 5 s later the home's replica with the trunk is killed. Then 70 s of use. | **12.1 to 13.4**, in all 8 runs |
+| The same with another of the home's replicas | 1.6 to 1.8, in 7 |
+| The same with one of the authority's | 1.5 to 1.9, in 9 |
+| The one with the trunk is killed with no cut before. Then 16 s of use. | 2.0 to 2.4, in 4 |
+| The home restarts in a cut, which ends 0.8 s after the home is healthy. Then 70 s of use. | **12.8, 13.1, 13.5, 13.6** |
+| The same, ending after 3 s | **5.2** |
+| The restart with no cut | 2.0, 2.1 |
+| A cut of 8 s, and then nobody uses the home for 45 to 110 s, so its trunk closes. Then 8 s of use. | **8.8, 9.0, 9.0, 13.6** |
+| The same with a cut of 12 s | 2.0, 2.2, 2.2, 2.4 |
+| The same with no cut | 2.2, 2.3 |
+
+**Cause,** from the code and the test below. The real servers' estimates were not read. A `HomeEnd` that is new, or has so far gone through a sibling, has no estimate to borrow.
+It starts each replica from the time that the last connection to it took (`Path::round_trip`). A home's other replicas make such connections in an outage, as scouts.
+One that waited for a cut to end took a second or more, which gives a timeout of 2.1 s. Answers to requests are not samples, and spare replicas are not pinged on a quiet trunk, so use does not correct it.
+
+The expected failure is `connections_that_waited_out_an_outage_do_not_hide_the_next_from_a_new_trunk`, in `trunk/src/home_end/tests.rs`. There the home says that it is cut off after 8.7 s, and after 1.7 s if its connections had opened at once.
+No fix was tried, since there was no time left to test one.
+
+Of the other variations, one run took over 5 s. Its cause was not looked into.
+
+| Variation | Runs | Slowest `send` |
+|---|---|---|
+| A first cut of 0.5 to 13 s | 46 | 2.0 s |
+| One of the authority's replicas is dead | 3 | 2.0 s |
+| One of the home's replicas stalls for 3 s in the first cut | 3 | 1.9 s |
+| A tail is opened in the first cut, at a home that was idle for 40 s | 4 | 1.7 s |
+| In place of the first cut, three to five cuts or stalls of 1.2 to 2.8 s | 14 | 3.1 s |
+| The home's replica with the trunk stalls for 0.5 or 1.5 s, within 2 s of the start of a second cut that comes 16 s after the first | 24 | **6.7 s** once, 4.0 s once, else 2.4 s |
 
 ## A single cut
 

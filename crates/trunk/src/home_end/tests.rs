@@ -348,3 +348,51 @@ fn replicas_that_were_first_called_in_an_outage_do_not_hide_the_next() {
     rig.wait(1500);
     assert!(rig.end.outage().is_some());
 }
+
+/// How long a home takes to say that it is cut off, a minute after it has opened a trunk over links
+/// whose last connections `took` so long. A user answers its check at once.
+fn time_to_cut_off(took: Duration) -> Duration {
+    struct Connected(Duration);
+    impl Links for Connected {
+        fn progress(&self, _: usize) -> u64 {
+            0
+        }
+
+        fn round_trip(&self, _: usize) -> Option<Duration> {
+            Some(self.0)
+        }
+    }
+    let (links, mut now) = (Connected(took), Instant::now());
+    let mut end = HomeEnd::new(PublicKey([7; 32]), (0, 3), [0; 16], now);
+    let cut = now + Duration::from_secs(60);
+    for id in 0..1500 {
+        end.handle(Event::Request(id, WRITE), now, &links);
+        let actions = Vec::from_iter(std::iter::from_fn(|| end.poll(now, &links)));
+        now += PATH;
+        for action in actions.into_iter().filter(|_| now < cut) {
+            let answer = match action {
+                Action::Open { peer, .. } | Action::Ping(peer) => Event::Confirmed(peer),
+                Action::Send { id, .. } => Event::Answered(id),
+                _ => continue,
+            };
+            end.handle(answer, now, &links);
+        }
+        assert!(now >= cut || end.outage().is_none());
+        match end.outage() {
+            Some(Status::Check(check)) => end.handle(Event::Reached(check.nonce), now, &links),
+            Some(Status::CutOff) => return now - cut,
+            _ => {}
+        }
+    }
+    panic!("the home never says that it is cut off");
+}
+
+#[test]
+#[should_panic(expected = "K56: the next cut is noticed late")]
+fn connections_that_waited_out_an_outage_do_not_hide_the_next_from_a_new_trunk() {
+    let promised = Duration::from_secs(5);
+    assert!(time_to_cut_off(PATH) < promised);
+    // TCP repeats a lost first packet after a second.
+    let took = time_to_cut_off(PATH + Duration::from_secs(1));
+    assert!(took < promised, "K56: the next cut is noticed late, after {took:?}");
+}
