@@ -435,28 +435,59 @@ pub fn environment() -> Environment {
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+
     use super::*;
+
+    const ID: GroupId = GroupId([1; 32]);
+
+    fn cursor(position: u64) -> Option<Cursor> {
+        Some(Cursor { commits: position, messages: position })
+    }
+
+    /// A command that has shown the group up to `position`, and has yet to save.
+    fn having_shown(profile: &Path, position: u64) -> Account {
+        let store = Store::at(Some(profile.into())).unwrap();
+        let mut account = Account::new(Output::new(true), store, Options::default());
+        account.ensure_key().unwrap();
+        let client = account.client(None).unwrap();
+        account.open(&client, ID, || client.group(ID, &[])).unwrap();
+        account.keep_group();
+        account.name_user("bob");
+        account.shown_to(ID.stream(), cursor(position));
+        account
+    }
+
+    fn fail_to_save(account: &mut Account, profile: &Path) {
+        // Beyond a dangling link a file is missing, and cannot be made.
+        let groups = profile.join("groups");
+        std::os::unix::fs::symlink("nowhere", &groups).unwrap();
+        assert!(account.save().is_err());
+        std::fs::remove_file(groups).unwrap();
+    }
 
     #[tokio::test]
     async fn what_one_save_could_not_write_is_written_by_the_next() {
         let profile = tempfile::tempdir().unwrap();
-        let store = Store::at(Some(profile.path().into())).unwrap();
-        let mut account = Account::new(Output::new(true), store, Options::default());
-        account.ensure_key().unwrap();
-        let (client, id) = (account.client(None).unwrap(), GroupId([1; 32]));
-        account.open(&client, id, || client.group(id, &[])).unwrap();
-        account.keep_group();
-        account.name_user("bob");
-        let cursor = Some(Cursor { commits: 7, messages: 7 });
-        account.shown_to(id.stream(), cursor);
-
-        // Beyond a dangling link a file is missing, and cannot be made.
-        let groups = profile.path().join("groups");
-        std::os::unix::fs::symlink("nowhere", &groups).unwrap();
-        assert!(account.save().is_err());
-        std::fs::remove_file(groups).unwrap();
+        let mut account = having_shown(profile.path(), 7);
+        fail_to_save(&mut account, profile.path());
         account.save().unwrap();
-        let saved = account.store.group(id).unwrap().unwrap();
-        assert_eq!((saved.cursor(id.stream()), saved.own_name.as_deref()), (cursor, Some("bob")));
+        let saved = account.store.group(ID).unwrap().unwrap();
+        assert_eq!(
+            (saved.cursor(ID.stream()), saved.own_name.as_deref()),
+            (cursor(7), Some("bob"))
+        );
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "K222: the read position went back")]
+    async fn a_save_that_is_tried_again_does_not_put_a_later_reading_back() {
+        let profile = tempfile::tempdir().unwrap();
+        let mut account = having_shown(profile.path(), 7);
+        fail_to_save(&mut account, profile.path());
+        having_shown(profile.path(), 9).save().unwrap();
+        account.save().unwrap();
+        let saved = account.store.group(ID).unwrap().unwrap();
+        assert_eq!(saved.cursor(ID.stream()), cursor(9), "K222: the read position went back");
     }
 }
