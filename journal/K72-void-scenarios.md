@@ -21,3 +21,15 @@ The fault is that so much work does not fit 32 real cores in so many real second
 | Simulated time | It does not count the processor's work. |
 | Count the work: requests or deliveries for a join | Those counts are what the manual specifies, so a lower one is no right behaviour. Cheaper handshakes or deliveries would mend the runs and leave the counts as they are. |
 | Processor time for a join | It depends on the processor and on the build, and the tests are not built for speed. No limit on it tells a void run from a valid one. |
+
+## Three more
+
+Each was void in one run at `e96743e`. No commit with a receipt was missing, and no other gate broke.
+
+| Scenario | Why void | Violations of `everyone_in` | Of `paging` | With 0.3.0 |
+|---|---|---|---|---|
+| `blackout-long.toml`, cut to one machine | The generator was 597 ms late | 354 of 15,424 | 357 of 5,186 | Also void, with missed deadlines |
+| `long-tail.toml`, cut to 80 servers | It was 755 ms late, and the lab ran out of its 20,000 open files | 1,609 of 20,992 | None | **Every gate held** |
+| `extra/four-hundred.toml` | It lacked a socket 230 times | 3,288 of 11,388, with nearly every join unfinished | 3,287 of 3,389 | Not run |
+
+None was traced. The connections to hints may be what uses up the lab's files.
