@@ -1,52 +1,70 @@
-//! Shows a home a group's chain. A home files no stranger's, so one that does not know the group,
-//! or has lost it, is also shown that its own users have joined.
+//! Tells another server a group's chain, and hears what it has filed. A home files no stranger's
+//! chain, so one that does not know the group, or has lost it, is also shown that its own users have joined.
 
 use guildhall_flow::CALL_LIMIT;
 use guildhall_host::{Lane, Route};
 use guildhall_link::Link;
 use guildhall_machine::history::Reader;
 use guildhall_protocol::limits::INTRODUCED_JOINS_MAX;
-use guildhall_protocol::{Chain, Entry, Frame, Problem, PublicKey, Request, Slot};
+use guildhall_protocol::{Chain, ChainPart, Entry, Frame, Problem, PublicKey, Request, Slot};
 use guildhall_replica::peer::Heard;
 use tokio::time::timeout;
 
-use crate::LocalTenure;
+use crate::{Authority, LocalTenure};
 
-/// What a home has said to a chain.
-#[derive(Clone, Copy, PartialEq)]
+/// What a server has said to a chain.
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Shown {
+    /// That very chain is in its log.
     Filed,
-    /// It may take other groups' chains, and this one later.
+    /// It has filed records that the chain lacks: later ones, or a rival branch. They are unverified.
+    Other(ChainPart),
+    /// It has not filed it. It may take other groups' chains, and this one later.
     Refused,
 }
 
-impl LocalTenure {
-    /// `None` if the home at `link` does not answer, or can take no call just now.
-    pub(crate) async fn show_chain(&self, chain: &Chain, link: &Link) -> Option<Shown> {
-        let (group, chain) = (self.id.group, chain.part(0, Some(self.replica().card())));
-        let witness = Request::Witness { group, chain: chain.clone(), statement: None };
-        let mut answer = self.call_home(link, witness).await?;
-        if answer == Frame::Problem(Problem::UnknownGroup)
-            && let Some(joins) = self.joins_from(link.server()).await
-        {
-            answer = self.call_home(link, Request::Introduce { group, chain, joins }).await?;
-        }
-        match answer {
-            Frame::Done => Some(Shown::Filed),
-            Frame::Problem(Problem::Busy { .. } | Problem::Unavailable) => None,
-            _ => Some(Shown::Refused),
-        }
-    }
-
-    /// By the clients' route, on which the network refuses private addresses as it does for any hint.
-    /// The calls begin at a switch, when joins are waiting, so their handshakes go to the threads
-    /// that give way.
-    async fn call_home(&self, link: &Link, request: Request) -> Option<Frame> {
+impl Authority {
+    /// Calls a server that a group's member has named. `None` if it does not answer, or can take no
+    /// call just now.
+    ///
+    /// The clients' route refuses private addresses, as for any hint. The calls begin at a switch,
+    /// when joins are waiting, so their handshakes go to the threads that give way.
+    pub(crate) async fn call_home(&self, link: &Link, request: &Request) -> Option<Frame> {
         let call = link.errand(Route::Client, Lane::History, request.to_bytes());
         let (frame, _) = timeout(CALL_LIMIT, call).await.ok()?.ok()?;
-        self.replica().versions.check_answer(link.server(), &frame).ok()?;
-        let Heard::Client(frame) = Heard::from_prefixed(&frame)? else { return None };
-        Some(frame)
+        self.replica.versions.check_answer(link.server(), &frame).ok()?;
+        match Heard::from_prefixed(&frame)? {
+            Heard::Client(Frame::Problem(Problem::Busy { .. } | Problem::Unavailable)) => None,
+            Heard::Client(frame) => Some(frame),
+            _ => None,
+        }
+    }
+}
+
+impl LocalTenure {
+    /// Has the server at `link` file `chain` with this server's card, and learns any later records
+    /// that it has. The tenure need not be held here. `None` as for [`Authority::call_home`].
+    pub(crate) async fn show_chain(&self, chain: &Chain, link: &Link) -> Option<Shown> {
+        let (group, told) = (self.id.group, chain.part(0, Some(self.replica().card())));
+        let tell = |joins| Request::Tell { group, chain: told.clone(), joins };
+        let mut answer = self.authority.call_home(link, &tell(Vec::new())).await?;
+        if answer == Frame::Problem(Problem::UnknownGroup)
+            && let Some(joins) = self.joins_from(link.server()).await.filter(|it| !it.is_empty())
+        {
+            answer = self.authority.call_home(link, &tell(joins)).await?;
+        }
+        let Frame::Chain(filed) = answer else { return Some(Shown::Refused) };
+        let Some(ours) = chain.records().get(filed.skipped as usize..) else {
+            return Some(Shown::Refused);
+        };
+        Some(if ours == filed.records {
+            Shown::Filed
+        } else if ours.starts_with(&filed.records) {
+            Shown::Refused
+        } else {
+            self.replica().learn(group, &filed);
+            Shown::Other(filed)
+        })
     }
 
     /// The entries that admitted some of the members who name `home`. They are drawn anew for each

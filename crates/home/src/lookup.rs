@@ -6,7 +6,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use guildhall_machine::Known;
 use guildhall_protocol::{
-    ChainPart, Entry, Frame, GroupId, Hash, Hint, Lookup, Problem, PublicKey, Signed,
+    ChainPart, Entry, Frame, GroupId, Hash, Hint, Lookup, Problem, PublicKey, Signed, Tagged,
 };
 use guildhall_replica::{Answer, Load};
 
@@ -29,6 +29,15 @@ impl Home {
     fn chain_frame(&self, group: GroupId, had: u32, last: Option<Hash>) -> Answer<Frame> {
         let known = self.replica.known(group).ok_or(Problem::UnknownGroup)?;
         Ok(Frame::Chain(self.replica.chain_part(&known, known.chain.shared_with(had, last))))
+    }
+
+    /// What is filed of `group` beyond `told`. The teller takes it for good, so a chain that is
+    /// only in memory does not count.
+    pub fn filed_beyond(&self, group: GroupId, told: &ChainPart) -> Answer<Frame> {
+        let filed = self.replica.filed(group).ok_or(Problem::UnknownGroup)?;
+        let had = told.skipped.saturating_add(told.records.len() as u32);
+        let shared = filed.chain.shared_with(had, told.records.last().map(Tagged::digest));
+        Ok(Frame::Chain(self.replica.chain_part(&filed, shared)))
     }
 
     /// What is known of the group, if it is on the user's branch, has reached the tenure `least`,
@@ -104,6 +113,9 @@ impl Home {
         chain: &ChainPart,
         joins: Vec<Entry>,
     ) -> Answer<()> {
+        if joins.is_empty() {
+            return Ok(());
+        }
         let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
         let accounts = self.replica.shards[0].confirmed_view().await?.accounts.clone();
         let Some(join) = joins.iter().find(|join| accounts.has(&join.author)) else {

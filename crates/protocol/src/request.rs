@@ -58,9 +58,9 @@ pub enum Request {
     Mandate(Signed<Mandate>),
     /// From the owner, to either server of a handoff: what the other could not send itself.
     Deliver(Signed<Delivery>),
-    /// To a home that does not know the group: the chain, with entries of the group-wide stream
-    /// by which its users came in.
-    Introduce { group: GroupId, chain: ChainPart, joins: Vec<Entry> },
+    /// To a home or a witness: file this chain, and answer with what is filed. For one that does not
+    /// know the group, `joins` are entries of the group-wide stream by which its users came in.
+    Tell { group: GroupId, chain: ChainPart, joins: Vec<Entry> },
 }
 
 /// What a home carries. Its tenure is the least that may answer.
@@ -379,7 +379,7 @@ impl Request {
                     .or_else(|| over(terms.homes.len(), MANDATE_HOMES_MAX, "homes"))
                     .or_else(|| broken_hint(&terms.homes))
             }
-            Self::Introduce { joins, .. } => over(joins.len(), INTRODUCED_JOINS_MAX, "joins"),
+            Self::Tell { joins, .. } => over(joins.len(), INTRODUCED_JOINS_MAX, "joins"),
             _ => self.ask()?.value.broken_rule(),
         }
     }

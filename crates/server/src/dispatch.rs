@@ -137,9 +137,10 @@ impl Server {
             Request::Witness { group, chain, statement } => {
                 Box::pin(self.authority.witness(group, chain, statement)).await?
             }
-            Request::Introduce { group, chain, joins } => {
+            Request::Tell { group, chain, joins } => {
                 Box::pin(self.home.take_genesis(group, &chain, joins)).await?;
-                Box::pin(self.authority.witness(group, chain, None)).await?
+                Box::pin(self.authority.witness(group, chain.clone(), None)).await?;
+                self.home.filed_beyond(group, &chain)?
             }
         };
         Ok(one(frame.to_bytes()))

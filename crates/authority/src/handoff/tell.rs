@@ -128,7 +128,7 @@ async fn lead(authority: Arc<Authority>, shard: Shard) {
         for (id, answer) in called.into_iter().zip(answers) {
             // A home can lose its card and get it back during a round.
             let is_owed = is_owed(&authority.tenure(id), &hint);
-            if is_owed && answer == Some(Shown::Refused) && !line.is_refused {
+            if is_owed && answer.is_some_and(|it| it != Shown::Filed) && !line.is_refused {
                 enqueue((&mut queues, &mut due), Line { is_refused: true, ..line.clone() }, id);
             } else if is_owed {
                 continue;

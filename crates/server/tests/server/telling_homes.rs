@@ -128,14 +128,15 @@ fn a_home_takes_a_new_group_only_on_its_own_users_signature_for_that_group() {
             Entry::sign(&author.key, group, group.stream(), [0; 16], 0, join)
         };
         let (group, unknown) = (wire.group, Frame::Problem(Problem::UnknownGroup));
+        let filed = Frame::Chain(scene.owner.chain().unwrap().part(1, None));
         for (join, answer, records) in [
             (signed(&stranger, group), &unknown, 0),
             (Entry { author: user.id, ..signed(&stranger, group) }, &unknown, 0),
             (signed(&user, GroupId([7; 32])), &unknown, 0),
-            (signed(&user, group), &Frame::Done, 1),
+            (signed(&user, group), &filed, 1),
         ] {
             let chain = scene.owner.chain().unwrap().part(0, None);
-            let request = Request::Introduce { group, chain, joins: vec![join] };
+            let request = Request::Tell { group, chain, joins: vec![join] };
             assert_eq!(wire.call((&home, 0), &request).await, *answer);
             assert_eq!(records_at(&scene, &home, &scene.owner).await, records);
         }
