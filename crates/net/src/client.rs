@@ -30,6 +30,8 @@ use crate::{Identity, Resolver, path, unattended};
 pub struct NetOptions {
     /// The key to prove to whoever is called.
     pub identity: Option<Identity>,
+    /// Its own server's replicas, by number. A call to one connects to no other.
+    pub replicas: Vec<Arc<str>>,
     /// Whether loopback and private addresses may be called. [`Route::Replica`] always may.
     pub allow_private_addresses: bool,
     /// Whether loopback may be called even if other private addresses may not.
@@ -63,6 +65,7 @@ impl NetOptions {
     pub fn user() -> Self {
         Self {
             identity: None,
+            replicas: Vec::new(),
             allow_private_addresses: true,
             allow_loopback: false,
             connect_timeout: Duration::from_secs(10),

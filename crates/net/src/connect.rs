@@ -21,7 +21,7 @@ use crate::listen::socket_for;
 use crate::path::Path;
 use crate::session::{ByteStream, Session, SharedSession};
 use crate::tcp::{self, Descriptor};
-use crate::{Identity, NetOptions, SERVER_PREFIX, address, lane_name};
+use crate::{Identity, NetOptions, REPLICA_PREFIX, SERVER_PREFIX, address, lane_name};
 
 /// The largest that HTTP/2 allows, so that unread replies leave room for the others.
 const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
@@ -100,8 +100,10 @@ pub(crate) async fn connect(
     let ((mut socket, descriptor, place), took) = step((path, options), dialling).await?;
     path.connected(took);
     let prefix = if options.identity.is_some() { SERVER_PREFIX } else { "" };
-    let name =
-        ServerName::try_from([prefix, lane_name(target.lane)].concat()).map_err(unreachable)?;
+    let replica = options.replicas.iter().position(|it| is_replica && **it == *name);
+    let replica = replica.map(|number| format!("{REPLICA_PREFIX}{number}.")).unwrap_or_default();
+    let name = [&replica, prefix, lane_name(target.lane)].concat();
+    let name = ServerName::try_from(name).map_err(unreachable)?;
     let config = Identity::calling(options.identity.as_ref());
     let tls = ClientConnection::new(config, name).map_err(unreachable)?;
     let (session, took) =

@@ -83,6 +83,10 @@ const fn path(route: Route) -> &'static str {
     }
 }
 
+/// With a number and a dot, begins the name in the TLS handshake of a call to a fellow replica. All
+/// three prove one key, so only this keeps a connection from lasting at an address that has changed hands.
+const REPLICA_PREFIX: &str = "replica-";
+
 /// What a caller who will prove a key puts before its lane's name in the TLS handshake.
 const SERVER_PREFIX: &str = "server.";
 

@@ -24,7 +24,7 @@ use crate::session::{Backlog, Session, SharedSession};
 use crate::tcp::Descriptor;
 use crate::unsent::{Charge, STREAM_BYTES};
 use crate::watch::{Patience, Usage};
-use crate::{Identity, SERVER_PREFIX, lane_name};
+use crate::{Identity, REPLICA_PREFIX, SERVER_PREFIX, lane_name};
 
 /// Longer than servers keep their own idle connections, so that the caller is the one to close.
 const SERVER_IDLE_FACTOR: u32 = 10;
@@ -41,17 +41,20 @@ pub struct ServeOptions {
     pub limits: Limits,
     /// What counts against the limit on connections.
     pub connections: Connections,
+    /// Which replica this is. A connection that is meant for another is refused.
+    pub replica: Option<usize>,
 }
 
 impl ServeOptions {
     /// The default limits.
     pub fn new(threads: Arc<dyn Threads>) -> Self {
-        Self { threads, limits: Limits::default(), connections: Connections::default() }
+        Self { threads, limits: Limits::default(), connections: Connections::default(), replica: None }
     }
 }
 
 struct Server {
     identity: Identity,
+    replica: Option<usize>,
     threads: Arc<dyn Threads>,
     gate: Arc<Gate>,
     refusals: Refusals,
@@ -71,8 +74,8 @@ pub async fn serve(
     let gate = Arc::new(Gate::new(options.limits, Some(identity.key()), handler));
     let refusals = Refusals::new("public");
     let handshakes = Arc::new(Handshakes::new(options.limits.handshakes_waiting_max));
-    let server =
-        Arc::new(Server { identity, threads: options.threads, gate, refusals, handshakes });
+    let (replica, threads) = (options.replica, options.threads);
+    let server = Arc::new(Server { identity, replica, threads, gate, refusals, handshakes });
     let run = |socket, seat| {
         let (server, arrival) = (server.clone(), Arrival::now());
         async move {
@@ -108,7 +111,11 @@ impl Server {
         is_prompt: bool,
     ) -> io::Result<BoxFuture<'static, ()>> {
         let (gate, (hello, socket)) = (self.gate.clone(), hello(socket).await?);
-        let (claim, is_history) = read_name(hello.client_hello().server_name().unwrap_or_default());
+        let (called, claim, is_history) =
+            read_name(hello.client_hello().server_name().unwrap_or_default());
+        if called.zip(self.replica).is_some_and(|(called, own)| called != own) {
+            return Err(io::Error::other("the caller wants another replica"));
+        }
         let (limits, full) = (&gate.limits, || io::Error::other("too many connections"));
         if claim == Claim::User && !seat.fit_user(limits.for_users(), &self.refusals).await {
             return Err(full());
@@ -159,14 +166,17 @@ impl Server {
     }
 }
 
-/// What the server name of a handshake claims, and whether it asks for the history lane.
-fn read_name(name: &str) -> (Claim, bool) {
+/// Which replica the server name of a handshake wants, what it claims, and whether it asks for the
+/// history lane.
+fn read_name(name: &str) -> (Option<usize>, Claim, bool) {
+    let numbered = name.strip_prefix(REPLICA_PREFIX).and_then(|rest| rest.split_once('.'));
+    let (replica, name) = numbered.map_or((None, name), |(it, rest)| (it.parse().ok(), rest));
     let (claim, lane) = match name.strip_prefix(SERVER_PREFIX) {
         Some(lane) if lane == lane_name(Lane::Log) => (Claim::Log, lane),
         Some(lane) if lane.ends_with(".invalid") => (Claim::Server, lane),
         _ => (Claim::User, name),
     };
-    (claim, lane == lane_name(Lane::History))
+    (replica, claim, lane == lane_name(Lane::History))
 }
 
 fn attach(session: Session, socket: TcpStream) -> SharedSession {

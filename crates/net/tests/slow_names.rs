@@ -81,3 +81,41 @@ fn slow_reads_hold_up_no_sync() {
         threads.blocking(|| ()).await;
     });
 }
+
+struct Named(&'static str);
+
+impl Handler for Named {
+    fn handle(self: Arc<Self>, _: Incoming) -> Response {
+        futures::stream::iter([self.0.into()]).boxed()
+    }
+}
+
+#[test]
+fn a_name_that_led_to_another_replica_is_looked_up_again_on_every_lane() {
+    run(async {
+        let identity = Identity::new(&[1; 32]);
+        let listeners = [0, 1].map(|_| listen(([127, 0, 0, 1], 0).into()).unwrap());
+        let addresses = listeners.each_ref().map(|it| it.local_addr().unwrap());
+        let leads_to = Arc::new(AtomicUsize::new(0));
+        let record = leads_to.clone();
+        let resolver = Arc::new(Resolver::new(4, move |_| Ok(vec![addresses[record.load(SeqCst)]])));
+        let replicas = vec!["a.invalid:1".into(), "b.invalid:1".into()];
+        let host =
+            system_host(NetOptions { resolver, replicas, ..NetOptions::server(identity.clone()) });
+        let start = |(replica, listener)| {
+            let options =
+                ServeOptions { replica: Some(replica), ..ServeOptions::new(host.threads.clone()) };
+            let handler = Arc::new(Named(["a", "b"][replica]));
+            Task::spawn(serve(listener, identity.clone(), options, handler))
+        };
+        let _servers = Vec::from_iter(listeners.into_iter().enumerate().map(start));
+        for lane in [Lane::Log, Lane::Copy, Lane::Live, Lane::History] {
+            let (server, address) = (identity.key(), "b.invalid:1".into());
+            let call = Call { server, address, lane, route: Route::Replica, body: "".into() };
+            leads_to.store(0, SeqCst);
+            assert!(host.net.call(call.clone()).await.is_err());
+            leads_to.store(1, SeqCst);
+            assert_eq!(host.net.call(call).await.unwrap().next().await, Some(Ok("b".into())));
+        }
+    });
+}

@@ -151,7 +151,7 @@ async fn start(
 
     let identity = Identity::new(key.seed());
     let host = Host { disk, ..host(config, index, identity.clone())? };
-    let options = ServeOptions { limits, ..ServeOptions::new(host.threads.clone()) };
+    let options = ServeOptions { limits, replica: Some(index), ..ServeOptions::new(host.threads.clone()) };
     let connections = options.connections.clone();
     let hint = config.hint(key.public());
     let report = |damage| _ = opening.damage.set(damage);
@@ -194,7 +194,9 @@ fn listen(address: SocketAddr) -> Outcome<TcpListener> {
 
 fn host(config: &Config, replica: usize, identity: Identity) -> Outcome<Host> {
     let public = config.hint(PublicKey(identity.key()));
+    let replicas = Vec::from_iter(config.replicas.iter().map(|it| it.address.0.to_string().into()));
     let options = NetOptions {
+        replicas: replicas.clone(),
         allow_private_addresses: config.allow_private_addresses == Some(true),
         allow_loopback: config.allow_private_addresses.is_none() && config.is_on_loopback(),
         source_ip: config.replicas[replica].source_ip.as_ref().map(|ip| ip.0),
@@ -204,8 +206,6 @@ fn host(config: &Config, replica: usize, identity: Identity) -> Outcome<Host> {
     let inside =
         Arc::new(HttpNet::new(NetOptions { allow_private_addresses: true, ..options.clone() }));
     let host = guildhall_net::system_host(options);
-    let replicas =
-        config.replicas.iter().map(|replica| replica.address.0.to_string().into()).collect();
     let (server, public) = (public.server.0, public.ways());
     Ok(Host {
         net: Arc::new(OwnCalls { server, public, replicas, inside, outside: host.net }),
