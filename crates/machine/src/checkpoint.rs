@@ -23,9 +23,10 @@ pub use self::save::{Saved, save};
 use self::table::{Rows, fold};
 use super::homes::{CardId, Cards, HomeCard};
 use super::{
-    FORMAT, Group, Known, Mandates, Refused, TenureId, TenureState, View, format1, format2,
+    FORMAT, Group, Known, Mandates, Refused, TenureId, TenureState, View,
 };
 use crate::history::{Archive, SavedStream, Stream};
+use crate::legacy::{format1, format2};
 use crate::restore::{damaged, restore};
 
 /// In every format, this value begins with the format's number.

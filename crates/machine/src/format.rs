@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use guildhall_protocol::{DecodeError, decode, encode};
 
-use super::{Command, View, format1};
+use super::legacy::format1;
+use super::{Command, View};
 
 /// The format that this release writes. It also reads formats 1 and 2.
 pub const FORMAT: u8 = 3;

@@ -1,0 +1,4 @@
+//! What earlier releases stored otherwise than this one, and how each type becomes today's.
+
+pub mod format1;
+pub mod format2;
