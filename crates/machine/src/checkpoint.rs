@@ -22,9 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use self::save::{Saved, save};
 use self::table::{Rows, fold};
 use super::homes::{CardId, Cards, HomeCard};
-use super::{
-    FORMAT, Group, Known, Mandates, Refused, TenureId, TenureState, View,
-};
+use super::{FORMAT, Group, Known, Mandates, Refused, TenureId, TenureState, View};
 use crate::history::{Archive, SavedStream, Stream};
 use crate::legacy::{format1, format2};
 use crate::restore::{damaged, restore};

@@ -48,7 +48,12 @@ pub struct ServeOptions {
 impl ServeOptions {
     /// The default limits.
     pub fn new(threads: Arc<dyn Threads>) -> Self {
-        Self { threads, limits: Limits::default(), connections: Connections::default(), replica: None }
+        Self {
+            threads,
+            limits: Limits::default(),
+            connections: Connections::default(),
+            replica: None,
+        }
     }
 }
 

@@ -98,7 +98,8 @@ fn a_name_that_led_to_another_replica_is_looked_up_again_on_every_lane() {
         let addresses = listeners.each_ref().map(|it| it.local_addr().unwrap());
         let leads_to = Arc::new(AtomicUsize::new(0));
         let record = leads_to.clone();
-        let resolver = Arc::new(Resolver::new(4, move |_| Ok(vec![addresses[record.load(SeqCst)]])));
+        let resolver =
+            Arc::new(Resolver::new(4, move |_| Ok(vec![addresses[record.load(SeqCst)]])));
         let replicas = vec!["a.invalid:1".into(), "b.invalid:1".into()];
         let host =
             system_host(NetOptions { resolver, replicas, ..NetOptions::server(identity.clone()) });

@@ -151,7 +151,8 @@ async fn start(
 
     let identity = Identity::new(key.seed());
     let host = Host { disk, ..host(config, index, identity.clone())? };
-    let options = ServeOptions { limits, replica: Some(index), ..ServeOptions::new(host.threads.clone()) };
+    let options =
+        ServeOptions { limits, replica: Some(index), ..ServeOptions::new(host.threads.clone()) };
     let connections = options.connections.clone();
     let hint = config.hint(key.public());
     let report = |damage| _ = opening.damage.set(damage);
