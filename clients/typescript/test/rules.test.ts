@@ -154,19 +154,28 @@ test("maps", () => {
 });
 
 test("chains and cards", () => {
-  const { chains, cards } = vectors("chains");
-  for (const { group, records, chain, failure, name } of chains) {
+  const { chains, continued, cards } = vectors("chains");
+  for (const { group, records, chain, failure, name } of [...chains, ...continued]) {
     const verify = () => Chain.verify(group, read(list(ChainRecord), records));
     assert.equal(failureOf(verify), failure, name);
     if (failure) continue;
-    const { owner, tenures } = verify();
-    assert.equal(owner, chain.owner);
+    const { owner, provisions, tenures } = verify();
+    assert.deepEqual([owner, provisions], [chain.owner, chain.provisions], name);
     assert.deepEqual(
       tenures,
-      chain.tenures.map(({ number, server, key, record }: Json) => ({ number, server, key, record })),
+      chain.tenures.map(({ owner: _, records: __, ...tenure }: Json) => tenure),
     );
   }
   for (const { card, valid, name } of cards) assert.equal(verifyCard(read(signed(Card), card)) !== null, valid, name);
+});
+
+test("which branch wins", () => {
+  const { contests } = vectors("chains");
+  const chains: Chain[] = contests.map((it: Json) => Chain.verify(it.group, read(list(ChainRecord), it.records)));
+  assert.deepEqual(
+    chains.map((ours) => chains.map((other) => ours.contest(other))),
+    contests.map((it: Json) => it.others),
+  );
 });
 
 inEachFormat(["histories", "upgrades"], async ({ group, records, streams }, same) => {

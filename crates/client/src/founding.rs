@@ -7,8 +7,8 @@ use guildhall_host::{Lane, Route};
 use guildhall_link::{Link, decode_frame};
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
-    Chain, Charter, Content, Frame, Hint, Policy, Problem, PublicKey, RECORD_VERSION, Record,
-    Refusal, Registration, Request, Signed,
+    Chain, Charter, Content, Frame, Hint, Policy, Problem, PublicKey, Record, Refusal,
+    Registration, Request, STANDING_CHARTER_VERSION, Signed,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -67,7 +67,7 @@ impl Client {
     /// A new charter. It founds one group at `server`, however often it is sent. It is no secret.
     pub fn charter(&self, server: PublicKey) -> Signed<Charter> {
         let (owner, salt) = (self.user(), self.random().bytes());
-        self.key().sign(Charter { version: RECORD_VERSION, owner, server, salt })
+        self.key().sign(Charter { version: STANDING_CHARTER_VERSION, owner, server, salt })
     }
 
     /// The group that `charter` founds, or has founded. It is empty until [`Group::create`].

@@ -1,8 +1,8 @@
 //! Rival branches of one group's chain.
 //!
-//! Every record after the genesis has the signature of the tenure that it follows, and an honest
-//! tenure signs one successor of a record. One that keeps an owner's order can sign a second. Both
-//! branches then verify, and nothing in them says which of the two the group went on with.
+//! An honest tenure signs one successor of a record. One that keeps an owner's order can sign a
+//! second. And a loss needs no tenure's signature, so it can race any other record with nobody at
+//! fault. Both branches then verify, and [`Chain::contest`] says which the group goes on with.
 
 use serde::{Deserialize, Serialize};
 
@@ -21,12 +21,46 @@ pub struct Endorsement {
 
 tagged!(Endorsement => Endorsement);
 
+/// How another chain of the same group compares with one's own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub enum Contest {
+    /// It is the same, or only the start of one's own.
+    Known,
+    /// It continues one's own.
+    Longer,
+    /// It is a rival that everyone moves to.
+    Wins,
+    /// It is a rival that everyone leaves.
+    Loses,
+    /// It is a rival, and owners have signed for both. Being shown it moves nobody.
+    Undecided,
+}
+
+impl Contest {
+    /// Whether the other chain takes the place of one's own.
+    pub fn is_better(self) -> bool {
+        matches!(self, Self::Longer | Self::Wins)
+    }
+}
+
 impl Record {
-    fn previous(&self) -> Option<Hash> {
+    /// Whether no owner has signed for it.
+    pub(crate) fn is_weak(&self) -> bool {
+        matches!(self, Self::Loss(loss) if loss.value.order.is_none())
+    }
+
+    /// Whether two records that follow the same one show that its tenure signed twice.
+    pub(crate) fn accuse_tenure([first, second]: &[Self; 2]) -> bool {
+        first != second && ![first, second].iter().any(|record| matches!(record, Self::Loss(_)))
+    }
+
+    pub(crate) fn previous(&self) -> Option<Hash> {
         match self {
             Self::Genesis(_) => None,
             Self::Handoff(handoff) => Some(handoff.succession.value.order.value.previous),
             Self::Owner { change, .. } => Some(change.value.previous),
+            Self::Loss(loss) => Some(loss.value.previous),
+            Self::Amendment { amendment, .. } => Some(amendment.value.previous),
         }
     }
 }
@@ -48,6 +82,23 @@ impl Chain {
         self.records().iter().zip(other.records()).position(|(ours, theirs)| ours != theirs)
     }
 
+    /// Compares `other` with this chain, from where they part. A branch is weak if all its records
+    /// from there are. Lengths do not count, and of two strong ones neither wins: else a former
+    /// owner and a former server could seize the group.
+    pub fn contest(&self, other: &Self) -> Contest {
+        let Some(fork) = self.fork(other) else {
+            let is_longer = other.records().len() > self.records().len();
+            return if is_longer { Contest::Longer } else { Contest::Known };
+        };
+        let rank = |chain: &Self| (chain.current().loss, chain.last());
+        match [self, other].map(|chain| chain.records()[fork..].iter().all(Record::is_weak)) {
+            [false, false] => Contest::Undecided,
+            [true, true] if rank(other) < rank(self) => Contest::Loses,
+            [true, _] => Contest::Wins,
+            [false, true] => Contest::Loses,
+        }
+    }
+
     /// The branch that `part` is the end of, if it verifies and is a rival of this one.
     pub fn rival(&self, part: &ChainPart) -> Option<Self> {
         #[cfg(feature = "planted")]
@@ -60,9 +111,11 @@ impl Chain {
     }
 
     /// The proof that a tenure signed both this chain's record and that of `rival` where they part.
+    /// There is none if either is a loss.
     pub fn evidence_against(&self, rival: &Self) -> Option<(Tenure, Evidence)> {
         let fork = self.fork(rival)?;
         let records = [self, rival].map(|chain| chain.records()[fork].clone());
+        Record::accuse_tenure(&records).then_some(())?;
         let chain = self.up_to(fork).ok()?;
         Some((*chain.current(), Evidence::Branches { chain, records }))
     }

@@ -5,13 +5,15 @@ use serde::{Deserialize, Serialize};
 use crate::codec::tagged;
 use crate::limits::{ADDRESS_BYTES_MAX, CHAIN_RECORDS_MAX, LABEL_BYTES_MAX};
 use crate::{
-    Claim, GroupId, Hash, Hint, PublicKey, Salt, SecretKey, Signature, Signed, Tag, Tagged, hash,
+    Amendment, Claim, GroupId, Hash, Hint, Loss, Provisions, PublicKey, STANDING_CHARTER_VERSION,
+    Salt, SecretKey, Signature, Signed, Tag, Tagged, Time, hash,
 };
 
 /// The format of chain records. It is not the streams': a new kind of record is a new variant.
 pub const RECORD_VERSION: u8 = 1;
 
-/// An owner's request that `server` found a group.
+/// An owner's request that `server` found a group. Its version is [`RECORD_VERSION`] or
+/// [`STANDING_CHARTER_VERSION`].
 #[allow(missing_docs)]
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Charter {
@@ -98,6 +100,17 @@ pub enum Record {
         /// The current tenure's signature.
         witness: Signature,
     },
+    /// Begins a tenure with no release. Signed by the server that it names.
+    Loss(Signed<Loss>),
+    /// A change to the [`Provisions`].
+    Amendment {
+        /// Signed by the owner.
+        amendment: Signed<Amendment>,
+        /// By the key that the change names, if any.
+        consent: Option<Signature>,
+        /// The current tenure's signature.
+        witness: Signature,
+    },
 }
 
 impl Record {
@@ -161,6 +174,10 @@ pub struct Tenure {
     /// The hash of the record that began it. Only this names it: a dishonest predecessor can make
     /// another tenure with the same number, and even with the same key.
     pub record: Hash,
+    /// The latest loss number up to this tenure, or 0.
+    pub loss: u32,
+    /// If it began with a loss, the time of the copy that it went on from.
+    pub copied: Option<Time>,
 }
 
 /// Why records do not make a chain.
@@ -193,6 +210,7 @@ pub struct Chain {
     records: Vec<Record>,
     tenures: Vec<Tenure>,
     owner: PublicKey,
+    provisions: Provisions,
     last: Hash,
 }
 
@@ -218,7 +236,8 @@ impl Chain {
 
     fn empty(group: GroupId) -> Self {
         let (owner, last) = (PublicKey::ZERO, Hash::ZERO);
-        Self { group, records: Vec::new(), tenures: Vec::new(), owner, last }
+        let provisions = Provisions { owner_key: owner, has_standing_order: false, standby: None };
+        Self { group, records: Vec::new(), tenures: Vec::new(), owner, provisions, last }
     }
 
     /// The longer chain that `records` make, coming after the first `skipped` of this one, or
@@ -251,6 +270,8 @@ impl Chain {
         let number = self.tenures.len() as u32;
         let follows = |group, previous| (group, previous) == (self.group, self.last);
         let by_tenure = |digest, signature| Claim { key: self.current().key, digest, signature };
+        let owner_key = self.provisions.owner_key;
+        let (mut loss, mut copied) = (self.tenures.last().map_or(0, |last| last.loss), None);
         let (version, begins) = match record {
             Record::Genesis(Genesis { charter, key, signature })
                 if index == 0 && digest.0 == self.group.0 =>
@@ -261,8 +282,10 @@ impl Chain {
                     charter.claim(owner),
                     Claim { key: server, digest, signature: *signature },
                 ]);
-                self.owner = owner;
-                (version, Some((server, *key)))
+                let is_standing = version == STANDING_CHARTER_VERSION;
+                (self.owner, self.provisions.owner_key) = (owner, owner);
+                self.provisions.has_standing_order = is_standing;
+                (if is_standing { RECORD_VERSION } else { version }, Some((server, *key)))
             }
             _ if index == 0 => return Err(ChainError::Genesis),
             Record::Handoff(Handoff { succession, release }) => {
@@ -272,18 +295,43 @@ impl Chain {
                     return Err(ChainError::Link(index));
                 }
                 let release = by_tenure(hash(Tag::Release, succession), *release);
-                claims.extend([order.claim(self.owner), succession.claim(server), release]);
+                claims.extend([order.claim(owner_key), succession.claim(server), release]);
+                self.provisions.standby.take_if(|standby| *standby == server);
                 (version, Some((server, *key)))
             }
             Record::Owner { change, witness }
                 if follows(change.value.group, change.value.previous) =>
             {
                 claims.extend([
-                    change.claim(self.owner),
+                    change.claim(owner_key),
                     by_tenure(hash(Tag::Witness, change), *witness),
                 ]);
-                self.owner = change.value.owner;
+                (self.owner, self.provisions.owner_key) = (change.value.owner, change.value.owner);
                 (change.value.version, None)
+            }
+            Record::Loss(signed @ Signed { value, .. })
+                if follows(value.group, value.previous)
+                    && value.tenure == number
+                    && self.admits(value) =>
+            {
+                claims.push(signed.claim(value.server));
+                claims.extend(value.order.iter().map(|order| order.claim(owner_key)));
+                (loss, copied, self.provisions.standby) = (value.number, Some(value.copied), None);
+                (value.version, Some((value.server, value.key)))
+            }
+            Record::Amendment { amendment: signed @ Signed { value, .. }, consent, witness }
+                if follows(value.group, value.previous)
+                    && value.change.named().is_some() == consent.is_some() =>
+            {
+                let witness = by_tenure(hash(Tag::AmendmentWitness, &(signed, consent)), *witness);
+                claims.extend([signed.claim(owner_key), witness]);
+                claims.extend(value.change.named().zip(*consent).map(|(key, signature)| Claim {
+                    key,
+                    digest: hash(Tag::Consent, signed),
+                    signature,
+                }));
+                self.provisions.amend(value.change);
+                (value.version, None)
             }
             _ => return Err(ChainError::Link(index)),
         };
@@ -298,6 +346,8 @@ impl Chain {
             owner,
             records,
             record: digest,
+            loss,
+            copied,
         }));
         self.records.push(record.clone());
         self.last = digest;
@@ -330,6 +380,11 @@ impl Chain {
     /// The present owner.
     pub fn owner(&self) -> PublicKey {
         self.owner
+    }
+
+    /// Who signs for the owner, and who may continue the group after a loss.
+    pub fn provisions(&self) -> &Provisions {
+        &self.provisions
     }
 
     /// Every tenure, in order.

@@ -98,6 +98,11 @@ pub enum Tag {
     Endorsement = 35,
     Mandate = 36,
     Delivery = 37,
+    LossOrder = 60,
+    Loss = 61,
+    Amendment = 62,
+    Consent = 63,
+    AmendmentWitness = 64,
 }
 
 /// SHA-256 of `tag` followed by the encoding of `value`.

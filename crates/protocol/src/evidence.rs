@@ -65,7 +65,7 @@ impl Evidence {
                 }
                 let (stream, position) = (chain.group().stream(), chain.records().len() as u64);
                 let finding = Finding { stream, position, tenures: [chain.current().number; 2] };
-                return (records[0] != records[1])
+                return Record::accuse_tenure(records)
                     .then_some(finding)
                     .ok_or(EvidenceError::NoConflict);
             }

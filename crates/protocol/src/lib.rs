@@ -5,6 +5,7 @@
 //! - What is sent: [`Request`] and [`Frame`]. A frame is only a claim.
 //! - What a reader may believe: the types in [`verify`], which only its checks can make.
 
+mod amendment;
 pub mod bounded;
 mod branches;
 mod chain;
@@ -22,6 +23,7 @@ mod invite;
 mod keys;
 mod ledger;
 pub mod limits;
+mod loss;
 mod makers;
 mod mandate;
 mod map;
@@ -40,7 +42,8 @@ mod tip;
 pub mod tree;
 pub mod verify;
 
-pub use branches::Endorsement;
+pub use amendment::{Amendment, Provision, Provisions, STANDING_CHARTER_VERSION};
+pub use branches::{Contest, Endorsement};
 pub use chain::{
     Card, Chain, ChainError, ChainPart, Charter, Genesis, Handoff, Order, OwnerChange,
     RECORD_VERSION, Record, Succession, Tenure,
@@ -57,6 +60,7 @@ pub use ids::{CommitId, GroupId, Hash, ParseIdError, PublicKey, Signature, Strea
 pub use invite::{Hint, InviteLink, LinkError};
 pub use keys::{Claim, SecretKey, Signed};
 pub use ledger::{Ledger, Refold, ReplayError};
+pub use loss::{LOSS_STEP_MAX, Loss, LossOrder};
 pub use makers::Makers;
 pub use mandate::{Mandate, Terms};
 pub use map::{MapProof, MapProofError, MerkleMap, Token};

@@ -132,12 +132,16 @@ export class Forked extends Error {
   }
 }
 
-/** A server is on a rival branch of the chain. Only the authority that signed both has lied, as `evidence` proves. */
+/** A server is on a rival branch of the chain. Only an authority that signed both has lied, as `evidence` proves. There
+ * is none if a declared loss raced another record. */
 export class OtherBranch extends Error {
   override readonly name = "OtherBranch";
 
-  constructor(readonly evidence: Uint8Array) {
-    super("an authority signed two branches of the group's chain, and the server is on the other; ask for a new link");
+  constructor(readonly evidence: Uint8Array | null) {
+    const cause = evidence
+      ? "an authority signed two branches of the group's chain"
+      : "the group's chain has two branches";
+    super(`${cause}, and the server is on the other; ask for a new link`);
   }
 }
 

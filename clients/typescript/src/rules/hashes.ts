@@ -3,7 +3,17 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import { bytes, type Codec, list, option, pair, struct, u8, u32, u64, Writer } from "../wire/bcs.js";
 import { Content, Header } from "../wire/entries.js";
 import { Statement } from "../wire/frames.js";
-import { Card, ChainRecord, Charter, Order, OwnerChange, Succession } from "../wire/records.js";
+import {
+  Amendment,
+  Card,
+  ChainRecord,
+  Charter,
+  Loss,
+  LossOrder,
+  Order,
+  OwnerChange,
+  Succession,
+} from "../wire/records.js";
 import { Ask, Lookup, Registration, Submit } from "../wire/requests.js";
 import { Hash, Key, Roots, Salt, Settings, Signature, signed } from "../wire/state.js";
 import { native } from "./native.js";
@@ -58,4 +68,9 @@ export const hash = {
   witness: tagged(30, signed(OwnerChange)),
   nonce: tagged(32, Salt),
   pages: tagged(33, list(option(struct({ start: u64, count: u64, withheld: list(pair(u64, u64)) })))),
+  lossOrder: tagged(60, LossOrder),
+  loss: tagged(61, Loss),
+  amendment: tagged(62, Amendment),
+  consent: tagged(63, signed(Amendment)),
+  amendmentWitness: tagged(64, pair(signed(Amendment), option(Signature))),
 };

@@ -7,6 +7,7 @@ import { encode } from "../wire/bcs.js";
 import { Evidence } from "../wire/frames.js";
 import type { Card, ChainPart, ChainRecord } from "../wire/records.js";
 import { type Hash, type Key, RECORD_VERSION, type Signed } from "../wire/state.js";
+import { isWeak, type Provisions, stepOf } from "./records.js";
 import { type Verified, verified } from "./verified.js";
 
 /** One server's term as the authority. `key` signs its statements. */
@@ -17,13 +18,24 @@ export interface Tenure {
   /** The hash of the record that began it. Only this names it: a dishonest predecessor can make another with the same
    * number, and even with the same key. */
   readonly record: Hash;
+  /** The latest loss number up to this tenure, or 0. */
+  readonly loss: number;
+  /** If it began with a loss, the time of the copy that it went on from. */
+  readonly copied: number | null;
 }
 
-/** A second branch of a chain, with the proof that `signer` signed both where they part. */
+/** How another chain of the same group compares with one's own. */
+export type Contest = "Known" | "Longer" | "Wins" | "Loses" | "Undecided";
+
+/** The version of a charter that also gives the standing order. */
+const STANDING_CHARTER_VERSION = 2;
+
+/** A second branch of a chain, with the proof that `signer` signed both where they part. There is none if
+ * either has a loss there. */
 export interface Rival {
   readonly chain: Chain;
   readonly signer: Tenure;
-  readonly evidence: Uint8Array;
+  readonly evidence: Uint8Array | null;
 }
 
 /** The signatures of one record, to be checked once every link has been. */
@@ -35,10 +47,11 @@ export class Chain {
     readonly group: Hash,
     readonly records: readonly ChainRecord[],
     readonly owner: Key,
+    readonly provisions: Provisions,
     readonly tenures: readonly Tenure[],
     readonly current: Tenure,
     /** Of each record. */
-    private readonly hashes: readonly Hash[],
+    readonly hashes: readonly Hash[],
   ) {}
 
   static verify(group: Hash, records: readonly ChainRecord[]): Chain {
@@ -47,9 +60,10 @@ export class Chain {
     check(genesis?.kind === "Genesis" && hash.record(genesis) === group, "Chain.Genesis");
     const { charter, key, signature } = genesis;
     const { version, owner, server } = charter.value;
-    check(version === RECORD_VERSION, "Chain.Version");
-    const first = { number: 0, server, key, record: group };
-    return new Chain(group, [genesis], owner, [first], first, [group]).extend(later, [
+    const provisions = { owner_key: owner, has_standing_order: version === STANDING_CHARTER_VERSION, standby: null };
+    check(version === RECORD_VERSION || provisions.has_standing_order, "Chain.Version");
+    const first = { number: 0, server, key, record: group, loss: 0, copied: null };
+    return new Chain(group, [genesis], owner, provisions, [first], first, [group]).extend(later, [
       () => signedBy(owner, hash.charter, charter) && signatureHolds(server, hash.founding([charter, key]), signature),
     ]);
   }
@@ -91,8 +105,22 @@ export class Chain {
     const shared = this.upTo(fork);
     const chain = shared.followedBy(rest);
     if (!chain || !first || !second) return null;
+    if (first.kind === "Loss" || second.kind === "Loss") return { chain, signer: shared.current, evidence: null };
     const evidence = encode(Evidence, { kind: "Branches", group: this.group, records: shared.records, first, second });
     return { chain, signer: shared.current, evidence };
+  }
+
+  /**
+   * Compares `other` with this chain, from where they part. A branch is weak if all its records from there are. Lengths
+   * do not count, and of two strong ones neither wins: else a former owner and a former server could seize the group.
+   */
+  contest(other: Chain): Contest {
+    const fork = this.hashes.findIndex((ours, index) => ours !== (other.hashes[index] ?? ours));
+    if (fork < 0) return other.records.length > this.records.length ? "Longer" : "Known";
+    const [ours, theirs] = [this, other].map((chain) => chain.records.slice(fork).every(isWeak));
+    if (!ours) return theirs ? "Loses" : "Undecided";
+    const lead = other.current.loss - this.current.loss;
+    return !theirs || lead > 0 || (lead === 0 && other.last > this.last) ? "Wins" : "Loses";
   }
 
   /** The index of the first record in which `part` differs from this chain. */
@@ -118,34 +146,18 @@ export class Chain {
   }
 
   private link(record: ChainRecord, signatures: Signatures[]): Chain {
-    check(record.kind !== "Genesis", "Chain.Link");
-    const named = record.kind === "Handoff" ? record.succession.value.order.value : record.change.value;
+    const { named, holds, begins, owner = this.owner, provisions } = stepOf(this, record);
     check(named.group === this.group && named.previous === this.last, "Chain.Link");
-    let { owner, current, tenures } = this;
-    const digest = hash.record(record);
-    if (record.kind === "Handoff") {
-      const { succession, release } = record;
-      const { order, key } = succession.value;
-      check(order.value.tenure === tenures.length, "Chain.Link");
-      current = { number: tenures.length, server: order.value.server, key, record: digest };
-      tenures = [...tenures, current];
-      signatures.push(
-        () =>
-          signedBy(this.owner, hash.order, order) &&
-          signedBy(order.value.server, hash.succession, succession) &&
-          signatureHolds(this.current.key, hash.release(succession), release),
-      );
-    } else {
-      const { change, witness } = record;
-      owner = change.value.owner;
-      signatures.push(
-        () =>
-          signedBy(this.owner, hash.ownerChange, change) &&
-          signatureHolds(this.current.key, hash.witness(change), witness),
-      );
-    }
     check(named.version === RECORD_VERSION, "Chain.Version");
-    return new Chain(this.group, [...this.records, record], owner, tenures, current, [...this.hashes, digest]);
+    signatures.push(holds);
+    const digest = hash.record(record);
+    const current = begins ? { ...begins, number: this.tenures.length, record: digest } : this.current;
+    const tenures = begins ? [...this.tenures, current] : this.tenures;
+    const [records, hashes] = [
+      [...this.records, record],
+      [...this.hashes, digest],
+    ];
+    return new Chain(this.group, records, owner, provisions, tenures, current, hashes);
   }
 }
 

@@ -27,7 +27,7 @@ export function verifyEvidence(encoded: Uint8Array): Finding {
     const { group, records, current } = chain;
     const [first, second] = [evidence.first, evidence.second].map((record) => chain.followedBy([record])?.last);
     check(first && second, "Signature");
-    check(first !== second, "NoConflict");
+    check(first !== second && evidence.first.kind !== "Loss" && evidence.second.kind !== "Loss", "NoConflict");
     return verified({
       stream: group,
       position: BigInt(records.length),

@@ -1,17 +1,37 @@
 // The formats of the authority chain.
 
-import { type Infer, list, option, string, struct, u8, u32, u64, variants } from "./bcs.js";
+import { bool, type Infer, list, option, string, struct, u8, u32, u64, variants } from "./bcs.js";
 import { Hash, Key, Salt, Signature, signed } from "./state.js";
 
 export const Charter = struct({ version: u8, owner: Key, server: Key, salt: Salt });
 export const Order = struct({ version: u8, group: Hash, previous: Hash, tenure: u32, server: Key });
 export const Succession = struct({ order: signed(Order), key: Key });
 export const OwnerChange = struct({ version: u8, group: Hash, previous: Hash, owner: Key });
+export const LossOrder = struct({ version: u8, group: Hash, after: Hash, server: Key });
+export const Loss = struct({
+  version: u8,
+  group: Hash,
+  previous: Hash,
+  tenure: u32,
+  server: Key,
+  key: Key,
+  number: u32,
+  copied: u32,
+  order: option(signed(LossOrder)),
+});
+export const Provision = variants({
+  StandingOrder: { value: bool },
+  Standby: { value: option(Key) },
+  OwnerKey: { value: Key },
+});
+export const Amendment = struct({ version: u8, group: Hash, previous: Hash, change: Provision });
 
 export const ChainRecord = variants({
   Genesis: { charter: signed(Charter), key: Key, signature: Signature },
   Handoff: { succession: signed(Succession), release: Signature },
   Owner: { change: signed(OwnerChange), witness: Signature },
+  Loss: { value: Loss, signature: Signature },
+  Amendment: { amendment: signed(Amendment), consent: option(Signature), witness: Signature },
 });
 export type ChainRecord = Infer<typeof ChainRecord>;
 

@@ -3,6 +3,7 @@
 mod authority;
 mod bounds;
 mod cases;
+mod continuity;
 mod evidence;
 mod fold;
 mod formats;

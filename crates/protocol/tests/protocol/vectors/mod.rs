@@ -14,7 +14,7 @@ use crate::cases::{CASES, Case};
 use crate::proofs::{frontier, ids, path, subtrees, user};
 use crate::reader::{name_of, plain, variant};
 use crate::story::*;
-use crate::{evidence, links, signatures};
+use crate::{continuity, evidence, links, signatures};
 
 fn encoded(value: &impl serde::Serialize) -> String {
     hex::encode(encode(value))
@@ -137,8 +137,11 @@ fn chains() -> Value {
     let (group, records) = (chain.group(), chain.records());
     let check = |name: &str, group, records: &[Record], failure: Option<&str>| {
         let chain = Chain::verify(group, records);
-        assert_eq!(chain.clone().err().map(|error| name_of(&error.into())).as_deref(), failure);
-        let chain = chain.ok().map(|it| json!({ "owner": it.owner(), "tenures": it.tenures() }));
+        let found = chain.clone().err().map(|error| name_of(&error.into()));
+        assert_eq!(found.as_deref(), failure, "{name}");
+        let chain = chain.ok().map(|it| {
+            json!({ "owner": it.owner(), "provisions": it.provisions(), "tenures": it.tenures() })
+        });
         json!({ "name": name, "group": group, "records": encoded(&records), "chain": chain, "failure": failure })
     };
     let Record::Genesis(genesis) = &records[0] else { unreachable!() };
@@ -153,7 +156,12 @@ fn chains() -> Value {
         json!({ "name": name, "card": encoded(&card), "valid": valid })
     };
     let wrong_start = Some("Chain.Genesis");
+    let continued = continuity::chains().into_iter().map(|(name, records, failure)| {
+        check(name, GroupId(records[0].digest().0), &records, failure)
+    });
     json!({
+        "continued": continued.collect::<Value>(),
+        "contests": continuity::contests(),
         "chains": [
             check("a genesis", group, &records[..1], None),
             check("two handoffs and a new owner", group, records, None),

@@ -1,0 +1,93 @@
+// What each kind of record after the genesis needs, and what it changes.
+
+import { check } from "../lie.js";
+import { hash } from "../rules/hashes.js";
+import { signatureHolds, signedBy } from "../rules/keys.js";
+import type { ChainRecord } from "../wire/records.js";
+import { type Hash, type Key, RECORD_VERSION } from "../wire/state.js";
+import type { Chain, Tenure } from "./chain.js";
+
+/** How far a loss number may be above its chain's last. */
+const LOSS_STEP_MAX = 8;
+
+/** What a chain's owners have provided for. */
+export interface Provisions {
+  /** The key that signs for the owner in the chain: their first, or their recovery key. */
+  readonly owner_key: Key;
+  /** Whether the last tenure's server may declare a loss by itself, while there is no standby. */
+  readonly has_standing_order: boolean;
+  /** The server that keeps a copy, from which the owner can have the group rescued. */
+  readonly standby: Key | null;
+}
+
+interface Step {
+  readonly named: { readonly version: number; readonly group: Hash; readonly previous: Hash };
+  /** Checks its signatures. */
+  readonly holds: () => boolean;
+  readonly begins?: Omit<Tenure, "number" | "record">;
+  readonly owner?: Key;
+  readonly provisions: Provisions;
+}
+
+type Of<Kind> = Extract<ChainRecord, { kind: Kind }>;
+
+/** Whether no owner has signed for it. */
+export function isWeak(record: ChainRecord): boolean {
+  return record.kind === "Loss" && record.value.order === null;
+}
+
+/** What `record` does as the next of `chain`. */
+export function stepOf(chain: Chain, record: ChainRecord): Step {
+  check(record.kind !== "Genesis", "Chain.Link");
+  if (record.kind === "Handoff") return handoff(chain, record);
+  if (record.kind === "Loss") return loss(chain, record);
+  if (record.kind === "Amendment") return amended(chain, record);
+  const [{ change, witness }, { provisions, current }] = [record, chain];
+  const { owner } = change.value;
+  const holds = () =>
+    signedBy(provisions.owner_key, hash.ownerChange, change) &&
+    signatureHolds(current.key, hash.witness(change), witness);
+  return { named: change.value, holds, owner, provisions: { ...provisions, owner_key: owner } };
+}
+
+function handoff({ provisions, tenures, current }: Chain, { succession, release }: Of<"Handoff">): Step {
+  const { order, key } = succession.value;
+  const { server, tenure } = order.value;
+  check(tenure === tenures.length, "Chain.Link");
+  const holds = () =>
+    signedBy(provisions.owner_key, hash.order, order) &&
+    signedBy(server, hash.succession, succession) &&
+    signatureHolds(current.key, hash.release(succession), release);
+  const standby = provisions.standby === server ? null : provisions.standby;
+  const begins = { server, key, loss: current.loss, copied: null };
+  return { named: order.value, holds, begins, provisions: { ...provisions, standby } };
+}
+
+function loss({ group, records, hashes, provisions, tenures, current }: Chain, record: Of<"Loss">): Step {
+  const { tenure, server, key, number, copied, order } = record.value;
+  check(tenure === tenures.length && number > current.loss && number <= current.loss + LOSS_STEP_MAX, "Chain.Link");
+  if (order) {
+    const after = hashes[records.map(isWeak).lastIndexOf(false)];
+    const due = { version: RECORD_VERSION, group, after: after ?? group, server };
+    const hasCopy = provisions.standby === server || tenures.some((it) => it.server === server);
+    check(hasCopy && hash.lossOrder(order.value) === hash.lossOrder(due), "Chain.Link");
+  } else {
+    check(provisions.has_standing_order && !provisions.standby && current.server === server, "Chain.Link");
+  }
+  const holds = () =>
+    signedBy(server, hash.loss, record) && (!order || signedBy(provisions.owner_key, hash.lossOrder, order));
+  const begins = { server, key, loss: number, copied };
+  return { named: record.value, holds, begins, provisions: { ...provisions, standby: null } };
+}
+
+function amended({ provisions, current }: Chain, { amendment, consent, witness }: Of<"Amendment">): Step {
+  const { change } = amendment.value;
+  const consenter = change.kind === "StandingOrder" ? null : change.value;
+  check((consenter === null) === (consent === null), "Chain.Link");
+  const holds = () =>
+    signedBy(provisions.owner_key, hash.amendment, amendment) &&
+    signatureHolds(current.key, hash.amendmentWitness([amendment, consent]), witness) &&
+    (consenter === null || consent === null || signatureHolds(consenter, hash.consent(amendment), consent));
+  const field = { StandingOrder: "has_standing_order", Standby: "standby", OwnerKey: "owner_key" }[change.kind];
+  return { named: amendment.value, holds, provisions: { ...provisions, [field]: change.value } };
+}

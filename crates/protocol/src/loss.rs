@@ -1,0 +1,86 @@
+//! The record by which a group goes on from a copy that may lack commits.
+//!
+//! Whoever continues from a copy cannot know what was signed after it. So that always begins a new
+//! tenure, whose loss number keeps its positions apart from all earlier ones.
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec::tagged;
+use crate::{Chain, GroupId, Hash, PublicKey, RECORD_VERSION, Signed, Time};
+
+/// How far a loss number may be above its chain's last. With the limit on records, this keeps every
+/// position below 2⁵³.
+pub const LOSS_STEP_MAX: u32 = 8;
+
+/// An owner's order that `server` go on from its copy. It is good until the owner's next record.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LossOrder {
+    pub version: u8,
+    pub group: GroupId,
+    /// The last record that an owner has signed.
+    pub after: Hash,
+    pub server: PublicKey,
+}
+
+/// A server's declaration that it begins `tenure` from its copy. It follows the record `previous`.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    pub version: u8,
+    pub group: GroupId,
+    pub previous: Hash,
+    pub tenure: u32,
+    pub server: PublicKey,
+    pub key: PublicKey,
+    /// Above every loss number that the server has heard of, on any branch.
+    pub number: u32,
+    /// The copy has all that was saved before this time.
+    pub copied: Time,
+    /// Without one the record is *weak*, and rests on the standing order.
+    pub order: Option<Signed<LossOrder>>,
+}
+
+tagged!(LossOrder => LossOrder, Loss => Loss);
+
+impl Chain {
+    /// The order that would let `server` declare a loss.
+    pub fn loss_order(&self, server: PublicKey) -> LossOrder {
+        let strong = self.records().iter().rposition(|record| !record.is_weak());
+        let after = strong.and_then(|at| self.records().get(at + 1)?.previous());
+        let (version, group) = (RECORD_VERSION, self.group());
+        LossOrder { version, group, after: after.unwrap_or(self.last()), server }
+    }
+
+    /// The next loss, for `server` to sign. `rival` is the highest loss number on any other branch.
+    pub fn loss(
+        &self,
+        (server, key): (PublicKey, PublicKey),
+        rival: u32,
+        copied: Time,
+        order: Option<Signed<LossOrder>>,
+    ) -> Loss {
+        let (version, group, previous) = (RECORD_VERSION, self.group(), self.last());
+        let (tenure, last) = (self.tenures().len() as u32, self.current().loss);
+        let number = rival.clamp(last, last + LOSS_STEP_MAX - 1) + 1;
+        Loss { version, group, previous, tenure, server, key, number, copied, order }
+    }
+
+    /// Whether `server` may declare a loss, with or without the owner's order.
+    pub fn may_declare_loss(&self, server: PublicKey, is_ordered: bool) -> bool {
+        let (standby, is_standing) =
+            (self.provisions().standby, self.provisions().has_standing_order);
+        match is_ordered {
+            true => standby == Some(server) || self.tenures().iter().any(|it| it.server == server),
+            false => is_standing && standby.is_none() && self.current().server == server,
+        }
+    }
+
+    /// Whether `loss` may be the next record, if it follows the last and its signatures hold.
+    pub(crate) fn admits(&self, loss: &Loss) -> bool {
+        let last = self.current().loss;
+        (last + 1..=last + LOSS_STEP_MAX).contains(&loss.number)
+            && loss.order.as_ref().is_none_or(|it| it.value == self.loss_order(loss.server))
+            && self.may_declare_loss(loss.server, loss.order.is_some())
+    }
+}

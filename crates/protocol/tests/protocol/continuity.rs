@@ -1,0 +1,248 @@
+//! Losses, amendments and rival branches: every short chain, and vectors of the telling ones.
+
+use guildhall_protocol::*;
+use serde_json::{Value, json};
+
+use crate::authority::{id, key};
+
+const SERVERS: [&str; 3] = ["a", "b", "c"];
+const PEOPLE: [&str; 3] = ["olga", "ada", "recovery"];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Handoff(&'static str),
+    PassToAda,
+    StandingOrder(bool),
+    Standby(Option<&'static str>),
+    RecoveryKey,
+    /// By a server that has heard of this loss number, on the order of this signer if any.
+    Loss(&'static str, u32, Option<&'static str>),
+}
+
+fn founded(version: u8) -> Chain {
+    let charter = Charter { version, owner: id("olga"), server: id("a"), salt: [0; 16] };
+    Chain::found(Genesis::sign(key("olga").sign(charter), id("tenure"), &key("a"))).unwrap()
+}
+
+/// Every tenure has one key, which tells no record from another.
+fn record(chain: &Chain, step: Step) -> Record {
+    let signs = |name: &&str| id(name) == chain.provisions().owner_key;
+    let (owner, tenure) = (key(PEOPLE.into_iter().find(signs).unwrap()), key("tenure"));
+    let amend = |change, named: Option<&str>| {
+        let amendment = owner.sign(chain.amendment(change));
+        let consent = named.map(|name| amendment.consent(&key(name)));
+        Record::amendment(amendment, consent, &tenure)
+    };
+    match step {
+        Step::Handoff(server) => {
+            let order = owner.sign(chain.order(id(server)));
+            let succession = key(server).sign(Succession { order, key: tenure.public() });
+            Record::Handoff(Handoff::release(succession, &tenure))
+        }
+        Step::PassToAda => Record::owner(owner.sign(chain.owner_change(id("ada"))), &tenure),
+        Step::StandingOrder(is_given) => amend(Provision::StandingOrder(is_given), None),
+        Step::Standby(server) => amend(Provision::Standby(server.map(id)), server),
+        Step::RecoveryKey => amend(Provision::OwnerKey(id("recovery")), Some("recovery")),
+        Step::Loss(server, rival, signer) => {
+            let order = signer.map(|signer| key(signer).sign(chain.loss_order(id(server))));
+            let loss = chain.loss((id(server), tenure.public()), rival, 60, order);
+            Record::Loss(key(server).sign(loss))
+        }
+    }
+}
+
+fn then(chain: &Chain, steps: &[Step]) -> Chain {
+    steps.iter().fold(chain.clone(), |chain, step| {
+        let record = record(&chain, *step);
+        chain.appended(&[record]).unwrap()
+    })
+}
+
+/// The rules, said again over the names alone.
+fn is_allowed(before: &[Step], step: Step) -> bool {
+    let (mut signer, mut servers, mut standby, mut is_standing) = ("olga", vec!["a"], None, true);
+    for step in before {
+        match *step {
+            Step::Handoff(server) => {
+                servers.push(server);
+                standby.take_if(|it| *it == server);
+            }
+            Step::Loss(server, ..) => {
+                servers.push(server);
+                standby = None;
+            }
+            Step::PassToAda => signer = "ada",
+            Step::RecoveryKey => signer = "recovery",
+            Step::StandingOrder(is_given) => is_standing = is_given,
+            Step::Standby(server) => standby = server,
+        }
+    }
+    match step {
+        Step::Loss(server, _, None) => {
+            is_standing && standby.is_none() && servers.last() == Some(&server)
+        }
+        Step::Loss(server, _, Some(by)) => {
+            by == signer && (standby == Some(server) || servers.contains(&server))
+        }
+        _ => true,
+    }
+}
+
+/// Every chain of up to `depth` of `steps`. Each step is tried after each, and must verify exactly
+/// if the rules allow it.
+fn every_chain(steps: &[Step], depth: usize) -> Vec<(Vec<Step>, Chain)> {
+    let (mut all, mut next) = (vec![(Vec::new(), founded(STANDING_CHARTER_VERSION))], 0);
+    while let Some((before, chain)) = all.get(next).filter(|it| it.0.len() < depth).cloned() {
+        for &step in steps {
+            let longer = chain.clone().appended(&[record(&chain, step)]);
+            assert_eq!(longer.is_ok(), is_allowed(&before, step), "{step:?} after {before:?}");
+            all.extend(longer.ok().map(|longer| ([&before[..], &[step]].concat(), longer)));
+        }
+        next += 1;
+    }
+    all
+}
+
+#[test]
+fn a_record_verifies_exactly_if_the_rules_allow_it() {
+    let mut steps = vec![Step::Handoff("b"), Step::PassToAda, Step::RecoveryKey];
+    steps.extend([true, false].map(Step::StandingOrder));
+    steps.extend([Some("b"), Some("c"), None].map(Step::Standby));
+    for server in SERVERS {
+        let signers = PEOPLE.map(Some).into_iter().chain([None]);
+        steps.extend(signers.map(|signer| Step::Loss(server, 0, signer)));
+    }
+    for (steps, chain) in every_chain(&steps, 3) {
+        let losses = steps.iter().filter(|step| matches!(step, Step::Loss(..))).count();
+        assert_eq!(chain.current().loss as usize, losses, "{steps:?}");
+    }
+}
+
+#[test]
+fn readers_agree_on_the_winner_and_never_leave_what_an_owner_signed() {
+    let steps = [
+        Step::Handoff("b"),
+        Step::PassToAda,
+        Step::Loss("a", 0, None),
+        Step::Loss("a", 1, None),
+        Step::Loss("b", 0, None),
+        Step::Loss("a", 0, Some("olga")),
+    ];
+    let (steps, chains): (Vec<_>, Vec<_>) = every_chain(&steps, 3).into_iter().unzip();
+    let contests = |ours: &Chain| Vec::from_iter(chains.iter().map(|other| ours.contest(other)));
+    let table = Vec::from_iter(chains.iter().map(contests));
+    // Up to the last step that an owner signed.
+    let signed = |at: usize| {
+        let last = steps[at].iter().rposition(|step| !matches!(step, Step::Loss(.., None)));
+        &chains[at].records()[..last.map_or(1, |last| last + 2)]
+    };
+    for (ours, theirs) in (0..chains.len()).flat_map(|it| (0..chains.len()).map(move |to| (it, to)))
+    {
+        let (contest, case) = (table[ours][theirs], (&steps[ours], &steps[theirs]));
+        let is_one_line =
+            signed(ours).starts_with(signed(theirs)) || signed(theirs).starts_with(signed(ours));
+        assert_eq!(contest == Contest::Undecided, !is_one_line, "{case:?}");
+        if is_one_line && chains[ours] != chains[theirs] {
+            assert_ne!(contest.is_better(), table[theirs][ours].is_better(), "{case:?}");
+        }
+        if contest.is_better() {
+            assert!(chains[theirs].records().starts_with(signed(ours)), "{case:?}");
+            // So the order in which a reader hears of branches does not matter.
+            let mut beyond = table[theirs].iter().zip(&table[ours]);
+            assert!(
+                beyond.all(|(next, direct)| !next.is_better() || direct.is_better()),
+                "{case:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn no_position_reaches_two_to_the_fifty_third() {
+    let highest = (limits::CHAIN_RECORDS_MAX as u64 - 1) * u64::from(LOSS_STEP_MAX);
+    assert!((highest + 1) << 40 <= 1 << 53);
+}
+
+/// Chains by name, each with its failure.
+pub fn chains() -> Vec<(&'static str, Vec<Record>, Option<&'static str>)> {
+    let (new, old) = (founded(STANDING_CHARTER_VERSION), founded(RECORD_VERSION));
+    let with = |chain: &Chain, last| [chain.records(), &[last]].concat();
+    let after = |chain, steps: &[Step], last| {
+        let chain = then(chain, steps);
+        with(&chain, record(&chain, last))
+    };
+    let (weak, ordered) = (Step::Loss("a", 0, None), Step::Loss("a", 0, Some("olga")));
+    let altered = |chain: &Chain, signer, change: &dyn Fn(&mut Loss)| {
+        let mut loss = chain.loss((id("a"), id("tenure")), 0, 60, None);
+        change(&mut loss);
+        with(chain, Record::Loss(key(signer).sign(loss)))
+    };
+    let early = |loss: &mut Loss| loss.order = Some(key("olga").sign(new.loss_order(id("a"))));
+    let amended = |change, signer, consent: Option<&str>, tenure| {
+        let amendment = key(signer).sign(new.amendment(change));
+        let consent = consent.map(|name| amendment.consent(&key(name)));
+        with(&new, Record::amendment(amendment, consent, &key(tenure)))
+    };
+    let (named, standby) = (Step::Standby(Some("b")), Provision::Standby(Some(id("b"))));
+    let (rescue, withdrawn) = (Step::Loss("b", 0, Some("olga")), Step::StandingOrder(false));
+    let (link, signature) = (Some("Chain.Link"), Some("Chain.Signature"));
+    vec![
+        ("a weak reopening", after(&new, &[], weak), None),
+        ("a weak reopening with no standing order", after(&old, &[], weak), link),
+        ("one after it is given", after(&old, &[Step::StandingOrder(true)], weak), None),
+        ("one after it is withdrawn", after(&new, &[withdrawn], weak), link),
+        ("one beside a standby", after(&new, &[named], weak), link),
+        ("one after its dismissal", after(&new, &[named, Step::Standby(None)], weak), None),
+        ("one by a former server", after(&new, &[Step::Handoff("b")], weak), link),
+        ("one signed by another key", altered(&new, "b", &|_| {}), signature),
+        ("an ordered reopening", after(&old, &[], ordered), None),
+        ("one by a former server, ordered", after(&old, &[Step::Handoff("b")], ordered), None),
+        ("one by a former owner", after(&old, &[Step::PassToAda], ordered), signature),
+        ("an order from before a weak reopening", altered(&then(&new, &[weak]), "a", &early), None),
+        ("one from before the owner's next", altered(&then(&new, &[withdrawn]), "a", &early), link),
+        ("a rescue", after(&new, &[named], rescue), None),
+        ("a rescue by a stranger", after(&new, &[], rescue), link),
+        ("a handoff to the standby", after(&new, &[named], Step::Handoff("b")), None),
+        ("the highest loss number", after(&new, &[], Step::Loss("a", 99, None)), None),
+        ("a loss number too high", altered(&new, "a", &|it| it.number = 9), link),
+        ("a loss number again", altered(&then(&new, &[weak]), "a", &|it| it.number = 1), link),
+        ("a loss that skips a tenure", altered(&new, "a", &|it| it.tenure = 2), link),
+        (
+            "a loss of a later version",
+            altered(&new, "a", &|it| it.version = 2),
+            Some("Chain.Version"),
+        ),
+        ("a standby that was not asked", amended(standby, "olga", None, "tenure"), link),
+        ("a standby's forged consent", amended(standby, "olga", Some("c"), "tenure"), signature),
+        ("a standby not by the owner", amended(standby, "ada", Some("b"), "tenure"), signature),
+        ("a standby with no witness", amended(standby, "olga", Some("b"), "b"), signature),
+        ("a recovery key's handoff", after(&new, &[Step::RecoveryKey], Step::Handoff("b")), None),
+        ("the first key after it", after(&new, &[Step::RecoveryKey], ordered), signature),
+        ("a new owner after it", after(&new, &[Step::RecoveryKey], Step::PassToAda), None),
+    ]
+}
+
+/// Pairs of chains, and how the second compares with the first.
+pub fn contests() -> Value {
+    let (weak, higher) = (Step::Loss("a", 0, None), Step::Loss("a", 2, None));
+    let ordered = Step::Loss("a", 0, Some("olga"));
+    let branches: [&[Step]; _] =
+        [&[], &[weak], &[weak, weak, weak], &[higher], &[ordered], &[weak, Step::Handoff("b")]];
+    let chains = branches.map(|steps| then(&founded(STANDING_CHARTER_VERSION), steps));
+    let row = |ours: &Chain| {
+        let others = chains.iter().map(|other| ours.contest(other));
+        let records = hex::encode(encode(ours.records()));
+        json!({ "group": ours.group(), "records": records, "others": Vec::from_iter(others) })
+    };
+    chains.iter().map(row).collect()
+}
+
+#[test]
+fn a_loss_that_races_a_record_accuses_nobody() {
+    let chain = founded(STANDING_CHARTER_VERSION);
+    let steps = [Step::Handoff("b"), Step::Loss("a", 0, Some("olga"))];
+    let [one, other] = steps.map(|step| then(&chain, &[step]));
+    assert_eq!(one.evidence_against(&other), None);
+    let records = steps.map(|step| record(&chain, step));
+    assert_eq!(Evidence::Branches { chain, records }.check(), Err(EvidenceError::NoConflict));
+}
