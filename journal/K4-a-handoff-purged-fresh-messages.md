@@ -1,5 +1,9 @@
 # K4: A handoff purged fresh messages
 
+**Closed.** What remained needed a source of 0.3.0, and wire version 4 takes no group from one. The code for such peers went with it: the probe with attempt 0, the search of a copy for
+overdue messages, the refusal of early seals, and the fault of clocks that was signed as `Declined`. A target that is told nothing of dates still takes the seals to be of its present time.
+Old logs replay by that rule, and a lying source gains nothing by silence that it could not gain by purging the messages itself.
+
 Found by the testers of handoffs and of the operator's procedures, both models, with their scripts `handoff/03` and `operator/06`.
 
 ## How it showed

@@ -23,7 +23,7 @@ import { Chain } from "../src/verify/chain.js";
 import type { Linked } from "../src/verify/slots.js";
 import { verifySigned } from "../src/verify/statement.js";
 import { encode } from "../src/wire/bcs.js";
-import { clockFault, Evidence, Frame } from "../src/wire/frames.js";
+import { Evidence, Frame } from "../src/wire/frames.js";
 import type { Key } from "../src/wire/state.js";
 import { type Json, read, vectors } from "./vectors.js";
 
@@ -117,9 +117,4 @@ test("a page that comes slowly is asked for once", async () => {
   const link = links.to(key, [{ server: key }]);
   const { first } = await link.call({ kind: "Chain", group: key, known: 0, last: null }, options);
   assert.deepEqual([first.kind, calls], ["Done", 1]);
-});
-
-test("a fault of clocks is read from a frame's addition", () => {
-  assert.deepEqual(clockFault(hexToBytes("06" + "0005023d000000" + "c800")), { kind: "TargetAhead", value: 61 });
-  assert.equal(clockFault(hexToBytes("06" + "c800")), undefined);
 });

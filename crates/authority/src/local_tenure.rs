@@ -291,8 +291,6 @@ impl ConfirmedCut {
 
     /// The one answer that needs no confirmation: an abort that any view shows is final.
     pub fn aborted(cut: Cut, request: Hash, outcome: HandoffOutcome) -> Reply {
-        let (verdict, fault) = outcome.to_verdict();
-        let statement = Self(cut).sign(Some(request), Vec::new(), vec![verdict]);
-        Reply(Frame::Verdicts(statement).to_bytes_with(fault))
+        Self(cut).verdict(request, Verdict::Handoff(outcome))
     }
 }

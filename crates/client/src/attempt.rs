@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use crate::error::{Error, Fault, Incident};
+use crate::error::{Fault, Incident};
 use crate::group::Group;
 use crate::question::{Question, Routing, Setback};
 use crate::router::{Event, Id, News, Way};
@@ -145,12 +145,7 @@ impl<'a> Attempt<'a> {
         }
         let chain = group.knowledge().directory.usable().cloned().ok_or(Fault::Behind)?;
         let verifier = Verifier { chain: &chain, authors: &*client.options().authors };
-        let answer = match question.lock().check(group, verifier, sent, frame) {
-            Err(Setback::Final(Error::HandoffFailed(outcome))) => {
-                return Err(Error::HandoffFailed(outcome.explained_by(&bytes)).into());
-            }
-            answer => answer?,
-        };
+        let answer = question.lock().check(group, verifier, sent, frame)?;
         if !is_direct {
             group.knowledge().known_to_home = Some(chain.current().record);
         }

@@ -45,16 +45,11 @@ impl Dating {
         self.inherited = if misdated.is_empty() { vec![Misdated::everything(0)] } else { misdated };
     }
 
-    /// Whether the source of an incoming copy has said nothing of its dates.
-    pub fn is_untold(&self) -> bool {
-        self.inherited.is_empty()
-    }
-
     /// The tenure begins at the log's time `now`, after seals of the time `sealed`.
     pub(super) fn begin(&mut self, now: Time, sealed: Time) {
         (self.began, self.lead_s) = (now, sealed.saturating_sub(now));
-        // A source of an earlier release compares no times. If the seals were only late, this keeps text longer.
-        if self.is_untold() {
+        // A source may have said nothing. If its seals were only late, this keeps text longer.
+        if self.inherited.is_empty() {
             self.inherited.push(Misdated::everything(now.saturating_sub(sealed)));
         }
         self.inherited.retain(|it| it.by_s > 0);

@@ -19,8 +19,6 @@ const CHAIN_TAG: u8 = 0;
 const SNAPSHOT_TAG: u8 = 2;
 const PROBLEM_TAG: u8 = 7;
 const STATUS_TAG: u8 = 8;
-/// The number of the addition that holds a [`ClockFault`].
-const CLOCK_FAULT_ADDITION: u8 = 0;
 
 /// One piece of a response.
 #[allow(missing_docs)]
@@ -66,12 +64,6 @@ impl Frame {
     /// The frame preceded by its length as four little-endian bytes.
     pub fn to_bytes(&self) -> Bytes {
         Self::prefixed(self, self.size_hint())
-    }
-
-    /// As [`Self::to_bytes`], with the fault for which a handoff was declined, if there is one.
-    pub fn to_bytes_with(&self, fault: Option<ClockFault>) -> Bytes {
-        let Some(fault) = fault else { return self.to_bytes() };
-        Self::prefixed(&(self, CLOCK_FAULT_ADDITION, crate::encode(&fault)), self.size_hint())
     }
 
     /// Frames any value as [`Frame::to_bytes`] does. Servers use it among themselves.
@@ -252,7 +244,7 @@ pub enum Verdict {
     /// Nothing was done.
     Refused(Refusal),
     /// How a handoff ended.
-    Handoff(#[serde(deserialize_with = "HandoffOutcome::signed")] HandoffOutcome),
+    Handoff(HandoffOutcome),
     /// The hash of where each page of the answer starts and ends, and of what it withholds. A slot
     /// has the same id whether or not it is withheld, so the heads do not cover that.
     Pages(Hash),
@@ -313,56 +305,15 @@ pub enum HandoffOutcome {
     /// The target's copy did not verify.
     #[error("the target server's copy did not verify")]
     CopyFailed,
-    /// The target speaks this wire version, and the authority another. With the authority's own, the
-    /// target runs an earlier release, which cannot be told the true age of messages.
-    #[error("{}", incompatibility(*.0))]
+    /// The target speaks this wire version, and the authority another.
+    #[error("the target server speaks wire version {0}, and the group's authority another")]
     Incompatible(u8),
     /// The group does not fit on the target's disks, or in its memory.
     #[error("the target server has no room for the group")]
     NoRoom,
     /// The move would have changed the group's deadlines, or the target could not take its dates.
-    /// It is signed as `Declined`, and the fault follows the frame as an addition.
     #[error("the servers' clocks rule it out: {0}")]
     Clocks(ClockFault),
-}
-
-impl HandoffOutcome {
-    /// The verdict to sign, and the fault to add to its frame.
-    pub fn to_verdict(self) -> (Verdict, Option<ClockFault>) {
-        match self {
-            Self::Clocks(fault) => (Verdict::Handoff(Self::Declined), Some(fault)),
-            outcome => (Verdict::Handoff(outcome), None),
-        }
-    }
-
-    /// Undoes [`Self::to_verdict`], for the outcome that was signed in a frame with its prefix.
-    pub fn explained_by(self, prefixed: &[u8]) -> Self {
-        let added = || crate::message::addition::<Frame>(prefixed.get(4..)?, CLOCK_FAULT_ADDITION);
-        match self {
-            Self::Declined => {
-                added().and_then(|it| crate::decode(it).ok()).map_or(self, Self::Clocks)
-            }
-            outcome => outcome,
-        }
-    }
-
-    fn signed<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        match Self::deserialize(deserializer)? {
-            Self::Clocks(_) => Err(serde::de::Error::custom("no such outcome is signed")),
-            outcome => Ok(outcome),
-        }
-    }
-}
-
-fn incompatibility(version: u8) -> String {
-    match version {
-        crate::WIRE_VERSION => "the target server runs an earlier release, which could purge \
-            messages early"
-            .into(),
-        _ => format!(
-            "the target server speaks wire version {version}, and the group's authority another"
-        ),
-    }
 }
 
 /// See [`HandoffOutcome::Clocks`].

@@ -93,19 +93,6 @@ where
     decode_within(bytes, FRAME_GROWTH_MAX).map(|(frame, _)| frame)
 }
 
-/// The bytes of the addition `number`, after a `T` that [`decode_message`] has taken.
-pub(crate) fn addition<'a, T: Deserialize<'a>>(bytes: &'a [u8], number: u8) -> Option<&'a [u8]> {
-    let mut room = FRAME_GROWTH_MAX.1;
-    let (_, mut rest) = decode_prefix::<T>(bytes, &mut room).ok()?;
-    loop {
-        let ((found, added), after) = decode_prefix::<(u8, &[u8])>(rest, &mut 0).ok()?;
-        if found == number {
-            return Some(added);
-        }
-        rest = after;
-    }
-}
-
 /// The value, and the memory that its lists take.
 fn decode_within<'a, T: Deserialize<'a>>(
     bytes: &'a [u8],

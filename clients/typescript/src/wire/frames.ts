@@ -1,20 +1,6 @@
 // The formats of what a server answers. A value of these types is only a claim until `verify/` has passed it.
 
-import {
-  bytes,
-  choice,
-  decode,
-  decodeWithAdditions,
-  type Infer,
-  list,
-  option,
-  string,
-  struct,
-  u8,
-  u32,
-  u64,
-  variants,
-} from "./bcs.js";
+import { bytes, choice, type Infer, list, option, string, struct, u8, u32, u64, variants } from "./bcs.js";
 import { Addressed, Entry, Head, Header, Opening } from "./entries.js";
 import { ChainPart, ChainRecord, Hint } from "./records.js";
 import { Hash, Invite, Key, Member, Roots, Salt, Settings, signed, token } from "./state.js";
@@ -58,6 +44,7 @@ const HandoffOutcome = variants({
   CopyFailed: {},
   Incompatible: { value: u8 },
   NoRoom: {},
+  Clocks: { value: ClockFault },
 });
 
 export const Verdict = variants({
@@ -170,9 +157,3 @@ export const Evidence = variants({
   OtherPast: { group: Hash, records: list(ChainRecord), first: statement, second: statement, past: Past },
 });
 export type Evidence = Infer<typeof Evidence>;
-
-/** The fault of clocks for which a handoff was declined, from addition 0 of a frame without its length. It is only advice. */
-export function clockFault(frame: Uint8Array): ClockFault | undefined {
-  const added = decodeWithAdditions(Frame, frame).additions.get(0);
-  return added && decode(ClockFault, added);
-}

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use guildhall_flow::{RETRY_MAX, WAIT_LIMIT, backoff};
 use guildhall_machine::{Attempt, Command, Group, Misdated, NextStep, Outcome, Phase, SourceStep};
-use guildhall_protocol::{Claim, ClockFault, HandoffOutcome, Record, Time, WIRE_VERSION};
+use guildhall_protocol::{Claim, ClockFault, HandoffOutcome, Record, Time};
 use guildhall_replica::peer::{PeerFrame, PeerRequest, ReplicaRequest, all_replicas_say};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -203,13 +203,7 @@ impl Driver {
                 self.send_cards(&group).await?;
                 self.propose(SourceStep::Erase).await?;
             }
-            (phase, sender @ None) => {
-                // No attempt has the number 0, so this only shows the release, before anything is copied.
-                if matches!(phase, Phase::Copying(Attempt { accepted: None, .. })) && !is_renewal {
-                    self.send_dates(0, Vec::new()).await?;
-                }
-                *sender = self.offer(&group).await?;
-            }
+            (_, sender @ None) => *sender = self.offer(&group).await?,
             (Phase::Copying(_), Some(sender)) => self.copy(group, sender).await?,
             (Phase::Frozen(attempt), Some(sender)) => {
                 self.trace("frozen");
@@ -402,26 +396,11 @@ impl Driver {
         misdated
             .extend((terms.target_lead_s > 0).then(|| Misdated::everything(terms.target_lead_s)));
         // Also with none, or the target would take a delay of the seals for a lead of its own.
-        match self.send_dates(self.number, misdated).await? {
+        let (tenure, attempt) = (self.local.id.next(), self.number);
+        match self.call(PeerRequest::Misdated { tenure, attempt, misdated }).await? {
             PeerFrame::Yes => Ok(terms.release_by),
             _ => Err(Failure::Final(HandoffOutcome::CopyFailed)),
         }
-    }
-
-    /// An earlier release does not know the request, and would take every date at its word. It gets no
-    /// group at all: whether one would lose by that depends on circles that the owner cannot see.
-    async fn send_dates(
-        &self,
-        attempt: u64,
-        misdated: Vec<Misdated>,
-    ) -> Result<PeerFrame, Failure> {
-        let request = PeerRequest::Misdated { tenure: self.local.id.next(), attempt, misdated };
-        self.call(request).await.map_err(|failure| match failure {
-            Failure::Final(HandoffOutcome::Declined) => {
-                Failure::Final(HandoffOutcome::Incompatible(WIRE_VERSION))
-            }
-            failure => failure,
-        })
     }
 
     async fn send_bulk_and_purges(

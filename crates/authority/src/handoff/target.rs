@@ -7,8 +7,8 @@ use guildhall_machine::{
     Outcome, Refused, TargetStep, TenureId, View, footprint,
 };
 use guildhall_protocol::{
-    Card, Chain, ChainError, ClockFault, Content, Entry, Hint, Order, Problem, PublicKey, Record,
-    SecretKey, Signed, Succession,
+    Card, Chain, ChainError, ClockFault, Hint, Order, Problem, PublicKey, Record, SecretKey,
+    Signed, Succession,
 };
 use guildhall_replica::peer::{
     FOREIGN_LEAD_S_MAX, Part, PeerFrame, ReplicaRequest, all_replicas_say,
@@ -16,7 +16,6 @@ use guildhall_replica::peer::{
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, HeldRequest, Load, Ticket, bad_request};
 use tokio::time::Instant;
 
-use super::clocks;
 use super::copy::{CHUNK_BYTES, weight};
 use super::fate::heed_homes;
 use super::import::{Import, book_memory, incoming, lack_of_memory};
@@ -187,11 +186,6 @@ pub async fn copy(
             return Ok(PeerFrame::No);
         }
     };
-    if matches!(then, NextStep::Activate(_)) {
-        guard_dates(local, caller, attempt, &runs).await?;
-    } else {
-        refuse_early_seals(local, caller, attempt, &runs).await?;
-    }
     let checked = came.elapsed();
     let import =
         Import { local, source: caller, attempt, runs: runs.into(), then, bytes, is_remainder };
@@ -224,51 +218,6 @@ pub async fn copy(
         (_, None) => return gone(local),
         _ => PeerFrame::No,
     })
-}
-
-/// A copy that is sealed before it is ready can never become so. A source of 0.3.0 may send the seals
-/// first after a restart, and keeps to the order when it tries again.
-async fn refuse_early_seals(
-    local: &LocalTenure,
-    caller: PublicKey,
-    attempt: u64,
-    runs: &[Hashed],
-) -> Answer<()> {
-    let are_early = |view: &View| {
-        incoming(view, local.id, attempt, caller).is_some_and(|(copy, incoming)| {
-            let source = copy.tenure.chain.current().key;
-            let is_seal =
-                |it: &Entry| matches!(it.content, Content::Seal { .. }) && it.author == source;
-            let mut slots = runs.iter().flat_map(|it| it.run().slots.iter().flatten());
-            incoming.is_promised() && slots.any(|slot| slot.entry().is_some_and(is_seal))
-        })
-    };
-    if are_early(&local.shard().view()) && are_early(&*local.shard().confirmed_view().await?) {
-        return Err(Problem::Unavailable.into());
-    }
-    Ok(())
-}
-
-/// A source of an earlier release says nothing of its leaps. If its copy shows one, all retention
-/// counts from the handoff.
-async fn guard_dates(
-    local: &LocalTenure,
-    caller: PublicKey,
-    attempt: u64,
-    seals: &[Hashed],
-) -> Answer<()> {
-    let (shard, tenure) = (local.shard(), local.id);
-    let copy = incoming(&shard.view(), tenure, attempt, caller).map(|(copy, _)| copy.clone());
-    let copy = copy.filter(|copy| copy.tenure.dating.is_untold());
-    let seal = seals.iter().find_map(|it| it.run().slots.iter().next()?.ok());
-    let Some((copy, sealed)) = copy.zip(seal.map(|seal| seal.time())) else { return Ok(()) };
-    let look = move |archive: &_, _| clocks::shows_leap(&copy, archive, sealed);
-    // The group is released, so a block that cannot be read must not hold it up.
-    if shard.state.read_for_copy(look).await.unwrap_or(true) {
-        let step = TargetStep::Misdated(vec![Misdated::everything(u32::MAX)]);
-        shard.propose(&Command::Target { tenure, attempt, step }).await?;
-    }
-    Ok(())
 }
 
 /// Takes runs that a fellow replica has checked, and whose turn had not come there.

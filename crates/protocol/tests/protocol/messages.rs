@@ -44,14 +44,3 @@ fn additions_are_ignored_and_any_other_trailing_bytes_are_refused() {
         assert!(decode::<Frame>(&bytes).is_err());
     }
 }
-
-#[test]
-fn a_fault_of_clocks_is_an_addition_and_only_explains_a_refusal() {
-    use guildhall_protocol::{ClockFault, Frame, HandoffOutcome, Verdict, decode, encode};
-    let fault = ClockFault::TargetAhead(61);
-    let frame = Frame::Done.to_bytes_with(Some(fault));
-    assert_eq!(frame[4..], [6, 0, 5, 2, 61, 0, 0, 0]);
-    assert_eq!(HandoffOutcome::Declined.explained_by(&frame), HandoffOutcome::Clocks(fault));
-    assert_eq!(HandoffOutcome::Stalled.explained_by(&frame), HandoffOutcome::Stalled);
-    assert!(decode::<Verdict>(&encode(&Verdict::Handoff(HandoffOutcome::Clocks(fault)))).is_err());
-}

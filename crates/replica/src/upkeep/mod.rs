@@ -14,7 +14,6 @@ use guildhall_flow::UPKEEP_PERIOD;
 use guildhall_machine::history::{Archive, BLOCK_SLOTS, Reader};
 use guildhall_store::Key;
 
-pub use self::retention::{first_message, last_before};
 use crate::Replica;
 use crate::answer::Answer;
 use crate::peer::{PeerFrame, ReplicaRequest, part};

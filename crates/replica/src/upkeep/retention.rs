@@ -7,7 +7,6 @@ use futures::future::join_all;
 use guildhall_flow::UPKEEP_PERIOD;
 
 use self::schedule::Schedule;
-pub use self::search::{first_message, last_before};
 use crate::shard::Shard;
 
 /// Only the leader keeps a schedule. Its rounds run at the live priority, so no load starves them.

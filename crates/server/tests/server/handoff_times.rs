@@ -7,8 +7,7 @@ use futures::{StreamExt, stream};
 use guildhall_client::{Error, View};
 use guildhall_host::{Handler, Incoming, Response, Route};
 use guildhall_protocol::{
-    ClockFault, Frame, HandoffOutcome, Operation, Policy, Problem, Refusal, Setting, Verdict,
-    WIRE_VERSION,
+    ClockFault, HandoffOutcome, Operation, Policy, Refusal, Setting, Verdict,
 };
 use guildhall_server::Server;
 use guildhall_server::peers::{PeerFrame, PeerRequest};
@@ -259,14 +258,6 @@ async fn untold_site_at(scene: &Scene, offset_s: i64, answer: Bytes) -> Site {
     site
 }
 
-/// A target as the last release runs it.
-async fn earlier_site_at(scene: &Scene, offset_s: i64) -> Site {
-    let unknown = Frame::Problem(Problem::BadRequest("malformed bytes".into())).to_bytes();
-    untold_site_at(scene, offset_s, unknown).await
-}
-
-const INCOMPATIBLE: Error = Error::HandoffFailed(HandoffOutcome::Incompatible(WIRE_VERSION));
-
 #[test]
 fn a_target_that_is_ahead_purges_nothing_early_although_its_source_says_nothing_of_dates() {
     run(async {
@@ -279,23 +270,7 @@ fn a_target_that_is_ahead_purges_nothing_early_although_its_source_says_nothing_
 }
 
 #[test]
-fn an_earlier_release_is_given_no_group_whatever_its_hidden_circles_hold() {
-    for (retention_s, offset_s) in [(None, 0), (None, 5), (Some(200), 0), (Some(200), 5)] {
-        run(async {
-            let scene = Scene::new(Policy::Full).await;
-            let (member, second) = (scene.member().await, earlier_site_at(&scene, offset_s).await);
-            let hidden = member.group.create_circle("hidden", Policy::Full).await.unwrap();
-            member.group.set(hidden, Setting::RetentionS(retention_s)).await.unwrap();
-            member.group.send_text(hidden, "UNSEEN").await.unwrap();
-            assert_eq!(scene.owner.hand_off(&second.hint()).await, Err(INCOMPATIBLE));
-            assert_eq!(second.files_with(b"UNSEEN"), []);
-            scene.say("served").await;
-        });
-    }
-}
-
-#[test]
-fn a_fault_of_clocks_is_signed_as_an_outcome_that_the_last_release_knows() {
+fn a_fault_of_clocks_is_signed() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let (target, wire) = (site_at(&scene, "ahead", 300).await, scene.wire(None));
@@ -306,7 +281,10 @@ fn a_fault_of_clocks_is_signed_as_an_outcome_that_the_last_release_knows() {
         scene.mandate(&chain, &target, 1).await;
         let answer = wire.raw((&scene.first, 0), Route::Client, request.to_bytes()).await;
         let answer = guildhall_protocol::decode_message(&answer[4..]).unwrap();
-        assert_eq!(verdicts(&answer), [Verdict::Handoff(HandoffOutcome::Declined)]);
+        let [Verdict::Handoff(HandoffOutcome::Clocks(fault))] = verdicts(&answer)[..] else {
+            panic!("{answer:?}")
+        };
+        assert!(matches!(fault, ClockFault::TargetAhead(299..=301)));
     });
 }
 
@@ -325,67 +303,5 @@ fn a_home_passes_a_fault_of_clocks_on() {
             panic!("{ended:?}")
         };
         assert!(matches!(fault, ClockFault::TargetAhead(299..=301)));
-    });
-}
-
-/// The scene's server leaps `leap_s`, dates a message by its earlier time, and hands the group on as
-/// the last release does.
-async fn leap_and_hand_off_untold(scene: &Scene, leap_s: i64) -> Site {
-    boot(&scene.first, leap_s).await;
-    scene.say("dated early").await;
-    let second = untold_site_at(scene, leap_s, PeerFrame::Yes.to_bytes()).await;
-    confirm(&scene.first).await;
-    scene.owner.hand_off(&second.hint()).await.unwrap();
-    second
-}
-
-#[test]
-fn a_target_keeps_what_an_earlier_release_dated_before_a_confirmation() {
-    run(async {
-        let scene = retaining(200).await;
-        let _second = leap_and_hand_off_untold(&scene, 30 * DAY_S).await;
-        assert_purged_after(&scene, 195, 35).await;
-    });
-}
-
-#[test]
-fn a_target_keeps_nothing_late_from_an_earlier_release_that_has_not_leapt() {
-    run(async {
-        let scene = retaining(400).await;
-        scene.say("expired").await;
-        sleep(seconds(300)).await;
-        scene.say("half gone").await;
-        sleep(seconds(200)).await;
-        let second = untold_site_at(&scene, 0, PeerFrame::Yes.to_bytes()).await;
-        scene.owner.hand_off(&second.hint()).await.unwrap();
-        assert_purged_after(&scene, 190, 60).await;
-    });
-}
-
-#[test]
-#[should_panic(expected = "K4: a message is purged as early as an untold leap was long")]
-fn a_target_keeps_what_an_earlier_release_dated_before_a_leap_within_the_retention() {
-    run(async {
-        let scene = retaining(30 * DAY_S + 100).await;
-        let _second = leap_and_hand_off_untold(&scene, 30 * DAY_S).await;
-        sleep(seconds(300)).await;
-        let is_kept = said(&scene).await.len() == 1;
-        assert!(is_kept, "K4: a message is purged as early as an untold leap was long");
-    });
-}
-
-#[test]
-fn a_retention_set_in_a_hidden_circle_just_before_a_handoff_delays_no_other() {
-    run(async {
-        let scene = retaining(240).await;
-        let member = scene.member().await;
-        let second = untold_site_at(&scene, 0, PeerFrame::Yes.to_bytes()).await;
-        let hidden = member.group.create_circle("hidden", Policy::Full).await.unwrap();
-        member.group.send_text(hidden, "old").await.unwrap();
-        scene.say("expiring").await;
-        sleep(seconds(200)).await;
-        member.group.set(hidden, Setting::RetentionS(Some(60))).await.unwrap();
-        scene.owner.hand_off(&second.hint()).await.unwrap();
-        assert_purged_after(&scene, 30, 45).await;
     });
 }

@@ -197,6 +197,7 @@ pub fn all() -> Value {
             verdicts(2).chain(verdicts(3)).chain([
                 Verdict::Handoff(HandoffOutcome::Incompatible(3)),
                 Verdict::Handoff(HandoffOutcome::NoRoom),
+                Verdict::Handoff(HandoffOutcome::Clocks(ClockFault::TargetAhead(61))),
                 Verdict::Joined,
                 Verdict::Pages(Hash([5; 32])),
             ]),
