@@ -8,17 +8,17 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
+use guildhall_copy::{Found, Part, Wanted};
 use guildhall_flow::CALL_LIMIT;
 use guildhall_host::{Call, Frames, Host, Lane, NetError, Reply, Route};
 pub use guildhall_log::FOREIGN_LEAD_S_MAX;
 use guildhall_log::History;
-use guildhall_machine::history::{Block, ReadError, Reader};
 use guildhall_machine::{Foretold, Hashed, Misdated, NextStep, Refused, Run, TenureId};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
-    Card, ClockFault, DecodeError, Frame, Hash, Head, Hint, Opening, Order, Positions, PublicKey,
-    Record, Signature, Signed, StreamId, Succession, Time, WIRE_VERSION, decode_message,
-    decode_versioned, encode, encode_versioned,
+    Card, ClockFault, DecodeError, Frame, Hash, Head, Hint, Order, PublicKey, Record, Signature,
+    Signed, StreamId, Succession, Time, WIRE_VERSION, decode_message, decode_versioned, encode,
+    encode_versioned,
 };
 use guildhall_store::Space;
 use serde::{Deserialize, Serialize};
@@ -78,27 +78,12 @@ impl PeerRequest {
 /// By period: the digest of the state just before the period's first command.
 pub type Digests = BTreeMap<u32, Hash>;
 
-/// A run, and the opening of its first whole block.
-pub type Part = (Run, Option<Opening>);
-
-/// The first slots of `positions`, for a handoff's target or a replica that is catching up.
-pub fn part(
-    reader: &Reader<'_>,
-    stream: StreamId,
-    positions: Positions,
-    bytes_max: usize,
-) -> Result<Part, ReadError> {
-    let start = positions.start;
-    let (slots, opening) = reader.run(positions, bytes_max)?;
-    Ok((Run { stream, born: reader.born(start)?, start, slots }, opening))
-}
-
 /// From one replica to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[doc(hidden)]
 pub enum ReplicaRequest {
-    /// Slots of a stream, from `start` and short of `end`, for a replica that is catching up.
-    Slots { tenure: TenureId, stream: StreamId, start: u64, end: u64 },
+    /// Part of a stream, for a replica that is catching up. A backup names the `cut` to read it from.
+    Read { tenure: TenureId, stream: StreamId, wanted: Wanted, cut: Option<u64> },
     /// A current copy of a block, for a replica whose own is damaged.
     Block { tenure: TenureId, stream: StreamId, index: u64 },
     /// Has this replica activated the tenure?
@@ -136,9 +121,6 @@ pub enum ReplicaRequest {
     Inherited,
     /// A fragment that `source` has sent to the asker, for this replica to put with the others.
     Fragment { source: PublicKey, tenure: TenureId, attempt: u64, fragment: Fragment },
-    /// A block of a stream that cannot be folded again, for a replica that is catching up. `Yes` says
-    /// that it is lost.
-    BlockOrHole { tenure: TenureId, stream: StreamId, index: u64 },
     /// Does that log have a stream whose blocks go in one of these spaces? No other server has.
     UsesAny { log: u8, spaces: Vec<Space> },
 }
@@ -160,8 +142,7 @@ pub enum PeerFrame {
         heads: Hash,
         signature: Signature,
     },
-    Part(Part),
-    Block(Block),
+    Found(Found),
     Digests(Digests),
     Space(Reading),
     Memory(u64),
@@ -187,7 +168,7 @@ pub enum PeerFrame {
 impl PeerFrame {
     pub fn to_bytes(&self) -> Bytes {
         let slots = match self {
-            Self::Part((Run { slots, .. }, _)) => slots.0.len(),
+            Self::Found(Found::Slots((Run { slots, .. }, _))) => slots.0.len(),
             _ => 0,
         };
         Frame::prefixed(&(PEER_TAG, self), slots + 256)

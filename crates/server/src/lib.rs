@@ -27,6 +27,7 @@ pub use status::{FullGroup, GroupStatus, Status, Unreached};
 /// What a test needs to call as another server. It may change in any release.
 #[doc(hidden)]
 pub mod peers {
+    pub use guildhall_copy::Wanted;
     pub use guildhall_machine::{Foretold, NextStep, Refused, Run, TenureId};
     pub use guildhall_replica::peer::{
         Assembly, Fragment, Heard, PeerFrame, PeerRequest, REPLICA_TAG, ReplicaRequest,

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use guildhall_copy::{CHUNK_BYTES, Sizes};
 use guildhall_flow::CALL_LIMIT;
 use guildhall_host::{Lane, Route};
 use guildhall_link::Link;
@@ -15,7 +16,6 @@ use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
 use guildhall_replica::{Answer, Floor, Load, bad_request};
 use tokio::time::{sleep, timeout};
 
-use super::copy::{CHUNK_BYTES, Sizes};
 use super::import::{book_memory, incoming};
 use crate::LocalTenure;
 

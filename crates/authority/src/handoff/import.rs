@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryFutureExt};
+use guildhall_copy::CHUNK_BYTES;
 use guildhall_flow::{CALL_LIMIT, TIMEOUT_MIN};
 use guildhall_machine::{
     Checked, Command, Group, Hashed, Incoming, NextStep, Outcome, TargetStep, TenureId, View,
@@ -17,7 +18,6 @@ use guildhall_replica::peer::{PeerFrame, ReplicaRequest, call_replica};
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, MemoryBooking};
 use tokio::time::{sleep, timeout};
 
-use super::copy::CHUNK_BYTES;
 use super::remainder;
 use crate::LocalTenure;
 use crate::proposed::{Mark, Marks};

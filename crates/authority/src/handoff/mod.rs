@@ -1,7 +1,6 @@
 //! Carries out a handoff. The decisions are the machine's; this moves the bytes and keeps time.
 
 mod clocks;
-mod copy;
 mod courier;
 mod descent;
 mod fate;

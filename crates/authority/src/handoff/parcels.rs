@@ -3,15 +3,15 @@
 
 use std::sync::Arc;
 
+use guildhall_copy::{CHUNK_BYTES, Part, Pass, Sizes};
 use guildhall_machine::{Group, NextStep, Phase, TenureId};
 use guildhall_protocol::{
     Delivery, Frame, Parcel, Problem, PublicKey, Record, Signed, StreamId, decode_weighed,
     encode_versioned,
 };
-use guildhall_replica::peer::{Part, PeerFrame};
+use guildhall_replica::peer::PeerFrame;
 use guildhall_replica::{Answer, Load, bad_request};
 
-use super::copy::{CHUNK_BYTES, Pass, Sizes};
 use super::remainder::STREAMS_MAX;
 use super::stand_in::reaches;
 use super::target::copy;

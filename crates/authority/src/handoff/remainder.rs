@@ -1,11 +1,9 @@
 //! What a target that has promised must take after the release, and so all that a source may leave
 //! until then. Both sides measure it here, so they cannot disagree.
 
+use guildhall_copy::{CHUNK_BYTES, Part, weight};
 use guildhall_machine::{Group, footprint};
 use guildhall_protocol::Time;
-use guildhall_replica::peer::Part;
-
-use super::copy::{CHUNK_BYTES, weight};
 
 /// It crosses in one request, which lands whole or not at all, so its room is charged once. A source
 /// leaves less, because what it sends again may be cut a little otherwise.

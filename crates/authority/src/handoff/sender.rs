@@ -5,14 +5,14 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use guildhall_copy::{CHUNK_BYTES, Part, Pass, RUN_BYTES, Sizes, weight};
 use guildhall_machine::{Group, NextStep, Phase, Refusals, Run};
 use guildhall_protocol::{HandoffOutcome, Slots, StreamId, Time};
 use guildhall_replica::COPY_PIECES_MAX;
-use guildhall_replica::peer::{Part, PeerFrame, PeerRequest};
+use guildhall_replica::peer::{PeerFrame, PeerRequest};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use super::copy::{CHUNK_BYTES, Pass, RUN_BYTES, Sizes, weight};
 use super::courier::{Courier, Failure, Pace, again};
 use super::remainder;
 use crate::LocalTenure;

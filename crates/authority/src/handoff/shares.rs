@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
+use guildhall_copy::{CHUNK_BYTES, Sizes};
 use guildhall_flow::UPKEEP_PERIOD;
 use guildhall_machine::history::Archive;
 use guildhall_machine::{Group, Phase};
@@ -14,7 +15,6 @@ use guildhall_replica::peer::{PeerFrame, ReplicaRequest, call_replica};
 use guildhall_replica::{Answer, one, respond};
 use tokio::time::{sleep, timeout};
 
-use super::copy::{CHUNK_BYTES, Sizes};
 use super::courier::{Courier, Failure, again};
 use super::sender::{REQUESTS_MAX, Sender};
 use crate::LocalTenure;

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use guildhall_copy::CHUNK_BYTES;
 use guildhall_flow::{RETRY_MAX, WAIT_LIMIT, backoff};
 use guildhall_machine::{Attempt, Command, Group, Misdated, NextStep, Outcome, Phase, SourceStep};
 use guildhall_protocol::{Claim, ClockFault, HandoffOutcome, Record, Time};
@@ -12,7 +13,6 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::clocks;
-use super::copy::CHUNK_BYTES;
 use super::courier::{Courier, Failure, Pace, again};
 use super::foretelling::Foreteller;
 use super::remainder::{LEFT_BYTES_MAX, STREAMS_MAX};

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use guildhall_copy::{CHUNK_BYTES, Part, weight};
 use guildhall_machine::{
     Command, Flaw, Group, Hashed, HomeStep, Incoming, Known, MISDATED_MAX, Misdated, NextStep,
     Outcome, Refused, TargetStep, TenureId, View, footprint,
@@ -10,13 +11,10 @@ use guildhall_protocol::{
     Card, Chain, ChainError, ClockFault, Hint, Order, Problem, PublicKey, Record, SecretKey,
     Signed, Succession,
 };
-use guildhall_replica::peer::{
-    FOREIGN_LEAD_S_MAX, Part, PeerFrame, ReplicaRequest, all_replicas_say,
-};
+use guildhall_replica::peer::{FOREIGN_LEAD_S_MAX, PeerFrame, ReplicaRequest, all_replicas_say};
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, HeldRequest, Load, Ticket, bad_request};
 use tokio::time::Instant;
 
-use super::copy::{CHUNK_BYTES, weight};
 use super::fate::heed_homes;
 use super::import::{Import, book_memory, incoming, lack_of_memory};
 use super::mandate::{await_mandate, check_admission};

@@ -7,6 +7,7 @@ mod tests;
 
 use std::sync::Arc;
 
+use guildhall_copy::Part;
 use guildhall_host::Disk;
 use guildhall_machine::{Command, NextStep, Outcome};
 use guildhall_protocol::{
@@ -17,7 +18,6 @@ use guildhall_protocol::{
 use self::source::{NOW, Source, text};
 use self::target::{AHEAD_S, Target};
 use crate::fixture::*;
-use crate::peer::Part;
 
 /// A script is cut off after so many steps.
 const STEPS_MAX: usize = 48;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use guildhall_copy::Part;
 use guildhall_machine::history::{BLOCK_SLOTS, Stream};
 use guildhall_machine::{Group, NextStep, Phase, Run, TenureId, TenureState};
 use guildhall_protocol::{
@@ -11,7 +12,6 @@ use guildhall_protocol::{
 };
 
 use crate::fixture::*;
-use crate::peer::Part;
 
 /// The target's time, and at first the source's.
 pub const NOW: Time = 1_000_000;

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use guildhall_copy::{Part, part};
 use guildhall_host::Disk;
 use guildhall_machine::history::{Archive, Reach, Reader, Stream};
 use guildhall_machine::{
@@ -14,7 +15,6 @@ use guildhall_store::PackStore;
 
 use super::source::{NOW, SUCCESSOR, Source};
 use crate::fixture::*;
-use crate::peer::{Part, part};
 
 /// How far ahead of its own time the target takes a commit.
 pub const AHEAD_S: Time = 7200;

@@ -10,20 +10,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use guildhall_copy::Wanted;
 use guildhall_flow::UPKEEP_PERIOD;
-use guildhall_machine::history::{Archive, BLOCK_SLOTS, Reader};
-use guildhall_store::Key;
 
 use crate::Replica;
 use crate::answer::Answer;
-use crate::peer::{PeerFrame, ReplicaRequest, part};
+use crate::peer::{PeerFrame, ReplicaRequest};
 use crate::shard::Shard;
 use crate::shard_state::ShardState;
 
 /// Files are rewritten for purges at most this often.
 const ERASE_PAUSE: Duration = Duration::from_secs(20);
-/// The slots in one answer to a replica that is catching up.
-const SLOTS_BYTES: usize = 1 << 20;
 
 pub fn start(replica: &Arc<Replica>, shard: &Shard) {
     replica.spawn(compare::compare(shard.clone()));
@@ -74,7 +71,7 @@ async fn tidy(state: Arc<ShardState>) {
 }
 
 pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answer<PeerFrame> {
-    let (tenure, id, is_repair) = match request {
+    let (tenure, id, wanted, is_repair) = match request {
         ReplicaRequest::Intact { log, history } => {
             let shard = replica.shards.get(usize::from(log)).ok_or(PeerFrame::No)?;
             let is_whole = replica.shards.iter().all(|shard| shard.log.is_whole())
@@ -131,9 +128,10 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
         | ReplicaRequest::Fragment { .. }
         | ReplicaRequest::Checked { .. }
         | ReplicaRequest::HasInquired { .. } => return Ok(PeerFrame::No),
-        ReplicaRequest::Slots { tenure, stream, .. }
-        | ReplicaRequest::BlockOrHole { tenure, stream, .. } => (tenure, stream, false),
-        ReplicaRequest::Block { tenure, stream, .. } => (tenure, stream, true),
+        ReplicaRequest::Read { tenure, stream, wanted, .. } => (tenure, stream, wanted, false),
+        ReplicaRequest::Block { tenure, stream, index } => {
+            (tenure, stream, Wanted::Block(index), true)
+        }
     };
     let shard = replica.shard(tenure.group);
     // A repair must not bring back what the asker has already purged.
@@ -143,25 +141,6 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
         .get(&tenure)
         .and_then(|group| group.streams.get(&id).cloned())
         .ok_or(PeerFrame::No)?;
-    let read = move |archive: &Archive, reach| {
-        let reader = Reader::new(&stream, archive, reach);
-        Ok(match request {
-            ReplicaRequest::Slots { start, end, .. } if start < end && end <= stream.size() => {
-                PeerFrame::Part(part(&reader, id, start..end, SLOTS_BYTES)?)
-            }
-            ReplicaRequest::Block { index, .. } if index < stream.size().div_ceil(BLOCK_SLOTS) => {
-                PeerFrame::Block((*reader.block(index)?).clone())
-            }
-            ReplicaRequest::BlockOrHole { index, .. }
-                if index < stream.size().div_ceil(BLOCK_SLOTS) =>
-            {
-                match reader.block(index) {
-                    Err(_) if archive.is_lost(Key { space: stream.space, index }) => PeerFrame::Yes,
-                    block => PeerFrame::Block((*block?).clone()),
-                }
-            }
-            _ => PeerFrame::No,
-        })
-    };
-    Ok(shard.state.read_for_copy(read).await?)
+    let found = shard.state.read_for_copy(move |archive, _| wanted.read(&stream, archive)).await?;
+    Ok(found.map_or(PeerFrame::No, PeerFrame::Found))
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use guildhall_copy::Found;
 use guildhall_flow::UPKEEP_PERIOD;
 use guildhall_machine::history::{BLOCK_SLOTS, ReadError};
 use guildhall_machine::{TenureId, View};
@@ -92,7 +93,7 @@ async fn replace(state: &Arc<ShardState>, key: Key) -> Replaced {
     };
     let request = ReplicaRequest::Block { tenure, stream, index: key.index };
     for peer in state.config.peers() {
-        let Some(PeerFrame::Block(block)) =
+        let Some(PeerFrame::Found(Found::Block(block))) =
             ask_replica(&state.host, &state.config, peer, &request).await
         else {
             continue;

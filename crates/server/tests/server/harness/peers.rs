@@ -12,6 +12,7 @@ use guildhall_protocol::{
 };
 use guildhall_server::peers::{
     Assembly, Heard, NextStep, PeerFrame, PeerRequest, REPLICA_TAG, ReplicaRequest, Run, TenureId,
+    Wanted,
 };
 use parking_lot::Mutex;
 
@@ -135,7 +136,7 @@ impl Peers {
         ];
         let to_source = [PeerRequest::Fate { tenure: tenure.next(), attempt: 1 }.to_bytes()];
         let to_replica = [
-            ReplicaRequest::Slots { tenure, stream, start: 1, end: 68 },
+            ReplicaRequest::Read { tenure, stream, wanted: Wanted::Slots(1..68), cut: None },
             ReplicaRequest::Block { tenure, stream, index: 0 },
             ReplicaRequest::Holds { tenure },
             ReplicaRequest::Digests { log: 0 },

@@ -1,4 +1,4 @@
-//! Cuts what the target lacks into requests.
+//! Cuts what a receiver lacks of a group into requests.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -6,7 +6,8 @@ use std::sync::Arc;
 use guildhall_machine::history::{Archive, Reach, ReadError, Reader};
 use guildhall_machine::{Group, Phase, diff};
 use guildhall_protocol::StreamId;
-use guildhall_replica::peer::{Part, part};
+
+use crate::{Part, part};
 
 /// The slots in one request. The target applies them in one step, while other groups wait.
 pub const CHUNK_BYTES: usize = 512 << 10;

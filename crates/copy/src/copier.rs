@@ -1,0 +1,231 @@
+//! Brings the streams in a store up to an outline's heads. The source is trusted not to lie, so no
+//! signature is checked, but each slot is linked and refolded, and each stream must end at its head.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::future::join;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use guildhall_host::Threads;
+use guildhall_machine::history::{Archive, BlockWriter, Reach, Stream};
+use guildhall_machine::{Checked, Folded, Hashed, Outline, TenureId, TenureState, View};
+use guildhall_protocol::{Head, Positions, StreamId, Time};
+use guildhall_store::{Key, Space, StoreError};
+
+use crate::{Found, Part, Wanted};
+
+const PARTS_AHEAD: usize = 2;
+const BLOCKS_AHEAD: usize = 8;
+/// A stream's blocks are stored once it has this much in memory, or less at its end.
+const FLUSH_BYTES: usize = 8 << 20;
+const FLUSH_BYTES_LAST: usize = 128 << 10;
+
+#[derive(Debug, thiserror::Error)]
+pub enum CopyError {
+    #[error("the other replica did not send the history")]
+    Unsent,
+    #[error("the copy would not fit")]
+    NoRoom,
+    /// What was sent does not continue what the sink has.
+    #[error("{0}")]
+    Differs(String),
+    /// The sink's store failed.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+/// Where a copy comes from. What it sends may show purges that lie beyond the outline.
+pub trait Source: Send + Sync + 'static {
+    /// How many streams are fetched side by side.
+    const STREAMS_AT_ONCE: usize;
+
+    fn read(
+        &self,
+        tenure: TenureId,
+        stream: StreamId,
+        wanted: Wanted,
+    ) -> impl Future<Output = Result<Found, CopyError>> + Send;
+}
+
+/// Where it goes. The copier stores blocks, and leaves the rest to the checkpoint that must follow.
+pub trait Sink: Send + Sync + 'static {
+    fn archive(&self) -> &Archive;
+
+    /// The longest start of the stream that the sink has, with the retries that are live at `now`.
+    fn base(&self, tenure: &TenureState, head: &Head, now: Time) -> Option<Stream>;
+
+    /// The right to store `bytes` more of blocks. Blocks.
+    fn writer(&self, bytes: usize) -> Result<BlockWriter<'_>, CopyError>;
+
+    /// All of `stream` is stored, so a later try at the time `now` or after can take it for its base.
+    fn stored(&self, stream: &Stream, now: Time);
+}
+
+/// The stream as `view` has it, however long. Its tenure may have been renewed since.
+pub fn own_start<'a>(view: &'a View, tenure: &TenureState, id: StreamId) -> Option<&'a Stream> {
+    let (space, own) = (tenure.space(id), TenureId { number: 0, ..tenure.id }..=tenure.id);
+    let own = view.groups.range(own).filter_map(|(_, group)| group.streams.get(&id));
+    own.map(|own| &**own).filter(|own| own.space == space).max_by_key(|own| own.size())
+}
+
+pub struct Copier<From, To> {
+    pub source: From,
+    pub sink: To,
+    pub threads: Arc<dyn Threads>,
+}
+
+impl<From: Source, To: Sink> Copier<From, To> {
+    /// Each of the outline's streams, in order. Those in `folded` have lost a block at the source.
+    pub async fn streams(
+        self: &Arc<Self>,
+        outline: &Outline,
+        folded: &BTreeMap<Space, Folded>,
+    ) -> Result<Vec<Stream>, CopyError> {
+        let mut wanted = Vec::from_iter(outline.streams().enumerate());
+        // The longest first, so that it is not left to finish alone.
+        wanted.sort_by_key(|(_, (_, head))| Reverse(head.position));
+        let fetches = Vec::from_iter(wanted.into_iter().map(|(index, (tenure, head))| {
+            let folded = folded.get(&tenure.space(head.stream)).cloned().map(Box::new);
+            let (copier, tenure, head, now) = (self.clone(), tenure.clone(), *head, outline.time);
+            // A future takes its room from the start, so each is made only in its turn.
+            move || copier.stream(tenure, head, folded, now).map(move |it| Ok((index, it?)))
+        }));
+        let fetches = stream::iter(fetches).map(|fetch| fetch()).boxed();
+        let streams: Result<Vec<(usize, Stream)>, CopyError> =
+            fetches.buffer_unordered(From::STREAMS_AT_ONCE).try_collect().await;
+        let mut streams = streams?;
+        streams.sort_by_key(|(index, _)| *index);
+        Ok(streams.into_iter().map(|(_, stream)| stream).collect())
+    }
+
+    /// The first part of `positions`, if there are any, and where the next begins.
+    pub async fn fetch(
+        &self,
+        tenure: TenureId,
+        stream: StreamId,
+        positions: Positions,
+    ) -> Result<Option<(Part, u64)>, CopyError> {
+        if positions.is_empty() {
+            return Ok(None);
+        }
+        let start = positions.start;
+        match self.source.read(tenure, stream, Wanted::Slots(positions)).await? {
+            Found::Slots((run, opening)) if run.start == start => {
+                let next = start + run.slots.count();
+                Ok(Some(((run, opening), next)))
+            }
+            _ => Err(CopyError::Unsent),
+        }
+    }
+
+    async fn stream(
+        self: Arc<Self>,
+        tenure: Arc<TenureState>,
+        head: Head,
+        folded: Option<Box<Folded>>,
+        now: Time,
+    ) -> Result<Stream, CopyError> {
+        match (self.refold(&tenure, head, now).await, folded) {
+            (Err(error), Some(folded)) if !matches!(error, CopyError::NoRoom) => {
+                self.take_folded(tenure, head.stream, *folded, now).boxed().await
+            }
+            (refolded, _) => refolded,
+        }
+    }
+
+    /// The stream up to `head`, as of the log's time `now`. Later parts are fetched and hashed
+    /// while an earlier one is folded.
+    async fn refold(
+        self: &Arc<Self>,
+        tenure: &Arc<TenureState>,
+        head: Head,
+        now: Time,
+    ) -> Result<Stream, CopyError> {
+        let (threads, end) = (&self.threads, head.position + 1);
+        let mut stream = self.sink.base(tenure, &head, now);
+        let start = stream.as_ref().map_or(0, Stream::size);
+        let group = tenure.id.group;
+        let link = |(run, opening)| threads.bulk(move || Ok(Hashed::trusted(group, run, opening)));
+        let parts =
+            stream::try_unfold(start, |start| self.fetch(tenure.id, head.stream, start..end));
+        let mut parts = parts.map_ok(link).try_buffered(PARTS_AHEAD).boxed();
+        let mut next = parts.try_next().await?;
+        while let Some(hashed) = next {
+            let born = hashed.run().born;
+            let base = stream.unwrap_or_else(|| {
+                Stream::new(tenure.space(head.stream), group, head.stream, born)
+            });
+            let (copier, tenure) = (self.clone(), tenure.clone());
+            let import = move || copier.import(&tenure, base, hashed, end, now);
+            let (imported, fetched) = join(threads.bulk(import), parts.try_next()).await;
+            (stream, next) = (Some(imported?), fetched?);
+        }
+        let whole = stream.filter(|whole| whole.tip().previous() == head.id);
+        whole.ok_or_else(|| CopyError::Differs("the copy ends at another head".into()))
+    }
+
+    /// Blocks.
+    fn import(
+        &self,
+        tenure: &TenureState,
+        mut stream: Stream,
+        hashed: Hashed,
+        end: u64,
+        now: Time,
+    ) -> Result<Stream, CopyError> {
+        let archive = self.sink.archive();
+        let checked = hashed.beyond(Some(&stream), archive, Reach::Bulk);
+        let Checked { run, links, cited } =
+            checked.map_err(|error| StoreError::Damaged(error.to_string()))?;
+        let imported = stream.import(&tenure.chain, (&run.slots, &links), &cited, now, |_| {});
+        imported.map_err(|error| CopyError::Differs(error.to_string()))?;
+        let bytes = stream.unsaved_bytes();
+        if bytes >= if stream.size() == end { FLUSH_BYTES_LAST } else { FLUSH_BYTES } {
+            archive.flush(&mut stream, self.sink.writer(bytes)?)?;
+            self.sink.stored(&stream, now);
+        }
+        Ok(stream)
+    }
+
+    /// Takes a stream's state on the source's word, with every block that the source has of it.
+    async fn take_folded(
+        self: Arc<Self>,
+        tenure: Arc<TenureState>,
+        id: StreamId,
+        folded: Folded,
+        now: Time,
+    ) -> Result<Stream, CopyError> {
+        let (source, space) = (&self.source, tenure.space(id));
+        let (count, tenure_id) = (folded.blocks(), tenure.id);
+        let fetch = |index| async move {
+            match source.read(tenure_id, id, Wanted::Block(index)).await? {
+                Found::Block(block) => Ok((Key { space, index }, Some(block))),
+                Found::Hole => Ok((Key { space, index }, None)),
+                Found::Slots(_) => Err(CopyError::Unsent),
+            }
+        };
+        let mut blocks = stream::iter(0..count).map(fetch).buffered(BLOCKS_AHEAD).boxed();
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        while let Some((key, block)) = blocks.try_next().await? {
+            bytes += block.as_ref().map_or(0, |block| block.slots.0.len());
+            batch.push((key, block));
+            if bytes >= FLUSH_BYTES || key.index + 1 == count {
+                let (batch, bytes) = (std::mem::take(&mut batch), std::mem::take(&mut bytes));
+                let copier = self.clone();
+                let store = move || {
+                    let mut writer = copier.sink.writer(bytes)?;
+                    batch.into_iter().try_for_each(|(key, it)| writer.take(key, it))?;
+                    Ok::<_, CopyError>(writer.commit()?)
+                };
+                self.threads.bulk(store).await?;
+            }
+        }
+        let copier = self.clone();
+        let restore = move || {
+            let archive = copier.sink.archive();
+            folded.restore(archive, &tenure, now).inspect(|stream| archive.report_holes(stream))
+        };
+        Ok(self.threads.bulk(restore).await?)
+    }
+}
