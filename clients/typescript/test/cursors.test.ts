@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
+import { type Cursor, cursorAfter, isDue, merged, type Progress } from "../src/client/progress.js";
 import { startOf } from "../src/client/start.js";
 import {
   Client,
@@ -19,11 +20,30 @@ import { PinnedTransport } from "../src/net/pinned.js";
 import { type Cluster, startCluster } from "./cluster.js";
 import { shown, vectors } from "./vectors.js";
 
+function progress(value: [number, number] | number | null): Progress {
+  if (Array.isArray(value)) return { commits: BigInt(value[0]), messages: BigInt(value[1]) };
+  return value === null ? undefined : BigInt(value);
+}
+
+for (const { name, mode, before, range, has, counted, after, delivered } of vectors("cursors").steps) {
+  test(`steps: ${name}`, () => {
+    const [from, commits] = [progress(before) as Cursor, has.map((it: number) => ({ position: BigInt(it) }))];
+    const to = cursorAfter(from, mode, BigInt(range[0]), BigInt(range[1]), commits);
+    const due = has.filter((it: number) => isDue(from, to, BigInt(it), counted.includes(it)));
+    assert.deepEqual([to, due], [progress(after), delivered]);
+  });
+}
+
+for (const { name, base, ours, theirs, merged: expected } of vectors("cursors").merges) {
+  test(`merges: ${name}`, () => {
+    assert.deepEqual(merged(progress(base), progress(ours), progress(theirs)), progress(expected));
+  });
+}
+
 for (const { name, floor, joined, end, cursor, resumed, screen, left, kind, start } of vectors("starts").cases) {
   test(`starts: ${name}`, () => {
     const admission = { floor: BigInt(floor), joined: BigInt(joined), end: BigInt(end) };
-    const held = cursor ? { commits: BigInt(cursor[0]), messages: BigInt(cursor[1]) } : undefined;
-    const found = startOf(admission, held, resumed, BigInt(screen), left === null ? undefined : BigInt(left));
+    const found = startOf(admission, progress(cursor ?? left), resumed, BigInt(screen));
     assert.deepEqual([found.kind, shown([found.cursor.commits, found.cursor.messages])], [kind, start]);
   });
 }
@@ -121,6 +141,43 @@ async function scene(history: string, transport: Transport = pinned) {
     },
   };
 }
+
+test("a state that is saved after any number of a join's events skips and repeats nothing", limit, async () => {
+  const { session, link, post } = await scene("since-join");
+  session.close();
+  for (let events = 0; events < 4; events++) {
+    const client = new Client({ key: new SecretKey(), transport: pinned });
+    const [group, app] = [client.group(link.group, link.hints), new App()];
+    const first = await group.join(link);
+    for (let count = 0; count < events; count++) await app.until(first, () => true);
+    const saved = group.save();
+    first.close();
+    await post(group.id, 60);
+    const next = await client.restore(saved).resume();
+    await app.catchUp(next);
+    next.close();
+    assert.equal(app.positions.get(group.id)?.length, 61);
+  }
+});
+
+test("a merge keeps another process's reading, and the open session still delivers it", limit, async () => {
+  const { client, group, session, app, post } = await scene("since-join");
+  const other = client.restore(group.save());
+  const last = await post(group.id, 3);
+  const delivered = async (reader: Group) => {
+    const [next, positions] = [await reader.resume(), [] as bigint[]];
+    for await (const event of next) {
+      if (event.kind === "Commits") positions.push(...event.commits.map(({ position }) => position));
+      if (event.kind === "CaughtUp") break;
+    }
+    return positions;
+  };
+  assert.deepEqual(await delivered(other), [last - 2n, last - 1n, last]);
+  group.merge(other.save());
+  assert.deepEqual(await delivered(client.restore(group.save())), []);
+  await app.reach(session, group.id, last);
+  session.close();
+});
 
 test("a new circle starts no later than the admission", limit, async () => {
   const { session, app, circle, enter, post } = await scene("since-join");

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import type { Cursor } from "../src/client/cursors.js";
+import type { Cursor } from "../src/client/progress.js";
 import type { Held } from "../src/client/receipts.js";
 import { readSaved, writeSaved } from "../src/client/saved.js";
 import { sealWithout } from "../src/client/seals.js";

@@ -1,123 +1,14 @@
-//! How far each stream has been handed to the application.
+//! How far each of a group's streams has been handed to the application.
 
 use std::collections::BTreeMap;
 
-use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{StreamId, TailMode, Time};
+use guildhall_protocol::{StreamId, Time};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-/// A place in one stream. Only delivery moves it, so it stays before what a light tail skips.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Cursor {
-    /// The first commit that was not delivered. A full session starts here.
-    pub commits: u64,
-    /// Every message and purge before this was delivered. Never less than `commits`.
-    pub messages: u64,
-}
-
-impl Cursor {
-    /// With everything before `next` delivered, and nothing from there on.
-    pub fn at(next: u64) -> Self {
-        Self { commits: next, messages: next }
-    }
-
-    /// Where a session in `mode` starts.
-    pub(crate) fn start(self, mode: TailMode) -> u64 {
-        if mode == TailMode::Full { self.commits } else { self.messages }
-    }
-
-    /// Moves past `commits`, which is what a session in `mode` has of `start..end`, and takes out
-    /// of them what another session delivers. That is the messages and purges that came before, and
-    /// whatever this cursor cannot record.
-    pub(crate) fn deliver(
-        &mut self,
-        mode: TailMode,
-        (start, end): (u64, u64),
-        commits: &mut Vec<Commit>,
-    ) {
-        let unbroken_from = |first| {
-            commits.iter().fold(first, |next, commit| next + u64::from(commit.position() == next))
-        };
-        let before = *self;
-        match mode {
-            TailMode::Full => *self = Self { commits: end, messages: end.max(before.messages) },
-            TailMode::Messages if before.commits < before.messages => self.messages = end,
-            TailMode::Messages => *self = Self { commits: unbroken_from(start), messages: end },
-            TailMode::Heads => {
-                self.commits = unbroken_from(before.commits);
-                self.messages = unbroken_from(before.messages).max(self.commits);
-            }
-        }
-        let repeated = before.commits..before.messages;
-        if mode != TailMode::Full || !repeated.is_empty() {
-            commits.retain(|commit| match commit.header().class.is_counted() {
-                true => commit.position() < self.messages && !repeated.contains(&commit.position()),
-                false => commit.position() < self.commits,
-            });
-        }
-    }
-
-    /// With nothing delivered from `position` on.
-    pub fn capped(self, position: u64) -> Self {
-        self.map(|next| next.min(position))
-    }
-
-    /// With everything before `position` passed over.
-    pub(crate) fn raised(self, position: u64) -> Self {
-        self.map(|next| next.max(position))
-    }
-
-    /// With all that either has delivered.
-    fn furthest(self, other: Self) -> Self {
-        Self {
-            commits: self.commits.max(other.commits),
-            messages: self.messages.max(other.messages),
-        }
-    }
-
-    fn is_behind(self, other: Self) -> bool {
-        self.furthest(other) != self
-    }
-
-    fn map(self, change: impl Fn(u64) -> u64) -> Self {
-        Self { commits: change(self.commits), messages: change(self.messages) }
-    }
-}
+use crate::progress::{Cursor, Progress};
 
 /// How many streams that the user has left are remembered. The one that was left first makes way.
 pub const LEFT_STREAMS_MAX: usize = 1024;
-
-/// What has been delivered of one stream.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Progress {
-    Unread,
-    At(Cursor),
-    /// The user's removal was told, and no message from this position on was delivered.
-    Left(u64),
-}
-
-impl Progress {
-    /// With nothing delivered from `position` on.
-    pub fn capped(self, position: u64) -> Self {
-        match self {
-            Self::Unread => self,
-            Self::At(cursor) => Self::At(cursor.capped(position)),
-            Self::Left(next) => Self::Left(next.min(position)),
-        }
-    }
-
-    /// With all that either has delivered. Only a cursor that is past a removal outlasts it.
-    fn furthest(self, other: Self) -> Self {
-        match (self, other) {
-            (Self::Unread, it) | (it, Self::Unread) => it,
-            (Self::At(one), Self::At(other)) => Self::At(one.furthest(other)),
-            (Self::Left(one), Self::Left(other)) => Self::Left(one.max(other)),
-            (Self::At(cursor), Self::Left(next)) | (Self::Left(next), Self::At(cursor)) => {
-                if cursor.messages > next { Self::At(cursor) } else { Self::Left(next) }
-            }
-        }
-    }
-}
 
 /// Each stream's progress.
 ///
@@ -170,33 +61,28 @@ impl Cursors {
         !self.left.is_empty() || !self.streams.is_empty()
     }
 
-    /// Where a session in `mode` starts each stream.
-    pub fn starts(&self, mode: TailMode) -> BTreeMap<StreamId, u64> {
-        self.streams.iter().map(|(stream, cursor)| (*stream, cursor.start(mode))).collect()
+    /// The streams that the user is taken to be in.
+    pub fn iter(&self) -> impl Iterator<Item = (StreamId, Cursor)> {
+        self.streams.iter().map(|(stream, cursor)| (*stream, *cursor))
     }
 
-    /// Follows a session that has gone from `before` to `after`. If something else has moved this
-    /// meanwhile, it keeps what that has delivered, and stays unread if the application said so.
-    pub fn follow(&mut self, stream: StreamId, before: Progress, after: Progress) {
-        match (self.progress(stream), before) {
-            (ours, _) if ours == before => self.set(stream, after),
-            (Progress::Unread, Progress::At(_)) => {}
-            (ours, _) => self.set(stream, ours.furthest(after)),
+    /// Notes that the user was in `streams` at `time`, if each of them has begun.
+    pub fn look(&mut self, time: Time, mut streams: impl Iterator<Item = StreamId>) {
+        if self.looked < Some(time) && streams.all(|it| self.streams.contains_key(&it)) {
+            self.looked = Some(time);
         }
     }
 
-    /// Takes what `other` has changed since `base`. Where both have changed a cursor, a step back
-    /// of this one stands, and otherwise the further of the two.
-    pub fn merge(&mut self, other: &Self, base: &Self) {
-        self.looked = self.looked.max(other.looked.filter(|_| other.looked != base.looked));
-        for stream in other.known().chain(base.known()) {
-            let merged = match [base, self, other].map(|cursors| cursors.progress(stream)) {
-                [base, _, theirs] if theirs == base => continue,
-                [base, ours, theirs] if ours == base => theirs,
-                [Progress::At(base), Progress::At(ours), _] if ours.is_behind(base) => continue,
-                [_, ours, theirs] => ours.furthest(theirs),
-            };
-            self.set(stream, merged);
+    /// Takes on the way of another reader, which has gone from `base` to `theirs`.
+    pub fn follow(&mut self, stream: StreamId, base: Progress, theirs: Progress) {
+        self.set(stream, self.progress(stream).merged(base, theirs));
+    }
+
+    /// The same for every stream.
+    pub fn merge(&mut self, base: &Self, theirs: &Self) {
+        self.looked = self.looked.max(theirs.looked.filter(|_| theirs.looked != base.looked));
+        for stream in theirs.known().chain(base.known()) {
+            self.follow(stream, base.progress(stream), theirs.progress(stream));
         }
     }
 

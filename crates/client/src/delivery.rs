@@ -1,29 +1,60 @@
-//! A session's events on their way to the application. Only handing one over moves a cursor.
+//! A session's events on their way to the application.
+//!
+//! A session has cursors of its own, which pass an event as it is taken. The group's, which are the
+//! ones that are saved, follow once the event is confirmed.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use guildhall_protocol::verify::Commit;
 use guildhall_protocol::{Head, StreamId, TailMode, Time};
 
-use crate::cursor::{Cursors, Progress};
-use crate::start::Start;
-use crate::{Cursor, Event, Group, Origin};
+use crate::cursor::Cursors;
+use crate::progress::Progress;
+use crate::start::{Admission, Start};
+use crate::{Cursor, Event, Group, Origin, Selection};
 
-/// What handing an event over does to the cursors.
+/// What taking an event does to its stream's cursor.
 enum Move {
-    /// Puts these streams where they start.
-    Place(Vec<(StreamId, Cursor)>),
+    Place(Cursor),
     /// Passes the event's commits, which are what this mode has from this position on.
     Pass(TailMode, u64),
-    Drop(StreamId),
+    Drop,
+}
+
+/// A move of the session's cursor, for the group's to follow.
+struct Step {
+    stream: StreamId,
+    before: Progress,
+    after: Progress,
+    /// How many of the group's rewinds the session had followed by then.
+    rewinds: usize,
+}
+
+/// See [`Group::looked`].
+pub(crate) struct LastLook {
+    time: Time,
+    known: BTreeSet<StreamId>,
+    selection: Selection,
+}
+
+impl LastLook {
+    /// Its time, if the session reads `stream` and has never seen it.
+    pub fn before(&self, stream: StreamId) -> Option<Time> {
+        (self.selection.has(stream) && !self.known.contains(&stream)).then_some(self.time)
+    }
 }
 
 pub(crate) struct Delivery {
     group: Group,
     mode: TailMode,
-    events: VecDeque<(Event, Move)>,
+    selection: Selection,
+    events: VecDeque<(Event, Option<(StreamId, Move)>)>,
+    /// One for each event that has been taken and not confirmed.
+    unconfirmed: VecDeque<Option<Step>>,
     /// The group's when the session began, moved by this session alone.
     cursors: Cursors,
+    /// Whether the group had never been read, and its first snapshot is still to be placed.
+    is_first: bool,
     /// How many of the group's rewinds those have followed.
     rewinds: usize,
     /// How often the group's cursors had been cleared. After one more, this moves them no longer.
@@ -31,16 +62,22 @@ pub(crate) struct Delivery {
 }
 
 impl Delivery {
-    pub fn new(group: Group, mode: TailMode) -> Self {
-        let (cursors, rewinds, clearings) = {
+    pub fn new(group: Group, mode: TailMode, selection: Selection) -> Self {
+        let (kept, rewinds, clearings) = {
             let knowledge = group.knowledge();
             (knowledge.cursors.clone(), knowledge.rewinds.len(), knowledge.clearings)
         };
-        Self { group, mode, events: VecDeque::new(), cursors, rewinds, clearings }
+        let (is_first, (events, unconfirmed)) = (!kept.is_resumed(), Default::default());
+        let cursors = if selection.skips_backlog { Cursors::default() } else { kept };
+        Self { group, mode, selection, events, unconfirmed, cursors, is_first, rewinds, clearings }
     }
 
-    pub fn progress(&self, stream: StreamId) -> Progress {
-        self.cursors.progress(stream)
+    pub fn reads(&self, stream: StreamId) -> bool {
+        self.selection.has(stream)
+    }
+
+    pub fn cursor(&self, stream: StreamId) -> Option<Cursor> {
+        self.cursors.get(stream)
     }
 
     /// See [`Cursors::is_resumed`].
@@ -48,25 +85,26 @@ impl Delivery {
         self.cursors.is_resumed()
     }
 
-    /// See [`Group::looked`]. It comes with the streams that have been read.
-    pub fn last_look(&self) -> Option<(Time, BTreeSet<StreamId>)> {
-        Some((self.cursors.looked?, self.cursors.known().collect()))
+    pub fn last_look(&self) -> Option<LastLook> {
+        let (time, known) = (self.cursors.looked?, self.cursors.known().collect());
+        Some(LastLook { time, known, selection: self.selection.clone() })
     }
 
-    /// Notes that the user was in `streams` at `time`, if each of them has begun.
-    pub fn look(&mut self, time: Time, mut streams: impl Iterator<Item = StreamId>) {
-        if self.cursors.looked < Some(time) && streams.all(|it| self.cursors.get(it).is_some()) {
-            self.cursors.looked = Some(time);
+    /// See [`Cursors::look`]. A session that leaves streams out has not seen the stays in those.
+    pub fn look(&mut self, time: Time, streams: impl Iterator<Item = StreamId> + Clone) {
+        if std::mem::take(&mut self.is_first) || self.selection.only.is_none() {
+            self.cursors.look(time, streams.clone());
             let knowledge = &mut *self.group.knowledge();
             if knowledge.clearings == self.clearings {
-                knowledge.cursors.looked = knowledge.cursors.looked.max(Some(time));
+                knowledge.cursors.look(time, streams);
             }
         }
     }
 
     /// The next position that is wanted of each stream.
     pub fn starts(&self) -> BTreeMap<StreamId, u64> {
-        self.cursors.starts(self.mode)
+        let read = self.cursors.iter().filter(|(stream, _)| self.reads(*stream));
+        read.map(|(stream, cursor)| (stream, cursor.start(self.mode))).collect()
     }
 
     /// Whether some call has found that what this session delivers may be of a false history.
@@ -84,26 +122,40 @@ impl Delivery {
 
     /// Queues an event that moves no cursor.
     pub fn tell(&mut self, event: Event) {
-        self.events.push_back((event, Move::Place(Vec::new())));
+        self.events.push_back((event, None));
     }
 
-    /// Starts a stream of the snapshot that was queued last.
-    pub fn begin(&mut self, stream: StreamId, start: Start) {
-        let place = (stream, start.cursor());
+    fn queue(&mut self, event: Event, stream: StreamId, movement: Move) {
+        let movement = self.reads(stream).then_some((stream, movement));
+        self.events.push_back((event, movement));
+    }
+
+    /// Starts a stream of a snapshot by [`Start::of`], and returns the first position to deliver.
+    pub fn begin(
+        &mut self,
+        stream: StreamId,
+        admission: Admission,
+        is_resumed: bool,
+        screen: u64,
+    ) -> u64 {
+        let start = Start::of(admission, self.cursors.progress(stream), is_resumed, screen);
+        let (cursor, is_read) = (start.cursor(), self.reads(stream));
         match start {
-            // With the snapshot, so that stopping after any event leaves no stream looking new.
+            _ if !is_read && !self.is_first => {}
+            // No event tells of these, so none is waited for: a state that is saved before the
+            // first must not look like that of a group which has never been read.
             Start::First(_) | Start::Continued(_) => {
-                let mut events = self.events.iter_mut();
-                match events.find(|(event, _)| matches!(event, Event::Snapshot(_))) {
-                    Some((_, Move::Place(places))) => places.push(place),
-                    _ => unreachable!("a stream begins under a snapshot"),
-                }
-                return;
+                let step = self.step(stream, Progress::At(cursor));
+                self.keep(step);
             }
-            Start::Returned(_) => self.tell(Event::StreamRemoved(stream)),
-            Start::Entered(_) => {}
+            Start::Returned(_) | Start::Entered(_) => {
+                if let Start::Returned(_) = start {
+                    self.tell(Event::StreamRemoved(stream));
+                }
+                self.queue(Event::StreamAdded(stream), stream, Move::Place(cursor));
+            }
         }
-        self.events.push_back((Event::StreamAdded(stream), Move::Place(vec![place])));
+        if is_read { cursor.commits } else { admission.end }
     }
 
     /// Queues what the session has from `start` up to `head`. If that `is_last` of its stream,
@@ -112,55 +164,75 @@ impl Delivery {
         &mut self,
         start: u64,
         head: Head,
-        commits: Vec<Commit>,
+        mut commits: Vec<Commit>,
         origin: Origin,
         is_last: bool,
     ) {
-        let mode = if is_last { TailMode::Full } else { self.mode };
-        let event = Event::Commits { stream: head.stream, head, commits, origin };
-        self.events.push_back((event, Move::Pass(mode, start)));
+        if self.selection.skips_movements && self.mode == TailMode::Messages {
+            let user = self.group.client().user();
+            commits.retain(|commit| {
+                let mover = commit.entry().and_then(|entry| entry.admits().or(entry.removes()));
+                mover.is_none_or(|mover| mover == user)
+            });
+        }
+        let (stream, mode) = (head.stream, if is_last { TailMode::Full } else { self.mode });
+        self.queue(
+            Event::Commits { stream, head, commits, origin },
+            stream,
+            Move::Pass(mode, start),
+        );
     }
 
     pub fn remove(&mut self, stream: StreamId) {
-        self.events.push_back((Event::StreamRemoved(stream), Move::Drop(stream)));
+        self.queue(Event::StreamRemoved(stream), stream, Move::Drop);
     }
 
-    /// The next event. The cursors move past what the application is about to get.
-    pub fn next(&mut self) -> Option<Event> {
+    /// The next event, which the session's own cursors pass.
+    pub fn take(&mut self) -> Option<Event> {
         let (mut event, movement) = self.events.pop_front()?;
-        match (movement, &mut event) {
-            (Move::Place(places), _) => places
-                .into_iter()
-                .for_each(|(stream, cursor)| self.set(stream, Progress::At(cursor))),
-            (Move::Pass(mode, start), Event::Commits { stream, head, commits, .. }) => {
-                let mut cursor =
-                    self.cursors.get(*stream).expect("a stream begins before its commits");
-                cursor.deliver(mode, (start, head.position + 1), commits);
-                self.set(*stream, Progress::At(cursor));
-            }
-            (Move::Pass(..), _) => unreachable!("only commits are passed"),
-            (Move::Drop(stream), _) => {
-                if let Some(cursor) = self.cursors.get(stream) {
-                    self.set(stream, Progress::Left(cursor.messages));
+        let step = movement.and_then(|(stream, movement)| {
+            let after = match (movement, &mut event) {
+                (Move::Place(cursor), _) => Progress::At(cursor),
+                (Move::Pass(mode, start), Event::Commits { head, commits, .. }) => {
+                    let before = self.cursor(stream).expect("a stream begins before its commits");
+                    let positions = commits.iter().map(Commit::position);
+                    let after = before.after(mode, start..head.position + 1, positions);
+                    commits.retain(|commit| {
+                        before.delivers(
+                            after,
+                            commit.position(),
+                            commit.header().class.is_counted(),
+                        )
+                    });
+                    Progress::At(after)
                 }
-            }
-        }
+                (Move::Pass(..), _) => unreachable!("only commits are passed"),
+                (Move::Drop, _) => Progress::Left(self.cursor(stream)?.messages),
+            };
+            Some(self.step(stream, after))
+        });
+        self.unconfirmed.push_back(step);
         Some(event)
     }
 
-    fn set(&mut self, stream: StreamId, after: Progress) {
-        let before = self.progress(stream);
-        if before == after {
-            return;
-        }
+    /// Has the group's cursors pass the oldest event that they have not. Says whether there was one.
+    pub fn confirm(&mut self) -> bool {
+        self.unconfirmed.pop_front().map(|step| step.map(|step| self.keep(step))).is_some()
+    }
+
+    fn step(&mut self, stream: StreamId, after: Progress) -> Step {
+        let before = self.cursors.progress(stream);
         self.cursors.set(stream, after);
+        Step { stream, before, after, rewinds: self.rewinds }
+    }
+
+    fn keep(&self, Step { stream, before, after, rewinds }: Step) {
         let knowledge = &mut *self.group.knowledge();
-        if knowledge.clearings != self.clearings {
-            return;
+        if knowledge.clearings == self.clearings {
+            // What was queued before a rewind must not carry the group's cursor past it again.
+            let later = knowledge.rewinds[rewinds..].iter().filter(|(id, _)| *id == stream);
+            let limit = later.map(|(_, position)| *position).min().unwrap_or(u64::MAX);
+            knowledge.cursors.follow(stream, before, after.capped(limit));
         }
-        // What was queued before a rewind must not carry the group's cursor past it again.
-        let rewinds = knowledge.rewinds[self.rewinds..].iter().filter(|(id, _)| *id == stream);
-        let limit = rewinds.map(|(_, position)| *position).min().unwrap_or(u64::MAX);
-        knowledge.cursors.follow(stream, before, after.capped(limit));
     }
 }

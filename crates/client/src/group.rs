@@ -15,10 +15,11 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::time::timeout;
 
 use crate::asked::AskedSources;
-use crate::cursor::{Cursor, Cursors, Progress};
+use crate::cursor::Cursors;
 use crate::directory::Directory;
 use crate::heads::Heads;
 use crate::outbox::Outbox;
+use crate::progress::{Cursor, Progress};
 use crate::router::{Event, Id, Way};
 use crate::time::AuthorityTime;
 use crate::turns::Turns;
@@ -193,6 +194,11 @@ impl Group {
         self.knowledge().cursors.set(stream, progress);
     }
 
+    /// Whether a session has been opened, so that a stream with no cursor is a new one.
+    pub fn has_been_read(&self) -> bool {
+        self.knowledge().cursors.is_resumed()
+    }
+
     /// How far `stream` has been delivered, for an application that stores this apart.
     pub fn cursor(&self, stream: StreamId) -> Option<Cursor> {
         self.knowledge().cursors.get(stream)
@@ -200,8 +206,7 @@ impl Group {
 
     /// Puts back what [`Group::cursor`] gave.
     pub fn restore_cursor(&self, stream: StreamId, cursor: Cursor) {
-        let commits = cursor.commits.min(cursor.messages);
-        self.knowledge().cursors.set(stream, Progress::At(Cursor { commits, ..cursor }));
+        self.knowledge().cursors.set(stream, Progress::At(cursor.sane()));
     }
 
     /// Puts back the last [`Cursor::messages`] of a stream whose cursor went with the user's

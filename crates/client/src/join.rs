@@ -9,7 +9,7 @@ use guildhall_protocol::{InviteLink, Refusal, SecretKey, StreamId, TailMode, Win
 use crate::delivery::Delivery;
 use crate::open::Opener;
 use crate::router::Way;
-use crate::{Client, Error, Group, Session};
+use crate::{Client, Error, Group, Selection, Session};
 
 /// What a session shows.
 #[derive(Clone, Debug)]
@@ -45,11 +45,20 @@ impl Group {
     /// The call fails if the user is then in none of the link's streams. Otherwise a refused circle
     /// shows in the snapshot's [refusals](VerifiedSnapshot::refusals).
     pub async fn join(&self, link: &InviteLink, view: &View) -> Result<Session, Error> {
+        self.join_for(link, view, None).await
+    }
+
+    pub(crate) async fn join_for(
+        &self,
+        link: &InviteLink,
+        view: &View,
+        selection: Option<Selection>,
+    ) -> Result<Session, Error> {
         if link.group != self.id() {
             return Err(Error::InviteInvalid);
         }
         self.follow_link(link).await?;
-        let session = self.start(view, link.invites.clone()).await?;
+        let session = self.start(view, selection, link.invites.clone()).await?;
         // The user may leave by another device. If this fails, a leave by this one tries again.
         let snapshot = session.snapshot().clone();
         let _ = self.settle_joins(|stream| snapshot.stream(stream).is_some()).await;
@@ -59,7 +68,7 @@ impl Group {
     /// Starts a session as a member. Streams that were read before continue from where they were
     /// left, under heads proven to descend from those verified then.
     pub async fn resume(&self, view: &View) -> Result<Session, Error> {
-        self.start(view, Vec::new()).await
+        self.start(view, None, Vec::new()).await
     }
 
     /// The current state of all the user's streams, with no commits.
@@ -73,21 +82,26 @@ impl Group {
         self.exchange(&mut Opener::resuming(&BTreeMap::new(), None, None)).await.map(drop)
     }
 
-    async fn start(
+    pub(crate) async fn start(
         &self,
         view: &View,
+        selection: Option<Selection>,
         invites: Vec<(StreamId, SecretKey)>,
     ) -> Result<Session, Error> {
         if invites.len() > ENTRIES_MAX {
             return Err(Refusal::TooLarge.into());
         }
-        let delivery = Delivery::new(self.clone(), view.tail.unwrap_or(TailMode::Full));
+        let (has_whole_screens, selection) = (selection.is_none(), selection.unwrap_or_default());
+        let delivery = Delivery::new(self.clone(), view.tail.unwrap_or(TailMode::Full), selection);
         let mut opener = Opener::resuming(&delivery.starts(), view.tail, self.client().pace());
         let joined = invites.iter().map(|(stream, _)| *stream);
         let usual = || joined.chain([self.id().stream()]).collect();
-        for stream in view.streams.clone().unwrap_or_else(usual) {
-            opener.windows.entry(stream).or_insert(Window::newest(view.first_screen));
+        let screen = |stream| (stream, Window::newest(view.first_screen));
+        let screens = view.streams.clone().unwrap_or_else(usual).into_iter().map(screen).collect();
+        for (&stream, &window) in BTreeMap::iter(&screens).filter(|it| delivery.reads(*it.0)) {
+            opener.windows.entry(stream).or_insert(window);
         }
+        opener.has_whole_screens = has_whole_screens;
         let is_joining = invites.iter().any(|(stream, _)| *stream == self.id().stream());
         opener.invites = invites;
         opener.last_look = delivery.last_look();
@@ -100,7 +114,7 @@ impl Group {
         let is_owed = is_joining
             && opened.connection.way == Way::Direct
             && self.client().home().is_some_and(|home| Some(home.server()) == named);
-        let mut session = Session::new(self.clone(), view.tail, delivery, opened);
+        let mut session = Session::new(self.clone(), view.tail, delivery, opened, &screens);
         session.introduction =
             is_owed.then(|| tokio::spawn(self.clone().introduce_home_when_back()));
         Ok(session)

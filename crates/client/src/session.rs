@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::RemoteHandle;
 use guildhall_host::Task;
 use guildhall_protocol::verify::{Commit, Follower, VerifiedSnapshot, VerifiedStream};
-use guildhall_protocol::{Entry, Head, Refusal, StreamId, TailMode};
+use guildhall_protocol::{Entry, Head, Refusal, StreamId, TailMode, Window};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -20,9 +20,9 @@ use crate::parallel::spawn;
 use crate::question::Routing;
 use crate::router::Way;
 use crate::spot_check::SpotChecks;
-use crate::start::{Admission, Start};
+use crate::start::Admission;
 use crate::tail::{End, News, Tail};
-use crate::{Error, Event, Fault, Group, Incident, Origin};
+use crate::{Cursor, Error, Event, Fault, Group, Incident, Origin};
 
 /// Notes when a wait for the tail ends, also one that the application cancels.
 struct Reading<'a>(&'a mut Instant);
@@ -72,6 +72,7 @@ impl Session {
         mode: Option<TailMode>,
         delivery: Delivery,
         opened: Opened,
+        screens: &BTreeMap<StreamId, Window>,
     ) -> Self {
         let Opened { snapshot, pages, connection } = opened;
         let (snapshot, now) = (Arc::new(snapshot), Instant::now());
@@ -94,7 +95,7 @@ impl Session {
             unread_since: now,
             was_direct: false,
         };
-        session.absorb(pages);
+        session.absorb(pages, screens);
         session
     }
 
@@ -137,11 +138,18 @@ impl Session {
     /// The next event, or `None` once the user is in no stream or a session without a tail has
     /// caught up. After an error, calling again tries again with no gap. Safe to cancel.
     pub async fn next(&mut self) -> Result<Option<Event>, Error> {
+        let event = self.take().await?;
+        while self.delivery.confirm() {}
+        Ok(event)
+    }
+
+    /// As [`Session::next`], but a [state](Group::state) counts the event as delivered only after
+    /// [`Session::confirm`]. For an application that may save, or stop, while it is handling one.
+    pub async fn take(&mut self) -> Result<Option<Event>, Error> {
         loop {
-            if let Some(event) = self.delivery.next() {
-                if matches!(event, Event::Snapshot(_) | Event::CaughtUp) {
-                    let streams = self.snapshot.streams().iter().map(VerifiedStream::id);
-                    self.delivery.look(self.snapshot.statement().value.time, streams);
+            if let Some(event) = self.delivery.take() {
+                if matches!(event, Event::CaughtUp) {
+                    self.look();
                 }
                 return Ok(Some(event));
             }
@@ -195,6 +203,21 @@ impl Session {
         }
     }
 
+    /// Notes that the oldest event which was [taken](Session::take) and not confirmed is handled.
+    pub fn confirm(&mut self) {
+        self.delivery.confirm();
+    }
+
+    /// How far this session has got in `stream`, with the events that are not confirmed.
+    pub fn cursor(&self, stream: StreamId) -> Option<Cursor> {
+        self.delivery.cursor(stream)
+    }
+
+    fn look(&mut self) {
+        let streams = self.snapshot.streams().iter().map(VerifiedStream::id);
+        self.delivery.look(self.snapshot.statement().value.time, streams);
+    }
+
     fn take_opened(&mut self, Opened { snapshot, pages, connection }: Opened) {
         let is_direct = self.was_direct && connection.way == Way::Direct;
         if is_direct && snapshot.statement().value.tenure == self.tenure {
@@ -207,49 +230,51 @@ impl Session {
         self.set_upstream_down(false);
         // The group may have moved on since the snapshot, which must not look like going back.
         self.announce_tenures(self.snapshot.statement().value.tenure);
-        self.absorb(pages);
+        self.absorb(pages, &BTreeMap::new());
         self.announce_tenures(u32::MAX);
     }
 
     /// Turns a new snapshot into events and gaps.
-    fn absorb(&mut self, pages: Vec<(Vec<Commit>, u64)>) {
-        let snapshot = self.snapshot.clone();
+    fn absorb(&mut self, pages: Vec<(Vec<Commit>, u64)>, screens: &BTreeMap<StreamId, Window>) {
+        let (snapshot, is_resumed) = (self.snapshot.clone(), self.delivery.is_resumed());
         let mut before = std::mem::take(&mut self.cursors);
         // It names every stream's head, so all gaps share one copy.
         let statement = LazyCell::new(|| Arc::new(snapshot.statement().clone()));
         self.delivery.tell(Event::Snapshot(snapshot.clone()));
         for (stream, page) in snapshot.streams().iter().zip(pages) {
             let (id, head) = (stream.id(), stream.head());
-            self.absorb_stream(stream, page, before.remove(&id));
+            let screen = screens.get(&id).map(|window| window.within(stream.readable()).start);
+            self.absorb_stream(stream, page, before.remove(&id), screen, is_resumed);
             if self.cursors[&id] <= head.position {
                 self.gaps
                     .add(self.cursors[&id], SignedHead { head, statement: Arc::clone(&statement) });
             }
         }
         before.into_keys().for_each(|id| self.delivery.remove(id));
+        self.look();
         if self.gaps.is_empty() {
             self.delivery.tell(Event::CaughtUp);
         }
     }
 
-    /// `page` is what follows `next`, or else any first screen.
+    /// `page` is what follows `next`, or else the end of the first screen that begins at `screen`.
     fn absorb_stream(
         &mut self,
         stream: &VerifiedStream,
         (mut page, joined): (Vec<Commit>, u64),
         next: Option<u64>,
+        screen: Option<u64>,
+        is_resumed: bool,
     ) {
         let (id, head, member) = (stream.id(), stream.head(), stream.member());
         let end = head.position + 1;
-        let screen = page.first().map_or(end, Commit::position);
         let admission = Admission { floor: member.floor, joined, end };
-        let (progress, is_resumed) = (self.delivery.progress(id), self.delivery.is_resumed());
-        let start = Start::of(admission, progress, is_resumed, screen);
-        self.delivery.begin(id, start);
+        let start = self.delivery.begin(id, admission, is_resumed, screen.unwrap_or(end));
         // A tail of heads is ahead of its cursor.
-        let first = next.map_or(start.cursor().commits, |next| next.clamp(member.floor, end));
+        let first = next.map_or(start, |next| next.clamp(member.floor, end));
         self.cursors.insert(id, first);
-        page.retain(|commit| screen <= first && first <= commit.position());
+        let is_linked = page.first().is_some_and(|commit| commit.position() <= first);
+        page.retain(|commit| is_linked && first <= commit.position());
         let is_screen = next.is_none() && !(is_resumed && page.is_empty());
         let origin = if is_screen { Origin::FirstScreen } else { Origin::Gap };
         if let Some(last) = page.last() {

@@ -1,8 +1,7 @@
 //! Where a session starts a stream. `docs/protocol.md` has the rule, and `vectors/starts.json` holds
 //! both clients to it.
 
-use crate::Cursor;
-use crate::cursor::Progress;
+use crate::progress::{Cursor, Progress};
 
 /// The user's place in a stream, by a snapshot.
 #[derive(Clone, Copy)]

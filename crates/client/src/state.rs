@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use guildhall_protocol::verify::check_statement;
-use guildhall_protocol::{Card, Chain, GroupId, Head, Hint, Signed, Statement, StreamId};
+use guildhall_protocol::{Card, Chain, GroupId, Head, Hint, Signed, Statement, StreamId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::cursor::Cursors;
 use crate::heads::{Heads, SignedHead, StoredHeads};
+use crate::progress::{Cursor, Progress};
 
 /// What to store of a group between runs: its chain, addresses, signed heads and read positions.
 /// It holds no secret. The chain is verified again when it is loaded.
@@ -50,6 +51,21 @@ impl GroupState {
     /// The same chain and addresses, for a reader that takes the history as it is now.
     pub fn without_heads(self) -> Self {
         Self { heads: StoredHeads::default(), ..self }
+    }
+
+    /// The same with the read positions that an application has stored apart, in place of its own:
+    /// what [`crate::Group::restore_cursor`], `restore_left` and `restore_looked` take.
+    pub fn with_cursors(
+        self,
+        read: impl IntoIterator<Item = (StreamId, Cursor)>,
+        left: impl IntoIterator<Item = (StreamId, u64)>,
+        looked: Option<Time>,
+    ) -> Self {
+        let mut cursors = Cursors::default();
+        left.into_iter().for_each(|(stream, next)| cursors.set(stream, Progress::Left(next)));
+        read.into_iter().for_each(|(stream, it)| cursors.set(stream, Progress::At(it.sane())));
+        cursors.looked = looked;
+        Self { cursors, ..self }
     }
 
     /// Takes the heads of a statement that was kept elsewhere as verified, so that later heads
@@ -97,17 +113,15 @@ impl GroupState {
         if rank(&other) > rank(self) {
             (self.chain, self.card) = (other.chain, other.card);
         }
-        let unseen = other.hints.into_iter().filter(|hint| !self.hints.contains(hint));
-        self.hints.extend(unseen.collect::<Vec<_>>());
+        other.hints.retain(|hint| !self.hints.contains(hint) && !base.hints.contains(hint));
+        self.hints.append(&mut other.hints);
         let mut heads = Heads::from(std::mem::take(&mut self.heads));
         heads.merge(other.heads.into(), &base.heads.clone().into());
         self.heads = heads.store();
         let rewinds = self.rewinds.strip_prefix(&base.rewinds[..]).unwrap_or(&self.rewinds);
         // The other's position in those streams may lie in the history that was given up.
-        rewinds
-            .iter()
-            .for_each(|&(stream, _)| other.cursors.set(stream, self.cursors.progress(stream)));
-        self.cursors.merge(&other.cursors, &base.cursors);
+        rewinds.iter().for_each(|&(stream, position)| other.cursors.rewind(stream, position));
+        self.cursors.merge(&base.cursors, &other.cursors);
     }
 
     /// Takes the addresses in `other` if the same server governs both groups, and they are newer.
@@ -130,6 +144,11 @@ impl GroupState {
     /// The longest chain verified.
     pub fn chain(&self) -> Option<&Chain> {
         self.chain.as_ref()
+    }
+
+    /// How far `stream` has been delivered.
+    pub fn cursor(&self, stream: StreamId) -> Option<Cursor> {
+        self.cursors.get(stream)
     }
 
     /// The last verified head of each stream.

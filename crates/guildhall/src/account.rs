@@ -6,15 +6,13 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use guildhall_client::{
-    CallError, Client, Cursor, Environment, Fault, Group, GroupState, Options, Silence,
+    CallError, Client, Environment, Fault, Group, GroupState, Options, Silence,
 };
 use guildhall_host::{NetError, SystemClock, SystemRandom};
 use guildhall_net::{HttpNet, NetOptions};
 use guildhall_protocol::limits::ADDRESSES_MAX;
 use guildhall_protocol::verify::VerifiedSnapshot;
-use guildhall_protocol::{
-    Card, Evidence, GroupId, Hint, Problem, PublicKey, SecretKey, StreamId, Time, encode,
-};
+use guildhall_protocol::{Card, Evidence, GroupId, Hint, Problem, PublicKey, SecretKey};
 
 use crate::failure::{Failure, Outcome};
 use crate::files;
@@ -30,11 +28,7 @@ struct Opened {
     name: Option<(String, u64)>,
     /// The user's name in it, once this run has seen that.
     own_name: Option<String>,
-    /// How far this run's `tail` has got, in order. A stream that it has seen end has no cursor.
-    unread: Vec<(StreamId, Option<Cursor>)>,
-    /// When it last had all of the user's streams.
-    looked: Option<Time>,
-    /// The saved state that this run builds on, to tell whether another has saved since.
+    /// The group's own state at the last load or save, if it has a file.
     basis: Option<GroupState>,
     /// The authority's, at the last load or save.
     card: Option<Card>,
@@ -142,18 +136,14 @@ impl Account {
         fresh: impl FnOnce() -> Group,
     ) -> Outcome<Group> {
         let (state, silences) = self.store.group(id)?.map(|it| (it.state, it.silences)).unzip();
-        let basis = state.clone();
+        let is_saved = state.is_some();
         let group = state.map_or_else(fresh, |state| client.restore(state));
         group.restore_silences(silences.unwrap_or_default());
-        // Read positions are kept in `unread`, because a session moves those of every stream.
-        group.clear_cursors();
         self.opened.push(Opened {
             group: group.clone(),
             name: None,
             own_name: None,
-            unread: Vec::new(),
-            looked: None,
-            basis,
+            basis: is_saved.then(|| group.state()),
             card: group.card(),
             is_located: false,
             silences: group.silences(),
@@ -231,51 +221,13 @@ impl Account {
         }
     }
 
-    /// Where `tail` or `join` last stopped in each stream of a group.
-    pub fn resume_points(&self, group: GroupId) -> Outcome<BTreeMap<StreamId, Cursor>> {
-        Ok(self.store.group(group)?.map(|saved| saved.cursors()).unwrap_or_default())
-    }
-
-    /// Has each stream that `tail` saw the user leave go on from there, if they have returned, and
-    /// any that they have left unseen from where they entered it.
-    pub fn restore_left(&self, group: &Group) -> Outcome {
-        if let Some(SavedGroup { left, looked, .. }) = self.store.group(group.id())? {
-            left.into_iter().for_each(|(stream, next)| group.restore_left(stream, next));
-            looked.into_iter().for_each(|time| group.restore_looked(time));
-        }
-        Ok(())
-    }
-
-    /// Notes that each stream which the user was in at `time` has been [shown](Self::shown).
-    pub fn shown_all(&mut self, time: Option<Time>) {
-        self.opened.last_mut().into_iter().for_each(|it| it.looked = it.looked.max(time));
-    }
-
-    /// Notes that a stream of the group opened last has been shown up to its cursor, or to its end.
-    pub fn shown(&mut self, stream: StreamId) {
-        if let Some(Opened { group, unread, .. }) = self.opened.last_mut() {
-            unread.push((stream, group.cursor(stream)));
-        }
-    }
-
-    /// The same for a cursor that it had earlier.
-    pub fn shown_to(&mut self, stream: StreamId, cursor: Option<Cursor>) {
-        self.opened.last_mut().into_iter().for_each(|it| it.unread.push((stream, cursor)));
-    }
-
     /// Saves what has been verified, and warns of what was worked around and will not mend itself.
     /// A file that cannot be written holds back no warning, and no other group.
     pub fn save(&mut self) -> Outcome {
         let mut outcome = Ok(());
         for opened in &mut self.opened {
             if opened.basis.is_some() || opened.name.is_some() {
-                let unsaved =
-                    (opened.unread.clone(), opened.own_name.clone(), opened.basis.clone());
-                let saved = self.store.update_group(opened.group.id(), |saved| opened.merge(saved));
-                if saved.is_err() {
-                    (opened.unread, opened.own_name, opened.basis) = unsaved;
-                }
-                outcome = outcome.and(saved);
+                outcome = outcome.and(opened.save(&self.store));
             }
             // A card that was only loaded may be older than the saved home.
             let former = std::mem::replace(&mut opened.card, opened.group.card());
@@ -376,53 +328,31 @@ fn keep_evidence(store: &Store, evidence: &Evidence) -> String {
 }
 
 impl Opened {
-    fn merge(&mut self, saved: Option<SavedGroup>) -> SavedGroup {
-        let mut state = self.group.state();
-        let (mut named, mut own_name) = ((String::new(), 0), None);
-        let (mut unread, mut skipped, mut left) = Default::default();
-        let own = state.clone();
-        let mut silences = self.group.silences();
-        let is_unchanged = std::mem::replace(&mut self.silences, silences.clone()) == silences;
-        if let Some(saved) = saved {
-            if is_unchanged {
-                silences = saved.silences;
-            }
+    /// Adds what this run has learnt to what others may have saved meanwhile. A failure changes
+    /// nothing here, so the next try does the same work.
+    fn save(&mut self, store: &Store) -> Outcome {
+        let (own, silences) = (self.group.state(), self.group.silences());
+        store.update_group(self.group.id(), |saved| {
+            let mut saved = saved.unwrap_or_else(|| SavedGroup::new(own.clone()));
+            let stored = std::mem::replace(&mut saved.state, own.clone());
             match &self.basis {
-                Some(basis) if encode(basis) == encode(&saved.state) => {}
-                Some(basis) => state.merge_since(basis, saved.state),
-                None => state.merge(saved.state),
+                Some(basis) => saved.state.merge_since(basis, stored),
+                None => saved.state.merge(stored),
             }
-            self.looked = self.looked.max(saved.looked);
-            (named, own_name) = ((saved.name, saved.named_at), saved.own_name);
-            (unread, skipped, left) = (saved.unread, saved.skipped, saved.left);
-        }
-        self.basis = Some(own);
-        // Another command may have saved a later name since this one looked.
-        let (name, named_at) = self.name.clone().filter(|own| own.1 >= named.1).unwrap_or(named);
-        let mut saved = SavedGroup {
-            name,
-            named_at,
-            own_name: self.own_name.take().or(own_name),
-            unread,
-            skipped,
-            left,
-            looked: self.looked,
-            silences,
-            state,
-        };
-        let shown = std::mem::take(&mut self.unread);
-        shown.into_iter().for_each(|(stream, cursor)| saved.set_cursor(stream, cursor));
-        for (stream, position) in self.group.rewinds() {
-            if let Some(cursor) = saved.cursor(stream) {
-                saved.set_cursor(stream, Some(cursor.capped(position)));
+            // Another command may have saved a later name since this one looked.
+            if let Some(named) = self.name.clone().filter(|named| named.1 >= saved.named_at) {
+                (saved.name, saved.named_at) = named;
             }
-            if stream == self.group.id().stream() {
-                saved.named_at = saved.named_at.min(position);
+            let wide = self.group.rewinds().into_iter().filter(|it| it.0 == own.id().stream());
+            saved.named_at = wide.map(|(_, position)| position).fold(saved.named_at, u64::min);
+            saved.own_name = self.own_name.clone().or(saved.own_name);
+            if silences != self.silences {
+                saved.silences = silences.clone();
             }
-            let left = saved.left.iter_mut().filter(|(id, _)| *id == stream);
-            left.for_each(|(_, next)| *next = position.min(*next));
-        }
-        saved
+            saved
+        })?;
+        (self.basis, self.silences, self.own_name) = (Some(own), silences, None);
+        Ok(())
     }
 }
 
@@ -436,6 +366,8 @@ pub fn environment() -> Environment {
 #[cfg(test)]
 mod tests {
     use std::path::Path;
+
+    use guildhall_client::Cursor;
 
     use super::*;
 
@@ -451,10 +383,10 @@ mod tests {
         let mut account = Account::new(Output::new(true), store, Options::default());
         account.ensure_key().unwrap();
         let client = account.client(None).unwrap();
-        account.open(&client, ID, || client.group(ID, &[])).unwrap();
+        let group = account.open(&client, ID, || client.group(ID, &[])).unwrap();
         account.keep_group();
         account.name_user("bob");
-        account.shown_to(ID.stream(), cursor(position));
+        group.set_cursor(ID.stream(), Some(position));
         account
     }
 
@@ -474,13 +406,12 @@ mod tests {
         account.save().unwrap();
         let saved = account.store.group(ID).unwrap().unwrap();
         assert_eq!(
-            (saved.cursor(ID.stream()), saved.own_name.as_deref()),
+            (saved.state.cursor(ID.stream()), saved.own_name.as_deref()),
             (cursor(7), Some("bob"))
         );
     }
 
     #[tokio::test]
-    #[should_panic(expected = "K222: the read position went back")]
     async fn a_save_that_is_tried_again_does_not_put_a_later_reading_back() {
         let profile = tempfile::tempdir().unwrap();
         let mut account = having_shown(profile.path(), 7);
@@ -488,6 +419,24 @@ mod tests {
         having_shown(profile.path(), 9).save().unwrap();
         account.save().unwrap();
         let saved = account.store.group(ID).unwrap().unwrap();
-        assert_eq!(saved.cursor(ID.stream()), cursor(9), "K222: the read position went back");
+        assert_eq!(saved.state.cursor(ID.stream()), cursor(9));
+    }
+
+    #[tokio::test]
+    async fn read_positions_that_a_release_kept_apart_take_the_place_of_the_states() {
+        let profile = tempfile::tempdir().unwrap();
+        let mut account = having_shown(profile.path(), u64::MAX);
+        account.save().unwrap();
+        let path = profile.path().join(format!("groups/{ID}.json"));
+        let rows = |position: u64| serde_json::json!({ ID.to_string(): position });
+        let mut file: serde_json::Value =
+            serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+        (file["contents"]["unread"], file["contents"]["skipped"]) = (rows(9), rows(4));
+        std::fs::write(&path, file.to_string()).unwrap();
+        for _ in 0..2 {
+            let saved = account.store.group(ID).unwrap().unwrap();
+            assert_eq!(saved.state.cursor(ID.stream()), Some(Cursor { commits: 4, messages: 9 }));
+            account.save().unwrap();
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! What the program sets up about its own process: panics, threads, logs and signals.
 
 use std::num::NonZero;
+use std::task::Poll;
 use std::time::Duration;
 
 use tokio::runtime::{Builder, Runtime};
@@ -74,21 +75,32 @@ pub fn start_logging(default: &str) -> Outcome<WorkerGuard> {
 }
 
 /// The signals that ask a program to end. They are caught from the moment this is made.
-pub struct Stop([Signal; 2]);
+pub struct Stop(Vec<Signal>);
 
 impl Stop {
-    /// Starts catching SIGINT and SIGTERM.
+    /// Starts catching SIGINT, SIGTERM, and SIGHUP unless that is ignored, as under `nohup`.
     pub fn catch() -> Outcome<Self> {
-        let catch = |kind| signal(kind).cannot("catch signals");
-        Ok(Self([catch(SignalKind::interrupt())?, catch(SignalKind::terminate())?]))
+        let hangup = Some(SignalKind::hangup()).filter(|kind| !is_ignored(*kind));
+        let kinds = [SignalKind::interrupt(), SignalKind::terminate()].into_iter().chain(hangup);
+        kinds.map(signal).collect::<Result<_, _>>().cannot("catch signals").map(Self)
     }
 
     /// Waits for the next one.
     pub async fn requested(&mut self) {
-        let [interrupt, terminate] = &mut self.0;
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
+        std::future::poll_fn(|context| {
+            let has_come = self.0.iter_mut().any(|signal| signal.poll_recv(context).is_ready());
+            if has_come { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await
+    }
+}
+
+#[allow(unsafe_code, reason = "no safe call reads a signal's action without setting it")]
+fn is_ignored(kind: SignalKind) -> bool {
+    // SAFETY: zeros are a valid `sigaction`, and with no new action the call only fills that in.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(kind.as_raw_value(), std::ptr::null(), &mut action);
+        action.sa_sigaction == libc::SIG_IGN
     }
 }

@@ -7,7 +7,7 @@ use std::fmt::Display;
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 
-use guildhall_client::{Cursor, GroupState, LEFT_STREAMS_MAX, Silence};
+use guildhall_client::{Cursor, GroupState, Silence};
 use guildhall_host::{Disk, SystemDisk};
 use guildhall_protocol::{Evidence, GroupId, Hint, PublicKey, StreamId, Tag, Time, hash};
 use serde::de::DeserializeOwned;
@@ -46,17 +46,6 @@ pub struct SavedGroup {
     /// The user's own name in it, if this profile has seen that.
     #[serde(default)]
     pub own_name: Option<String>,
-    /// For each stream, the position before which `tail` has shown every message.
-    pub unread: BTreeMap<StreamId, u64>,
-    /// The first commit that `tail --light` has skipped, if that is earlier.
-    #[serde(default)]
-    pub skipped: BTreeMap<StreamId, u64>,
-    /// The last `unread` of the streams that `tail` has seen the user leave, in that order.
-    #[serde(default)]
-    pub left: Vec<(StreamId, u64)>,
-    /// When `tail` last had all of the user's streams.
-    #[serde(default)]
-    pub looked: Option<Time>,
     /// The hints that commands have waited for in vain.
     #[serde(default)]
     pub silences: BTreeMap<PublicKey, Silence>,
@@ -64,33 +53,34 @@ pub struct SavedGroup {
 }
 
 impl SavedGroup {
-    /// How far `tail` has shown each stream.
-    pub fn cursors(&self) -> BTreeMap<StreamId, Cursor> {
-        self.unread.keys().filter_map(|&stream| Some((stream, self.cursor(stream)?))).collect()
+    /// With no name yet.
+    pub fn new(state: GroupState) -> Self {
+        let (name, named_at, own_name, silences) = Default::default();
+        Self { name, named_at, own_name, silences, state }
     }
+}
 
-    pub fn cursor(&self, stream: StreamId) -> Option<Cursor> {
-        let messages = *self.unread.get(&stream)?;
-        Some(Cursor { commits: self.skipped.get(&stream).copied().unwrap_or(messages), messages })
-    }
+/// The read positions that releases up to 0.4.0 kept beside the state. Its own meant nothing then.
+#[derive(Deserialize)]
+struct ReleasedCursors {
+    /// Each [`Cursor::messages`]. Every such file has it, and no later one.
+    unread: Option<BTreeMap<StreamId, u64>>,
+    /// Each [`Cursor::commits`] that is less.
+    #[serde(default)]
+    skipped: BTreeMap<StreamId, u64>,
+    #[serde(default)]
+    left: Vec<(StreamId, u64)>,
+    looked: Option<Time>,
+}
 
-    /// The last cursor is never dropped: with none, the group would look as if it had not been read.
-    pub fn set_cursor(&mut self, stream: StreamId, cursor: Option<Cursor>) {
-        match cursor {
-            Some(Cursor { commits, messages }) => {
-                if self.unread.insert(stream, messages).is_none() {
-                    self.left.retain(|(id, _)| *id != stream);
-                }
-                self.skipped.remove(&stream);
-                self.skipped.extend((commits < messages).then_some((stream, commits)));
-            }
-            None if self.unread.len() > 1 => {
-                self.left.extend(self.unread.remove_entry(&stream));
-                self.left.drain(..self.left.len().saturating_sub(LEFT_STREAMS_MAX));
-                self.skipped.remove(&stream);
-            }
-            None => {}
-        }
+impl ReleasedCursors {
+    fn put_in(self, state: GroupState) -> GroupState {
+        let Some(unread) = self.unread else { return state };
+        let cursor = |(stream, messages)| {
+            let commits = self.skipped.get(&stream).copied().unwrap_or(messages);
+            (stream, Cursor { commits, messages })
+        };
+        state.with_cursors(unread.into_iter().map(cursor), self.left, self.looked)
     }
 }
 
@@ -168,7 +158,11 @@ impl Store {
     }
 
     pub fn group(&self, group: GroupId) -> Outcome<Option<SavedGroup>> {
-        load(&self.group_file(group))
+        load_with(&self.group_file(group), |text, path| {
+            let (saved, old): (SavedGroup, ReleasedCursors) =
+                (parse(text, path)?, parse(text, path)?);
+            Ok(SavedGroup { state: old.put_in(saved.state), ..saved })
+        })
     }
 
     /// Every saved group's id, with its name or the reason why its file cannot be read.
@@ -279,6 +273,10 @@ fn save(path: &Path, contents: impl Serialize) -> Outcome {
 }
 
 fn load<T: DeserializeOwned>(path: &Path) -> Outcome<Option<T>> {
+    load_with(path, parse)
+}
+
+fn load_with<T>(path: &Path, parse: impl FnOnce(&str, &Path) -> Outcome<T>) -> Outcome<Option<T>> {
     path.exists().then(|| parse(&files::read_own_file(path)?, path)).transpose().map_err(
         |failure| failure.next("restore that file from a backup, or remove it to start afresh"),
     )

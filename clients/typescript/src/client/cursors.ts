@@ -1,112 +1,116 @@
-// How far each stream has been handed to the application.
+// How far each of a group's streams has been handed to the application. A session has cursors of its own. The group's,
+// which are the ones that are saved, follow those and whatever other processes have saved.
 
-import type { Commit } from "../verify/slots.js";
-import { type Infer, struct, u64 } from "../wire/bcs.js";
-import type { TailMode } from "../wire/requests.js";
 import type { Hash } from "../wire/state.js";
-
-/**
- * Only delivery moves a cursor, so it stays before what a light tail skips. `commits` is the first commit that was not
- * delivered. Every message and purge before `messages` was, which is never less.
- */
-export const Cursor = struct({ commits: u64, messages: u64 });
-export type Cursor = Infer<typeof Cursor>;
+import { type Cursor, merged, type Progress, rewound, smaller } from "./progress.js";
 
 /** How many streams that the user has left are remembered. The one that was left first makes way. */
 const LEFT_STREAMS_MAX = 1024;
 
-/** Each stream's cursor. */
-export class Cursors extends Map<Hash, Cursor> {
-  /** Whether the group has been read before, so that a stream with no cursor is a new one. It outlasts a removal. */
-  isResumed = false;
-  /** The last `messages` of each stream whose cursor went with the user's removal, in the order of leaving. */
-  readonly left = new Map<Hash, bigint>();
+export interface SavedCursors {
+  readonly cursors: readonly (readonly [Hash, Cursor])[];
+  readonly left: readonly (readonly [Hash, bigint])[];
+  readonly looked: number;
+}
+
+export class Cursors {
+  private readonly streams = new Map<Hash, Cursor>();
+  /** In the order of leaving. */
+  private readonly left = new Map<Hash, bigint>();
   /** The authority's time when a session last had all of the user's streams, or 0 if that is not known. */
   looked = 0;
 
+  /** Whether the group has been read before, so that a stream with no cursor is a new one. It outlasts a removal. */
+  get isResumed(): boolean {
+    return this.streams.size + this.left.size > 0;
+  }
+
+  get(stream: Hash): Cursor | undefined {
+    return this.streams.get(stream);
+  }
+
+  progress(stream: Hash): Progress {
+    return this.streams.get(stream) ?? this.left.get(stream);
+  }
+
+  set(stream: Hash, progress: Progress): void {
+    if (progress === this.progress(stream)) return;
+    this.left.delete(stream);
+    if (typeof progress === "object") this.streams.set(stream, progress);
+    else this.streams.delete(stream);
+    if (typeof progress !== "bigint") return;
+    this.left.set(stream, progress);
+    const [first] = this.left.keys();
+    if (first && this.left.size > LEFT_STREAMS_MAX) this.left.delete(first);
+  }
+
   /** Notes that the user was in the streams of `heads` at `time`, if each of them has begun. */
   look(time: number, heads: readonly { readonly stream: Hash }[]): void {
-    if (time > this.looked && heads.every(({ stream }) => this.has(stream))) this.looked = time;
+    if (time > this.looked && heads.every(({ stream }) => this.streams.has(stream))) this.looked = time;
   }
 
-  override set(stream: Hash, cursor: Cursor): this {
-    this.isResumed = true;
-    this.left.delete(stream);
-    return super.set(stream, cursor);
+  saved(): SavedCursors {
+    return { cursors: [...this.streams], left: [...this.left], looked: this.looked };
+  }
+}
+
+/** A copy of the group's, which follow each move. */
+export class SessionCursors extends Cursors {
+  constructor(private readonly kept: Cursors) {
+    super();
+    const { cursors, left, looked } = kept.saved();
+    for (const [stream, progress] of [...left, ...cursors]) this.set(stream, progress);
+    this.looked = looked;
   }
 
-  /** Drops the cursor of a stream that the user has left. If they return, it goes on from there. */
-  leave(stream: Hash): void {
-    const cursor = this.get(stream);
-    if (cursor) this.left.set(stream, cursor.messages);
-    this.delete(stream);
-    for (const first of [...this.left.keys()].slice(0, -LEFT_STREAMS_MAX)) this.left.delete(first);
+  move(stream: Hash, after: Progress): void {
+    this.kept.set(stream, merged(this.progress(stream), this.kept.progress(stream), after));
+    this.set(stream, after);
+  }
+
+  override look(time: number, heads: readonly { readonly stream: Hash }[]): void {
+    super.look(time, heads);
+    this.kept.look(time, heads);
+  }
+}
+
+export class GroupCursors {
+  private kept = new Cursors();
+  private session: SessionCursors | null = null;
+  /** Whether they are cleared for the next session, so that no merge may fill them before it. */
+  private isCleared = false;
+  /** From where each stream's history was given up. Another process may still have read on in it. */
+  private readonly rewinds = new Map<Hash, bigint>();
+
+  openSession(): SessionCursors {
+    this.isCleared = false;
+    this.session = new SessionCursors(this.kept);
+    return this.session;
+  }
+
+  /** An open session goes on with its own, or it would repeat itself. */
+  clear(): void {
+    [this.kept, this.isCleared] = [new Cursors(), true];
   }
 
   /** Has `stream` delivered again from `position`. */
   rewind(stream: Hash, position: bigint): void {
-    const [cursor, left] = [this.get(stream), this.left.get(stream)];
-    if (cursor) this.set(stream, capped(cursor, position));
-    if (left !== undefined) this.left.set(stream, smaller(left, position));
+    this.rewinds.set(stream, smaller(position, this.rewinds.get(stream) ?? position));
+    for (const cursors of [this.kept, this.session]) cursors?.set(stream, rewound(cursors.progress(stream), position));
   }
 
-  override clear(): void {
-    this.isResumed = false;
-    this.left.clear();
-    this.looked = 0;
-    super.clear();
-  }
-}
-
-export function cursorAt(next: bigint): Cursor {
-  return { commits: next, messages: next };
-}
-
-/** The cursor after `commits`, which is what a session in `mode` has of `start..end`. */
-export function cursorAfter(
-  before: Cursor,
-  mode: TailMode,
-  start: bigint,
-  end: bigint,
-  commits: readonly Commit[],
-): Cursor {
-  const unbrokenFrom = (first: bigint) =>
-    commits.reduce((next, { position }) => (position === next ? next + 1n : next), first);
-  switch (mode) {
-    case "Full":
-      return { commits: end, messages: larger(end, before.messages) };
-    case "Messages":
-      return { commits: before.commits < before.messages ? before.commits : unbrokenFrom(start), messages: end };
-    case "Heads": {
-      const next = unbrokenFrom(before.commits);
-      return { commits: next, messages: larger(next, unbrokenFrom(before.messages)) };
+  /** Takes on what another process has read. */
+  merge({ cursors, left, looked }: SavedCursors): void {
+    if (this.isCleared) return;
+    const { kept } = this;
+    for (const [stream, read] of [...left, ...cursors]) {
+      const limit = this.rewinds.get(stream);
+      kept.set(stream, merged(undefined, kept.progress(stream), limit === undefined ? read : rewound(read, limit)));
     }
+    kept.looked = Math.max(kept.looked, looked);
   }
-}
 
-/**
- * Whether the session that moved a cursor from `before` to `after` delivers `commit`. It leaves out the messages and
- * purges that came before, and whatever the cursor cannot record, which a later full session delivers.
- */
-export function isDue(before: Cursor, after: Cursor, { position, header }: Commit): boolean {
-  if (header.class !== "Message" && header.class !== "Purge") return position < after.commits;
-  return position < after.messages && !(before.commits <= position && position < before.messages);
-}
-
-/** `cursor`, with nothing delivered from `position` on. */
-export function capped({ commits, messages }: Cursor, position: bigint): Cursor {
-  return { commits: smaller(commits, position), messages: smaller(messages, position) };
-}
-
-/** `cursor`, with everything before `position` passed over. */
-export function raised({ commits, messages }: Cursor, position: bigint): Cursor {
-  return { commits: larger(commits, position), messages: larger(messages, position) };
-}
-
-export function smaller(one: bigint, other: bigint): bigint {
-  return one < other ? one : other;
-}
-
-export function larger(one: bigint, other: bigint): bigint {
-  return one > other ? one : other;
+  saved(): SavedCursors & { readonly isResumed: boolean } {
+    return { ...this.kept.saved(), isResumed: this.kept.isResumed };
+  }
 }

@@ -17,7 +17,7 @@ import { type Card, Hint } from "../wire/records.js";
 import type { MapName, Window } from "../wire/requests.js";
 import { Hash, type Signed } from "../wire/state.js";
 import { servedAfter, takeChain } from "./branches.js";
-import { Cursors } from "./cursors.js";
+import { GroupCursors } from "./cursors.js";
 import { Directory, type User } from "./directory.js";
 import {
   errorForEntry,
@@ -46,8 +46,6 @@ export class Group {
   private readonly writes: Writes;
   /** Writes that are made together share the snapshot that sets the clock. */
   private readonly timing: Turns;
-  /** A session that is open keeps its cursors all the same, or it would repeat itself. */
-  private areCursorsCleared = false;
 
   /** Use `Client.group` or `Client.restore`. */
   constructor(
@@ -72,7 +70,7 @@ export class Group {
       },
       user.timeLimitMs,
     );
-    const cursors = new Cursors();
+    const cursors = new GroupCursors();
     this.parts = { user, directory, requester, reader: new GroupReader(requester, cursors), cursors };
   }
 
@@ -83,33 +81,27 @@ export class Group {
     if (saved.chain.records.length > 0) directory.learn(saved.chain);
     for (const [server, silence] of saved.silences) directory.silences.set(server, silence);
     reader.restore(saved);
-    for (const [stream, cursor] of saved.cursors) cursors.set(stream, cursor);
-    for (const [stream, next] of saved.left) cursors.left.set(stream, next);
-    cursors.isResumed = saved.isResumed;
-    cursors.looked = saved.looked;
+    cursors.merge(saved);
     return group;
   }
 
   /** What to store between runs: the chain, the verified heads, receipts, and how far events were delivered. No secret. */
   save(): string {
-    const { directory, reader } = this.parts;
-    const cursors = this.areCursorsCleared ? new Cursors() : this.parts.cursors;
+    const { directory, reader, cursors } = this.parts;
     return writeSaved({
       group: this.id,
       chain: directory.known,
       hints: directory.savedHints,
       silences: [...directory.silences],
       ...reader.saved(),
-      cursors: [...cursors],
-      isResumed: cursors.isResumed,
-      left: [...cursors.left],
-      looked: cursors.looked,
+      ...cursors.saved(),
     });
   }
 
   /**
-   * Takes on what another process has saved of this group beyond what is known here: a longer chain, and later heads
-   * and receipts. So the next `save` undoes none of it. A rival branch is left out.
+   * Takes on what another process has saved of this group beyond what is known here: a longer chain, and later heads,
+   * receipts and cursors. So the next `save` undoes none of it. An open session skips nothing for it, and a rival branch
+   * is left out.
    */
   merge(text: string): void {
     const saved = readSaved(text);
@@ -121,6 +113,7 @@ export class Group {
       throw error;
     }
     this.parts.reader.merge(saved);
+    this.parts.cursors.merge(saved);
   }
 
   /** The longest chain that has verified. */
@@ -179,7 +172,7 @@ export class Group {
 
   /** Makes the next session start each stream with a first screen. The verified heads are kept. */
   clearCursors(): void {
-    this.areCursorsCleared = true;
+    this.parts.cursors.clear();
   }
 
   /** The user's streams as they are now, with no pages. A non-member gets none. */
@@ -305,8 +298,6 @@ export class Group {
 
   private async follow(view: View, joins: (isDated: boolean) => Addressed[]): Promise<Session> {
     const follower = new Follower(this.parts, view);
-    if (this.areCursorsCleared) this.parts.cursors.clear();
-    this.areCursorsCleared = false;
     const open = async (sent: readonly Addressed[]) => {
       noteJoins(this.parts.user, this.id, sent);
       const opened = await follower.open(sent);

@@ -15,9 +15,10 @@ import { type Frame, type Offer, SNAPSHOT_STREAMS_MAX } from "../wire/frames.js"
 import type { Ask, MapName, Operation, Window } from "../wire/requests.js";
 import { type Hash, ZERO } from "../wire/state.js";
 import { admitterTo } from "./admissions.js";
-import { Cursors, smaller } from "./cursors.js";
+import { GroupCursors } from "./cursors.js";
 import { CallFailed, Forked, Refused, Unreachable } from "./errors.js";
 import type { Terms, Won } from "./exchange.js";
+import { smaller } from "./progress.js";
 import { type Held, LEFT, RECEIPTS_MAX } from "./receipts.js";
 import type { Reply, Requester } from "./requester.js";
 import { heldIn, type SavedHeads } from "./saved.js";
@@ -66,7 +67,7 @@ export class GroupReader {
 
   constructor(
     private readonly requester: Requester,
-    private readonly cursors = new Cursors(),
+    private readonly cursors = new GroupCursors(),
   ) {
     this.checks = new Turns(requester.timeLimitMs);
   }

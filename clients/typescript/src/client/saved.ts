@@ -8,7 +8,7 @@ import { Statement } from "../wire/frames.js";
 import { ChainPart, Hint } from "../wire/records.js";
 import { Hash, Key, signed } from "../wire/state.js";
 import { Silence } from "./corroboration.js";
-import { Cursor, cursorAt } from "./cursors.js";
+import { Cursor, cursorAt } from "./progress.js";
 import { Held } from "./receipts.js";
 
 const VERSION = 4;

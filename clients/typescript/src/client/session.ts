@@ -11,10 +11,11 @@ import type { Addressed, Head } from "../wire/entries.js";
 import type { Frame } from "../wire/frames.js";
 import type { TailMode, Window } from "../wire/requests.js";
 import type { Hash } from "../wire/state.js";
-import { type Cursor, type Cursors, cursorAfter, cursorAt, isDue } from "./cursors.js";
+import type { GroupCursors, SessionCursors } from "./cursors.js";
 import type { Directory, User } from "./directory.js";
 import { Declined, Forked, Full, Incompatible, Refused, Stopped, Unreachable } from "./errors.js";
 import type { Terms, Won } from "./exchange.js";
+import { type Cursor, cursorAfter, cursorAt, isDue } from "./progress.js";
 import { type GroupReader, newest } from "./reader.js";
 import type { Reply, Requester } from "./requester.js";
 import { SpotChecks } from "./spot-check.js";
@@ -65,7 +66,7 @@ export interface GroupParts {
   readonly directory: Directory;
   readonly requester: Requester;
   readonly reader: GroupReader;
-  readonly cursors: Cursors;
+  readonly cursors: GroupCursors;
   /** Those of the open session. */
   spotChecks?: SpotChecks;
 }
@@ -98,6 +99,7 @@ export class Follower {
   private isSilent = false;
   /** What the application was last told. */
   private isReachable = true;
+  private readonly cursors: SessionCursors;
   private readonly mode: TailMode;
   private readonly screen: Window;
   private readonly followed = new Map<Hash, StreamState>();
@@ -111,12 +113,13 @@ export class Follower {
     const { reader } = parts;
     if (reader.tailing) throw new Error("this group already has an open session");
     view.signal?.throwIfAborted();
+    this.cursors = parts.cursors.openSession();
     this.mode = view.mode ?? "Full";
     this.screen = newest(view.screen ?? 50);
     this.spotChecks = new SpotChecks(
       parts,
       () => this.wake(),
-      ({ time, heads }) => parts.cursors.look(time, heads),
+      ({ time, heads }) => this.cursors.look(time, heads),
     );
     parts.spotChecks = this.spotChecks;
     reader.tailing = true;
@@ -156,6 +159,14 @@ export class Follower {
   }
 
   session(first: Opened): Session {
+    const { streams, statement } = first.value.answer;
+    // No event tells of these, so none is waited for: a state that is saved before the first must not look like that of
+    // a group which has never been read.
+    if (!this.cursors.isResumed) {
+      const starts = streams.map((view) => [view.state.head.stream, this.start(view).cursor] as const);
+      for (const [stream, cursor] of starts) this.cursors.move(stream, cursor);
+      this.cursors.look(statement.value.time, []);
+    }
     const events = this.handOver(this.events(first));
     return {
       snapshot: first.value.answer,
@@ -170,7 +181,7 @@ export class Follower {
   }
 
   private windowOf(stream: Hash): Window {
-    const cursor = this.parts.cursors.get(stream);
+    const cursor = this.cursors.get(stream);
     const window: Window = cursor ? { kind: "From", start: this.nextOf(cursor), count: GAP_SLOTS } : this.screen;
     return this.mode === "Heads" ? { ...window, count: 0 } : window;
   }
@@ -181,7 +192,7 @@ export class Follower {
 
   /** Whether the stream's cursor is behind `start`, as after another call has given up a false history. */
   private wouldSkip(stream: Hash, start: bigint): boolean {
-    const cursor = this.parts.cursors.get(stream);
+    const cursor = this.cursors.get(stream);
     return this.mode !== "Heads" && cursor !== undefined && this.nextOf(cursor) < start;
   }
 
@@ -255,7 +266,7 @@ export class Follower {
 
   /** Returns false if a gap can no longer be read as the snapshot has it, so that a new one is needed. */
   private async *catchUp(snapshot: Snapshot, chain: Chain): AsyncGenerator<Pending, boolean> {
-    const { cursors } = this.parts;
+    const { cursors } = this;
     this.spotChecks.settle();
     this.isSilent = false;
     yield* this.setUpstreamDown(false);
@@ -263,13 +274,13 @@ export class Follower {
     yield* this.announce(chain);
     this.followed.clear();
     for (const { state } of snapshot.streams) this.followed.set(state.head.stream, state);
-    for (const stream of [...cursors.keys()]) if (!this.followed.has(stream)) yield () => this.remove(stream);
+    for (const [stream] of cursors.saved().cursors) if (!this.followed.has(stream)) yield () => this.remove(stream);
     const starts: (Start & { readonly view: StreamView })[] = [];
     for (const view of snapshot.streams) starts.push({ view, ...this.start(view, await this.admissionTo(view)) });
     // The cursor is taken as it is by then, since another call may set it back.
     const place = ({ view, cursor }: (typeof starts)[number]) => {
       const { stream } = view.state.head;
-      cursors.set(stream, cursors.has(stream) || cursors.left.has(stream) ? this.start(view).cursor : cursor);
+      cursors.move(stream, cursors.progress(stream) === undefined ? cursor : this.start(view).cursor);
     };
     for (const start of starts.filter(({ kind }) => kind === "Returned")) {
       yield () => {
@@ -301,8 +312,8 @@ export class Follower {
 
   /** In a new stream, that of the first stay which no session has seen. */
   private async admissionTo(view: StreamView): Promise<bigint> {
-    const [{ cursors, reader, user }, { stream }] = [this.parts, view.state.head];
-    if (!cursors.looked || cursors.has(stream) || cursors.left.has(stream)) return view.member.joined;
+    const [{ reader, user }, { cursors }, { stream }] = [this.parts, this, view.state.head];
+    if (!cursors.looked || cursors.progress(stream) !== undefined) return view.member.joined;
     return firstAdmission(view, user.key.public, cursors.looked, (window) =>
       reader.read(stream, window, this.round.signal, true),
     );
@@ -310,9 +321,9 @@ export class Follower {
 
   private start({ state: { head }, member }: StreamView, joined = member.joined): Start {
     const { floor } = member;
-    const [{ cursors }, { stream }, end] = [this.parts, head, head.position + 1n];
+    const [{ cursors }, { stream }, end] = [this, head, head.position + 1n];
     const { start } = windowRange(this.screen, floor, end);
-    return startOf({ floor, joined, end }, cursors.get(stream), cursors.isResumed, start, cursors.left.get(stream));
+    return startOf({ floor, joined, end }, cursors.progress(stream), cursors.isResumed, start);
   }
 
   /**
@@ -343,16 +354,18 @@ export class Follower {
     through: Head = state.head,
   ): Event {
     const { stream, position } = through;
-    const before = this.parts.cursors.get(stream) ?? cursorAt(start);
+    const before = this.cursors.get(stream) ?? cursorAt(start);
     const after = cursorAfter(before, mode, start, position + 1n, commits);
-    this.parts.cursors.set(stream, after);
-    const due = commits.filter((commit) => isDue(before, after, commit));
+    this.cursors.move(stream, after);
+    const due = commits.filter(({ position, header }) =>
+      isDue(before, after, position, header.class === "Message" || header.class === "Purge"),
+    );
     return { kind: "Commits", stream, commits: due, state };
   }
 
   private remove(stream: Hash): Event {
     this.followed.delete(stream);
-    this.parts.cursors.leave(stream);
+    this.cursors.move(stream, this.cursors.get(stream)?.messages ?? this.cursors.progress(stream));
     return { kind: "StreamRemoved", stream };
   }
 

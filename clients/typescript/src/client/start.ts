@@ -1,6 +1,6 @@
 // Where a session starts a stream. `docs/protocol.md` has the rule, and `vectors/starts.json` holds both clients to it.
 
-import { type Cursor, capped, cursorAt, larger, raised, smaller } from "./cursors.js";
+import { type Cursor, capped, cursorAt, larger, type Progress, raised, smaller } from "./progress.js";
 
 /** The user's place in a stream, by a snapshot. `end` is the position after the head. */
 export interface Admission {
@@ -15,20 +15,19 @@ export interface Start {
   readonly cursor: Cursor;
 }
 
-/** `screen` is where the first screen begins, and `left` is where the cursor was when a removal dropped it. */
+/** `screen` is where the first screen begins. */
 export function startOf(
   { floor, joined, end }: Admission,
-  cursor: Cursor | undefined,
+  progress: Progress,
   isResumed: boolean,
   screen: bigint,
-  left: bigint | undefined,
 ): Start {
-  if (cursor) {
+  if (typeof progress === "object") {
     // A cursor at 0 has delivered nothing that a hole could follow.
-    const isHole = cursor.commits > 0n && cursor.commits < floor;
-    return { kind: isHole ? "Returned" : "Continued", cursor: capped(raised(cursor, floor), end) };
+    const isHole = progress.commits > 0n && progress.commits < floor;
+    return { kind: isHole ? "Returned" : "Continued", cursor: capped(raised(progress, floor), end) };
   }
-  if (left !== undefined) return { kind: "Entered", cursor: cursorAt(larger(smaller(left, joined), floor)) };
+  if (progress !== undefined) return { kind: "Entered", cursor: cursorAt(larger(smaller(progress, joined), floor)) };
   if (isResumed) return { kind: "Entered", cursor: cursorAt(smaller(screen, joined)) };
   return { kind: "First", cursor: cursorAt(screen) };
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use guildhall_client::{Cursor, Event, Group, GroupState, View};
+use guildhall_client::{Cursor, Event, Group, GroupState, Selection, View};
 use guildhall_protocol::{Policy, StreamId, decode, encode};
 use guildhall_testhost::{Node, run};
 use tokio::time::sleep;
@@ -29,6 +29,65 @@ async fn unread(group: &Group) -> Vec<Event> {
 
 fn is_removal(event: &Event) -> bool {
     matches!(event, Event::StreamRemoved(_))
+}
+
+/// The group after a restart.
+fn restarted(group: &Group) -> Group {
+    group.client().restore(decode(&encode(&group.state())).unwrap())
+}
+
+#[test]
+fn a_state_that_is_saved_after_any_number_of_a_joins_events_skips_and_repeats_nothing() {
+    run(async {
+        let world = Federation::new(Policy::SinceJoin).await;
+        for count in 0..4 {
+            let mut session = world.homeless().client.join(&world.link, &NO_TAIL).await.unwrap();
+            let (joined, mut events) =
+                (session.snapshot().streams()[0].member().joined, Vec::new());
+            for _ in 0..count {
+                events.extend(session.next().await.unwrap());
+            }
+            let (group, last) = (restarted(session.group()), world.post(60).await);
+            events.extend(unread(&group).await);
+            assert_eq!(positions(&events, world.stream), span(joined..=last));
+        }
+    });
+}
+
+#[test]
+fn an_event_that_is_taken_counts_as_delivered_only_once_it_is_confirmed() {
+    run(async {
+        let world = Federation::new(Policy::SinceJoin).await;
+        let (_user, mut session) = world.member(false).await;
+        let mut posted = Vec::new();
+        for _ in 0..2 {
+            posted.push(world.post(1).await);
+            assert!(matches!(session.take().await, Ok(Some(Event::Commits { .. }))));
+        }
+        for confirmed in 0..=2 {
+            let events = unread(&restarted(session.group())).await;
+            assert_eq!(positions(&events, world.stream), posted[confirmed..]);
+            session.confirm();
+        }
+    });
+}
+
+#[test]
+fn a_selection_moves_no_other_cursor_and_none_back() {
+    run(async {
+        let world = Federation::new(Policy::SinceJoin).await;
+        let group = world.member(false).await.1.group().clone();
+        let circle = enter(&world, &group, Policy::SinceJoin).await;
+        let (wide, last) = (world.post(1).await, world.post_sized(circle, 20, 8).await);
+        let view = View { first_screen: 5, streams: Some(vec![world.stream, circle]), tail: None };
+        let newest = Selection { only: Some(vec![circle]), skips_backlog: true, ..<_>::default() };
+        let events = catch_up(&mut group.select(None, &view, newest.clone()).await.unwrap()).await;
+        assert_eq!(positions(&events, circle), span(last - 4..=last));
+        assert!(positions(&events, world.stream).is_empty());
+        drop(group.select(None, &view, newest).await.unwrap());
+        let events = unread(&restarted(&group)).await;
+        assert_eq!([world.stream, circle].map(|it| positions(&events, it)), [vec![wide], vec![]]);
+    });
 }
 
 #[test]

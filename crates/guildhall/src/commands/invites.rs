@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use guildhall_client::{Cursor, Diagnosis, Error, Event, SourceReport, View};
+use guildhall_client::{Diagnosis, Error, Selection, SourceReport, View};
 use guildhall_protocol::{InviteLink, MapName, Refusal, Role};
 use serde_json::json;
 
 use super::groups::{stream_json, stream_line};
-use super::reading::{PAST_THE_HEAD, Screen};
+use super::reading::{Until, follow};
 use super::{invite_list, saved, values};
 use crate::account::Account;
 use crate::failure::{Failure, Kind, OrFail, Outcome};
@@ -52,15 +52,11 @@ impl Join {
         let group = account.open(&client, link.group, || client.invited(&link))?;
         // In a group that has been read before, the link's streams go on where they stopped, and
         // the others are left to `tail --resume`.
-        let saved = account.resume_points(link.group)?;
-        account.restore_left(&group)?;
-        let invited = Vec::from_iter(link.invites.iter().map(|(stream, _)| *stream));
-        for (&id, &cursor) in &saved {
-            let is_shown = invited.contains(&id);
-            group.restore_cursor(id, if is_shown { cursor } else { Cursor::at(PAST_THE_HEAD) });
-        }
+        let invited = || link.invites.iter().map(|(stream, _)| *stream).collect();
+        let selection = Selection { only: group.has_been_read().then(invited), ..<_>::default() };
         account.joins().begin(&link);
-        let joining = group.join(&link, &View { tail: None, ..View::default() }).await;
+        let view = View { tail: None, ..View::default() };
+        let joining = group.select(Some(&link), &view, selection.clone()).await;
         match &joining {
             Ok(session) => account.saw(session.snapshot()),
             // It may fail after its verdict, and a change of home must still find the group.
@@ -72,7 +68,7 @@ impl Join {
             account.joins().end(link.group);
         }
         account.release_home();
-        let mut session = joining.map_err(|error| match Failure::from(error) {
+        let session = joining.map_err(|error| match Failure::from(error) {
             failure if failure.kind != Kind::Unreachable => failure,
             failure => failure.next("`guildhall invite diagnose LINK` shows what each source says"),
         })?;
@@ -91,23 +87,8 @@ impl Join {
             }),
             [joined.clone()].into_iter().chain(streams.map(stream_line)),
         );
-        let mut screen = Screen::new(output, &group);
-        screen.only = (!saved.is_empty()).then_some(invited);
-        while let Some(event) =
-            session.next().await.map_err(|it| Failure::from(it).after_change())?
-        {
-            if saved.is_empty() && matches!(event, Event::Snapshot(_)) {
-                snapshot.streams().iter().for_each(|stream| account.shown(stream.id()));
-            }
-            if matches!(event, Event::CaughtUp) {
-                // Others may read on while this waits for the home. `finish` reports a failure.
-                let _ = account.save();
-            } else if printed.is_ok() {
-                printed = screen.show(account, event).await;
-            }
-            if printed.is_err() {
-                break;
-            }
+        if printed.is_ok() {
+            printed = follow(account, session, selection, Until::Ended).await;
         }
         // The user is in, whatever became of the output. What was not printed stays unread.
         match printed {

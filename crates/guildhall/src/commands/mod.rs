@@ -7,7 +7,6 @@ mod groups;
 mod identity;
 mod invite_list;
 mod invites;
-mod light;
 mod members;
 mod messages;
 mod offers;

@@ -6,14 +6,13 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::{FutureExt, TryStreamExt};
-use guildhall_client::{Cursor, Error, Event, Group, Session, View};
+use guildhall_client::{Error, Event, Group, Selection, Session, View};
 use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{StreamId, TailMode, Tenure};
+use guildhall_protocol::{Refusal, StreamId, TailMode, Tenure};
 use serde_json::json;
 use tokio::task::unconstrained;
 use tokio::time::timeout;
 
-use super::light::Light;
 use crate::account::Account;
 use crate::commits;
 use crate::failure::{Failure, Outcome};
@@ -27,49 +26,41 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(2);
 const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
 /// About how many commits are taken ahead of their turn, to share one lookup of names.
 const AHEAD_COMMITS: usize = 1024;
-/// As a cursor, it spares a session the reading of a stream that is not shown.
-pub const PAST_THE_HEAD: u64 = u64::MAX;
 
-/// An event that is yet to be shown, with the cursor that its stream had just after it.
-struct Taken(Event, Option<(StreamId, Option<Cursor>)>);
+/// An event that is yet to be shown. One that adds or removes a stream comes with where the session
+/// then went on in it, if it did.
+struct Taken(Event, Option<u64>);
+
+impl Taken {
+    fn new(event: Event, session: &Session) -> Self {
+        let cursor = match event {
+            Event::StreamAdded(stream) | Event::StreamRemoved(stream) => session.cursor(stream),
+            _ => None,
+        };
+        Self(event, cursor.map(|cursor| cursor.commits))
+    }
+}
 
 /// Prints a session's events.
-pub struct Screen {
+struct Screen {
     output: Output,
     group: Group,
     names: Names,
     streams: BTreeMap<StreamId, String>,
     floors: BTreeMap<StreamId, u64>,
     disputed: Vec<StreamId>,
-    /// The streams to show, if not all.
-    pub only: Option<Vec<StreamId>>,
+    selection: Selection,
     /// The stream whose commits were printed last.
     current: Option<StreamId>,
-    light: Option<Light>,
     /// What the session has given ahead of its turn. All but the last are commits.
     ahead: VecDeque<Result<Option<Taken>, Error>>,
 }
 
 impl Screen {
-    pub fn new(output: Output, group: &Group) -> Self {
-        let names = Names::new(group);
-        let (group, (streams, floors, disputed)) = (group.clone(), Default::default());
-        Self {
-            output,
-            group,
-            names,
-            streams,
-            floors,
-            disputed,
-            only: None,
-            current: None,
-            light: None,
-            ahead: VecDeque::new(),
-        }
-    }
-
-    pub fn shows(&self, stream: StreamId) -> bool {
-        self.only.as_ref().is_none_or(|only| only.contains(&stream))
+    fn new(output: Output, group: &Group, selection: Selection) -> Self {
+        let (names, group) = (Names::new(group), group.clone());
+        let (streams, floors, disputed, current, ahead) = Default::default();
+        Self { output, group, names, streams, floors, disputed, selection, current, ahead }
     }
 
     fn label(&self, stream: StreamId) -> String {
@@ -77,43 +68,26 @@ impl Screen {
         format!("{}{}", short(stream), name.unwrap_or_default())
     }
 
-    /// If this is cancelled, the event does not count as shown.
-    pub async fn show(&mut self, account: &mut Account, event: Event) -> Outcome {
-        let taken = self.take(event);
-        self.show_taken(account, taken).await
-    }
-
-    fn take(&mut self, mut event: Event) -> Taken {
-        self.light.iter_mut().for_each(|light| light.thin(&mut event));
-        let stream = match &event {
-            Event::Commits { stream, .. }
-            | Event::StreamAdded(stream)
-            | Event::StreamRemoved(stream) => Some(*stream),
-            _ => None,
-        };
-        Taken(event, stream.map(|stream| (stream, self.group.cursor(stream))))
-    }
-
     /// The session's next event. A light tail may have to ask for names at every frame, so it also
     /// takes the commits that have come already, and asks for theirs at once. Safe to cancel.
     async fn next(&mut self, session: &mut Session) -> Result<Option<Taken>, Error> {
-        if self.light.is_none() || self.output.json {
-            return Ok(session.next().await?.map(|event| self.take(event)));
+        if !self.selection.skips_movements || self.output.json {
+            return Ok(session.take().await?.map(|event| Taken::new(event, session)));
         }
-        let mut next = if self.ahead.is_empty() { Some(session.next().await) } else { None };
+        let mut next = if self.ahead.is_empty() { Some(session.take().await) } else { None };
         let mut count = 0;
         while let Some(outcome) = next.take() {
-            let taken = outcome.map(|event| event.map(|event| self.take(event)));
+            let taken = outcome.map(|event| event.map(|event| Taken::new(event, session)));
             if let Some(wide) = session.follower(self.group.id().stream()) {
                 self.names.hold_to(wide.tip().roots().roster);
             }
             if let Ok(Some(Taken(Event::Commits { stream, commits, .. }, _))) = &taken {
-                if self.shows(*stream) {
+                if self.selection.has(*stream) {
                     self.names.expect(commits.iter().flat_map(commits::mentioned));
                 }
                 count += commits.len().max(1);
                 if count < AHEAD_COMMITS {
-                    next = unconstrained(session.next()).now_or_never();
+                    next = unconstrained(session.take()).now_or_never();
                 }
             }
             self.ahead.push_back(taken);
@@ -121,21 +95,22 @@ impl Screen {
         self.ahead.pop_front().expect("one was taken")
     }
 
-    async fn show_taken(&mut self, account: &mut Account, Taken(event, moved): Taken) -> Outcome {
-        if let Event::Snapshot(snapshot) = &event {
-            account.saw(snapshot);
+    async fn show(&mut self, account: &mut Account, taken: Taken) -> Outcome {
+        match &taken.0 {
+            Event::Snapshot(snapshot) => account.saw(snapshot),
+            Event::StreamRemoved(stream) if !self.selection.has(*stream) => return Ok(()),
+            Event::Commits { stream, commits, .. } if !self.selection.has(*stream) => {
+                if !self.output.json {
+                    commits.iter().for_each(|commit| self.names.note(commit));
+                }
+                return Ok(());
+            }
+            _ => {}
         }
-        if moved.is_none_or(|(stream, _)| self.shows(stream)) {
-            output::print_aside(self.text(event).await?).await?;
-            moved.into_iter().for_each(|(stream, cursor)| account.shown_to(stream, cursor));
-            account.shown_all(self.group.looked().filter(|_| self.only.is_none()));
-        } else if let (Event::Commits { commits, .. }, false) = (event, self.output.json) {
-            commits.iter().for_each(|commit| self.names.note(commit));
-        }
-        Ok(())
+        output::print_aside(self.text(taken).await?).await
     }
 
-    async fn text(&mut self, event: Event) -> Outcome<String> {
+    async fn text(&mut self, Taken(event, start): Taken) -> Outcome<String> {
         let output = self.output;
         let note = |line| {
             output.note(line);
@@ -168,7 +143,6 @@ impl Screen {
             Event::StreamAdded(stream) => {
                 let mut value = json!({ "event": "added", "stream": stream });
                 let mut line = format!("-- you are now in {}", self.label(stream));
-                let start = self.group.cursor(stream).map(|cursor| cursor.commits);
                 if let Some(start) = start.filter(|start| Some(start) > self.floors.get(&stream)) {
                     value["from"] = start.into();
                     line += &format!("; `history` has what lies before position {start}");
@@ -230,54 +204,54 @@ pub struct Tail {
 impl Tail {
     pub async fn run(self, account: &mut Account) -> Outcome {
         let visit = account.visit(&self.place).await?;
-        let group = &visit.group;
-        let only = self.place.circle.as_ref().map(|_| vec![visit.stream]);
-        let light = self.light.then(|| Light::new(group));
-        let mut screen = Screen { only, light, ..Screen::new(account.output, group) };
-        let saved = account.resume_points(group.id())?;
-        let is_resumed = self.resume && !saved.is_empty();
-        if is_resumed {
-            account.restore_left(group)?;
-            let shown = saved.iter().filter(|(id, _)| screen.shows(**id));
-            shown.for_each(|(id, cursor)| group.restore_cursor(*id, *cursor));
-        }
-        for stream in visit.snapshot.streams() {
-            let (id, readable) = (stream.id(), stream.readable());
-            // The first run marks where reading began in every stream, also those it does not show.
-            if !is_resumed && (saved.is_empty() || screen.shows(id)) {
-                let newest = readable.end.saturating_sub(self.last.into()).max(readable.start);
-                group.set_cursor(id, Some(newest));
-                account.shown(id);
-            }
-            if !screen.shows(id) {
-                group.set_cursor(id, Some(PAST_THE_HEAD));
-            }
-        }
-        account.shown_all(saved.is_empty().then_some(visit.snapshot.statement().value.time));
+        let selection = Selection {
+            only: self.place.circle.as_ref().map(|_| vec![visit.stream]),
+            skips_backlog: !self.resume,
+            skips_movements: self.light,
+        };
         let mode = if self.light { TailMode::Messages } else { TailMode::Full };
         // Only a tail has a mode.
         let tail = (self.light || !self.no_follow).then_some(mode);
-        // A screen is only read of those that have no cursor, which are new.
         let streams = Some(visit.snapshot.streams().iter().map(|stream| stream.id()).collect());
         let view = View { first_screen: self.last, streams, tail };
-        follow(account, group.resume(&view).await?, &mut screen, !self.no_follow).await
+        let session = visit.group.select(None, &view, selection.clone()).await?;
+        // A removal since the visit is told only of a stream that has been read.
+        if session.snapshot().stream(visit.stream).is_none()
+            && session.cursor(visit.stream).is_none()
+        {
+            return Err(Error::Refused(Refusal::NoAccess).into());
+        }
+        let until = if self.no_follow { Until::CaughtUp } else { Until::Removed };
+        follow(account, session, selection, until).await
     }
 }
 
-/// Shows events until the session ends or a signal comes.
-async fn follow(
+/// When [`follow`] ends, if no signal comes first.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Until {
+    CaughtUp,
+    /// A session with no tail has ended.
+    Ended,
+    /// The user is out of what is shown. Outages are waited out.
+    Removed,
+}
+
+/// Shows a session's events. Each is confirmed once it is printed, so whenever the group is saved,
+/// the next run goes on from there.
+pub async fn follow(
     account: &mut Account,
     mut session: Session,
-    screen: &mut Screen,
-    follows: bool,
+    selection: Selection,
+    until: Until,
 ) -> Outcome {
+    let mut screen = Screen::new(account.output, session.group(), selection);
     let mut stop = Stop::catch()?;
     let mut saves = tokio::time::interval(SAVE_INTERVAL);
     let (mut unsaved, mut connected) = (false, true);
     loop {
         let next = tokio::select! {
             next = screen.next(&mut session) => next,
-            _ = saves.tick(), if unsaved => {
+            _ = saves.tick(), if unsaved && until != Until::Ended => {
                 account.save()?;
                 unsaved = false;
                 continue;
@@ -287,24 +261,40 @@ async fn follow(
         match next {
             Ok(None) => return Ok(()),
             Ok(Some(taken)) => {
-                // A stream that the user has come back to keeps its cursor.
-                let is_over = |id| screen.shows(id) && session.group().cursor(id).is_none();
-                let is_last = screen.only.is_some()
-                    && matches!(taken.0, Event::StreamRemoved(id) if is_over(id));
-                let is_last = is_last || !follows && matches!(taken.0, Event::CaughtUp);
-                let mut showing = pin!(screen.show_taken(account, taken));
-                tokio::select! {
-                    biased;
-                    shown = &mut showing => shown?,
-                    // A reader who is reading still gets whole lines.
-                    () = stop.requested() => return timeout(LAST_WORDS, showing).await.unwrap_or(Ok(())),
+                let Selection { only, .. } = &screen.selection;
+                let is_caught_up = matches!(taken.0, Event::CaughtUp);
+                let mut is_last = match &taken {
+                    // A stream that the user has come back to keeps its cursor.
+                    Taken(Event::StreamRemoved(id), None) => {
+                        until != Until::Ended && only.as_ref().is_some_and(|it| it.contains(id))
+                    }
+                    _ => is_caught_up && until == Until::CaughtUp,
+                };
+                // The end of a join is not told.
+                if !(is_caught_up && until == Until::Ended) {
+                    let mut showing = pin!(screen.show(account, taken));
+                    tokio::select! {
+                        biased;
+                        shown = &mut showing => shown?,
+                        () = stop.requested() => {
+                            // A reader who is reading still gets whole lines.
+                            let Ok(shown) = timeout(LAST_WORDS, showing).await else { return Ok(()) };
+                            shown?;
+                            is_last = true;
+                        }
+                    }
                 }
+                session.confirm();
                 if is_last {
                     return Ok(());
                 }
+                if is_caught_up {
+                    // Others may read on while this waits. `finish` reports a failure.
+                    let _ = account.save();
+                }
                 (unsaved, connected) = (true, true);
             }
-            Err(error) if follows && error.is_passing() => {
+            Err(error) if until == Until::Removed && error.is_passing() => {
                 if std::mem::take(&mut connected) {
                     screen
                         .output
@@ -350,7 +340,7 @@ impl History {
             }
             return Ok(());
         }
-        let mut screen = Screen::new(account.output, group);
+        let mut screen = Screen::new(account.output, group, Selection::default());
         let mut parts = pin!(group.export(visit.stream, start..end, tasks, identity).await?);
         while let Some(commits) = parts.try_next().await? {
             output::print(screen.lines(&commits).await?.as_bytes())?;

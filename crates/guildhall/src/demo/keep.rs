@@ -25,14 +25,8 @@ pub async fn offer(
     files::save_key(&store.key_file(), &owner.key)?;
     let saved = SavedGroup {
         own_name: Some(group.client().profile().name),
-        looked: None,
-        silences: Default::default(),
-        named_at: 0,
-        left: Vec::new(),
         name: GROUP_NAME.into(),
-        unread: Default::default(),
-        skipped: Default::default(),
-        state: group.state(),
+        ..SavedGroup::new(group.state())
     };
     store.update_group(group.id(), |_| saved)?;
 

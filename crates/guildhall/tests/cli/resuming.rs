@@ -1,7 +1,10 @@
 //! `tail --resume` shows each message once, whatever the user has entered or left meanwhile.
 
+use std::io::{BufRead, BufReader};
 use std::ops::Range;
+use std::process::{Command, Stdio};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::fixture::*;
@@ -75,8 +78,37 @@ fn a_return_to_the_group_on_another_machine_skips_nothing() {
     ada.ok("kick Guild bob");
     assert!(tail.wait().success());
     laptop.ok(&format!("join {link}"));
-    let sent = send(&ada, "Guild", 0..3);
-    assert_eq!(resume(&bob, "Guild"), sent);
+    send(&ada, "Guild", 0..3);
+    assert_eq!(resume(&bob, "Guild"), ["added", "0", "1", "2"]);
+}
+
+#[test]
+fn a_tail_that_is_hung_up_on_keeps_its_place_and_under_nohup_goes_on() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, link) = world.guild(&server);
+    let bob = world.member("bob", &link);
+    for (action, text) in [("--default-signal=HUP", "first"), ("--ignore-signal=HUP", "second")] {
+        let plain = bob.command("tail Guild --resume");
+        let mut command = Command::new("env");
+        command.arg(action).arg(plain.get_program()).args(plain.get_args());
+        command.envs(plain.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        let mut tail = command.stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(tail.stdout.take().unwrap()).lines().map(Result::unwrap);
+        let mut hear = |text: &str| {
+            ada.ok(&format!("send Guild {text}"));
+            assert!(lines.any(|line| line.ends_with(text)));
+        };
+        hear("early");
+        hear(text);
+        kill_process(Pid::from_child(&tail), Signal::HUP).unwrap();
+        if text == "second" {
+            hear("later");
+            kill_process(Pid::from_child(&tail), Signal::TERM).unwrap();
+        }
+        assert!(tail.wait().unwrap().success());
+        assert!(resume(&bob, "Guild").is_empty());
+    }
 }
 
 #[test]

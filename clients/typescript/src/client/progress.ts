@@ -1,0 +1,103 @@
+// How far one stream has been handed to the application, and the rules that move it. `docs/protocol.md` has them, and
+// `vectors/cursors.json` holds both clients to them.
+
+import type { Commit } from "../verify/slots.js";
+import { type Infer, struct, u64 } from "../wire/bcs.js";
+import type { TailMode } from "../wire/requests.js";
+
+/**
+ * Only delivery moves a cursor, so it stays before what a light tail skips. `commits` is the first commit that was not
+ * delivered. Every message and purge before `messages` was, which is never less.
+ */
+export const Cursor = struct({ commits: u64, messages: u64 });
+export type Cursor = Infer<typeof Cursor>;
+
+/** A number is the last `messages` of a stream from which the user's removal was told. An unread stream has nothing. */
+export type Progress = Cursor | bigint | undefined;
+
+export function cursorAt(next: bigint): Cursor {
+  return { commits: next, messages: next };
+}
+
+/** The cursor after `commits`, which is what a session in `mode` has of `start..end`. */
+export function cursorAfter(
+  before: Cursor,
+  mode: TailMode,
+  start: bigint,
+  end: bigint,
+  commits: readonly Pick<Commit, "position">[],
+): Cursor {
+  const unbrokenFrom = (first: bigint) =>
+    commits.reduce((next, { position }) => (position === next ? next + 1n : next), first);
+  switch (mode) {
+    case "Full":
+      return { commits: end, messages: larger(end, before.messages) };
+    case "Messages":
+      return { commits: before.commits < before.messages ? before.commits : unbrokenFrom(start), messages: end };
+    case "Heads": {
+      const next = unbrokenFrom(before.commits);
+      return { commits: next, messages: larger(next, unbrokenFrom(before.messages)) };
+    }
+  }
+}
+
+/**
+ * Whether the session that moved a cursor from `before` to `after` delivers a commit. It leaves out the messages and
+ * purges, which are counted, that came before, and whatever the cursor cannot record, which a later full session delivers.
+ */
+export function isDue(before: Cursor, after: Cursor, position: bigint, isCounted: boolean): boolean {
+  if (!isCounted) return position < after.commits;
+  return position < after.messages && !(before.commits <= position && position < before.messages);
+}
+
+/** `cursor`, with nothing delivered from `position` on. */
+export function capped({ commits, messages }: Cursor, position: bigint): Cursor {
+  return { commits: smaller(commits, position), messages: smaller(messages, position) };
+}
+
+/** `cursor`, with everything before `position` passed over. */
+export function raised({ commits, messages }: Cursor, position: bigint): Cursor {
+  return { commits: larger(commits, position), messages: larger(messages, position) };
+}
+
+/** `progress`, with nothing delivered from `position` on. */
+export function rewound(progress: Progress, position: bigint): Progress {
+  return typeof progress === "bigint" ? smaller(progress, position) : progress && capped(progress, position);
+}
+
+/**
+ * What two readers come to that have each gone their own way from `base`: the furthest, unless only one has moved, or
+ * `ours` has stepped back.
+ */
+export function merged(base: Progress, ours: Progress, theirs: Progress): Progress {
+  if (isSame(ours, base)) return theirs;
+  return isSame(theirs, base) || isBehind(ours, base) ? ours : furthest(ours, theirs);
+}
+
+function isSame(one: Progress, other: Progress): boolean {
+  if (typeof one !== "object" || typeof other !== "object") return one === other;
+  return one.commits === other.commits && one.messages === other.messages;
+}
+
+function isBehind(ours: Progress, base: Progress): boolean {
+  // A stream that was left may have been forgotten for want of room.
+  if (ours === undefined || base === undefined) return typeof base === "object";
+  const position = (it: Cursor | bigint) => (typeof it === "bigint" ? cursorAt(it) : it);
+  return position(ours).commits < position(base).commits || position(ours).messages < position(base).messages;
+}
+
+/** With all that either has delivered. Only a cursor that is past a removal outlasts it. */
+function furthest(one: Progress, other: Progress): Progress {
+  if (one === undefined || other === undefined) return one ?? other;
+  if (typeof one === "bigint") return typeof other === "bigint" ? larger(one, other) : furthest(other, one);
+  if (typeof other === "bigint") return one.messages > other ? one : other;
+  return { commits: larger(one.commits, other.commits), messages: larger(one.messages, other.messages) };
+}
+
+export function smaller(one: bigint, other: bigint): bigint {
+  return one < other ? one : other;
+}
+
+export function larger(one: bigint, other: bigint): bigint {
+  return one > other ? one : other;
+}
