@@ -48,7 +48,21 @@ impl Group {
         self.join_for(link, view, None).await
     }
 
-    pub(crate) async fn join_for(
+    /// [`Group::join`] with a link, or else [`Group::resume`], for a selection. It returns with the
+    /// snapshot, and what that lacks of the first screens is read like a gap.
+    pub async fn select(
+        &self,
+        link: Option<&InviteLink>,
+        view: &View,
+        selection: Selection,
+    ) -> Result<Session, Error> {
+        match link {
+            Some(link) => self.join_for(link, view, Some(selection)).await,
+            None => self.start(view, Some(selection), Vec::new()).await,
+        }
+    }
+
+    async fn join_for(
         &self,
         link: &InviteLink,
         view: &View,
@@ -82,7 +96,7 @@ impl Group {
         self.exchange(&mut Opener::resuming(&BTreeMap::new(), None, None)).await.map(drop)
     }
 
-    pub(crate) async fn start(
+    async fn start(
         &self,
         view: &View,
         selection: Option<Selection>,
