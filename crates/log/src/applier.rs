@@ -113,6 +113,7 @@ impl<M: Machine> Applier<M> {
 
     async fn apply(&mut self, entries: Vec<Entry>) {
         self.turn.0 = Instant::now();
+        let backlog_end = self.replica.state.lock().backlog_end;
         for entry in entries {
             // The write-ahead log checks the same of what it is given.
             let next_index = count_through(self.applied.position);
@@ -132,9 +133,14 @@ impl<M: Machine> Applier<M> {
                 }
                 let callers = self.proposals.claim(&content.batch);
                 let mut outcomes = Vec::new();
+                let is_replay = callers.is_none() && Some(entry.position) <= backlog_end;
                 for command in &content.batch.commands {
-                    let outcome = self.machine.apply(self.applied.time, command.clone());
-                    outcomes.extend(callers.is_some().then_some(outcome));
+                    if is_replay {
+                        self.machine.replay(self.applied.time, command.clone());
+                    } else {
+                        let outcome = self.machine.apply(self.applied.time, command.clone());
+                        outcomes.extend(callers.is_some().then_some(outcome));
+                    }
                     gave_way |= self.give_way().await;
                 }
                 self.answers.extend(callers.map(|callers| (callers, outcomes)));

@@ -25,6 +25,11 @@ pub trait Machine: Send + 'static {
     /// `time` is in Unix seconds, is the same on every replica, and never falls.
     fn apply(&mut self, time: u32, command: Bytes) -> Self::Outcome;
 
+    /// As [`Self::apply`], for a command from before this replica's start, whose outcome nobody awaits.
+    fn replay(&mut self, time: u32, command: Bytes) {
+        self.apply(time, command);
+    }
+
     /// Commands that were acknowledged after this point may have been lost, because fewer than two
     /// replicas had data of their own. Called at the same position on every replica, and before
     /// anything more is published. `revision` is 1, or 0 if an earlier release recorded the loss.

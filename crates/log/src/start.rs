@@ -124,6 +124,7 @@ async fn pass_gate(replica: &Replica) -> bool {
     {
         let state = &mut *replica.state.lock();
         state.gate.adopted();
+        state.backlog_end = state.gate.best().max(replica.wal.progress().last);
         (state.copies, state.are_copies_confirmed) = (Vec::new(), false);
     }
     replica.review_strangers();

@@ -104,6 +104,7 @@ impl Replica {
         let state = State {
             gate: Gate::new(0, config.peers()),
             raft: None,
+            backlog_end: None,
             ballot: Ballot::spent(wal.ballot().term),
             contact_at: None,
             served_at: Instant::now(),

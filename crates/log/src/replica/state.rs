@@ -15,6 +15,8 @@ pub struct State {
     pub gate: Gate,
     /// Absent while the gate asks, so that nothing can vote or acknowledge.
     pub raft: Option<Raft>,
+    /// The last entry that any replica had when this one passed the gate.
+    pub backlog_end: Option<Position>,
     /// The last synced ballot.
     pub ballot: Ballot,
     /// When a leader was last heard or, in a leader, when the last answered request was sent.

@@ -1,6 +1,7 @@
 //! Drives the replicated decisions from a log: applies commands, publishes views, saves checkpoints.
 
 mod catch_up;
+mod deferred;
 mod rehearsal;
 #[cfg(test)]
 mod tests;
@@ -21,6 +22,7 @@ use guildhall_protocol::{StreamId, Time, encode};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use self::deferred::Deferred;
 pub use self::rehearsal::log_makes;
 use crate::shard_state::ShardState;
 
@@ -32,6 +34,7 @@ const PENDING_RANGES_MAX: usize = 1 << 16;
 pub struct Machine {
     view: View,
     changes: Changes,
+    deferred: Deferred,
     state: Arc<ShardState>,
     opened_mark: Option<Vec<u8>>,
     /// What the last checkpoint holds, and what the running one does.
@@ -51,6 +54,7 @@ impl Machine {
         Self {
             view: (*saved).clone(),
             changes: Changes::default(),
+            deferred: Deferred::default(),
             state,
             opened_mark,
             saved,
@@ -60,6 +64,26 @@ impl Machine {
             has_many_ranges: false,
             written: VecDeque::new(),
         }
+    }
+
+    fn carry_out(&mut self, time: Time, logged: Bytes, may_defer: bool) -> Option<Outcome> {
+        self.state.checkpoints.refill.applied.fetch_add(1, Ordering::SeqCst);
+        self.state.usage.note_applied(logged.len());
+        let (format, command) = Command::decode(&logged).expect("a replica proposed the command");
+        if may_defer && self.deferred.keep(&self.view, time, &command, &logged) {
+            self.view.time = time;
+            return None;
+        }
+        self.bytes_since += self.deferred.apply_before(&command, &mut self.view, &mut self.changes);
+        self.bytes_since += logged.len();
+        self.view.replay_as(format);
+        if period(time) != period(self.view.time) && self.deferred.is_empty() {
+            let sample = (period(time), Arc::new(self.view.clone()));
+            *self.state.comparison.sample.lock() = Some(sample);
+        }
+        let outcome = self.view.apply(time, command, &mut self.changes);
+        self.deferred.prune(&self.view);
+        Some(outcome)
     }
 
     /// Frees the retry indexes of streams that have fallen idle, so that all of them together hold
@@ -97,22 +121,18 @@ impl guildhall_log::Machine for Machine {
         Command::newer_format(command).map(u32::from)
     }
 
-    fn apply(&mut self, time: Time, command: Bytes) -> Outcome {
-        self.state.checkpoints.refill.applied.fetch_add(1, Ordering::SeqCst);
-        self.bytes_since += command.len();
-        self.state.usage.note_applied(command.len());
-        let (format, command) = Command::decode(&command).expect("a replica proposed the command");
-        self.view.replay_as(format);
-        if period(time) != period(self.view.time) {
-            let sample = (period(time), Arc::new(self.view.clone()));
-            *self.state.comparison.sample.lock() = Some(sample);
-        }
-        self.view.apply(time, command, &mut self.changes)
+    fn apply(&mut self, time: Time, logged: Bytes) -> Outcome {
+        self.carry_out(time, logged, false).expect("only a replay defers")
+    }
+
+    fn replay(&mut self, time: Time, logged: Bytes) {
+        self.carry_out(time, logged, true);
     }
 
     fn apply_loss(&mut self, revision: u64) {
         self.state.checkpoints.refill.applied.fetch_add(1, Ordering::SeqCst);
         apply_loss(&mut self.view, revision, &mut self.changes);
+        self.deferred.prune(&self.view);
     }
 
     fn publish(&mut self) {
@@ -148,6 +168,7 @@ impl guildhall_log::Machine for Machine {
     }
 
     fn checkpoint(&mut self, mark: Vec<u8>) -> BoxFuture<'static, io::Result<()>> {
+        self.deferred.apply(None, &mut self.view, &mut self.changes);
         self.forget_retries();
         self.state.checkpoints.is_asked_for.store(false, Ordering::Relaxed);
         let (mut view, last) = (self.view.clone(), self.saved.clone());
@@ -182,12 +203,13 @@ impl guildhall_log::Machine for Machine {
     }
 
     fn manifest(&self) -> Box<dyn FnOnce() -> Bytes + Send> {
-        let view = self.view.clone();
+        let (mut view, mut deferred) = (self.view.clone(), self.deferred.clone());
         let mut holed = BTreeSet::new();
         if self.state.uncopied_values.load(Ordering::Relaxed) > 0 {
             holed.extend(self.state.archive.damaged().iter().map(|key| key.space));
         }
         Box::new(move || {
+            deferred.apply(None, &mut view, &mut Changes::default());
             let streams = view.groups.values().flat_map(|group| group.streams.values());
             let holed = streams.filter(|stream| holed.contains(&stream.space));
             let folded = holed.map(|stream| (stream.space, Folded::of(stream))).collect();
@@ -200,6 +222,7 @@ impl guildhall_log::Machine for Machine {
     }
 
     fn install(&mut self, (staged, _hold): Self::Staged) {
+        self.deferred = Deferred::default();
         self.view = View { erasures: self.view.erasures + 1, ..staged };
         self.state.checkpoints.refill.applied.fetch_add(1, Ordering::SeqCst);
         self.state.checkpoints.refill.fetched.lock().1.clear();

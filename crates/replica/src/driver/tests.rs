@@ -42,19 +42,61 @@ fn target(world: &World) -> (Machine, TenureId) {
     (Machine::new(Arc::new(state), None), id)
 }
 
+fn copied_slots(machine: &Machine, tenure: TenureId) -> u64 {
+    machine.view.groups[&tenure].group_wide().map_or(0, |held| held.size())
+}
+
+fn import_blocks(machine: &mut Machine, tenure: TenureId, count: u64) {
+    let command = import(tenure, copied_slots(machine, tenure), count);
+    assert!(matches!(machine.apply(NOW, command), Outcome::Done));
+}
+
 /// Imports purged messages, which are the smallest slots. The command is spelled out as the
 /// first release logged it, so that such a log stays readable.
-fn import_blocks(machine: &mut Machine, tenure: TenureId, count: u64) {
+fn import(tenure: TenureId, start: u64, count: u64) -> Bytes {
     const TARGET: u8 = 7;
     const IMPORT_UNLINKED: u8 = 1;
     const WAIT: u8 = 0;
     let stream = tenure.group.stream();
-    let start = machine.view.groups[&tenure].streams.get(&stream).map_or(0, |held| held.size());
     let slot = Slot::Withheld { time: 0, author: Hash::ZERO, entry: Hash::ZERO, purge: 1 << 40 };
     let slots = Slots::from_iter((0..count * BLOCK_SLOTS).map(|_| &slot));
     let runs = vec![((stream, 0_u32, start, slots), BTreeMap::<u64, Facts>::new())];
-    let logged = encode(&(TARGET, tenure, 1_u64, IMPORT_UNLINKED, runs, WAIT));
-    assert!(matches!(machine.apply(NOW, logged.into()), Outcome::Done));
+    encode(&(TARGET, tenure, 1_u64, IMPORT_UNLINKED, runs, WAIT)).into()
+}
+
+/// A target that has found two runs of a copy in its log.
+fn restarted_target() -> (Machine, TenureId) {
+    let (mut machine, id) = target(&World::new(1));
+    [0, BLOCK_SLOTS].into_iter().for_each(|start| machine.replay(NOW, import(id, start, 1)));
+    machine.apply(NOW + 1, Command::Tick.encode());
+    assert_eq!(copied_slots(&machine, id), 0);
+    (machine, id)
+}
+
+#[test]
+fn a_copy_that_is_dropped_after_a_start_is_never_folded() {
+    run(async {
+        let (mut machine, tenure) = restarted_target();
+        let step = guildhall_machine::TargetStep::Discard { even_ready: false };
+        machine.apply(NOW + 1, Command::Target { tenure, attempt: 1, step }.encode());
+        assert!(machine.view.groups.is_empty() && machine.deferred.is_empty());
+        assert!(machine.changes.streams.is_empty() && machine.view.unsaved_copies.is_empty());
+    });
+}
+
+#[test]
+fn a_copy_is_whole_for_its_next_run_for_a_checkpoint_and_for_a_fellow() {
+    run(async {
+        let (mut machine, id) = restarted_target();
+        let next = machine.apply(NOW + 1, import(id, 2 * BLOCK_SLOTS, 1));
+        assert!(matches!(next, Outcome::Done) && copied_slots(&machine, id) == 3 * BLOCK_SLOTS);
+
+        let (mut machine, id) = restarted_target();
+        let manifest = machine.manifest();
+        machine.checkpoint(Vec::new()).await.unwrap();
+        assert_eq!((copied_slots(&machine, id), machine.view.time), (2 * BLOCK_SLOTS, NOW + 1));
+        assert_eq!(manifest(), machine.manifest()());
+    });
 }
 
 #[test]

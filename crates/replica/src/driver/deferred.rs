@@ -1,0 +1,82 @@
+//! The runs of incoming copies that a start finds in the log, kept as they are until something needs them.
+//!
+//! A run takes twenty times its size once it is folded, so a copy can be what ended the last process.
+//! Its source has then given up, and the copy is dropped a moment after the start, never folded.
+//! Nothing is promised of such a copy, so readers may see it shorter than the log has it.
+
+use bytes::Bytes;
+use guildhall_machine::{Changes, Command, NextStep, TargetStep, TenureId, View};
+use guildhall_protocol::{GroupId, Time};
+
+/// Commands in the log's order, each with its time.
+#[derive(Clone, Default)]
+pub struct Deferred(Vec<Import>);
+
+#[derive(Clone)]
+struct Import {
+    copy: (TenureId, u64),
+    time: Time,
+    command: Bytes,
+}
+
+fn is_unpromised(view: &View, (tenure, attempt): (TenureId, u64)) -> bool {
+    view.groups.get(&tenure).is_some_and(|it| it.tenure.arrival == attempt && it.is_unfinished_copy())
+}
+
+impl Deferred {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Keeps `command`, as it was `logged`, if it only adds to a copy that may still be dropped.
+    /// Returns whether it did.
+    pub fn keep(&mut self, view: &View, time: Time, command: &Command, logged: &Bytes) -> bool {
+        match *command {
+            Command::Target {
+                tenure,
+                attempt,
+                step: TargetStep::Import { then: NextStep::Wait, .. },
+            } if is_unpromised(view, (tenure, attempt)) => {
+                self.0.push(Import { copy: (tenure, attempt), time, command: logged.clone() });
+                true
+            }
+            _ => false,
+        }
+    }
+
+    /// Applies those that the outcome of `next` can depend on. Returns their size.
+    pub fn apply_before(&mut self, next: &Command, view: &mut View, changes: &mut Changes) -> usize {
+        match next {
+            _ if self.is_empty() => 0,
+            Command::Target { step: TargetStep::Discard { .. } | TargetStep::Withdraw(_), .. } => 0,
+            // An offer counts the copies, and a run that fails drops its own.
+            Command::Target {
+                step: TargetStep::Accept { .. } | TargetStep::AcceptMandated { .. },
+                ..
+            } => self.apply(None, view, changes),
+            Command::Target { tenure, .. } | Command::Homes { tenure, .. } => {
+                self.apply(Some(tenure.group), view, changes)
+            }
+            _ => 0,
+        }
+    }
+
+    /// Applies those of one group, or all. Returns their size.
+    pub fn apply(&mut self, only: Option<GroupId>, view: &mut View, changes: &mut Changes) -> usize {
+        let (now, mut bytes) = ((view.time, view.older_format), 0);
+        let is_due = |it: &mut Import| only.is_none_or(|group| group == it.copy.0.group);
+        for Import { time, command, .. } in self.0.extract_if(.., is_due) {
+            bytes += command.len();
+            let (format, command) = Command::decode(&command).expect("it was decoded before");
+            view.replay_as(format);
+            view.apply(time, command, changes);
+        }
+        (view.time, view.older_format) = now;
+        bytes
+    }
+
+    /// Lets go of those whose copy has been dropped.
+    pub fn prune(&mut self, view: &View) {
+        self.0.retain(|import| is_unpromised(view, import.copy));
+    }
+}
