@@ -20,7 +20,9 @@ struct Import {
 }
 
 fn is_unpromised(view: &View, (tenure, attempt): (TenureId, u64)) -> bool {
-    view.groups.get(&tenure).is_some_and(|it| it.tenure.arrival == attempt && it.is_unfinished_copy())
+    view.groups
+        .get(&tenure)
+        .is_some_and(|it| it.tenure.arrival == attempt && it.is_unfinished_copy())
 }
 
 impl Deferred {
@@ -45,10 +47,17 @@ impl Deferred {
     }
 
     /// Applies those that the outcome of `next` can depend on. Returns their size.
-    pub fn apply_before(&mut self, next: &Command, view: &mut View, changes: &mut Changes) -> usize {
+    pub fn apply_before(
+        &mut self,
+        next: &Command,
+        view: &mut View,
+        changes: &mut Changes,
+    ) -> usize {
         match next {
             _ if self.is_empty() => 0,
-            Command::Target { step: TargetStep::Discard { .. } | TargetStep::Withdraw(_), .. } => 0,
+            Command::Target {
+                step: TargetStep::Discard { .. } | TargetStep::Withdraw(_), ..
+            } => 0,
             // An offer counts the copies, and a run that fails drops its own.
             Command::Target {
                 step: TargetStep::Accept { .. } | TargetStep::AcceptMandated { .. },
@@ -62,7 +71,12 @@ impl Deferred {
     }
 
     /// Applies those of one group, or all. Returns their size.
-    pub fn apply(&mut self, only: Option<GroupId>, view: &mut View, changes: &mut Changes) -> usize {
+    pub fn apply(
+        &mut self,
+        only: Option<GroupId>,
+        view: &mut View,
+        changes: &mut Changes,
+    ) -> usize {
         let (now, mut bytes) = ((view.time, view.older_format), 0);
         let is_due = |it: &mut Import| only.is_none_or(|group| group == it.copy.0.group);
         for Import { time, command, .. } in self.0.extract_if(.., is_due) {
