@@ -76,7 +76,7 @@ export class Founder {
   /** A `Create` gets the stream that it names. */
   sign(content: Content, stream = this.id, author = this.key, lifetimeS = LIFETIME_S): Addressed {
     const deadline = Math.floor(Date.now() / 1000) + lifetimeS;
-    const entry = { version: 2, author: author.public, salt: randomBytes(16).toString("hex"), deadline, content };
+    const entry = { version: 3, author: author.public, salt: randomBytes(16).toString("hex"), deadline, content };
     const creates = content.kind === "Create";
     const digest = hash.entry({ ...entry, group: this.id, stream: creates ? "00".repeat(32) : stream });
     return {

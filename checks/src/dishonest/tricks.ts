@@ -165,7 +165,7 @@ export const FALSE_ANSWERS = {
   saysNotAllowed: saying({ kind: "NotAllowed" }),
   saysAnotherVersion: saying({
     kind: "BadRequest",
-    value: "format version 3 is not supported; this release speaks version 4",
+    value: "format version 4 is not supported; this release speaks version 5",
   }),
   saysDone: instead(() => [{ kind: "Done" }]),
   saysNothing: instead(() => []),
@@ -260,7 +260,7 @@ export const FALSE_TAILS = {
     yield { kind: "Problem", value: { kind: "Full" } };
   }),
   tailSaysAnotherVersion: onTails(async function* () {
-    const value = "format version 3 is not supported; this release speaks version 4";
+    const value = "format version 4 is not supported; this release speaks version 5";
     yield { kind: "Problem", value: { kind: "BadRequest", value } };
   }),
   tailRenewsAtOnce: tailing(async function* () {

@@ -364,7 +364,7 @@ test("clients begin at different replicas", async () => {
 });
 
 test("a server of another wire version is named as that, at once", async (context) => {
-  const value = "format version 3 is not supported; this release speaks version 4; your program needs an upgrade";
+  const value = "format version 4 is not supported; this release speaks version 5; your program needs an upgrade";
   const mismatch: Frame = { kind: "Problem", value: { kind: "BadRequest", value } };
   const { client, group, settled, times } = await scene(context, () => mismatch, { home });
   assert.deepEqual(await settled(group.snapshot()), new Incompatible(4));

@@ -50,13 +50,16 @@ test("no file of vectors is left out", () => {
   );
 });
 
-/** Runs a test on each file, and on the one that release 0.1.0 made. Since then a value may have gained fields. */
+/** Runs a test on each file, and on those that earlier releases made. Since then a value may have gained fields. */
 function inEachFormat(names: string[], run: (file: Json, same: (now: Json, then: Json) => void) => unknown): void {
   for (const name of names) test(name, async () => void (await run(vectors(name), assert.deepEqual)));
-  const only = (now: Json, then: Json) => Object.fromEntries(Object.keys(then).map((name) => [name, now[name]]));
-  const old = `format-1/${names[0]}`;
-  const same = (now: Json, then: Json) => assert.deepEqual(now.format === 1 ? only(now, then) : now, then);
-  test(old, async () => void (await run(vectors(old), same)));
+  const only = (now: Json, then: Json): Json =>
+    then?.constructor === Object && now?.constructor === Object
+      ? Object.fromEntries(Object.keys(then).map((name) => [name, only(now[name], then[name])]))
+      : now;
+  const same = (now: Json, then: Json) => assert.deepEqual(only(now, then), then);
+  for (const old of [1, 2].map((format) => `format-${format}/${names[0]}`))
+    test(old, async () => void (await run(vectors(old), same)));
 }
 
 inEachFormat(["encodings"], ({ valid, invalid }, same) => {

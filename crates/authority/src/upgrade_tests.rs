@@ -8,7 +8,8 @@ use guildhall_machine::history::Archive;
 use guildhall_machine::*;
 use guildhall_protocol::limits::{CIRCLES_MAX, DEADLINE_S_MAX, SNAPSHOT_STREAMS_MAX};
 use guildhall_protocol::{
-    Addressed, Content, Entry, Header, InviteTerms, Policy, Profile, Refusal, Role, StreamId, Time,
+    Addressed, Content, Entry, FORMAT_3, Header, InviteTerms, Policy, Profile, Refusal, Role,
+    StreamId, Time,
 };
 use guildhall_store::PackStore;
 use guildhall_testhost::{World, run};
@@ -18,7 +19,7 @@ use crate::Cut;
 struct Log {
     view: View,
     id: TenureId,
-    /// Of the entries, and of the commands that carry them.
+    /// Of the entries. The commands that carry them are of the first release that had it.
     format: u8,
     time: Time,
     salts: u128,
@@ -54,7 +55,7 @@ impl Log {
         let stream = if stream == StreamId::ZERO { entry.circle(group) } else { stream };
         let hashes = entry.hashes(group, stream);
         let writes = vec![Write { addressed: Addressed { stream, entry }, hashes, cited: None }];
-        self.view.replay_as(self.format);
+        self.view.replay_as(if self.format == FORMAT_3 { FORMAT } else { self.format });
         match &self.apply(Command::Write { tenure: self.id, writes, salt }) {
             Outcome::Written(written) => match written[0] {
                 Written::New(header) => Ok(header),
@@ -150,6 +151,23 @@ fn a_stream_is_upgraded_by_its_own_members_and_by_nothing_else() {
         log.group().streams.len()
     };
     assert_eq!([sweep(&mut log, DEADLINE_S_MAX), sweep(&mut log, 1)], [3, 1]);
+}
+
+#[test]
+fn a_stream_of_any_format_reaches_the_latest_in_steps_and_keeps_its_invites_and_offers() {
+    for format in [1, 2] {
+        let (mut log, user) = (Log::new(), key(GUEST).public());
+        log.format = format;
+        let (main, circle) = (log.main(), log.circle(OWNER));
+        log.write(OWNER, main, message()).unwrap();
+        let offered = log.write(OWNER, circle, Content::Offer { user }).is_ok();
+        let size = log.group().streams[&main].size();
+        log.format = FORMAT_3;
+        let joined = log.join(STRANGER, main, INVITE).unwrap();
+        assert_eq!(joined.position, size + u64::from(FORMAT_3 - format));
+        assert_eq!(log.write(GUEST, circle, Content::Accept).is_ok(), offered);
+        assert_eq!([main, circle].map(|it| log.format_of(it)), [3, if offered { 3 } else { 1 }]);
+    }
 }
 
 #[test]

@@ -184,7 +184,7 @@ impl Names {
             Content::Offer { user } => format!("offered a place to {}", self.of(user)),
             Content::Accept => "accepted a place".into(),
             Content::Decline => "declined a place".into(),
-            Content::Upgrade => "moved the stream to format 2".into(),
+            Content::Upgrade => "moved the stream to a newer format".into(),
             Content::Close(_) => "closed the empty circle".into(),
             Content::Leave => "left".into(),
             Content::Kick { user } => format!("kicked {}", self.of(user)),

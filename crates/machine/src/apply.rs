@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use guildhall_protocol::{Hash, PublicKey, SecretKey, Time};
 
+use crate::format::Rule;
 use crate::homes::{HomeCard, Homes};
 use crate::{
     Changes, Command, Group, Halt, HomeStep, Known, Outcome, Phase, TenureId, TenureState, View,
@@ -48,7 +49,8 @@ impl View {
     /// `None` unless the tenure still governs. One that was released meanwhile signs nothing more,
     /// and its successor cannot begin without its seals.
     fn halt(&mut self, id: TenureId, halt: Halt, changes: &mut Changes) -> Option<Outcome> {
-        (self.format() < 3 || self.groups.get(&id)?.tenure.governs()).then_some(())?;
+        (!self.rules().has(Rule::HaltsEnd) || self.groups.get(&id)?.tenure.governs())
+            .then_some(())?;
         self.set_phase(id, Phase::Halted(halt), changes)
     }
 
@@ -123,7 +125,8 @@ impl View {
         step: HomeStep,
         changes: &mut Changes,
     ) -> Option<Outcome> {
-        let keep = if self.format() < 3 { Homes::keep_latest } else { Homes::keep };
+        let keep =
+            if self.rules().has(Rule::HomesAreTold) { Homes::keep } else { Homes::keep_latest };
         let homes = &mut self.group_mut(id)?.homes;
         match step {
             HomeStep::Keep(cards) => {

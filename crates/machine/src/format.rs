@@ -1,16 +1,73 @@
 //! The version of what this crate puts in a log or a store.
 
 use bytes::Bytes;
-use guildhall_protocol::{DecodeError, decode, encode};
+use guildhall_protocol::{DecodeError, FORMAT_1, FORMAT_2, FORMAT_3, decode, encode};
 
 use super::legacy::format1;
 use super::{Command, View};
 
-/// The format that this release writes. It also reads formats 1 and 2.
-pub const FORMAT: u8 = 3;
+/// The format that this release writes. It also reads every earlier one.
+pub const FORMAT: u8 = 4;
 
 /// Begins a command, before its format. Format 1 began with the variant, which is under 8.
 const VERSIONED: u8 = 0xff;
+
+/// A rule that earlier formats lacked. The outcomes of their commands may have been acknowledged, so
+/// those are applied without it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Rule {
+    /// Refusals are counted against their senders, and one that time can mend is not kept.
+    CountedRefusals,
+    /// Bans, invites, a user's circles in a copy, and copies have limits.
+    Limits,
+    /// A run is imported only at the end of its stream, and a ready copy takes only seals.
+    StrictImports,
+    /// A circle passes to an heir.
+    Heirs,
+    /// An offer ends with its user's stay in the group.
+    OffersEndWithStays,
+    /// A link's invites are spent together.
+    LinksSpentTogether,
+    /// A join does not undo a leave that may have been signed after it.
+    LeavesOutdateJoins,
+    /// Homes are told of each record, and each keeps several cards.
+    HomesAreTold,
+    /// Only a tenure that governs halts, and a halted one is erased once it has a successor.
+    HaltsEnd,
+    /// A tenure keeps how far its group's time was ahead at its activation.
+    Dating,
+}
+
+impl Rule {
+    /// The first format that has it.
+    const fn since(self) -> u8 {
+        use Rule::*;
+        match self {
+            CountedRefusals | Limits | StrictImports => 2,
+            Heirs | OffersEndWithStays | LinksSpentTogether | LeavesOutdateJoins | HomesAreTold
+            | HaltsEnd | Dating => 3,
+        }
+    }
+}
+
+/// The rules of one format.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Rules(u8);
+
+impl Rules {
+    pub fn has(self, rule: Rule) -> bool {
+        self.0 >= rule.since()
+    }
+
+    /// The format of members' entries.
+    pub fn entry_format(self) -> u8 {
+        match self.0 {
+            1 => FORMAT_1,
+            2 | 3 => FORMAT_2,
+            _ => FORMAT_3,
+        }
+    }
+}
 
 impl Command {
     pub fn encode(&self) -> Bytes {
@@ -28,7 +85,7 @@ impl Command {
     /// A logged command, and the format that it was written in.
     pub fn decode(bytes: &[u8]) -> Result<(u8, Self), DecodeError> {
         match bytes {
-            // Format 3 has only added variants to the commands of format 2.
+            // Later formats have only added variants to the commands of format 2.
             [VERSIONED, format @ 2..=FORMAT, rest @ ..] => Ok((*format, decode(rest)?)),
             [VERSIONED, format, ..] => Err(DecodeError::Malformed(format!("format {format}"))),
             _ => Ok((1, decode::<format1::Command>(bytes)?.into())),
@@ -46,5 +103,10 @@ impl View {
     /// The format of the last command, or else of the checkpoint that the view was loaded from.
     pub fn format(&self) -> u8 {
         self.older_format.unwrap_or(FORMAT)
+    }
+
+    /// Those by which the present command is applied.
+    pub(crate) fn rules(&self) -> Rules {
+        Rules(self.format())
     }
 }

@@ -6,11 +6,12 @@ use std::hint::black_box;
 use std::sync::Arc;
 
 use guildhall_protocol::{
-    Addressed, Class, Closing, Content, Entry, FORMAT_1, FORMAT_VERSION, Facts, Hash, Header,
-    MerkleMap, PublicKey, Record, Refusal, Role, Salt, StreamId, Tag, Time, hash,
+    Addressed, Class, Closing, Content, Entry, FORMAT_1, Facts, Hash, Header, Invite, MerkleMap,
+    PublicKey, Record, Refusal, Role, Salt, StreamId, Tag, Time, hash,
 };
 
 use super::finality::{Finality, Sender};
+use super::format::{Rule, Rules};
 use super::group::RosterChange;
 use super::links::Joins;
 use super::refusals::Refused;
@@ -45,11 +46,7 @@ pub(super) struct Sequencer<'a> {
     salt: Salt,
     changes: &'a mut Changes,
     erasures: &'a mut u64,
-    /// The format of members' entries: the latest, unless an earlier release logged the command.
-    format: u8,
-    /// Offers end with their user's stay in the group, and circles pass to an heir, unless an earlier
-    /// release logged the command.
-    is_current: bool,
+    rules: Rules,
     /// The circles whose rosters have been searched for an owner.
     searched: BTreeSet<StreamId>,
 }
@@ -61,13 +58,12 @@ impl View {
         salt: Salt,
         changes: &'a mut Changes,
     ) -> Option<Sequencer<'a>> {
-        let format = if self.format() == 1 { FORMAT_1 } else { FORMAT_VERSION };
-        let is_current = self.format() >= 3;
+        let rules = self.rules();
         let group = Arc::make_mut(self.groups.get_mut(&id)?);
         let time = group.time(self.time);
         let erasures = &mut self.erasures;
         let searched = BTreeSet::new();
-        Some(Sequencer { is_current, searched, group, time, salt, changes, erasures, format })
+        Some(Sequencer { rules, searched, group, time, salt, changes, erasures })
     }
 
     pub(super) fn write(
@@ -77,7 +73,7 @@ impl View {
         salt: Salt,
         changes: &mut Changes,
     ) -> Option<Outcome> {
-        let tells_homes = self.format() >= 3;
+        let tells_homes = self.rules().has(Rule::HomesAreTold);
         let mut sequencer =
             self.sequencer(id, salt, changes).filter(|it| it.group.tenure.takes_writes())?;
         if sequencer.group.is_too_soon(&writes, sequencer.time) {
@@ -91,7 +87,7 @@ impl View {
             warm(sequencer.group, &writes.as_slice()[..writes.len().min(WARM_WRITES)]);
             written.extend(writes.by_ref().take(WARM_WRITES).map(|write| sequencer.write(write)));
         }
-        if sequencer.is_current {
+        if sequencer.rules.has(Rule::LinksSpentTogether) {
             joins.spend(sequencer.group, &written, sequencer.time);
         }
         if sequencer.group.tenure.chain.records().len() > records {
@@ -136,8 +132,8 @@ impl Sequencer<'_> {
         *self.erasures += u64::from(earlier.is_some_and(|(stream, at)| stream.purged_since(at)));
         let form = write.addressed.entry.check_form(self.time);
         // A deadline that is too far off comes near in time. Other faults of form stay.
-        let lasting =
-            form.err().filter(|&it| it != Refusal::DeadlineTooFar || self.format == FORMAT_1);
+        let is_kept = !self.rules.has(Rule::CountedRefusals);
+        let lasting = form.err().filter(|&it| it != Refusal::DeadlineTooFar || is_kept);
         if let Some(refusal) = lasting.or(self.group.tenure.refusals.find(deadline, entry)) {
             return Written::Refused(refusal);
         }
@@ -159,7 +155,7 @@ impl Sequencer<'_> {
         refusal: Refusal,
     ) -> Refusal {
         let (account, most) = match sender.finality(self.group) {
-            _ if self.format == FORMAT_1 => (PublicKey::ZERO, u32::MAX),
+            _ if !self.rules.has(Rule::CountedRefusals) => (PublicKey::ZERO, u32::MAX),
             Finality::Kept(account, most) => (account, most),
             Finality::Inherent => return refusal,
             Finality::None => return Refusal::NotMember,
@@ -173,14 +169,14 @@ impl Sequencer<'_> {
         if entry.content.is_by_authority() {
             return Err(Refusal::NoAccess);
         }
-        if entry.version != self.format {
+        if entry.version != self.rules.entry_format() {
             return Err(Refusal::Misplaced);
         }
-        if self.is_current && self.is_outdated_join(*stream, entry) {
+        if self.rules.has(Rule::LeavesOutdateJoins) && self.is_outdated_join(*stream, entry) {
             // On this refusal a client of any release signs its join anew, if it still wants to.
             return Err(Refusal::DeadlineTooFar);
         }
-        if self.format > FORMAT_1 && !self.group.has_room_for_row(*stream, entry, self.time) {
+        if self.rules.has(Rule::Limits) && !self.group.has_room_for_row(*stream, entry, self.time) {
             return Err(Refusal::TooLarge);
         }
         if *stream != self.group.id().group.stream() {
@@ -211,7 +207,7 @@ impl Sequencer<'_> {
             Arc::make_mut(&mut self.group.tenure).chain = Arc::new(chain);
         }
         if let Some(user) = removed {
-            if self.is_current {
+            if self.rules.has(Rule::OffersEndWithStays) {
                 self.group.note_departure(user, self.time);
             }
             for &circle in self.group.circles.take(&user).iter() {
@@ -241,10 +237,23 @@ impl Sequencer<'_> {
             state.settings.format < entry.version
                 && match &entry.content {
                     Content::Join { invite, .. } => state.invites.get(invite).is_some(),
+                    Content::Accept | Content::Decline => {
+                        state.live_invite(&entry.author, self.time).is_some_and(Invite::is_offer)
+                    }
                     _ => state.roster.get(&entry.author).is_some(),
                 }
         };
-        if self.group.streams.get(&stream).is_some_and(is_due) {
+        match self.group.streams.get(&stream).is_some_and(is_due) {
+            true => self.bring_up_to_date(stream),
+            false => Ok(()),
+        }
+    }
+
+    /// Moves a stream to the format of this command's entries, one format at a time.
+    pub fn bring_up_to_date(&mut self, stream: StreamId) -> Result<(), Refusal> {
+        let wanted = self.rules.entry_format();
+        while self.group.streams.get(&stream).is_some_and(|it| it.state().settings.format < wanted)
+        {
             self.author(stream, Content::Upgrade, None)?;
         }
         Ok(())
@@ -256,7 +265,9 @@ impl Sequencer<'_> {
 
     /// Gives `circle` an owner, if it has members and none.
     fn name_heir(&mut self, circle: StreamId) {
-        if let Some(user) = self.group.streams[&circle].state().heir().filter(|_| self.is_current) {
+        if let Some(user) =
+            self.group.streams[&circle].state().heir().filter(|_| self.rules.has(Rule::Heirs))
+        {
             let content = Content::PassOwnership { user, record: None };
             // It is refused only if the tenure's key is itself a member.
             let _ = self.author(circle, content, None);
@@ -292,7 +303,7 @@ impl Sequencer<'_> {
                 Err(Refusal::TooLarge)
             }
             Content::Accept
-                if self.is_current
+                if self.rules.has(Rule::OffersEndWithStays)
                     && !inside
                     && self.group.standing_offer(stream, &entry.author, self.time).is_none() =>
             {
@@ -345,7 +356,9 @@ impl Sequencer<'_> {
     }
 
     fn commit(&mut self, write: Write) -> Result<Header, Refusal> {
-        if self.is_current && self.group.is_spent(&write.addressed, self.time) {
+        if self.rules.has(Rule::LinksSpentTogether)
+            && self.group.is_spent(&write.addressed, self.time)
+        {
             return Err(Refusal::InviteInvalid);
         }
         let Write { addressed: Addressed { stream: id, entry }, hashes, cited } = write;

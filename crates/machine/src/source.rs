@@ -7,6 +7,7 @@ use guildhall_protocol::{
     Content, Handoff, HandoffOutcome, Record, Refusal, Salt, SecretKey, Time,
 };
 
+use super::format::Rule;
 use super::{Aborted, Attempt, Changes, Group, Known, Outcome, Phase, SourceStep, TenureId, View};
 
 /// So many outcomes are kept for the requests that still wait for them. No decision rests on them.
@@ -82,7 +83,7 @@ impl View {
                 return Some(Outcome::Done);
             }
             (SourceStep::Erase, Phase::Halted(_))
-                if self.format() >= 3
+                if self.rules().has(Rule::HaltsEnd)
                     && self.directory.get(&id.group).is_some_and(|known| known.tenure() > id) =>
             {
                 self.erase(id, changes);

@@ -8,6 +8,7 @@ use guildhall_protocol::{
     Chain, Class, Content, Handoff, Order, PublicKey, Record, Role, SecretKey, Slots, Time,
 };
 
+use super::format::Rule;
 use super::group::RosterChange;
 use super::{
     Awaited, Changes, Checked, Group, Incoming, Known, NextStep, Outcome, Phase, Run, TargetStep,
@@ -185,13 +186,14 @@ impl View {
             return Some(Ok(0));
         }
         // Another run got in first, so this one's facts may be of slots that are not held.
-        if start < size && self.format() > 1 {
+        if start < size && self.rules().has(Rule::StrictImports) {
             return None;
         }
         let imported =
             group.import_awaited(checked, &new, self.time, &mut self.erasures).and_then(|users| {
                 let head = *group.streams[&stream].head();
-                if self.format() >= 3 && stream == group.id().group.stream() {
+                if self.rules().has(Rule::OffersEndWithStays) && stream == group.id().group.stream()
+                {
                     // Some may have gone earlier in the run, which only makes a return wait a moment.
                     for user in Vec::from_iter(users.iter().filter(|it| group.member(it).is_none()))
                     {
@@ -203,7 +205,7 @@ impl View {
                     group.tenure.incoming().is_some_and(|copy| copy.final_heads().is_some());
                 let is_crowded = |user| group.circles_of(user).len() > COPIED_CIRCLES_MAX;
                 match (head.class, head.position) {
-                    _ if self.format() == 1 => Ok(()),
+                    _ if !self.rules().has(Rule::StrictImports) => Ok(()),
                     last if is_ready && last != (Class::Seal, size) => Err(Fault::Late),
                     _ if users.iter().any(is_crowded) => Err(Fault::Circles),
                     _ => Ok(()),
@@ -234,7 +236,8 @@ impl View {
             return None;
         }
         let all_copies = || self.groups.values().filter(|held| held.tenure.incoming().is_some());
-        if copies.is_empty() && self.format() > 1 && all_copies().count() >= COPIES_MAX {
+        if copies.is_empty() && self.rules().has(Rule::Limits) && all_copies().count() >= COPIES_MAX
+        {
             return None;
         }
         let superseded: Vec<_> = copies.iter().map(|(tenure, _)| tenure.id).collect();
@@ -299,7 +302,7 @@ impl View {
             let awaited = &mut Arc::make_mut(&mut group.tenure).awaited;
             *awaited = Awaited { homes: std::mem::take(&mut awaited.homes), ..Awaited::default() };
         }
-        if matches!(then, NextStep::Activate(_)) && self.format() >= 3 {
+        if matches!(then, NextStep::Activate(_)) && self.rules().has(Rule::Dating) {
             Arc::make_mut(&mut group.tenure).awaited = Awaited::default();
             let sealed = group.group_wide().map_or(self.time, |stream| stream.tip().time());
             Arc::make_mut(&mut group.tenure).dating.begin(self.time, sealed);

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::{Addressed, Chain, Content, Entry, Policy, Profile, StreamId, Time};
+use guildhall_protocol::{
+    Addressed, Chain, Content, Entry, FORMAT_2, Policy, Profile, StreamId, Time,
+};
 
 use crate::fixture::*;
 use crate::history::Stream;
@@ -19,7 +21,7 @@ fn created(chain: &Chain, who: u8, time: Time) -> (StreamId, Arc<Stream>) {
     let (group, profile) = (chain.group(), Profile::default());
     let content = Content::Create { name: "stream".into(), history: Policy::Full, profile };
     let named = if who == OWNER { group.stream() } else { StreamId::ZERO };
-    let entry = Entry::sign(&key(who), group, named, [0; 16], time, content);
+    let entry = Entry::sign_in(FORMAT_2, &key(who), group, named, [0; 16], time, content);
     let id = if who == OWNER { named } else { entry.circle(group) };
     let (mut stream, hashes) = (Stream::new([who; 16], group, id, 0), entry.hashes(group, id));
     stream.commit(chain, entry, &hashes, time, None).unwrap();
@@ -59,12 +61,12 @@ fn a_circle_that_an_earlier_release_left_with_no_owner_gets_one_when_it_is_neede
     let tenure = TenureState::new(id, 0, chain, key(TENURE), Phase::Serving);
     let mut view = view_of(Group::with_streams(Arc::new(tenure), streams.into_iter().collect()));
     let mut write = |format, who, content| {
-        let entry = Entry::sign(&key(who), id.group, circle, [1; 16], NOW, content);
+        let entry = Entry::sign_in(FORMAT_2, &key(who), id.group, circle, [1; 16], NOW, content);
         let hashes = entry.hashes(id.group, circle);
         let writes =
             vec![Write { addressed: Addressed { stream: circle, entry }, hashes, cited: None }];
         let command = Command::Write { tenure: id, writes, salt: [0; 16] };
-        view.older_format = (format < 3).then_some(format);
+        view.replay_as(format);
         view.apply(NOW, command, &mut Changes::default());
         view.groups[&id].streams[&circle].size()
     };

@@ -7,10 +7,14 @@ use crate::decoder::Decoder;
 use crate::sha256::Sha256;
 
 /// The format of new entries and streams. History is hashed, so every earlier one stays readable.
-pub const FORMAT_VERSION: u8 = 2;
+pub const FORMAT_VERSION: u8 = FORMAT_3;
 
 /// The first format of entries and streams.
 pub const FORMAT_1: u8 = 1;
+/// Invites have makers, and a place in a circle is offered.
+pub const FORMAT_2: u8 = 2;
+/// See `docs/protocol.md`, "Formats".
+pub const FORMAT_3: u8 = 3;
 
 /// Bytes that are not the canonical encoding of the expected type.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -2,8 +2,8 @@
 
 use crate::limits::OFFER_S;
 use crate::{
-    Content, Entry, FORMAT_1, Invite, InviteTerms, Member, Origin, Profile, PublicKey, Role, State,
-    Time,
+    Content, Entry, FORMAT_1, FORMAT_2, Invite, InviteTerms, Member, Origin, Profile, PublicKey,
+    Role, State, Time,
 };
 
 impl Member {
@@ -88,7 +88,7 @@ impl State {
                 let expires = time.saturating_add(OFFER_S);
                 self.invites.insert(*user, Invite { expires, uses: Some(1), origin: origin(true) });
             }
-            Content::Upgrade => {
+            Content::Upgrade if entry.version == FORMAT_2 => {
                 self.invites = std::mem::take(&mut self.makers).upgraded(&self.invites, time);
             }
             Content::Revoke { key } => self.invites.remove(key),

@@ -64,8 +64,8 @@ pub enum Content {
     Seal { position: u64, previous: CommitId, server: PublicKey },
     /// By the authority: a handoff was abandoned after `server` may have received a copy.
     HandoffAborted { server: PublicKey },
-    /// By the authority: the stream moves from format 1 to format 2. Each invite that is still
-    /// live by the new rules gains its maker, and the others go.
+    /// By the authority: the stream moves to the next format. In the move to format 2, each invite
+    /// that is still live by the new rules gains its maker, and the others go.
     Upgrade,
     /// A circle's moderator offers a place to a member of the group.
     Offer { user: PublicKey },

@@ -48,7 +48,9 @@ pub use chain::{
     Card, Chain, ChainError, ChainPart, Charter, Genesis, Handoff, Order, OwnerChange,
     RECORD_VERSION, Record, Succession, Tenure,
 };
-pub use codec::{DecodeError, FORMAT_1, FORMAT_VERSION, Tag, Tagged, decode, encode, hash};
+pub use codec::{
+    DecodeError, FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_VERSION, Tag, Tagged, decode, encode, hash,
+};
 pub use entry::{Addressed, Class, Content, Entry, EntryHashes, Positions, Salt};
 pub use evidence::{Evidence, EvidenceError, Finding};
 pub use fold::Facts;

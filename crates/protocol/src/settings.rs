@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize, Serializer};
 
 use crate::extension::{Ending, extended};
 use crate::limits::{KEYS_BYTES_MAX, KEYS_MAX};
-use crate::{Content, FORMAT_1, FORMAT_VERSION, PublicKey, Time};
+use crate::{Content, FORMAT_1, FORMAT_2, FORMAT_3, PublicKey, Time};
 
 /// How much history a new member may read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,7 +53,7 @@ pub struct Settings {
     pub keys: BTreeMap<String, Bytes>,
     /// The position of the latest seal.
     pub seal: Option<u64>,
-    /// The version of the entries that the stream takes: 1 or 2.
+    /// The version of the entries that the stream takes.
     pub format: u8,
     /// Set once a circle's last member has gone.
     pub closed: Option<Closing>,
@@ -89,7 +89,7 @@ impl Serialize for BorrowedKeys<'_> {
 }
 
 type Packed<Text, Keys> =
-    (Text, Text, Option<u64>, Option<u32>, bool, Keys, Ending<u64, Option<Closing>>);
+    (Text, Text, Option<u64>, Option<u32>, bool, Keys, Ending<u64, Ending<Closing, ()>>);
 
 extended!(Settings);
 
@@ -131,7 +131,9 @@ impl Settings {
                 settings.full_since = full_since(*history);
             }),
             Content::Seal { .. } => changed(&|settings| settings.seal = Some(position)),
-            Content::Upgrade => changed(&|settings| settings.format = FORMAT_VERSION),
+            Content::Upgrade => {
+                changed(&|settings| settings.format = self.format.saturating_add(1))
+            }
             Content::Close(closing) => changed(&|settings| settings.closed = Some(*closing)),
             Content::Set(setting) => changed(&|settings| match setting {
                 Setting::Name(name) => settings.name = name.clone(),
@@ -156,7 +158,8 @@ impl Settings {
 
     fn packed(&self) -> Packed<&str, BorrowedKeys<'_>> {
         let Self { full_since, retention_s, keys_open, seal, format, closed, .. } = *self;
-        let ending = Ending::new(seal, (format > FORMAT_1).then_some(closed));
+        let added = Ending::new(closed, (format > FORMAT_2).then_some(()));
+        let ending = Ending::new(seal, (format > FORMAT_1).then_some(added));
         let keys = BorrowedKeys(&self.keys);
         (&self.name, &self.topic, full_since, retention_s, keys_open, keys, ending)
     }
@@ -164,7 +167,11 @@ impl Settings {
     fn unpacked(packed: Packed<String, Keys>) -> Self {
         let (name, topic, full_since, retention_s, keys_open, Keys(keys), ending) = packed;
         let (seal, added) = ending.split();
-        let (format, closed) = added.map_or((FORMAT_1, None), |closed| (FORMAT_VERSION, closed));
+        let (format, closed) = match added.map(Ending::split) {
+            None => (FORMAT_1, None),
+            Some((closed, None)) => (FORMAT_2, closed),
+            Some((closed, Some(()))) => (FORMAT_3, closed),
+        };
         Self { name, topic, full_since, retention_s, keys_open, keys, seal, format, closed }
     }
 }

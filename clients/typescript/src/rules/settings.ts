@@ -2,7 +2,7 @@
 
 import { check } from "../lie.js";
 import type { Content, Setting } from "../wire/entries.js";
-import { FORMAT_VERSION, type Settings } from "../wire/state.js";
+import type { Settings } from "../wire/state.js";
 import { keysFit } from "./limits.js";
 
 export function settingsAfter(settings: Settings, content: Content, position: bigint): Settings {
@@ -14,7 +14,7 @@ export function settingsAfter(settings: Settings, content: Content, position: bi
     case "Seal":
       return { ...settings, seal: position };
     case "Upgrade":
-      return { ...settings, format: FORMAT_VERSION };
+      return { ...settings, format: settings.format + 1 };
     case "Close":
       return { ...settings, closed: content.value };
     default:

@@ -19,13 +19,15 @@ import {
   variants,
 } from "./bcs.js";
 
-/** The format of new entries and streams, and the first one, which stays readable. */
-export const FORMAT_VERSION: number = 2;
+/** The format of new entries and streams, and each format, since all stay readable. */
+export const FORMAT_VERSION: number = 3;
 export const FORMAT_1: number = 1;
+export const FORMAT_2: number = 2;
+export const FORMAT_3: number = 3;
 /** The format of chain records. */
 export const RECORD_VERSION = 1;
 /** Of requests and frames. */
-export const WIRE_VERSION = 3;
+export const WIRE_VERSION = 4;
 
 export const Hash = fixed(32);
 export type Hash = Infer<typeof Hash>;
@@ -90,15 +92,18 @@ export const Settings = reshaped(
     retention_s: option(u32),
     keys_open: bool,
     keys: map(bytes, 128),
-    end: ending(u64, option(Closing)),
+    end: ending(u64, ending(Closing, struct({}))),
   }),
-  ({ end: [seal, closed], ...rest }) => ({
+  ({ end: [seal, added], ...rest }) => ({
     ...rest,
     seal,
-    format: closed === undefined ? FORMAT_1 : FORMAT_VERSION,
-    closed: closed ?? null,
+    format: added === undefined ? FORMAT_1 : added[1] === undefined ? FORMAT_2 : FORMAT_3,
+    closed: added?.[0] ?? null,
   }),
-  ({ seal, format, closed, ...rest }) => ({ ...rest, end: [seal, format === FORMAT_1 ? undefined : closed] as const }),
+  ({ seal, format, closed, ...rest }) => {
+    const added = [closed, format > FORMAT_2 ? {} : undefined] as const;
+    return { ...rest, end: [seal, format > FORMAT_1 ? added : undefined] as const };
+  },
 );
 export type Settings = Infer<typeof Settings>;
 

@@ -195,7 +195,7 @@ fn whatever_the_fold_accepts_verifies_in_a_tail_of_each_mode() {
 #[test]
 fn an_entry_of_another_version_is_refused() {
     let mut group = early();
-    for version in [0, 1, 3] {
+    for version in [0, 1, 2, 4] {
         let entry = Entry { version, ..group.entry(&key("ada"), group.main(), message("next")) };
         assert_eq!(group.commit(group.main(), entry), Err(Refusal::Misplaced));
     }

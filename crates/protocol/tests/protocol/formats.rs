@@ -1,4 +1,4 @@
-//! What format 2 changes, and the move to it.
+//! What each format changes, and the move to it.
 
 use guildhall_protocol::*;
 
@@ -7,7 +7,7 @@ use crate::story::*;
 
 impl Authority {
     pub fn upgrade(&mut self, stream: StreamId) -> Header {
-        self.format = FORMAT_VERSION;
+        self.format = self.streams[&stream].state().settings.format + 1;
         self.write(&format!("tenure {}", self.tenure()), stream, Content::Upgrade)
     }
 
@@ -63,9 +63,11 @@ pub fn upgraded() -> Authority {
     group
 }
 
-/// [`upgraded`], with a circle that has closed.
+/// [`upgraded`], moved on to format 3, with a circle that has closed.
 pub fn upgraded_and_closed() -> Authority {
     let mut group = upgraded();
+    group.upgrade(group.circle());
+    group.upgrade(group.main());
     let circle = group.create_circle("dee", Policy::SinceJoin);
     group.write("dee", circle, Content::Leave);
     group.write("tenure 0", circle, Content::Close(Closing { user: id("dee"), time: group.time }));
@@ -179,7 +181,7 @@ fn an_offer_admits_only_the_user_that_it_names_and_only_once() {
 
 #[test]
 fn each_format_has_its_own_largest_message_and_it_fits_a_slot() {
-    for (format, most) in [(1, 32 << 10), (2, 60 << 10)] {
+    for (format, most) in [(1, 32 << 10), (2, 60 << 10), (3, 60 << 10)] {
         let mut group = founded_in(format, Policy::Full);
         let sized =
             |bytes| Content::Message { content_type: "t".repeat(64), body: vec![7; bytes].into() };

@@ -5,8 +5,8 @@ use std::cell::{Cell, RefCell};
 use futures::future::join_all;
 use guildhall_host::{Random, Route};
 use guildhall_protocol::{
-    Addressed, Chain, Content, Entry, FORMAT_1, Frame, Policy, Problem, SecretKey, Slots, StreamId,
-    Tag, Verdict, hash,
+    Addressed, Chain, Content, Entry, FORMAT_1, FORMAT_VERSION, Frame, Policy, Problem, SecretKey,
+    Slots, StreamId, Tag, Verdict, hash,
 };
 use guildhall_server::Config;
 use guildhall_server::peers::{Heard, NextStep, PeerFrame, PeerRequest, Run, TenureId};
@@ -97,7 +97,7 @@ async fn play(seed: u64, circle_makers: usize) -> bool {
             let mut entries = Vec::from_iter((0..=dice.below(6)).map(|_| entry()));
             // Each request from the promise on brings the upgrade of a circle.
             if target.is_in_phase("promised") {
-                let first = |circle| wire.entry(&elder.key, circle, text("in format 2"));
+                let first = |circle| wire.entry(&elder.key, circle, text("in the latest format"));
                 entries.push(first(old_circles.next().expect("one for each request")));
             }
             let frame = wire.call((&scene.first, 0), &wire.submit(entries.clone())).await;
@@ -150,7 +150,7 @@ async fn play(seed: u64, circle_makers: usize) -> bool {
     wire.tenure = 1;
     let is_upgrade = |(sent, verdict): &(Addressed, Verdict)| {
         sent.entry.author == elder.id
-            && matches!(verdict, Verdict::Committed(it) if it.position == 2)
+            && matches!(verdict, Verdict::Committed(it) if it.position == u64::from(FORMAT_VERSION))
     };
     assert!(outcomes.borrow().iter().rev().take(8).any(is_upgrade));
     for some in outcomes.into_inner().chunks(8) {

@@ -39,6 +39,7 @@ macro_rules! cases_of {
 cases_of!(format_1, "1");
 cases_of!(format_2, "2");
 cases_of!(format_2b, "2b");
+cases_of!(format_3, "3");
 
 struct Released {
     ember: LocalServer,
@@ -241,7 +242,7 @@ fn an_old_link_whose_maker_was_banned_admits_nobody(released: Released) {
 
 #[test]
 fn a_handoff_that_only_the_logs_hold_stands_and_so_does_an_open_offer() {
-    ["2", "2b"].into_iter().map(Released::start).for_each(assert_handoff_and_offer_stand);
+    ["2", "2b", "3"].into_iter().map(Released::start).for_each(assert_handoff_and_offer_stand);
 }
 
 fn assert_handoff_and_offer_stand(released: Released) {

@@ -168,7 +168,7 @@ fn entries(cases: &mut Cases) {
     forced("Entry", "entry: a deadline too far ahead", far);
     forced("Entry", "entry: too large", by_ben(main, set_key(&"k".repeat(65), "")));
     forced("Entry", "entry: a second creation", by_ben(main, old(main, 0).content));
-    let future = Entry { version: 3, ..by_ben(main, message("next")) };
+    let future = Entry { version: FORMAT_VERSION + 1, ..by_ben(main, message("next")) };
     forced("Malformed", "entry: a later version", future);
 
     let (mut group, other) = (group.clone(), StreamId(JUNK.0));

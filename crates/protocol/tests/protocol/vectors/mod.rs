@@ -1,7 +1,7 @@
 //! Makes the files in `vectors/`, and fails if the committed ones differ.
 
 mod encodings;
-mod format_1;
+mod released;
 
 use std::path::Path;
 
