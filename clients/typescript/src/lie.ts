@@ -19,6 +19,7 @@ export type Failure =
   | "Fork"
   | "Rows"
   | "Skipped"
+  | "Warrant"
   | "NoConflict"
   | `Link.${"Peaks" | "Time" | "Roots"}`
   | `Chain.${"TooLong" | "Genesis" | "Link" | "Version" | "Signature" | "Conflict"}`;

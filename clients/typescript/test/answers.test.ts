@@ -37,7 +37,8 @@ class Exchange {
   private followed: Map<string, StreamState> | null = null;
 
   constructor(vector: Json) {
-    this.chain = chains[vector.records - 1] ?? assert.fail("no such chain");
+    const own = vector.chain?.records.map((record: string) => read(ChainRecord, record));
+    this.chain = own ? Chain.verify(vector.chain.group, own) : (chains[vector.records - 1] ?? assert.fail("no chain"));
     this.request = read(Request, vector.request.slice(2));
     this.held = new Map(vector.known.map((head: Json) => [head.stream, { ...head, position: BigInt(head.position) }]));
   }

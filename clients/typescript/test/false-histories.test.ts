@@ -6,7 +6,6 @@ import { failedAs } from "../src/client/seals.js";
 import { type Content, type Group, Lie } from "../src/index.js";
 import type { Setting } from "../src/wire/entries.js";
 import { Forger, owner, puppet, reader, Stream, text } from "./forger.js";
-import { knownBug } from "./known.js";
 import { id, tenureKeys } from "./scene.js";
 
 const CREATE: Content = { kind: "Create", name: "", history: "Full", profile: { name: "", home: null } };
@@ -21,20 +20,21 @@ function censored(): Group {
   return forger.group();
 }
 
-test("a purge that a stranger signed is a lie to whoever reads from the start", async () => {
-  const group = censored();
-  for (const start of [0n, 1n, 2n]) await readAt(group, start);
-  await assert.rejects(readAt(group, 3n), (error) => failedAs(error, "Entry"));
+test("a purge that a stranger signed is a lie to whoever reads any part of it", async () => {
+  for (const start of [2n, 3n]) await assert.rejects(readAt(censored(), start), (it) => failedAs(it, "Warrant"));
+  const screen = censored().read(id, { kind: "From", start: 2n, count: 2 });
+  await assert.rejects(screen, (error) => failedAs(error, "Warrant"));
 });
 
-knownBug("K63: the reader took the screen")(
-  "a purge that a stranger signed withholds nothing from one screen",
-  async () => {
-    const screen = censored().read(id, { kind: "From", start: 2n, count: 2 });
-    const taken = () => assert.fail("K63: the reader took the screen");
-    await screen.then(taken, (error) => assert.ok(failedAs(error, "Entry"), error));
-  },
-);
+test("a warrant is a lie once the reader has seen its right taken back, in another page", async () => {
+  const stream = new Stream(id).write(owner, CREATE).admit();
+  const role = (role: "Member" | "Moderator") => stream.sign(owner, { kind: "SetRole", user: puppet.public, role });
+  stream.warrants = [role("Moderator")];
+  stream.commit(role("Member")).write(puppet, { kind: "Purge", ranges: [{ start: 1n, end: 2n }] });
+  const group = Object.assign(new Forger(), { streams: [stream] }).group();
+  await readAt(group, 2n);
+  await assert.rejects(readAt(group, 3n), (error) => failedAs(error, "Entry"));
+});
 
 test("an entry that stands in two pages is a lie", async () => {
   const forger = new Forger();
@@ -85,6 +85,7 @@ async function assertWalks(stream: Stream, lie: "Entry" | "Membership" | null): 
 
 test("an expiry is held to the signed retention across pages, back to the last change of it", async () => {
   const expired = new Stream(id).write(owner, TOPIC).admit();
+  expired.warrants = [expired.sign(owner, setting({ kind: "RetentionS", value: 9 }))];
   expired.write(tenureKeys[0], { kind: "Expire", before: 1n, retention_s: 9 });
   await assertWalks(expired.copy().write(owner, setting({ kind: "Name", value: "new" })), "Entry");
   await assertWalks(expired.write(owner, setting({ kind: "RetentionS", value: 5 })), null);

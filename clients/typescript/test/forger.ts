@@ -33,6 +33,8 @@ export class Stream {
   headers: Header[] = [];
   settings = EMPTY;
   row: Member | null = null;
+  /** What each answer brings. */
+  warrants: Entry[] = [];
 
   constructor(
     readonly id: Hash = randomHex(32),
@@ -124,6 +126,7 @@ export class Stream {
       seal: settings.seal === null ? null : this.span(settings.seal, settings.seal + 1n),
       known: showsDescent && known < tree.size ? proof(known) : null,
       page: start < end ? { span: this.span(start, end), purges: named.map((at) => this.span(at, at + 1n)) } : null,
+      warrants: this.warrants,
     };
   }
 }
@@ -167,7 +170,7 @@ export class Forger {
   /** The frame that brings `stream` from `start` to its head. */
   frame(stream: Stream, start: bigint): Frame {
     const steps = [{ kind: "Slots", value: stream.span(start, stream.tip.tree.size).slots } as const];
-    return { kind: "Tail", statement: this.signed(null, [stream], []), steps };
+    return { kind: "Tail", statement: this.signed(null, [stream], []), steps, warrants: stream.warrants };
   }
 
   private signed(ask: Ask | null, streams: readonly Stream[], verdicts: readonly Verdict[]) {

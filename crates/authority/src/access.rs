@@ -6,7 +6,7 @@ use guildhall_machine::Group;
 use guildhall_machine::history::{Archive, Blanks, Reach, ReadError, Reader, Stream};
 use guildhall_protocol::limits::{OFFERS_MAX, SNAPSHOT_STREAMS_MAX};
 use guildhall_protocol::{
-    Addressed, Content, Entry, Frame, Hash, Head, HeadProof, Invite, Listing, MapName, Offer,
+    Addressed, Content, Due, Entry, Frame, Hash, Head, HeadProof, Invite, Listing, MapName, Offer, Page,
     Positions, PublicKey, Refusal, Signed, Statement, StreamId, StreamSnapshot, Tag, Time, Want,
     Window, hash,
 };
@@ -25,6 +25,7 @@ pub struct Grant {
     user: PublicKey,
     floor: u64,
     joined: (Time, u64),
+    due: Due,
 }
 
 impl Cut {
@@ -35,13 +36,14 @@ impl Cut {
         if !is_group_wide && self.group.circles_of(&user).binary_search(&stream).is_err() {
             return None;
         }
-        let stream = self.group.streams.get(&stream)?;
+        let (id, stream) = (stream, self.group.streams.get(&stream)?);
         let member = stream.state().roster.get(&user)?;
         Some(Grant {
             stream: stream.clone(),
             user,
             floor: member.floor,
             joined: (member.joined_at, member.joined),
+            due: Due::at_floor(&self.group.tenure.chain, id, member.floor),
         })
     }
 
@@ -159,8 +161,14 @@ impl Grant {
                 .map(|seal| reader.landmark(seal))
                 .transpose()?,
             known: known.map(|known| reader.inclusion(known)).transpose()?,
+            warrants: self.warrants(&reader, page.as_ref())?,
             page,
         })
+    }
+
+    /// These are the only entries that a reader is shown from below their floor, but for seals.
+    fn warrants(&self, reader: &Reader<'_>, page: Option<&Page>) -> Result<Vec<Entry>, ReadError> {
+        reader.warrants(self.due, page.into_iter().flat_map(Page::all_slots), self.stream.size())
     }
 
     /// The answer to a read, for a home that holds `runs`. See [`Reader::page_with_blanks`].
@@ -176,7 +184,8 @@ impl Grant {
         let reader = Reader::new(&self.stream, archive, Reach::Bulk);
         let (page, blanks) =
             reader.page_with_blanks(want.window, self.floor, page_bytes, runs)?.unzip();
-        Ok((StreamSnapshot { page, ..part }, blanks.unwrap_or_default()))
+        let warrants = self.warrants(&reader, page.as_ref())?;
+        Ok((StreamSnapshot { page, warrants, ..part }, blanks.unwrap_or_default()))
     }
 
     /// The entry that ended `tenure`. Its commit, with the state of that time, may be below the floor.

@@ -6,7 +6,7 @@ use futures::future::BoxFuture;
 use guildhall_machine::Phase;
 use guildhall_machine::history::{PAGE_BYTES_MAX, ReadError, Reader, Stream, stored_slot};
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
-use guildhall_protocol::{Head, PublicKey, Slot, Statement, StreamId, Tip};
+use guildhall_protocol::{Due, Head, PublicKey, Slot, Statement, StreamId, Tip};
 use guildhall_tail::{
     Access, BACKFILL_SLOTS_MAX, BATCH_BYTES_MAX, Backfill, Batch, Feed, Hub, Publisher, Wakes,
 };
@@ -45,7 +45,9 @@ fn build(
     let head = Head { stream: tip.stream(), position, id: reader.id(position)? };
     let (id, time) = (cut.group.id(), stored_slot(slot).time());
     let statement = cut.group.tenure.key.sign(Statement::of_tail(id.group, id.number, time, head));
-    Ok(Some(Batch::new(tip.clone(), slots.slice(0, position + 1 - from), statement)))
+    let slots = slots.slice(0, position + 1 - from);
+    let warrants = reader.warrants(Due::in_tail(id.group, head.stream), [&slots], position)?;
+    Ok(Some(Batch::new(tip.clone(), (slots, warrants), statement)))
 }
 
 impl LocalTenure {

@@ -51,12 +51,12 @@ impl Client {
 
     /// Founds a group that `server` governs and the user owns. A call that fails may have begun it.
     /// The next one of this client's with the same arguments then finishes the same group. To do
-    /// so after a restart, store a [charter](Self::charter) first, and take the steps one by one.
+    /// so after a restart, store a [charter](Self::charter_for) first, and take the steps one by one.
     pub async fn found(&self, server: &Hint, name: &str, history: Policy) -> Result<Group, Error> {
         self.creation(name, history).check_size()?;
         let key = (server.server, name.to_owned(), history == Policy::Full);
         let begun = self.unfounded().remove(&key);
-        let charter = begun.unwrap_or_else(|| self.charter(server.server));
+        let charter = begun.unwrap_or_else(|| self.charter_for(server.server, history));
         let mut unfinished = Unfinished { client: self, key, charter: Some(charter.clone()) };
         let group = self.chartered(server, charter).await?;
         group.create(name, history).await?;
@@ -64,9 +64,15 @@ impl Client {
         Ok(group)
     }
 
-    /// A new charter. It founds one group at `server`, however often it is sent. It is no secret.
+    /// As [`Self::charter_for`] the default policy.
     pub fn charter(&self, server: PublicKey) -> Signed<Charter> {
-        let (owner, salt) = (self.user(), self.random().bytes());
+        self.charter_for(server, Policy::default())
+    }
+
+    /// A new charter. It founds one group at `server`, however often it is sent. It is no secret.
+    /// If `history` is full, readers take no floor that the owner or a moderator has not signed for.
+    pub fn charter_for(&self, server: PublicKey, history: Policy) -> Signed<Charter> {
+        let (owner, salt) = (self.user(), Charter::salt_for(self.random().bytes(), history));
         self.key().sign(Charter { version: STANDING_CHARTER_VERSION, owner, server, salt })
     }
 

@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | Root | The format, the log's mark, the time and the mandates | Tenures, the directory, offers, accounts |
 //! | Tenure | Its state, with the key | Its streams, its refusals, its homes' cards |
-//! | Stream | The head, the settings and the open block | Roster, bans, invites, purged ranges |
+//! | Stream | The head, the settings and the open block | Roster, bans, invites, purged ranges, warrants |
 
 mod save;
 mod table;
@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use guildhall_protocol::{
-    GroupId, Hash, Invite, Member, PublicKey, Refusal, StreamId, Tag, Time, hash,
+    GroupId, Hash, Invite, Member, PublicKey, Refusal, Right, Source, StreamId, Tag, Time, hash,
 };
 use guildhall_store::{Batch, Key, Space, StoreError};
 use imbl::OrdMap;
@@ -50,6 +50,8 @@ type TenureChanges<Name = CardId> =
 /// The roster, the bans, the invites, and the ends of purged ranges.
 type StreamChanges =
     (Rows<PublicKey, Member>, Rows<PublicKey, u64>, Rows<PublicKey, Invite>, Rows<u64, u64>);
+/// What follows those since format 4: the warrants, and the blocks that were not read for them.
+type IndexChanges = (Rows<Right, Source>, Rows<u64, ()>);
 
 fn tenure_table(id: TenureId, arrival: u64) -> Space {
     let digest = hash(Tag::Server, &("tenure", id, arrival));
@@ -155,8 +157,15 @@ fn load_stream(
     id: StreamId,
     (format, time): (u32, Time),
 ) -> Result<Stream, StoreError> {
-    let (mut saved, changes): (SavedStream, Vec<StreamChanges>) =
-        table::load(&*archive.store, stream_table(tenure.space(id)))?;
+    let (store, space) = (&*archive.store, stream_table(tenure.space(id)));
+    let (mut saved, changes): (SavedStream, Vec<(StreamChanges, IndexChanges)>) = match format {
+        ..4 => table::load(store, space).map(|(saved, changes): (_, Vec<StreamChanges>)| {
+            (saved, changes.into_iter().map(|it| (it, IndexChanges::default())).collect())
+        })?,
+        _ => table::load(store, space)?,
+    };
+    let (changes, (warrants, unread)): (Vec<_>, (Vec<_>, Vec<_>)) = changes.into_iter().collect();
+    (saved.warrants.0, saved.unread) = (fold(warrants).collect(), fold(unread).collect());
     let (roster, bans, invites, purged): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
         changes.into_iter().collect();
     saved.state.roster = fold(roster).collect();

@@ -58,7 +58,7 @@ impl Stream {
         let (retries, deadlines) = self.retry_counts();
         let indexed = retries + self.covered().len() + self.pending_ranges();
         STREAM_BYTES
-            + (state.rows() + deadlines as u64) * ROW_BYTES
+            + (state.rows() + (deadlines + self.warrants.0.len()) as u64) * ROW_BYTES
             + small_rows as u64 * SMALL_ROW_BYTES
             + (indexed as u64 + self.size() / BLOCK_SLOTS) * INDEX_BYTES
             + self.settings_bytes() as u64

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use guildhall_protocol::{GroupId, Head, Owed, Time};
+use guildhall_protocol::{GroupId, Head, Owed, Time, Warrants};
 use guildhall_store::{Space, StoreError};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -93,13 +93,13 @@ impl Manifest {
     }
 }
 
-/// A stream as a checkpoint has it, with its purged ranges.
+/// A stream as a checkpoint has it, with the rows that are no part of its state.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Folded(SavedStream, OrdMap<u64, u64>);
+pub struct Folded(SavedStream, OrdMap<u64, u64>, Warrants, OrdMap<u64, ()>);
 
 impl Folded {
     pub fn of(stream: &Stream) -> Self {
-        Self(stream.save(), stream.covered().clone())
+        Self(stream.save(), stream.covered().clone(), stream.warrants.clone(), stream.unread.clone())
     }
 
     /// How many of its blocks must be in the store.
@@ -114,6 +114,8 @@ impl Folded {
         tenure: &TenureState,
         time: Time,
     ) -> Result<Stream, StoreError> {
-        restore(archive, tenure, (SavedStream { purged: self.1, ..self.0 }, FORMAT.into()), time)
+        let Self(saved, purged, warrants, unread) = self;
+        let saved = SavedStream { purged, warrants, unread, ..saved };
+        restore(archive, tenure, (saved, FORMAT.into()), time)
     }
 }

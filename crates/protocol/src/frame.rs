@@ -354,9 +354,14 @@ pub struct Page {
 }
 
 impl Page {
+    /// The slots of all its spans.
+    pub fn all_slots(&self) -> impl Iterator<Item = &Slots> {
+        self.purges.iter().chain([&self.span]).map(|span| &span.slots)
+    }
+
     /// Roughly its encoded size, by a rule that readers share.
     pub fn weight(&self) -> usize {
-        self.purges.iter().chain([&self.span]).map(|span| span.slots.0.len() + 1536).sum()
+        self.all_slots().map(|slots| slots.0.len() + 1536).sum()
     }
 }
 
@@ -398,6 +403,8 @@ pub struct StreamSnapshot {
     pub known: Option<Inclusion>,
     /// For [`crate::Want::window`], unless no readable slot is in it or earlier pages weigh enough.
     pub page: Option<Page>,
+    /// What is [due](crate::Due) with the page and the floor, oldest first.
+    pub warrants: Vec<Entry>,
 }
 
 /// Proven rows of one of a stream's maps.
@@ -418,6 +425,8 @@ pub struct TailFrame {
     /// The way there from the reader's last head.
     #[serde(deserialize_with = "bounded::list::<TAIL_STEPS_MAX, _, _>")]
     pub steps: Vec<Step>,
+    /// What is [due](crate::Due) with the commits that they deliver, oldest first.
+    pub warrants: Vec<Entry>,
 }
 
 /// See [`TailFrame`].

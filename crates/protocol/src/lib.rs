@@ -41,6 +41,7 @@ mod state;
 mod tip;
 pub mod tree;
 pub mod verify;
+mod warrant;
 
 pub use amendment::{Amendment, Provision, Provisions, STANDING_CHARTER_VERSION};
 pub use branches::{Contest, Endorsement};
@@ -82,3 +83,4 @@ pub use settings::{Closing, Policy, Setting, Settings};
 pub use slot::{Authorship, Header, Slot, Slots};
 pub use state::{RootChange, Roots, State};
 pub use tip::{LinkFault, Opening, Tip};
+pub use warrant::{Due, Right, Source, Warrants};

@@ -136,6 +136,8 @@ const CONTENT_OFFSET: usize = AUTHOR_OFFSET + 32 + 16 + 4;
 /// Variants of [`crate::Content`].
 const MESSAGE: u8 = 0;
 const JOIN: u8 = 2;
+const PURGE: u8 = 14;
+const EXPIRE: u8 = 17;
 
 #[inline]
 fn holds(encoded: &[u8], content: u8) -> bool {
@@ -180,6 +182,12 @@ impl Slots {
     /// Each slot.
     pub fn iter(&self) -> impl Iterator<Item = Result<Slot, DecodeError>> {
         self.encoded().map(decode)
+    }
+
+    /// The entries that need a [warrant](crate::Warrants): moderators' purges, and expiries.
+    pub fn warranted(&self) -> impl Iterator<Item = Entry> {
+        let purges = self.encoded().filter(|slot| holds(slot, PURGE) || holds(slot, EXPIRE));
+        purges.filter_map(|slot| decode::<Slot>(slot).ok()?.entry().cloned())
     }
 
     /// Stands for these bytes between servers.

@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
 use guildhall_protocol::{
-    Frame, Hash, Head, Header, PublicKey, RootChange, Roots, Signed, Slot, Slots, Statement, Step,
-    TailFrame, TailMode, Tip, decode, tree,
+    Due, Entry, Frame, Hash, Head, Header, PublicKey, RootChange, Roots, Signed, Slot, Slots, Statement, Step,
+    TailFrame, TailMode, Tip, Warrants, decode, tree,
 };
 
 /// Batches are cut, and joined, up to this size.
@@ -19,6 +19,8 @@ pub struct Batch {
     /// The position after its last.
     pub end: u64,
     slots: Slots,
+    /// Enough for every purge in it. Each reader is sent only those of the slots that they get.
+    warrants: Vec<Entry>,
     statement: Signed<Statement>,
     /// A tip, and the slots that lead from it to `start`. Few readers need those hashed.
     before: (Arc<Tip>, Slots),
@@ -30,22 +32,22 @@ pub struct Batch {
 
 impl Batch {
     /// `slots`, which lead from `tip` to the head that `statement` names.
-    pub fn new(tip: Tip, slots: Slots, statement: Signed<Statement>) -> Arc<Self> {
+    pub fn new(tip: Tip, (slots, warrants): (Slots, Vec<Entry>), statement: Signed<Statement>) -> Arc<Self> {
         let start = tip.size();
         let removal = |(position, slot)| Some((position, Self::removed_by(slot)?));
         let removals = (start..).zip(slots.encoded()).filter_map(removal).collect();
-        Self::of(start, slots, statement, (Arc::new(tip), Slots::default()), removals)
+        Self::of(start, (slots, warrants), statement, (Arc::new(tip), Slots::default()), removals)
     }
 
     fn of(
         start: u64,
-        slots: Slots,
+        (slots, warrants): (Slots, Vec<Entry>),
         statement: Signed<Statement>,
         before: (Arc<Tip>, Slots),
         removals: Vec<(u64, PublicKey)>,
     ) -> Arc<Self> {
         let (end, for_clients) = (start + slots.count(), Default::default());
-        Arc::new(Self { start, end, slots, statement, before, removals, for_clients })
+        Arc::new(Self { start, end, slots, warrants, statement, before, removals, for_clients })
     }
 
     /// Whom an encoded slot removes from its stream.
@@ -62,7 +64,7 @@ impl Batch {
         let position = tip.size().checked_sub(1).filter(|last| *last >= before.size())?;
         let head = Head { stream: tip.stream(), position, id: tip.previous() };
         let value = Statement::of_tail(tip.group(), tenure, tip.time(), head);
-        Some(Self::new(before, sent.slots, Signed { value, signature: sent.signature }))
+        Some(Self::new(before, (sent.slots, sent.warrants), Signed { value, signature: sent.signature }))
     }
 
     /// How many of consecutive `batches` can be [joined](Self::join).
@@ -84,7 +86,8 @@ impl Batch {
         let (first, last) = (batches[0], batches[batches.len() - 1]);
         let packed = Vec::from_iter(batches.iter().map(|batch| &batch.slots.0[..]));
         let (slots, statement) = (Slots(packed.concat().into()), last.statement.clone());
-        Self::of(first.start, slots, statement, first.before.clone(), last.removals.clone())
+        let warrants = batches.iter().flat_map(|batch| &batch.warrants).cloned().collect();
+        Self::of(first.start, (slots, warrants), statement, first.before.clone(), last.removals.clone())
     }
 
     /// The batch without what comes before `position`, which may lie below a reader's floor.
@@ -96,7 +99,15 @@ impl Batch {
             passed.0 = [&self.before.1.0[..], &passed.0].concat().into();
         }
         let removals = self.removals().filter(|(at, _)| *at >= position).collect();
-        Self::of(position, slots, self.statement.clone(), (tip, passed), removals)
+        Self::of(position, (slots, self.warrants.clone()), self.statement.clone(), (tip, passed), removals)
+    }
+
+    fn warrants_of<'a>(&self, slots: impl IntoIterator<Item = &'a Slots>) -> Vec<Entry> {
+        if self.warrants.is_empty() {
+            return Vec::new();
+        }
+        let due = Due::in_tail(self.before.0.group(), self.before.0.stream());
+        Warrants::among(&self.warrants).select(due, &due.rights_in(slots), u64::MAX).0
     }
 
     fn tip(&self) -> Tip {
@@ -120,7 +131,7 @@ impl Batch {
     }
 
     pub(crate) fn size_bytes(&self) -> usize {
-        self.slots.0.len()
+        self.slots.0.len() + size_of_val(&self.warrants[..])
     }
 
     pub(crate) fn removals(&self) -> impl Iterator<Item = (u64, PublicKey)> {
@@ -134,6 +145,7 @@ impl Batch {
             start: self.start,
             opening: with_opening.then(|| Box::new(self.tip().opening())),
             slots: self.slots.clone(),
+            warrants: self.warrants_of([&self.slots]),
             signature: self.statement.signature,
         }
     }
@@ -142,7 +154,12 @@ impl Batch {
         let encode = || {
             let steps = self.light_steps(mode);
             let steps = steps.unwrap_or_else(|| vec![Step::Slots(self.slots.clone())]);
-            Frame::Tail(TailFrame { statement: self.statement.clone(), steps }).to_bytes()
+            let delivered = steps.iter().filter_map(|step| match step {
+                Step::Slots(slots) => Some(slots),
+                Step::Skip { .. } => None,
+            });
+            let warrants = self.warrants_of(delivered);
+            Frame::Tail(TailFrame { statement: self.statement.clone(), steps, warrants }).to_bytes()
         };
         self.for_clients[mode as usize].get_or_init(encode).clone()
     }

@@ -6,7 +6,7 @@
 //! nothing of another's traffic.
 
 use bytes::Bytes;
-use guildhall_protocol::{Opening, Signature, Slots, StreamId};
+use guildhall_protocol::{Entry, Opening, Signature, Slots, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Batch, Section};
@@ -28,6 +28,7 @@ pub struct PackedBatch {
     opening: Option<Box<Opening>>,
     /// The stream's id, and then the slots.
     packed: Bytes,
+    warrants: Vec<Entry>,
     signature: Signature,
 }
 
@@ -56,12 +57,12 @@ struct Place {
 impl Dictionary {
     /// The sender's part. Each result must be sent, and in this order.
     pub fn pack(&mut self, sections: Vec<Section>) -> Vec<Section<PackedBatch>> {
-        let mut pack = |Batch { stream, start, opening, slots, signature }| {
+        let mut pack = |Batch { stream, start, opening, slots, warrants, signature }| {
             let mut coder = Coder::new(self, &stream.0, true, slots.0.len() + KEY_BYTES);
             coder.stream();
             coder.input = &slots.0;
             coder.slots(usize::MAX).expect("a batch's slots are whole");
-            Some(PackedBatch { start, opening, packed: coder.output.into(), signature })
+            Some(PackedBatch { start, opening, packed: coder.output.into(), warrants, signature })
         };
         sections.into_iter().filter_map(|section| section.try_map(&mut pack)).collect()
     }
@@ -69,14 +70,14 @@ impl Dictionary {
     /// The receiver's part. `None` if it is malformed, or its slots are more than `room` bytes,
     /// which they are taken from.
     pub fn unpack(&mut self, section: Section<PackedBatch>, room: &mut usize) -> Option<Section> {
-        section.try_map(|PackedBatch { start, opening, packed, signature }| {
+        section.try_map(|PackedBatch { start, opening, packed, warrants, signature }| {
             let mut coder = Coder::new(self, &packed, false, packed.len() * 3 / 2);
             coder.stream()?;
             let stream = StreamId(*coder.output.first_chunk()?);
             coder.output.clear();
             coder.slots(*room)?;
             *room -= coder.output.len();
-            Some(Batch { stream, start, opening, slots: Slots(coder.output.into()), signature })
+            Some(Batch { stream, start, opening, slots: Slots(coder.output.into()), warrants, signature })
         })
     }
 

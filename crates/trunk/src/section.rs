@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use guildhall_protocol::{
-    Card, ChainPart, GroupId, Hash, Opening, PublicKey, Signature, Signed, Slots, StreamId,
+    Card, ChainPart, Entry, GroupId, Hash, Opening, PublicKey, Signature, Signed, Slots, StreamId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -74,6 +74,8 @@ pub struct Batch {
     pub opening: Option<Box<Opening>>,
     /// At least one.
     pub slots: Slots,
+    /// Those of the purges among them.
+    pub warrants: Vec<Entry>,
     /// The tenure's, over the statement of a tail frame with these slots.
     pub signature: Signature,
 }

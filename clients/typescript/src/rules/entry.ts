@@ -1,5 +1,5 @@
 import type { Addressed, Class, Content, Entry } from "../wire/entries.js";
-import { FORMAT_1, FORMAT_VERSION, type Hash, type Key, ZERO } from "../wire/state.js";
+import { FORMAT_1, FORMAT_VERSION, type Hash, type Key, type Policy, ZERO } from "../wire/state.js";
 import { hash } from "./hashes.js";
 import { randomHex, type SecretKey } from "./keys.js";
 import { contentFits, LIMITS } from "./limits.js";
@@ -8,6 +8,11 @@ import { contentFits, LIMITS } from "./limits.js";
 export function entryDigest(group: Hash, stream: Hash, entry: Omit<Entry, "signature">): Hash {
   const createsCircle = entry.content.kind === "Create" && stream !== group;
   return hash.entry({ ...entry, group, stream: createsCircle ? ZERO : stream });
+}
+
+/** The circle that a `Create` makes. */
+export function circleOf(group: Hash, entry: Omit<Entry, "signature">): Hash {
+  return hash.circle(entryDigest(group, ZERO, entry));
 }
 
 export function entryHash(group: Hash, { stream, entry }: Addressed): Hash {
@@ -67,9 +72,15 @@ export function isWellFormed(group: Hash, entry: Entry, at: { stream: Hash; posi
     );
   }
   if (content.kind === "Create") {
-    return (
-      at.position === 0n && (at.stream === group || at.stream === hash.circle(entryDigest(group, at.stream, entry)))
-    );
+    return at.position === 0n && (at.stream === group || at.stream === circleOf(group, entry));
   }
   return content.kind !== "Add" || at.stream !== group;
+}
+
+/** Ends the salt of a charter or the id of a circle, and is followed by the first policy. */
+const MARK = "676833";
+
+/** The policy that a stream began with, if its charter's salt or its id says so. */
+export function markedPolicy(hex: string): Policy | null {
+  return hex.endsWith(`${MARK}00`) ? "SinceJoin" : hex.endsWith(`${MARK}01`) ? "Full" : null;
 }

@@ -8,6 +8,7 @@ import type { Hash, Key, Role } from "../wire/state.js";
 import type { Chain } from "./chain.js";
 import { PastSettings, type Shown } from "./past-settings.js";
 import type { Linked } from "./slots.js";
+import { needs } from "./warrants.js";
 
 /** Entries remembered, and moderators of one stream. */
 const REMEMBERED_MAX = LIMITS.slots;
@@ -21,11 +22,33 @@ interface Rights {
   retentionS: number | null;
 }
 
+/** Who has been seen to lose their role, in the newest run of commits with no gap. A warrant shows only that a right was once given. */
+class Losses {
+  private last: { readonly position: bigint; readonly id: Hash } | null = null;
+  private readonly users = new Set<Key>();
+
+  check({ header, entry, position, id }: Linked, tenure: Key | undefined): void {
+    const { last, users } = this;
+    if (last && position <= last.position) return;
+    if (last?.id !== header.previous || header.class === "Seal" || users.size === REMEMBERED_MAX) users.clear();
+    this.last = { position, id };
+    if (!entry) return;
+    const [{ author, content }, removed] = [entry, removedBy(entry)];
+    const governs = needs(entry) !== null && !(content.kind === "Set" && content.value.kind === "Key");
+    // A tenure's key may also be a member's, and then still expires messages and names heirs.
+    check(!(governs && users.has(author) && author !== tenure), "Entry");
+    if (content.kind === "SetRole" && content.role === "Member") users.add(content.user);
+    else if (content.kind === "SetRole" || content.kind === "PassOwnership") users.delete(content.user);
+    else if (removed) users.add(removed);
+  }
+}
+
 /** Each page and tail frame is held to a new one. A reader who keeps one holds them to each other too. */
 export class Hindsight {
   /** The positions of the last entries seen, oldest first. */
   private readonly entries = new Map<string, bigint>();
   private readonly rights = new Map<Hash, Rights>();
+  private readonly losses = new Map<Hash, Losses>();
   private readonly settings = new PastSettings();
 
   /** Checks ascending `commits`, and remembers them. */
@@ -33,6 +56,9 @@ export class Hindsight {
     for (const commit of commits) {
       this.checkOnce(chain, commit);
       this.checkRight(chain, commit);
+      const losses = this.losses.get(commit.stream) ?? new Losses();
+      this.losses.set(commit.stream, losses);
+      losses.check(commit, chain.tenures[commit.header.tenure]?.key);
     }
   }
 
@@ -45,6 +71,7 @@ export class Hindsight {
   /** For a stream that the reader has left. */
   leave(stream: Hash): void {
     this.rights.delete(stream);
+    this.losses.delete(stream);
   }
 
   /**
@@ -73,7 +100,7 @@ export class Hindsight {
       apply(rights, entry);
     }
     rights.last = id;
-    if (rights.roles.size > REMEMBERED_MAX) this.leave(stream);
+    if (rights.roles.size > REMEMBERED_MAX) this.rights.delete(stream);
   }
 }
 

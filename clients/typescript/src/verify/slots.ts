@@ -12,6 +12,7 @@ import type { Page, Span } from "../wire/frames.js";
 import { FORMAT_1, FORMAT_VERSION, type Hash, type Key, type Settings } from "../wire/state.js";
 import type { Chain } from "./chain.js";
 import { type Verified, verified } from "./verified.js";
+import { checkWarrants } from "./warrants.js";
 
 /** A slot with the id that follows from it. Nothing vouches for it yet. */
 export type Linked = Head & { readonly header: Header; readonly settingsRoot: Hash } & (
@@ -41,7 +42,7 @@ export function checkExpiry({ entry }: Linked, settings: Settings): void {
 
 /** Links the slots of one frame. Their authors' signatures, the costly part, wait for `finish`. */
 export class Linker {
-  private readonly linked: Linked[] = [];
+  private readonly signed: { readonly stream: Hash; readonly entry: Entry | null }[] = [];
 
   constructor(private readonly chain: Chain) {}
 
@@ -59,7 +60,7 @@ export class Linker {
       this.checkEntry(slot.entry, header);
       return { ...headOf(tip), header, settingsRoot, entry: slot.entry, purge: null };
     });
-    this.linked.push(...commits);
+    this.signed.push(...commits);
     return { tip, commits };
   }
 
@@ -87,19 +88,25 @@ export class Linker {
     return commit;
   }
 
-  /** Checks the reasons for the withheld slots among a page's `commits`, and returns those. */
+  /** Checks the reasons for the withheld slots among a page's `commits`, and returns those outside it. */
   justify(head: Tip, settings: Settings, page: Page, commits: Linked[]): Linked[] {
     check(page.purges.length <= commits.length, "Shape");
     const purges = page.purges.map((span) => this.single(head, span));
     checkWithheld(commits, purges);
     for (const purge of purges) if (purge.settingsRoot === head.roots.settings) checkExpiry(purge, settings);
-    return commits;
+    return purges;
+  }
+
+  /** See {@link checkWarrants}. */
+  warrant(stream: Hash, floor: bigint | null, commits: readonly Linked[], warrants: readonly Entry[]): void {
+    checkWarrants(this.chain, stream, floor, commits, warrants);
+    for (const entry of warrants) this.signed.push({ stream, entry });
   }
 
   /** Checks the authors of all that was linked, and returns the function that marks those commits verified. */
   async finish(): Promise<(commit: Linked) => Commit> {
     const { group } = this.chain;
-    const claims = this.linked.flatMap(({ stream, entry }): Claim[] =>
+    const claims = this.signed.flatMap(({ stream, entry }): Claim[] =>
       entry ? [[entry.author, entryDigest(group, stream, entry), entry.signature]] : [],
     );
     check(await allHold(claims), "Author");

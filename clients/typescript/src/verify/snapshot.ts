@@ -90,12 +90,12 @@ export async function verifySnapshot(
     const needsSeal = isOpen && (tip.stream === chain.group || (want?.known ?? null) !== null);
     const seal = needsSeal ? checkSeal(chain, linker, tip, claimed) : null;
     checkDescent(tip, member, claimed, held.get(tip.stream));
-    const page = claimed.page
-      ? linker.justify(tip, claimed.settings, claimed.page, commits ?? linker.span(tip, claimed.page.span))
-      : [];
+    const page = commits ?? (claimed.page ? linker.span(tip, claimed.page.span) : []);
+    const purges = claimed.page ? linker.justify(tip, claimed.settings, claimed.page, page) : [];
     new Hindsight().checkPage(chain, { state: { tip, settings: claimed.settings }, member, page });
     for (const commit of page) checkAgainstState(chain, commit, ask.user, member, claimed.settings);
     if (claimed.page || weight < LIMITS.pagesWeight) checkWindow(page, want?.window, member.floor, tip.tree.size);
+    linker.warrant(tip.stream, member.floor, [...page, ...purges], claimed.warrants);
     if (claimed.page) weight += weightOf(claimed.page);
     return { tip, settings: claimed.settings, member, seal, page };
   });

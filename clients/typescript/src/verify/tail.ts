@@ -54,6 +54,7 @@ export async function verifyTail(
   check(tenure >= lastTenure, "Tenure");
   checkWithheld(commits);
   new Hindsight().check(chain, commits);
+  linker.warrant(tip.stream, null, commits, frame.warrants);
   const pass = await linker.finish();
   // A relay may join frames, and in mode `Heads` it could deliver a message and skip its purge.
   const delivered = applyPurges(commits).filter(({ header }) => mode !== "Heads" || header.class !== "Message");

@@ -85,6 +85,7 @@ export const StreamSnapshot = struct({
   seal: option(Span),
   known: option(struct({ header: Header, peaks: list(Hash), closing: list(Hash) })),
   page: option(Page),
+  warrants: list(Entry),
 });
 export type StreamSnapshot = Infer<typeof StreamSnapshot>;
 
@@ -129,7 +130,7 @@ export const Frame = variants({
   Verdicts: { value: statement },
   Snapshot: { statement, streams: list(StreamSnapshot, SNAPSHOT_STREAMS_MAX) },
   Listing: { statement, header: Header, roots: Roots, through: Hash, rows: Listing },
-  Tail: { statement, steps: list(Step, 16_384) },
+  Tail: { statement, steps: list(Step, 16_384), warrants: list(Entry) },
   Renew: {},
   Done: {},
   Problem: { value: Problem },

@@ -56,7 +56,7 @@ pub async fn found(
         .check_size()
         .map_err(Error::from)?;
     let (founding, group) = loop {
-        let fresh = client.charter(server.server);
+        let fresh = client.charter_for(server.server, history);
         let founding = Founding::begin(&account.store, fresh, (name.into(), history))?;
         let group = client.chartered(server, founding.charter.clone()).await.map_err(repeat)?;
         if !founding.is_repeat || !is_in_use(&group).await.map_err(repeat)? {

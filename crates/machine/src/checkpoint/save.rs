@@ -134,7 +134,7 @@ impl Saver<'_> {
     }
 }
 
-/// Encodes a `StreamChanges`.
+/// Encodes a `StreamChanges` and an `IndexChanges`.
 fn stream_changes(old: Option<&Arc<Stream>>, new: &Stream) -> Vec<u8> {
     let empty = (State::default(), OrdMap::new());
     let (state, covered) = old.map_or((&empty.0, &empty.1), |old| (old.state(), old.covered()));
@@ -147,6 +147,8 @@ fn stream_changes(old: Option<&Arc<Stream>>, new: &Stream) -> Vec<u8> {
         new.state().bans.changes_from(&state.bans),
         new.state().invites.changes_from(&state.invites),
         Vec::from_iter(purged),
+        rows(old.map_or(&OrdMap::new(), |old| &old.warrants.0), &new.warrants.0),
+        rows(old.map_or(&OrdMap::new(), |old| &old.unread), &new.unread),
     ))
 }
 

@@ -71,8 +71,8 @@ impl Reader<'_> {
     }
 
     /// The same page, for a home that holds some ascending runs. A block that is one of them may be
-    /// blank, if none of it is withheld. It is then not even read, so a page that the home has
-    /// costs little however long it is.
+    /// blank, if none of it is withheld or needs a warrant. It is then not even read, so a page that the
+    /// home has costs little however long it is.
     pub fn page_with_blanks(
         &self,
         window: Window,
@@ -123,7 +123,11 @@ impl Reader<'_> {
                 continue;
             }
             let piece = self.piece(index, &wanted)?;
-            if is_held(index) && piece.encoded().all(|slot| Slot::purge_of(slot).is_none()) {
+            let is_plain = || {
+                piece.encoded().all(|slot| Slot::purge_of(slot).is_none())
+                    && piece.warranted().next().is_none()
+            };
+            if is_held(index) && is_plain() {
                 self.archive.summaries.insert(key(index), (piece.0.len(), piece.digest()));
             }
             let slots: Vec<_> = piece.encoded().collect();

@@ -222,19 +222,21 @@ impl Verifier<'_> {
         Ok(commit)
     }
 
-    /// Checks the reasons for the withheld slots among a page's `commits`.
+    /// Checks the reasons for the withheld slots among a page's `commits`, and returns those
+    /// that lie outside it.
     pub(super) fn justify(
         &self,
         (head, settings): (&Tip, &Settings),
         (page, commits): (&Page, &[Commit]),
         claims: &mut Vec<Claim>,
-    ) -> Result<(), Lie> {
+    ) -> Result<Vec<Commit>, Lie> {
         ensure(page.purges.len() <= commits.len(), Lie::Shape)?;
         let purges = page.purges.iter().map(|span| self.single(head, span, claims));
         let mut purges = purges.collect::<Result<Vec<_>, _>>()?;
         purges.sort_unstable_by_key(Commit::position);
         check_withheld(commits, &purges)?;
         let mut recent = purges.iter().filter(|it| it.settings_root == head.roots().settings);
-        recent.try_for_each(|purge| purge.check_expiry(settings))
+        recent.try_for_each(|purge| purge.check_expiry(settings))?;
+        Ok(purges)
     }
 }

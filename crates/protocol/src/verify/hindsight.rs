@@ -1,11 +1,11 @@
 //! What commits that a reader has seen show about further ones, without the stream's whole state.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use super::past_settings::PastSettings;
 use super::{Commit, Lie, VerifiedStream, ensure};
 use crate::limits::PAGE_SLOTS_MAX;
-use crate::{Chain, CommitId, Content, Entry, Hash, PublicKey, Role, Setting, StreamId, Tenure};
+use crate::{Chain, Class, CommitId, Content, Entry, Hash, PublicKey, Role, Setting, StreamId, Tenure};
 
 /// Entries remembered, and moderators of one stream.
 const REMEMBERED_MAX: usize = PAGE_SLOTS_MAX as usize;
@@ -18,6 +18,7 @@ pub struct Hindsight {
     entries: HashMap<Seen, u64>,
     order: VecDeque<Seen>,
     rights: BTreeMap<StreamId, Rights>,
+    losses: BTreeMap<StreamId, Losses>,
     settings: PastSettings,
 }
 
@@ -33,12 +34,50 @@ struct Rights {
     retention_s: Option<u32>,
 }
 
+/// Who has been seen to lose their role, in the newest run of commits with no gap. A warrant shows
+/// only that a right was once given.
+#[derive(Default)]
+struct Losses {
+    /// The position after the run, and its last commit.
+    end: (u64, Option<CommitId>),
+    users: BTreeSet<PublicKey>,
+}
+
+impl Losses {
+    fn check(&mut self, commit: &Commit, tenure: PublicKey) -> Result<(), Lie> {
+        let header = commit.header();
+        if header.position < self.end.0 {
+            return Ok(());
+        }
+        let is_broken = self.end.1 != Some(header.previous) || header.class == Class::Seal;
+        if is_broken || self.users.len() == REMEMBERED_MAX {
+            self.users.clear();
+        }
+        self.end = (header.position + 1, Some(commit.id()));
+        let Some(entry) = commit.entry() else { return Ok(()) };
+        // A tenure's key may also be a member's, and then still expires messages and names heirs.
+        let is_plain = self.users.contains(&entry.author) && entry.author != tenure;
+        let governs = entry.needs().is_some() && entry.content.role_needed(true) > Role::Member;
+        ensure(!(is_plain && governs), Lie::Entry)?;
+        match entry.content {
+            Content::SetRole { user, role: Role::Member } => self.users.extend([user]),
+            Content::SetRole { user, .. } | Content::PassOwnership { user, .. } => {
+                self.users.remove(&user);
+            }
+            _ => self.users.extend(entry.removes()),
+        }
+        Ok(())
+    }
+}
+
 impl Hindsight {
     /// Checks ascending `commits` of one stream, and remembers them.
     pub fn check(&mut self, chain: &Chain, commits: &[Commit]) -> Result<(), Lie> {
         for commit in commits {
             self.check_once(chain, commit)?;
             self.check_right(chain, commit)?;
+            let tenure = chain.tenure(commit.header().tenure).ok_or(Lie::Tenure)?.key;
+            self.losses.entry(commit.header().stream).or_default().check(commit, tenure)?;
         }
         Ok(())
     }
@@ -52,6 +91,7 @@ impl Hindsight {
     /// For a stream that the reader has left.
     pub fn leave(&mut self, stream: StreamId) {
         self.rights.remove(&stream);
+        self.losses.remove(&stream);
     }
 
     /// A server takes a copy without looking for repeats, so it answers only for its own. Nor are
@@ -93,7 +133,7 @@ impl Hindsight {
         }
         rights.last = commit.id();
         if rights.roles.len() > REMEMBERED_MAX {
-            self.leave(header.stream);
+            self.rights.remove(&header.stream);
         }
         Ok(())
     }

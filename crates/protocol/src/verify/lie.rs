@@ -68,4 +68,7 @@ pub enum Lie {
     /// A receipt is for another entry.
     #[error("the receipt is not for the entry sent")]
     Receipt,
+    /// A purge, an expiry or the reader's floor lacks the signed entries that gave the right to it.
+    #[error("content is hidden by someone who is not shown to have had the right")]
+    Warrant,
 }

@@ -14,6 +14,7 @@ mod seal;
 mod snapshot;
 mod statement;
 mod tail;
+mod warrants;
 
 pub use commits::{AuthorCheck, CheckAll, Commit};
 pub use hindsight::Hindsight;

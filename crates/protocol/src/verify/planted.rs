@@ -15,6 +15,8 @@ pub enum Fault {
     ForgetStreamsLeft,
     /// A rival branch of the chain is taken for a lie of whoever shows it.
     OneBranch,
+    /// A purge, an expiry or a floor is believed without its warrant.
+    NoWarrants,
 }
 
 thread_local!(static HERE: Cell<Option<Fault>> = const { Cell::new(None) });

@@ -8,7 +8,7 @@ use super::{Commit, Hindsight, Lie, Verifier, ensure};
 use crate::limits::{SNAPSHOT_PAGES_WEIGHT, SNAPSHOT_STREAMS_MAX};
 use crate::tree::Frontier;
 use crate::{
-    Ask, Claim, Class, Content, Head, HeadProof, Header, Inclusion, LinkFault, Member, Operation,
+    Ask, Claim, Class, Content, Due, Head, HeadProof, Header, Inclusion, LinkFault, Member, Operation,
     Policy, Positions, Refusal, Setting, Settings, Signed, Statement, StreamId, StreamSnapshot,
     Tagged, Time, Tip, Verdict, Want, Window,
 };
@@ -186,11 +186,12 @@ impl Verifier<'_> {
             if let Some(known) = known.get(&head.stream) {
                 check_descent(&stream, known, part.known.as_ref())?;
             }
+            let mut purges = Vec::new();
             if let Some(page) = &part.page {
                 if part.head.is_some() {
                     stream.page = self.span(&stream.tip, &page.span, &mut claims)?;
                 }
-                self.justify((&stream.tip, &stream.settings), (page, &stream.page), &mut claims)?;
+                purges = self.justify((&stream.tip, &stream.settings), (page, &stream.page), &mut claims)?;
                 Hindsight::default().check_page(self.chain, &stream)?;
                 self.check_page_against_state(ask, &stream)?;
                 weight += page.weight();
@@ -198,6 +199,8 @@ impl Verifier<'_> {
             if part.page.is_some() || weight < SNAPSHOT_PAGES_WEIGHT {
                 check_range(&stream, want.map_or(Window::NONE, |want| want.window))?;
             }
+            let due = (head.stream, Due::at_floor(self.chain, head.stream, stream.member.floor));
+            self.warrant(due, stream.page.iter().chain(&purges), &part.warrants, &mut claims)?;
             streams.push(stream);
         }
         let is_signed_for = Verdict::on_pages(parts).as_ref() == pages;

@@ -6,7 +6,7 @@ use super::commits::{Linked, apply_purges, check_withheld};
 use super::statement::statement_claim;
 use super::{Commit, Hindsight, Lie, VerifiedStream, Verifier, check_statement, ensure};
 use crate::{
-    Chain, Claim, Class, Head, LinkFault, Settings, Step, Tagged, TailFrame, TailMode, Time, Tip,
+    Chain, Claim, Class, Due, Head, LinkFault, Settings, Step, Tagged, TailFrame, TailMode, Time, Tip,
 };
 
 /// A reader's place in one stream's tail.
@@ -118,6 +118,8 @@ impl Follower {
         ensure(statement.tenure >= last_tenure, Lie::Tenure)?;
         check_withheld(&linked.commits, &[])?;
         Hindsight::default().check(verifier.chain, &linked.commits)?;
+        let due = (self.tip.stream(), Due::in_tail(self.tip.group(), self.tip.stream()));
+        verifier.warrant(due, &linked.commits, &frame.0.warrants, &mut linked.claims)?;
         ensure(verifier.authors.check(&linked.claims), Lie::Author)?;
         // A relay may join frames, so what a frame withholds is made to follow from its head.
         apply_purges(&mut linked.commits);

@@ -111,7 +111,12 @@ impl Stream {
         Inclusion { header: self.headers[position as usize], peaks: opening.peaks, closing }
     }
 
-    pub fn part(&self, user: &PublicKey, want: Option<&Want>, is_open: bool) -> StreamSnapshot {
+    pub fn warrants<'a>(&self, due: Due, slots: impl Iterator<Item = &'a Slots>) -> Vec<Entry> {
+        let all = Warrants::among(self.slots.iter().filter_map(Slot::entry));
+        all.select(due, &due.rights_in(slots), u64::MAX).0
+    }
+
+    pub fn part(&self, chain: &Chain, user: &PublicKey, want: Option<&Want>, is_open: bool) -> StreamSnapshot {
         let state = self.state();
         let readable = state.roster.get(user).map_or(0, |member| member.floor)..self.size();
         let window = want.map_or(Window::NONE, |want| want.window).within(readable.clone());
@@ -121,7 +126,10 @@ impl Stream {
         let peaks = self.tips[self.slots.len() - 1].tree().peaks();
         let in_page = is_open && !window.is_empty() && window.end == self.size();
         let with_seal = is_open && Want::needs_seal(want, self.tip().is_group_wide());
+        let page = (!window.is_empty()).then(|| self.page(window));
+        let due = Due::at_floor(chain, self.tip().stream(), readable.start);
         StreamSnapshot {
+            warrants: self.warrants(due, page.iter().flat_map(Page::all_slots)),
             head: (!in_page).then(|| HeadProof {
                 header: self.header(),
                 peaks,
@@ -131,7 +139,7 @@ impl Stream {
             membership: state.roster.prove(user),
             seal: state.settings.seal.filter(|_| with_seal).map(|at| self.span(at..at + 1)),
             known: known.map(|position| self.inclusion(position)),
-            page: (!window.is_empty()).then(|| self.page(window)),
+            page,
         }
     }
 
@@ -175,11 +183,20 @@ pub struct Authority {
 
 impl Authority {
     pub fn found(owner: &str) -> Self {
+        Self::found_with(owner, [7; 16])
+    }
+
+    /// With a charter that names the first policy.
+    pub fn found_for(owner: &str, history: Policy) -> Self {
+        Self::found_with(owner, Charter::salt_for([7; 16], history))
+    }
+
+    fn found_with(owner: &str, salt: Salt) -> Self {
         let charter = Charter {
             version: RECORD_VERSION,
             owner: id(owner),
             server: id("server 0"),
-            salt: [7; 16],
+            salt,
         };
         let first = tenure_key(0).public();
         let genesis = Genesis::sign(key(owner).sign(charter), first, &key("server 0"));
@@ -310,11 +327,11 @@ impl Authority {
                 let want = |id| wants.iter().find(|want| want.stream == id);
                 let parts = streams
                     .iter()
-                    .map(|(id, stream)| (**id, stream.part(&ask.user, want(**id), true)));
+                    .map(|(id, stream)| (**id, stream.part(&self.chain, &ask.user, want(**id), true)));
                 (parts.collect(), joins.len())
             }
             Operation::Read(want) => (
-                vec![(want.stream, self.streams[&want.stream].part(&ask.user, Some(want), false))],
+                vec![(want.stream, self.streams[&want.stream].part(&self.chain, &ask.user, Some(want), false))],
                 0,
             ),
             &Operation::List { stream, map, from, rows } => {
@@ -374,7 +391,9 @@ impl Authority {
     pub fn tail(&self, stream: StreamId, from: u64, mode: TailMode) -> Frame {
         let stream = &self.streams[&stream];
         let statement = self.statement(None, vec![stream.header().head()], vec![]);
-        Frame::Tail(TailFrame { statement, steps: stream.steps(from, mode) })
+        let (steps, due) = (stream.steps(from, mode), Due::in_tail(self.group(), stream.tip().stream()));
+        let slots = steps.iter().filter_map(|it| if let Step::Slots(it) = it { Some(it) } else { None });
+        Frame::Tail(TailFrame { statement, warrants: stream.warrants(due, slots), steps })
     }
 }
 

@@ -27,9 +27,9 @@ fn lists_of_small_items_are_limited_as_they_decode() {
     limit(SNAPSHOT_STREAMS_MAX, |count| decodes(Frame::Verdicts(statement(count, 0))));
     limit(TAIL_STEPS_MAX, |count| {
         let steps = vec![Step::Slots(Slots::default()); count];
-        decodes(Frame::Tail(TailFrame { statement: statement(1, 0), steps }))
+        decodes(Frame::Tail(TailFrame { statement: statement(1, 0), steps, warrants: vec![] }))
     });
-    let part = group.wide().part(&id("ada"), None, false);
+    let part = group.wide().part(&group.chain, &id("ada"), None, false);
     let snapshot = |streams| decodes(Frame::Snapshot { statement: statement(1, 0), streams });
     limit(SNAPSHOT_STREAMS_MAX, |count| snapshot(vec![part.clone(); count]));
     limit(KEY_PROOF_TOKENS_MAX, |count| {
@@ -51,7 +51,7 @@ fn all_the_lists_of_a_message_together_are_limited_as_they_decode() {
     let group = early();
     let decodes = |frame: Frame| decode_message::<Frame>(&encode(&frame)).is_ok();
     let statement = group.statement(None, Vec::new(), vec![Verdict::Joined; ENTRIES_MAX + 1]);
-    let part = group.wide().part(&id("ada"), None, false);
+    let part = group.wide().part(&group.chain, &id("ada"), None, false);
     let snapshot = |tokens| {
         let part =
             StreamSnapshot { membership: MapProof(vec![Token::Empty; tokens]), ..part.clone() };

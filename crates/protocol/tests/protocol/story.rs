@@ -71,7 +71,10 @@ pub fn founded(history: Policy) -> Authority {
 }
 
 pub fn founded_in(format: u8, history: Policy) -> Authority {
-    let mut group = Authority { format, ..Authority::found("olga") };
+    founded_with(Authority { format, ..Authority::found("olga") }, history)
+}
+
+pub fn founded_with(mut group: Authority, history: Policy) -> Authority {
     group.post("olga", Content::Create { name: "Hall".into(), history, profile: profile("olga") });
     let terms = InviteTerms { expires: group.time + 100_000, uses: Some(50) };
     group.post("olga", Content::Invite { key: id("invite"), terms });

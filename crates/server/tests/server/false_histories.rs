@@ -115,30 +115,21 @@ fn a_purge_that_a_stranger_signed_is_a_lie_to_whoever_reads_from_the_start() {
 }
 
 #[test]
-#[should_panic(expected = "K63: the reader took the history with the messages []")]
 fn a_purge_that_a_stranger_signed_withholds_nothing_from_a_reader_with_a_floor() {
     run(async {
         let scene = Scene::new(Policy::SinceJoin).await;
         let (device, _) = censored(&scene, &scene.member().await.key).await;
-        match walk(&device, Direction::Forwards, 4096).await {
-            Ok(texts) => panic!("K63: the reader took the history with the messages {texts:?}"),
-            Err(error) => assert!(matches!(error, Error::Lied { .. }), "{error:?}"),
-        }
+        assert_eq!(walk(&device, Direction::Forwards, 4096).await, lied(&scene, Lie::Warrant));
     });
 }
 
 #[test]
-#[should_panic(expected = "K63: the reader took a screen with the messages []")]
 fn a_purge_that_a_stranger_signed_withholds_nothing_from_one_screen() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let (device, start) = censored(&scene, &key_of("owner")).await;
-        match device.read(scene.stream, Window::From { start, count: 2 }).await {
-            Ok(it) => {
-                panic!("K63: the reader took a screen with the messages {:?}", texts(&it.page))
-            }
-            Err(error) => assert!(matches!(error, Error::Lied { .. }), "{error:?}"),
-        }
+        let read = device.read(scene.stream, Window::From { start, count: 2 }).await;
+assert_eq!(read.map(drop), lied(&scene, Lie::Warrant));
     });
 }
 
@@ -197,7 +188,7 @@ fn a_tail_that_repeats_an_entry_of_the_first_screen_is_a_lie() {
         let head = tip.append(slot).unwrap().0.head();
         let statement = key.sign(Statement::of_tail(tip.group(), 0, slot.time(), head));
         let steps = vec![Step::Slots(Slots::from_iter([slot]))];
-        let again = Frame::Tail(TailFrame { statement, steps }).to_bytes();
+        let again = Frame::Tail(TailFrame { statement, steps, warrants: vec![] }).to_bytes();
         scene.first.alter(move |_, response| {
             let again = again.clone();
             let is_snapshot = |frame: &Bytes| Frame::snapshot_heads(frame).is_some();
@@ -276,17 +267,12 @@ fn an_expiry_that_the_signed_retention_belies_is_a_lie_to_a_reader_with_a_floor(
 }
 
 #[test]
-#[should_panic(expected = "K63: the reader took an old page with the messages []")]
 fn a_false_expiry_withholds_nothing_from_one_page_that_is_older_than_the_settings() {
     run(async {
         let scene = Scene::new(Policy::SinceJoin).await;
         let (device, start) = expired(&scene).await;
-        match device.read(scene.stream, Window::From { start, count: 1 }).await {
-            Ok(it) => {
-                panic!("K63: the reader took an old page with the messages {:?}", texts(&it.page))
-            }
-            Err(error) => assert!(matches!(error, Error::Lied { .. }), "{error:?}"),
-        }
+        let read = device.read(scene.stream, Window::From { start, count: 1 }).await;
+assert_eq!(read.map(drop), lied(&scene, Lie::Warrant));
     });
 }
 
@@ -318,14 +304,11 @@ fn a_floor_that_the_next_change_of_policy_belies_is_a_lie() {
 }
 
 #[test]
-#[should_panic(expected = "K63: the reader took a first page that begins at their join")]
 fn a_false_floor_cuts_no_page_short_that_ends_before_the_next_change_of_policy() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
-        match floored(&scene).await.read(scene.stream, Window::From { start: 0, count: 1 }).await {
-            Ok(_) => panic!("K63: the reader took a first page that begins at their join"),
-            Err(error) => assert!(matches!(error, Error::Lied { .. }), "{error:?}"),
-        }
+        let read = floored(&scene).await.read(scene.stream, Window::From { start: 0, count: 1 }).await;
+assert_eq!(read.map(drop), lied(&scene, Lie::Warrant));
     });
 }
 

@@ -96,4 +96,5 @@ mod trunks;
 mod unsent_pages;
 mod versions;
 mod warming;
+mod warrants;
 mod wrong_directories;

@@ -192,8 +192,20 @@ impl Answer {
     fn inform(&mut self, frame: Frame) -> Option<(Move, Vec<Bytes>)> {
         let (made, lies) = self
             .sign_falsely(&frame)
+            .or_else(|| self.purge_by_puppet(&frame))
             .or_else(|| self.falsify(&frame).map(|(made, lie)| (made, vec![lie])))?;
         Some((made, lies.iter().map(Frame::to_bytes).collect()))
+    }
+
+    /// Every client must reject this too, although the tenure has signed it.
+    fn purge_by_puppet(&self, frame: &Frame) -> Option<(Move, Vec<Frame>)> {
+        let has_tail = |ask: &Ask| matches!(&ask.operation, Operation::Open(it) if it.tail.is_some());
+        let Frame::Snapshot { statement, .. } = frame else { return None };
+        let is_direct = self.caller.is_none() && self.ask.as_ref().is_some_and(has_tail);
+        let key = self.liar.memory().tenure_key(statement.value.group, statement.value.tenure)?;
+        (is_direct && self.liar.tries(Move::PuppetPurge)).then_some(())?;
+        let tail = forgery::puppets_purge(&self.liar.stage().dice, frame, &key)?;
+        Some((Move::PuppetPurge, vec![frame.clone(), Frame::Tail(tail)]))
     }
 
     /// Lies that every client must reject.
@@ -212,6 +224,11 @@ impl Answer {
             self.ask.as_ref().is_some_and(|ask| matches!(ask.operation, Operation::Read(_)));
         if is_read && self.caller.is_some() && liar.tries(Move::PoisonPage) {
             return Some((Move::PoisonPage, forgery::with_slots(frame, forgery::other_text)?));
+        }
+        if let Some(lie) = forgery::without_warrants(frame)
+            && liar.tries(Move::DropWarrant)
+        {
+            return Some((Move::DropWarrant, lie));
         }
         let choices = [Move::CensorMessage, Move::ShortenChain, Move::SignForLaterTenure];
         let made = liar.draws(&choices)?;

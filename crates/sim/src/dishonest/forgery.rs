@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use guildhall_protocol::tree::Frontier;
 use guildhall_protocol::{
-    Ask, Content, Entry, Frame, GroupId, Head, Refusal, SecretKey, Slot, Slots, Statement, Step,
+    Ask, Content, Entry, Frame, GroupId, Head, Refusal, Role, SecretKey, Slot, Slots, Statement, Step,
     StreamId, Tagged, TailFrame, Time, Tip, Verdict,
 };
 
@@ -57,7 +57,7 @@ pub fn with_slots(
                 }
             }
         }
-        Frame::Tail(TailFrame { statement, steps }) => {
+        Frame::Tail(TailFrame { statement, steps, .. }) => {
             for step in steps {
                 if let (Step::Slots(slots), Some(head)) = (step, statement.value.heads.first()) {
                     visit(&statement.value, head, slots);
@@ -118,21 +118,51 @@ pub fn answering(ask: &Ask, snapshot: Frame, key: &SecretKey) -> Option<Frame> {
 /// A tail frame that continues the group-wide stream of `snapshot` with commits that were never
 /// made. They are notices, which a tenure key can write without any member.
 pub fn continuation(dice: &Dice, snapshot: &Frame, key: &SecretKey) -> Option<TailFrame> {
+    let notice = |_| (key.clone(), Content::HandoffAborted { server: dice.key().public() });
+    continued(snapshot, key, (0..dice.pick(&[1, 3, 200])).map(notice))
+}
+
+/// The same with a puppet's purge. Its warrant is missing, or is signed by the puppet or the tenure.
+pub fn puppets_purge(dice: &Dice, snapshot: &Frame, key: &SecretKey) -> Option<TailFrame> {
+    let (puppet, ranges) = (dice.key(), Vec::from_iter(Some(0..1)));
+    let mut tail = continued(snapshot, key, [(puppet.clone(), Content::Purge { ranges })])?;
+    let Statement { group, time, .. } = tail.statement.value;
+    let promotion = Content::SetRole { user: puppet.public(), role: Role::Moderator };
+    let promote = |by| Entry::sign(by, group, group.stream(), [0; _], time, promotion);
+    tail.warrants.extend(dice.pick(&[None, Some(&puppet), Some(key)]).map(promote));
+    Some(tail)
+}
+
+fn continued(
+    snapshot: &Frame,
+    key: &SecretKey,
+    contents: impl IntoIterator<Item = (SecretKey, Content)>,
+) -> Option<TailFrame> {
     let Frame::Snapshot { statement: true_one, streams } = snapshot else { return None };
     let (&Statement { group, time, .. }, head) = (&true_one.value, streams.first()?.head.as_ref()?);
     let tree = Frontier::from_peaks(head.header.position, &head.peaks)?;
     let mut tip = Tip::after(group, &head.header, tree, head.roots).ok()?;
     let (mut slots, mut heads) = (Vec::new(), Vec::new());
-    for _ in 0..dice.pick(&[1, 3, 200]) {
-        let content = Content::HandoffAborted { server: dice.key().public() };
-        let slot = slot(key, (group, group.stream()), time.max(tip.time()), content);
+    for (author, content) in contents {
+        let slot = slot(&author, (group, group.stream()), time.max(tip.time()), content);
         heads = vec![tip.append(&slot).ok()?.0.head()];
         slots.push(slot);
     }
     let statement =
         Statement { request: None, heads, verdicts: Vec::new(), ..true_one.value.clone() };
     let steps = vec![Step::Slots(slots.iter().collect())];
-    Some(TailFrame { statement: key.sign(statement), steps })
+    Some(TailFrame { statement: key.sign(statement), steps, warrants: Vec::new() })
+}
+
+/// `frame` with no warrants, if it has any.
+pub fn without_warrants(frame: &Frame) -> Option<Frame> {
+    let mut lie = frame.clone();
+    match &mut lie {
+        Frame::Snapshot { streams, .. } => streams.iter_mut().for_each(|it| it.warrants.clear()),
+        Frame::Tail(tail) => tail.warrants.clear(),
+        _ => {}
+    }
+    (lie != *frame).then_some(lie)
 }
 
 /// A commit of `content`, which changes no state.

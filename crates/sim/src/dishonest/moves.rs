@@ -27,6 +27,8 @@ pub enum Move {
     /// Other text in a page that a home may keep.
     PoisonPage,
     ShortenChain,
+    /// Leaves out the entries that gave the right to a purge, an expiry or a floor.
+    DropWarrant,
     // On users' entries.
     SubmitToWrongStream,
     SubmitLate,
@@ -52,6 +54,8 @@ pub enum Move {
     SignForLaterTenure,
     SignFork,
     SignAfterRelease,
+    /// Continues a snapshot with a purge by a key that no owner has promoted.
+    PuppetPurge,
     /// Swaps a message from before its tenure, and sets the true seals on the new tree.
     RebuildHistory,
     /// Shows another server a head that an old key signed, as if that server had lost it.
@@ -114,6 +118,8 @@ pub const MOVES: &[Move] = {
         ForgeEntry,
         FalseSizes,
         SettleEarly,
+        DropWarrant,
+        PuppetPurge,
     ]
 };
 

@@ -93,6 +93,12 @@ fn a_page_that_is_not_signed_for_brings_purged_text_back() {
 }
 
 #[test]
+fn a_purge_with_no_warrant_puts_a_false_commit_in_a_tail() {
+    verify::planted::set(Some(verify::planted::Fault::NoWarrants));
+    assert_breaks("PuppetPurge", Rule::OneHistory, "");
+}
+
+#[test]
 fn dropping_a_log_at_a_hole_takes_its_server_down_for_good() {
     log::planted::set(Some(log::planted::Fault::DropLogAtHole));
     assert_breaks("Flicker", Rule::Live, "");

@@ -88,6 +88,7 @@ impl Stream {
             awaits_purge |= Slot::purge_of(encoded).is_some_and(|purge| purge < end.size());
             refold.slot(&slot, facts)?;
             self.retries.note(&slot, position, now, || entry_hash(&slot, &end));
+            slot.entry().inspect(|entry| self.warrants.note(entry, position));
             note_purge(&slot, position, &mut self.purges, &mut self.expired);
         }
         refold.finish(end)?;

@@ -4,13 +4,14 @@ mod import;
 #[cfg(test)]
 mod import_tests;
 mod makers;
+mod warrants;
 
 use std::sync::{Arc, OnceLock};
 
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{
     Chain, Content, Entry, EntryHashes, Facts, GroupId, Hash, Header, Ledger, LinkFault, Owed,
-    Page, Positions, Refusal, Settings, Slot, Slots, State, StreamId, Time, Tip,
+    Page, Positions, Refusal, Settings, Slot, Slots, State, StreamId, Time, Tip, Warrants,
 };
 use guildhall_store::{Key, Space};
 use imbl::OrdMap;
@@ -41,6 +42,9 @@ pub struct Stream {
     /// Purges that imported slots name, and that have not come yet.
     pub owed: Owed,
     retries: Retries,
+    pub(crate) warrants: Warrants,
+    /// The blocks that were damaged when [`Self::warrants`] was built from an earlier release's data.
+    pub(crate) unread: OrdMap<u64, ()>,
     /// See [`Self::settings_bytes`], and the hash of the settings that it was counted for.
     settings_bytes: (usize, Hash),
     pub(super) memo: Memo,
@@ -74,6 +78,11 @@ pub struct SavedStream {
     /// The ends of purged ranges, which a checkpoint stores as rows.
     #[serde(skip)]
     pub purged: OrdMap<u64, u64>,
+    /// The stream's fields of these names, which are rows too.
+    #[serde(skip)]
+    pub warrants: Warrants,
+    #[serde(skip)]
+    pub unread: OrdMap<u64, ()>,
 }
 
 /// Why a checkpoint's stream cannot be used.
@@ -103,6 +112,8 @@ impl Stream {
             expired: 0,
             owed: Owed::default(),
             retries: Retries::default(),
+            warrants: Warrants::default(),
+            unread: OrdMap::new(),
             memo: Memo::default(),
         }
     }
@@ -170,6 +181,7 @@ impl Stream {
         let held = self.open.ids.len() as u64;
         assert_eq!(held, header.position % BLOCK_SLOTS + 1, "the open block ends at the head");
         self.retries.note(slot, header.position, now, || header.entry);
+        slot.entry().inspect(|entry| self.warrants.note(entry, header.position));
         note_purge(slot, header.position, &mut self.purges, &mut self.expired);
         if self.purges.latest() == header.position {
             self.purge_open_block();
@@ -292,7 +304,8 @@ impl Stream {
         let purged = self.covered().clone();
         let mut open = self.open.clone();
         open.forget(&self.open);
-        SavedStream { state, open: open.block(), head, expired, owed, retries_from, purged }
+        let (open, warrants, unread) = (open.block(), self.warrants.clone(), self.unread.clone());
+        SavedStream { state, open, head, expired, owed, retries_from, purged, warrants, unread }
     }
 
     /// The stream of a checkpoint. It knows no retries until [`Self::recall_retries`].
@@ -301,7 +314,7 @@ impl Stream {
         group: GroupId,
         saved: SavedStream,
     ) -> Result<Self, RestoreError> {
-        let SavedStream { state, mut open, head, expired, owed, purged, .. } = saved;
+        let SavedStream { state, mut open, head, expired, owed, purged, warrants, unread, .. } = saved;
         open.left_out = head.position + 1 - open.start() - open.slots.count();
         let stored =
             || archive.load(Key { space, index: open.start() / BLOCK_SLOTS }).map(Arc::new);
@@ -324,6 +337,8 @@ impl Stream {
             scrubbed: head.position,
             expired,
             owed,
+            warrants,
+            unread,
             ..Self::at(space, Ledger::restore(tip, state)?)
         })
     }

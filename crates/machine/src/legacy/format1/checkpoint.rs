@@ -171,7 +171,8 @@ struct SavedStream {
 impl From<SavedStream> for history::SavedStream {
     fn from(SavedStream { state, open, head, expired, owed, retries_from }: SavedStream) -> Self {
         let purged = (expired > 0).then_some((0_u64, expired)).into_iter().collect();
-        Self { state: state.into(), open, head, expired, owed, retries_from, purged }
+        let (state, (warrants, unread)) = (state.into(), Default::default());
+        Self { state, open, head, expired, owed, retries_from, purged, warrants, unread }
     }
 }
 

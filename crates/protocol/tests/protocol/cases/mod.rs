@@ -8,6 +8,7 @@ mod pages;
 mod snapshots;
 mod statements;
 mod tails;
+mod warrants;
 
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
@@ -30,6 +31,7 @@ pub static CASES: LazyLock<Vec<Case>> = LazyLock::new(|| {
     tails::add(&mut cases);
     formats::add(&mut cases);
     hindsight::add(&mut cases);
+    warrants::add(&mut cases);
     cases.0
 });
 

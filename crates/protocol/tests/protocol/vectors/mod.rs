@@ -210,10 +210,12 @@ fn answers() -> Value {
     let chain = twice_handed_off().chain;
     let case = |case: &Case| {
         let held = case.exchange.chain.records();
-        assert!(chain.records().starts_with(held));
+        let own = (!chain.records().starts_with(held)).then(|| {
+            json!({ "group": case.exchange.chain.group(), "records": Value::from_iter(held.iter().map(encoded)) })
+        });
         json!({
             "name": case.name, "by": case.by, "lie": case.lie,
-            "records": held.len(), "known": case.exchange.known,
+            "records": held.len(), "chain": own, "known": case.exchange.known,
             "request": hex::encode(case.exchange.request.to_bytes()),
             "frames": case.frames.iter().map(hex::encode).collect::<Value>(),
             "verified": case.lie.is_none().then(|| case.read().0),

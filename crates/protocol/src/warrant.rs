@@ -1,0 +1,176 @@
+//! Whatever hides content comes with its warrant: the signed entries that gave the right to hide it.
+//!
+//! A warrant is bare entries. Each is signed for its group and stream, which no authority can forge.
+//! A proof of its position would add only that authority's word, and show the roots of that time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Chain, Charter, Content, Entry, GroupId, Policy, PublicKey, Role, Salt, Setting, Slots,
+    StreamId,
+};
+
+/// Ends the salt of a charter or the id of a circle, and is followed by the first policy. Both are
+/// out of an authority's hands, so it cannot say of such a stream that its creation is too old to show.
+const MARK: [u8; 3] = *b"gh3";
+
+fn mark(bytes: &mut [u8], policy: Policy) {
+    let [a, b, c] = MARK;
+    *bytes.last_chunk_mut().expect("salts and ids are longer") = [a, b, c, policy as u8];
+}
+
+fn marked(bytes: &[u8]) -> Option<Policy> {
+    let is_marked = |policy: &Policy| {
+        bytes.split_last().is_some_and(|(last, rest)| *last == *policy as u8 && rest.ends_with(&MARK))
+    };
+    [Policy::SinceJoin, Policy::Full].into_iter().find(is_marked)
+}
+
+impl Charter {
+    /// Makes `salt` say that the group will be created with this policy.
+    pub fn salt_for(mut salt: Salt, history: Policy) -> Salt {
+        mark(&mut salt, history);
+        salt
+    }
+}
+
+/// What a stream's entries can allow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Right {
+    /// To set roles, and to pass ownership on.
+    Owner(PublicKey),
+    /// To purge, and to change settings.
+    Moderator(PublicKey),
+    /// To expire messages that are so many seconds old.
+    Retention(u32),
+    /// To give a member a floor above 0.
+    Floor,
+}
+
+impl Entry {
+    /// The right that this entry rests on, if it hides content or gives a right.
+    pub fn needs(&self) -> Option<Right> {
+        match self.content {
+            Content::Expire { retention_s, .. } => Some(Right::Retention(retention_s)),
+            Content::Purge { .. } | Content::Set(_) => Some(Right::Moderator(self.author)),
+            Content::SetRole { .. } | Content::PassOwnership { .. } => {
+                Some(Right::Owner(self.author))
+            }
+            _ => None,
+        }
+    }
+
+    /// The rights that it gives. Only an entry that gives some can be part of a warrant.
+    pub fn grants(&self) -> Vec<Right> {
+        let owner = |user| vec![Right::Owner(user), Right::Moderator(user)];
+        match self.content {
+            Content::Create { history: Policy::Full, .. } => owner(self.author),
+            Content::Create { .. } => [owner(self.author), vec![Right::Floor]].concat(),
+            Content::PassOwnership { user, .. } => owner(user),
+            Content::SetRole { user, role: Role::Moderator } => vec![Right::Moderator(user)],
+            Content::Set(Setting::RetentionS(Some(seconds))) => vec![Right::Retention(seconds)],
+            Content::Set(Setting::History(Policy::SinceJoin)) => vec![Right::Floor],
+            _ => Vec::new(),
+        }
+    }
+}
+
+/// Which warrants one reader of one stream is owed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Due {
+    /// The chain names the group's owners. A circle's first owner is shown by its creation.
+    pub(crate) is_circle: bool,
+    /// Not in a circle whose creation holds a name that this reader may not see.
+    for_purges: bool,
+    /// Only in a stream that is known to have begun with full history. In any other the
+    /// creation gave that right, or cannot be shown.
+    for_floor: bool,
+}
+
+impl Due {
+    /// In a snapshot, for a reader with this `floor`.
+    pub fn at_floor(chain: &Chain, stream: StreamId, floor: u64) -> Self {
+        let shared = Self::in_tail(chain.group(), stream);
+        let first = if shared.is_circle { marked(&stream.0) } else { marked(&chain.charter().salt) };
+        Self {
+            for_purges: shared.for_purges || floor == 0,
+            for_floor: floor > 0 && first == Some(Policy::Full),
+            ..shared
+        }
+    }
+
+    /// In a tail's frame, which readers of every floor share.
+    pub fn in_tail(group: GroupId, stream: StreamId) -> Self {
+        let is_circle = stream != group.stream();
+        Self { is_circle, for_purges: !is_circle || marked(&stream.0).is_some(), for_floor: false }
+    }
+
+    /// The rights that must be shown with `entries`.
+    pub fn rights<E: std::borrow::Borrow<Entry>>(
+        self,
+        entries: impl IntoIterator<Item = E>,
+    ) -> Vec<Right> {
+        let hides = |entry: &E| {
+            matches!(entry.borrow().content, Content::Purge { .. } | Content::Expire { .. })
+        };
+        let purges = entries.into_iter().take_while(|_| self.for_purges).filter(hides);
+        let floor = self.for_floor.then_some(Right::Floor);
+        purges.filter_map(|entry| entry.borrow().needs()).chain(floor).collect()
+    }
+
+    /// The same for packed slots, of which only the purges are decoded.
+    pub fn rights_in<'a>(self, slots: impl IntoIterator<Item = &'a Slots>) -> Vec<Right> {
+        self.rights(slots.into_iter().flat_map(Slots::warranted))
+    }
+}
+
+/// An entry that gave a right, with its position.
+pub type Source = Arc<(u64, Entry)>;
+
+/// The first entry of a stream that gave each right. It follows from the stream, and no root covers
+/// it. A later entry would tell a reader no more, and the first lies before every use of its right.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Warrants(pub OrdMap<Right, Source>);
+
+impl Warrants {
+    /// Those that came in one list, whose order stands for their positions.
+    pub fn among<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Self {
+        let mut warrants = Self::default();
+        (0..).zip(entries).for_each(|(index, entry)| warrants.note(entry, index));
+        warrants
+    }
+
+    /// Takes one of the stream's entries, in any order.
+    pub fn note(&mut self, entry: &Entry, position: u64) {
+        let mut source = None;
+        for right in entry.grants() {
+            if self.0.get(&right).is_none_or(|first| position < first.0) {
+                let source = source.get_or_insert_with(|| Arc::new((position, entry.clone())));
+                self.0.insert(right, source.clone());
+            }
+        }
+    }
+
+    /// The entries that gave `rights` before `end`, and those that they rest on, oldest first.
+    /// Also whether each right was found: one that the chain or a tenure gave is not.
+    pub fn select(&self, due: Due, rights: &[Right], end: u64) -> (Vec<Entry>, bool) {
+        let (mut shown, mut is_whole) = (BTreeMap::new(), true);
+        let mut wanted = Vec::from_iter(rights.iter().map(|right| (*right, end)));
+        while let Some((right, end)) = wanted.pop() {
+            let Some((position, entry)) = self.0.get(&right).map(|it| &**it).filter(|it| it.0 < end)
+            else {
+                is_whole = false;
+                continue;
+            };
+            let is_in_chain = !due.is_circle && entry.needs().is_none() && right != Right::Floor;
+            if !is_in_chain && shown.insert(*position, entry).is_none() {
+                wanted.extend(entry.needs().map(|right| (right, *position)));
+            }
+        }
+        (shown.into_values().cloned().collect(), is_whole)
+    }
+}

@@ -1,0 +1,139 @@
+//! The entries that come with a purge, an expiry or a floor, from an honest authority.
+
+use guildhall_client::{Options, View};
+use guildhall_protocol::{
+    Content, Entry, Frame, Operation, Policy, Role, Setting, StreamId, TailMode, Want, Window,
+};
+
+use crate::harness::*;
+
+/// A moderator of the second owner, who has set a retention and the stricter policy. Nobody who joins
+/// later may read any of that.
+async fn governed(scene: &Scene, stream: StreamId) -> User {
+    let (heir, moderator) = (scene.member().await, scene.member().await);
+    if stream != scene.stream {
+        scene.admit(stream, &heir).await;
+        scene.admit(stream, &moderator).await;
+    }
+    scene.owner.pass_ownership(stream, heir.id).await.unwrap();
+    heir.group.set_role(stream, moderator.id, Role::Moderator).await.unwrap();
+    for setting in [Setting::History(Policy::SinceJoin), Setting::RetentionS(Some(600))] {
+        moderator.group.set(stream, setting).await.unwrap();
+    }
+    heir.group.pass_ownership(stream, key_of("owner").public()).await.unwrap();
+    moderator
+}
+
+async fn purge_one(scene: &Scene, stream: StreamId, moderator: &User) -> u64 {
+    let spam = scene.owner.send_text(stream, "spam").await.unwrap().position();
+    moderator.group.purge(stream, Vec::from_iter(Some(spam..spam + 1))).await.unwrap().position()
+}
+
+/// The warrants of `user`'s first screen, and the size of the whole answer.
+async fn warrants(scene: &Scene, user: &User, stream: StreamId) -> (Vec<Entry>, usize) {
+    let (wire, want) = (scene.wire(None), Want { stream, known: None, window: Window::newest(50) });
+    let frame = wire.call((&scene.first, 0), &wire.ask(&user.key, Operation::Read(want))).await;
+    let bytes = frame.to_bytes().len();
+    let Frame::Snapshot { mut streams, .. } = frame else { panic!("{frame:?}") };
+    (streams.remove(0).warrants, bytes)
+}
+
+#[test]
+fn an_ordinary_join_brings_no_warrant() {
+    for policy in [Policy::SinceJoin, Policy::Full] {
+        run(async {
+            let scene = Scene::new(policy).await;
+            scene.chatter(60).await;
+            let member = scene.member().await;
+            for stream in [scene.stream, scene.circle(&[&member]).await] {
+                assert_eq!(warrants(&scene, &member, stream).await.0, []);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_warrant_is_the_keys_and_roles_that_its_page_rests_on_and_no_more() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (moderator, id) = (governed(&scene, scene.stream).await, scene.stream);
+        let member = scene.member().await;
+        let contents = async || {
+            let (entries, bytes) = warrants(&scene, &member, id).await;
+            println!("{} of {bytes} bytes", guildhall_protocol::encode(&entries).len());
+            Vec::from_iter(entries.into_iter().map(|entry| entry.content))
+        };
+        let of_floor = contents().await;
+        let [Content::PassOwnership { .. }, promotion, policy] = &of_floor[..] else {
+            panic!("{of_floor:?}");
+        };
+        assert_eq!(*promotion, Content::SetRole { user: moderator.id, role: Role::Moderator });
+        assert_eq!(*policy, Content::Set(Setting::History(Policy::SinceJoin)));
+        purge_one(&scene, id, &moderator).await;
+        assert_eq!(contents().await, of_floor);
+    });
+}
+
+#[test]
+fn warrants_come_in_every_way_of_reading_and_outlast_restarts_and_a_handoff() {
+    for is_circle in [false, true] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let id = match is_circle {
+                true => scene.owner.create_circle("circle", Policy::Full).await.unwrap(),
+                false => scene.stream,
+            };
+            let (moderator, home) = (governed(&scene, id).await, scene.home("home").await);
+            let mut readers = Vec::new();
+            for tail in [TailMode::Full, TailMode::Messages] {
+                for user in [scene.user(), scene.resident(&home).await] {
+                    scene.join(&user).await;
+                    if is_circle {
+                        scene.admit(id, &user).await;
+                    }
+                    let view = View { tail: Some(tail), ..View::default() };
+                    let mut session = user.group.resume(&view).await.unwrap();
+                    catch_up(&mut session).await;
+                    readers.push((user, session));
+                }
+            }
+            let mut second = None;
+            for step in ["live", "expired", "restarted", "refilled", "handed off"] {
+                match step {
+                    "expired" => sleep(seconds(700)).await,
+                    "restarted" => {
+                        sleep(seconds(40)).await;
+                        scene.first.crash_all();
+                        scene.first.start_all().await;
+                    }
+                    "refilled" => {
+                        scene.first.crash(2);
+                        scene.first.node(2).disk().wipe();
+                        scene.first.start(2).await;
+                        scene.first.settle().await;
+                        scene.first.crash(0);
+                    }
+                    "handed off" => second = Some(scene.hand_off("second").await),
+                    _ => {}
+                }
+                // Whole blocks, which a home keeps, with a purge that withholds nothing in its own.
+                scene.repeat(id, "kept", 70).await;
+                let first = scene.repeat(id, "kept", 70).await - 130;
+                moderator.group.purge(id, Vec::from_iter(Some(first..first + 1))).await.unwrap();
+                scene.repeat(id, "kept", 140).await;
+                let last = purge_one(&scene, id, &moderator).await;
+                for (user, session) in &mut readers {
+                    reach(session, id, last).await;
+                    for _ in 0..2 {
+                        assert_eq!(history(&user.group, id).await.last().unwrap().position(), last);
+                    }
+                    let device = scene.device(&user.key, Options::default()).group;
+                    second.iter().for_each(|site| device.add_hint(site.hint()));
+                    device.resume(&View::default()).await.unwrap();
+                    let lies = user.group.take_incidents().into_iter().map(|it| format!("{it:?}"));
+                    assert_eq!(lies.filter(|it| it.contains("Lie")).count(), 0, "{step}");
+                }
+            }
+        });
+    }
+}
