@@ -51,6 +51,23 @@ for (const isAdded of [false, true]) {
   });
 }
 
+test("large snapshots do not push the evidence for a hidden head out", limit, async () => {
+  const forger = new Forger();
+  const [group, { wide }, circle] = [forger.group(), forger, new Stream().admit()];
+  const others = Array.from({ length: 1500 }, () => new Stream().admit());
+  forger.streams = [wide, circle.copy().write(puppet, text("saved")), ...others];
+  for (const gone of [0, 1, 2, 3]) {
+    await group.snapshot();
+    forger.streams = [wide, ...others.slice(gone)];
+  }
+  forger.streams = [wide, circle.write(puppet, text("other"))];
+  await assert.rejects(forger.client.restore(group.save()).snapshot(), (error) => {
+    assert.ok(error instanceof Forked && error.evidence, `${error}`);
+    assert.equal(verifyEvidence(error.evidence).stream, circle.id);
+    return true;
+  });
+});
+
 function shown(circle: number, position = 0): Held {
   const [stream, id] = [circle, position + 1].map((it) => String(it).padStart(64, "0")) as [string, string];
   return { stream, position: BigInt(position), id, tenure: 0 };

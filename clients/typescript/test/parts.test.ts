@@ -21,7 +21,7 @@ import {
 import { framesOf } from "../src/net/transport.js";
 import { Chain } from "../src/verify/chain.js";
 import type { Linked } from "../src/verify/slots.js";
-import { verifySigned } from "../src/verify/statement.js";
+import { verifyKept } from "../src/verify/statement.js";
 import { encode } from "../src/wire/bcs.js";
 import { Evidence, Frame } from "../src/wire/frames.js";
 import type { Key } from "../src/wire/state.js";
@@ -70,8 +70,8 @@ test("two signed histories give evidence that verifies", () => {
     assert.equal(evidence.kind, "Fork");
     const chain = Chain.verify(evidence.group, evidence.records);
     const ledger = new Ledger();
-    ledger.record(chain, verifySigned(chain, evidence.first));
-    const second = () => ledger.record(chain, verifySigned(chain, evidence.second));
+    ledger.record(chain, verifyKept(chain, evidence.first));
+    const second = () => ledger.record(chain, verifyKept(chain, evidence.second));
     if (!vector.finding) assert.doesNotThrow(second);
     else
       assert.throws(

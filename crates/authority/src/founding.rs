@@ -96,7 +96,7 @@ impl Authority {
             self.replica.hear(own, group, &part).await?;
         }
         if let Some(signed) = statement.filter(|signed| signed.value.group == group)
-            && self.claim_to_be_own(&signed).is_some_and(|claim| claim.holds())
+            && self.claim_to_be_own(&signed).is_some_and(|own| signed.is_by(own.key))
         {
             self.stop_if_lacking(&signed.value, false).await?;
         }

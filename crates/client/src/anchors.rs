@@ -145,7 +145,7 @@ impl Anchors {
             let left = self.all().filter(|old| snapshot.stream(old.head.stream).is_none());
             left.for_each(|old| knowledge.heads.hide(old.head.stream, LEFT));
         }
-        knowledge.heads.receipts.trim();
+        knowledge.heads.receipts.trim(verifier.chain);
         Ok(snapshot)
     }
 

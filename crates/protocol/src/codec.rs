@@ -102,6 +102,8 @@ pub enum Tag {
     Endorsement = 35,
     Mandate = 36,
     Delivery = 37,
+    Head = 80,
+    Heads = 81,
     LossOrder = 60,
     Loss = 61,
     Amendment = 62,

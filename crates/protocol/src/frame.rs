@@ -212,11 +212,11 @@ pub struct Statement {
     pub heads: Vec<Head>,
     /// What became of each entry of the request, or of the request itself. Then, if the answer
     /// has pages, a [`Verdict::Pages`].
-    #[serde(deserialize_with = "bounded::list::<{ ENTRIES_MAX + 1 }, _, _>")]
+    #[serde(deserialize_with = "bounded::list::<{ ENTRIES_MAX + 2 }, _, _>")]
     pub verdicts: Vec<Verdict>,
 }
 
-tagged!(Statement => Statement, Attestation => Attestation);
+tagged!(Attestation => Attestation);
 
 impl Statement {
     /// What a tenure signs for a tail frame that ends at `head`, whose commit has that `time`.
@@ -262,6 +262,8 @@ pub enum Verdict {
     Attempt(u64),
     /// The answer to [`crate::Operation::Seal`]. A stream has none of a tenure that it began after.
     Seal(Option<Box<Entry>>),
+    /// Not signed, and in no answer. It ends an [excerpt](Signed::excerpts), whose one head stood among others.
+    Among(crate::HeadPath),
 }
 
 /// A place in a circle, which the member can accept or decline.

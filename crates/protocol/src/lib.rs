@@ -14,6 +14,7 @@ mod decoder;
 mod effects;
 mod entry;
 mod evidence;
+mod excerpt;
 mod extension;
 mod fold;
 mod form;
@@ -54,6 +55,7 @@ pub use codec::{
 };
 pub use entry::{Addressed, Class, Content, Entry, EntryHashes, Positions, Salt};
 pub use evidence::{Evidence, EvidenceError, Finding};
+pub use excerpt::HeadPath;
 pub use fold::Facts;
 pub use frame::{
     Attestation, ClockFault, Frame, HandoffOutcome, Head, HeadProof, Inclusion, Listing, Offer,

@@ -23,7 +23,7 @@ import { type Held, LEFT, RECEIPTS_MAX } from "./receipts.js";
 import type { Reply, Requester } from "./requester.js";
 import { heldIn, type SavedHeads } from "./saved.js";
 import { failedAs, type History, isAboutHeads, isBreak, sealWithout, Unsealed } from "./seals.js";
-import { newestStatements, trim } from "./trim.js";
+import { excerptStatements, trim } from "./trim.js";
 import { Turns } from "./turns.js";
 
 /** Small enough that checking a page's signatures does not hold up a browser for long. */
@@ -76,7 +76,8 @@ export class GroupReader {
     const lasting = (kept: Iterable<Held>) => [...kept].filter((head) => this.lasts(head));
     const [heads, receipts] = [lasting(this.heads.values()), lasting(this.requester.ledger.receipts.all())];
     const own = receipts.filter(({ isOwn }) => isOwn).map(({ id }) => id);
-    return { heads, receipts, own, statements: [...newestStatements([...heads, ...receipts])] };
+    const statements = new Set([...heads, ...receipts].flatMap(({ statement }) => statement ?? []));
+    return { heads, receipts, own, statements: [...statements] };
   }
 
   restore(saved: SavedHeads): void {
@@ -523,6 +524,7 @@ export class GroupReader {
       for (const { stream } of [...held.values(), ...promised]) if (!present.has(stream)) this.hide(stream, LEFT);
     }
     trim(receipts, chain.group);
+    excerptStatements(receipts, chain);
     return { ...won, value: { answer, chain } };
   }
 

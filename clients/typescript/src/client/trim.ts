@@ -4,6 +4,10 @@
 // way only for other receipts. Other heads make way only for other *circles*, and it takes the user's own signature to
 // bring in that many.
 
+import { excerpts } from "../rules/excerpt.js";
+import { hash } from "../rules/hashes.js";
+import { signedBy } from "../rules/keys.js";
+import type { Chain } from "../verify/chain.js";
 import { SNAPSHOT_STREAMS_MAX, type Statement } from "../wire/frames.js";
 import { type Hash, type Signed, ZERO } from "../wire/state.js";
 import type { Held, Receipts } from "./receipts.js";
@@ -12,8 +16,6 @@ import type { Held, Receipts } from "./receipts.js";
 const HIDDEN_MAX = 2 * SNAPSHOT_STREAMS_MAX;
 /** Those other heads, in all. */
 const SHOWN_HEADS_MAX = 3 * HIDDEN_MAX;
-/** Heads and verdicts in all the statements that are kept. A snapshot's names every stream. */
-const STATED_MAX = 2 * SNAPSHOT_STREAMS_MAX;
 
 /** Keeps the `receipts` of `group` to the limits. */
 export function trim(receipts: Receipts, group: Hash): void {
@@ -25,23 +27,23 @@ export function trim(receipts: Receipts, group: Hash): void {
   for (const receipt of own.slice(0, -HIDDEN_MAX)) drop(receipts, [receipt]);
   for (const lot of shown.slice(0, -HIDDEN_MAX)) drop(receipts, lot);
   barFullest(receipts, shown.slice(-HIDDEN_MAX));
-  const all = receipts.all();
-  const statements = newestStatements(all);
-  // The heads go on binding the authority. Only the proof for others is given up.
-  for (const kept of all) if (kept.statement && !statements.has(kept.statement)) kept.statement = undefined;
 }
 
-/** As many of the statements of `heads` as there is room for. */
-export function newestStatements(heads: readonly Held[]): Set<Signed<Statement>> {
-  const statements = [...new Set(heads.flatMap(({ statement }) => statement ?? []))];
-  statements.sort((one, other) => other.value.time - one.value.time);
-  let stated = 0;
-  return new Set(
-    statements.filter(({ value }) => {
-      stated += value.heads.length + value.verdicts.length;
-      return stated <= STATED_MAX;
-    }),
-  );
+/**
+ * Leaves each hidden head only its own part of a snapshot's statement. One that an earlier release signed cannot be
+ * cut, and no more of those come.
+ */
+export function excerptStatements(receipts: Receipts, chain: Chain): void {
+  const cutters = new Map<Signed<Statement>, ReturnType<typeof excerpts> | null>();
+  for (const kept of receipts.hidden().flat()) {
+    const whole = kept.statement;
+    if (!whole || whole.value.heads.length < 2) continue;
+    if (!cutters.has(whole)) {
+      const key = chain.tenures[whole.value.tenure]?.key;
+      cutters.set(whole, key && signedBy(key, hash.statement, whole) ? excerpts(whole) : null);
+    }
+    kept.statement = cutters.get(whole)?.(kept) ?? whole;
+  }
 }
 
 /**

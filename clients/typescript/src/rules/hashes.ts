@@ -1,8 +1,8 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { bytes, type Codec, list, option, pair, struct, u8, u32, u64, Writer } from "../wire/bcs.js";
-import { Content, Header } from "../wire/entries.js";
-import { Statement } from "../wire/frames.js";
+import { Content, Head, Header } from "../wire/entries.js";
+import { Statement, Verdict } from "../wire/frames.js";
 import {
   Amendment,
   Card,
@@ -15,7 +15,7 @@ import {
   Succession,
 } from "../wire/records.js";
 import { Ask, Lookup, Registration, Submit } from "../wire/requests.js";
-import { Hash, Key, Roots, Salt, Settings, Signature, signed } from "../wire/state.js";
+import { Hash, Key, Roots, Salt, Settings, Signature, signed, ZERO } from "../wire/state.js";
 import { native } from "./native.js";
 
 /** Shared, because making a buffer costs more than hashing it. No codec hashes while it writes. */
@@ -59,7 +59,9 @@ export const hash = {
   release: tagged(20, signed(Succession)),
   ownerChange: tagged(21, OwnerChange),
   card: tagged(22, Card),
-  statement: tagged(23, Statement),
+  statement: statementDigest,
+  /** Releases up to 0.4.0 signed this, however many heads there were. */
+  flatStatement: tagged(23, Statement),
   ask: tagged(24, Ask),
   submit: tagged(25, Submit),
   lookup: tagged(26, Lookup),
@@ -68,9 +70,33 @@ export const hash = {
   witness: tagged(30, signed(OwnerChange)),
   nonce: tagged(32, Salt),
   pages: tagged(33, list(option(struct({ start: u64, count: u64, withheld: list(pair(u64, u64)) })))),
+  head: tagged(80, Head),
+  heads: tagged(
+    81,
+    struct({ group: Hash, tenure: u32, time: u32, request: option(Hash), root: Hash, verdicts: list(Verdict) }),
+  ),
   lossOrder: tagged(60, LossOrder),
   loss: tagged(61, Loss),
   amendment: tagged(62, Amendment),
   consent: tagged(63, signed(Amendment)),
   amendmentWitness: tagged(64, pair(signed(Amendment), option(Signature))),
 };
+
+/** Each level of the tree, from the leaves up to the root. */
+export function headLevels(heads: readonly Head[]): Hash[][] {
+  const all = [heads.map(hash.head)];
+  for (let level = all[0] ?? []; level.length > 1; all.push(level))
+    level = level.flatMap((left, at, row) => (at % 2 ? [] : [hash.treeNode([left, row[at + 1] ?? ZERO])]));
+  return all;
+}
+
+/** What a tenure signs. */
+function statementDigest(statement: Statement): Hash {
+  const { heads, verdicts } = statement;
+  const [head, path] = [heads[0], verdicts.at(-1)];
+  if (heads.length > 1) return hash.heads({ ...statement, root: headLevels(heads).at(-1)?.[0] ?? ZERO });
+  if (!head || path?.kind !== "Among") return hash.flatStatement(statement);
+  const up = (node: Hash, sibling: Hash, level: number) =>
+    hash.treeNode((path.index >>> level) & 1 ? [sibling, node] : [node, sibling]);
+  return hash.heads({ ...statement, root: path.siblings.reduce(up, hash.head(head)), verdicts: verdicts.slice(0, -1) });
+}

@@ -8,7 +8,7 @@ import { Evidence, type Past } from "../wire/frames.js";
 import type { Hash } from "../wire/state.js";
 import { Chain } from "./chain.js";
 import { contradicts, pastHolds } from "./past.js";
-import { type VerifiedStatement, verifySigned, vouched } from "./statement.js";
+import { type VerifiedStatement, verifyKept, vouched } from "./statement.js";
 import { type Verified, verified } from "./verified.js";
 
 /** Where two histories were signed, and by which tenures. For two branches of the chain, `position` is the index
@@ -35,7 +35,7 @@ export function verifyEvidence(encoded: Uint8Array): Finding {
     });
   }
   if (evidence.kind === "Fork" || evidence.kind === "OtherPast") {
-    const [first, second] = [verifySigned(chain, evidence.first), verifySigned(chain, evidence.second)];
+    const [first, second] = [verifyKept(chain, evidence.first), verifyKept(chain, evidence.second)];
     const head = evidence.kind === "Fork" ? rivalled(first, second) : leftOut(first, second, evidence.past);
     check(head, "NoConflict");
     return verified({
@@ -44,7 +44,7 @@ export function verifyEvidence(encoded: Uint8Array): Finding {
       tenures: [first.value.tenure, second.value.tenure] as const,
     });
   }
-  const statement = verifySigned(chain, evidence.statement);
+  const statement = verifyKept(chain, evidence.statement);
   const { tenure } = statement.value;
   const { stream, entry } = evidence.seal;
   const seal = entry.content;

@@ -20,11 +20,18 @@ export interface Answer {
 /** The authority's signed word that an entry is saved, and where. */
 export type Receipt = Verified<Head>;
 
-export function verifySigned(chain: Chain, statement: Signed<Statement>): VerifiedStatement {
+export function verifySigned(chain: Chain, statement: Signed<Statement>, digest = hash.statement): VerifiedStatement {
   const tenure = chain.tenures[statement.value.tenure];
   check(tenure, "Tenure");
-  check(statement.value.group === chain.group && signedBy(tenure.key, hash.statement, statement), "Signature");
+  check(statement.value.group === chain.group && signedBy(tenure.key, digest, statement), "Signature");
   return verified(statement);
+}
+
+/** The same for one that was kept, which an earlier release may have signed. */
+export function verifyKept(chain: Chain, statement: Signed<Statement>): VerifiedStatement {
+  const key = chain.tenures[statement.value.tenure]?.key;
+  const isFlat = key && statement.value.heads.length > 1 && signedBy(key, hash.flatStatement, statement);
+  return verifySigned(chain, statement, isFlat ? hash.flatStatement : hash.statement);
 }
 
 export function verifyAnswers(chain: Chain, request: Hash, claimed: Signed<Statement>): VerifiedStatement {

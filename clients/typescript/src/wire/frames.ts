@@ -57,6 +57,7 @@ export const Verdict = variants({
   Homes: { homes: list(Hint, 3), last: Hash },
   Attempt: { value: u64 },
   Seal: { value: option(Entry) },
+  Among: { index: u32, siblings: list(Hash, 11) },
 });
 export type Verdict = Infer<typeof Verdict>;
 
@@ -66,7 +67,7 @@ export const Statement = struct({
   time: u32,
   request: option(Hash),
   heads: list(Head, 2048),
-  verdicts: list(Verdict, 257),
+  verdicts: list(Verdict, 258),
 });
 export type Statement = Infer<typeof Statement>;
 

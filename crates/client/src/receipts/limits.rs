@@ -4,12 +4,12 @@
 //! one. Receipts make way only for other receipts. Other heads make way only for other *circles*,
 //! and it takes the user's own signature to [bring in](crate::admissions) that many.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use guildhall_protocol::limits::SNAPSHOT_STREAMS_MAX;
-use guildhall_protocol::{CommitId, Head, StreamId};
+use guildhall_protocol::verify::check_statement;
+use guildhall_protocol::{Chain, CommitId, Head, StreamId};
 
 use super::Receipts;
 use crate::signed_head::{SignedHead, abridged};
@@ -18,13 +18,15 @@ use crate::signed_head::{SignedHead, abridged};
 const HIDDEN_MAX: usize = 2 * SNAPSHOT_STREAMS_MAX;
 /// Those other heads, in all.
 const SHOWN_HEADS_MAX: usize = 3 * HIDDEN_MAX;
-/// Heads in all the snapshots' statements that are kept whole for the heads here. Each names every
-/// stream, so with no limit a user who leaves circles one by one would keep the square of them.
-const STATED_HEADS_MAX: usize = 2 * SNAPSHOT_STREAMS_MAX;
 
 impl Receipts {
     /// Keeps to the limits.
-    pub fn trim(&mut self) {
+    pub fn trim(&mut self, chain: &Chain) {
+        self.drop_excess();
+        self.excerpt_statements(chain);
+    }
+
+    fn drop_excess(&mut self) {
         let hidden = || self.floors.iter().flat_map(|(&id, &floor)| self.within(id, 0..floor));
         if hidden().count() > HIDDEN_MAX {
             let (mut receipts, mut shown) = (Vec::new(), BTreeMap::<StreamId, Vec<_>>::new());
@@ -38,7 +40,6 @@ impl Receipts {
             let shown = self.drop_oldest(shown.into_values().collect());
             self.bar_fullest(shown);
         }
-        self.abridge_oldest_statements();
     }
 
     /// Each of `lots` goes or stays as a whole, and those of circles go first. Returns what stays.
@@ -75,22 +76,24 @@ impl Receipts {
         self.remove(lot[0].head.stream, |old| heads.contains(old));
     }
 
-    /// The heads go on binding the authority. Only the proof for others is given up.
-    fn abridge_oldest_statements(&mut self) {
-        let statements = self.all().map(|kept| &kept.statement);
-        let mut statements = Vec::from_iter(statements.filter(|it| it.value.heads.len() > 1));
-        let mut seen = HashSet::new();
-        statements.retain(|statement| seen.insert(Arc::as_ptr(statement)));
-        statements.sort_by_key(|statement| Reverse(statement.value.time));
-        let mut heads = 0;
-        let excess = statements.into_iter().skip_while(|statement| {
-            heads += statement.value.heads.len();
-            heads <= STATED_HEADS_MAX
-        });
-        let excess: HashMap<_, _> = excess.map(|it| (Arc::as_ptr(it), abridged(it))).collect();
-        for kept in self.streams.values_mut().flatten() {
-            if let Some(short) = excess.get(&Arc::as_ptr(&kept.statement)) {
-                kept.statement = short.clone();
+    /// Leaves each hidden head only its own part of a snapshot's statement. One that an earlier
+    /// release signed cannot be cut, and no more of those come.
+    fn excerpt_statements(&mut self, chain: &Chain) {
+        let mut lots = HashMap::<_, Vec<&mut SignedHead>>::new();
+        for (id, kept) in &mut self.streams {
+            let floor = self.floors.get(id).copied().unwrap_or(0);
+            let hidden = kept.iter_mut().filter(|it| it.head.position < floor);
+            for kept in hidden.filter(|it| it.statement.value.heads.len() > 1) {
+                lots.entry(Arc::as_ptr(&kept.statement)).or_default().push(kept);
+            }
+        }
+        for lot in lots.into_values() {
+            let whole = lot[0].statement.clone();
+            let excerpt = whole.excerpts();
+            if excerpt(&lot[0].head).is_some_and(|it| check_statement(chain, &it).is_ok()) {
+                for kept in lot {
+                    kept.statement = excerpt(&kept.head).map_or_else(|| whole.clone(), Arc::new);
+                }
             }
         }
     }
@@ -117,7 +120,7 @@ mod tests {
             receipts.floors.insert(kept.head.stream, LEFT);
             receipts.insert(kept);
         }
-        receipts.trim();
+        receipts.drop_excess();
         receipts
     }
 
@@ -139,11 +142,13 @@ mod tests {
         assert_eq!((times().count(), times().min()), (HIDDEN_MAX, Some(10)));
     }
 
+    /// A stated limit.
     #[test]
-    #[should_panic(expected = "K64: a head is forgotten after 4,096 more circles")]
-    fn a_head_is_kept_however_many_circles_are_left_after_its_own() {
-        let receipts = trimmed((0..=4096).map(|circle| shown(circle, 0, circle.into())));
-        let is_kept = receipts.all().any(|it| it.head == shown(0, 0, 0).head);
-        assert!(is_kept, "K64: a head is forgotten after 4,096 more circles");
+    fn a_head_is_forgotten_once_4096_more_circles_are_left() {
+        let is_kept = |last| {
+            let receipts = trimmed((0..=last).map(|circle| shown(circle, 0, circle.into())));
+            receipts.all().any(|it| it.head == shown(0, 0, 0).head)
+        };
+        assert_eq!([4095, 4096].map(is_kept), [true, false]);
     }
 }

@@ -6,12 +6,13 @@ use crate::{
     Tagged, Time, Verdict,
 };
 
-/// The statement, if the tenure that it names signed it.
+/// A statement that was kept, if the tenure that it names signed it. That may have been under an
+/// earlier release.
 pub fn check_statement<'a>(
     chain: &Chain,
     signed: &'a Signed<Statement>,
 ) -> Result<&'a Statement, Lie> {
-    ensure(statement_claim(chain, signed)?.holds(), Lie::Signature)?;
+    ensure(signed.is_by(statement_claim(chain, signed)?.key), Lie::Signature)?;
     Ok(&signed.value)
 }
 
@@ -69,9 +70,9 @@ impl Verifier<'_> {
         signed: &'a Signed<Statement>,
     ) -> Result<&'a Statement, Lie> {
         ensure(signed.value.tenure == self.chain.current().number, Lie::Tenure)?;
-        let statement = check_statement(self.chain, signed)?;
-        ensure(statement.request == Some(request), Lie::OtherRequest)?;
-        Ok(statement)
+        ensure(statement_claim(self.chain, signed)?.holds(), Lie::Signature)?;
+        ensure(signed.value.request == Some(request), Lie::OtherRequest)?;
+        Ok(&signed.value)
     }
 
     /// Checks the answer to `submit`.

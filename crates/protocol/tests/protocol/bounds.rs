@@ -23,7 +23,7 @@ fn lists_of_small_items_are_limited_as_they_decode() {
         let head = group.wide().header().head();
         group.statement(None, vec![head; heads], vec![Verdict::Joined; verdicts])
     };
-    limit(ENTRIES_MAX + 1, |count| decodes(Frame::Verdicts(statement(0, count))));
+    limit(ENTRIES_MAX + 2, |count| decodes(Frame::Verdicts(statement(0, count))));
     limit(SNAPSHOT_STREAMS_MAX, |count| decodes(Frame::Verdicts(statement(count, 0))));
     limit(TAIL_STEPS_MAX, |count| {
         let steps = vec![Step::Slots(Slots::default()); count];

@@ -59,7 +59,21 @@ pub fn exhibits() -> Vec<(&'static str, Evidence, Result<u64, EvidenceError>)> {
     let invented = Past { ids: vec![CommitId::ZERO], ..descent.clone() };
     let moved_back = Past { start: EARLY - 2, ..descent.clone() };
     let of_left = Past { header: left.wide().header(), ..descent.clone() };
+    let both = |side: &Authority| {
+        heads(side, side.streams.values().map(|it| it.header().head()).collect())
+    };
+    let cut = |side: &Authority| both(side).excerpts()(&side.wide().header().head()).unwrap();
+    let flat = |side: &Authority| {
+        let value = both(side).value;
+        Signed { signature: tenure_key(0).sign_digest(&value.flat_digest()), value }
+    };
+    let mut swapped = cut(&left);
+    swapped.value.heads = vec![right.wide().header().head()];
     vec![
+        ("two snapshots", fork(both(&left), both(&right)), Ok(EARLY)),
+        ("an excerpt and a snapshot", fork(cut(&left), both(&right)), Ok(EARLY)),
+        ("an excerpt with another head", fork(cut(&left), swapped), Err(Signature)),
+        ("snapshots of release 0.4.0", fork(flat(&left), flat(&right)), Ok(EARLY)),
         ("another past", other_past(&left, &longer, &descent), Ok(EARLY)),
         ("another past in a page", other_past(&left, &longer, &page), Ok(EARLY)),
         ("another past up to the head", other_past(&left, &longer, &newest), Ok(EARLY)),

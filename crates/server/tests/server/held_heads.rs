@@ -224,7 +224,6 @@ fn a_handoff_that_lost_a_verified_head_leaves_evidence_beside_the_blame() {
 }
 
 #[test]
-#[should_panic(expected = "K64: the fork left no evidence: Some(Lied")]
 fn large_snapshots_do_not_push_the_evidence_for_a_hidden_head_out() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
@@ -249,9 +248,7 @@ fn large_snapshots_do_not_push_the_evidence_for_a_hidden_head_out() {
 
         rewrite(&scene, &before, circle, 2).await;
         let error = member.group.snapshot().await.err();
-        assert!(
-            matches!(error, Some(Error::Forked(_))),
-            "K64: the fork left no evidence: {error:?}"
-        );
+        let Some(Error::Forked(evidence)) = error else { panic!("no evidence: {error:?}") };
+        assert_eq!(evidence.check().unwrap().stream, circle);
     });
 }

@@ -217,7 +217,7 @@ pub fn all() -> Value {
     let content = |name, hex| invalid::<Content>("Content", name, hex);
     let keyed =
         |name, keys| invalid::<Settings>("Settings", name, &format!("0000000000 {keys} 00"));
-    let joined = group.statement(None, vec![], vec![Verdict::Joined; 258]);
+    let joined = group.statement(None, vec![], vec![Verdict::Joined; 259]);
     let invalid = [
         content("no bytes", ""),
         content("a trailing byte", "04 00"),
@@ -240,7 +240,7 @@ pub fn all() -> Value {
         keyed("keys out of order", "02 0162 00 0161 00"),
         keyed("keys in the order of their text", "02 026161 00 0162 00"),
         keyed("a key twice", "02 0161 00 0161 00"),
-        invalid::<Frame>("Frame", "258 verdicts", &encoded(&Frame::Verdicts(joined))),
+        invalid::<Frame>("Frame", "259 verdicts", &encoded(&Frame::Verdicts(joined))),
     ];
     json!({ "valid": valid.concat(), "invalid": invalid })
 }
