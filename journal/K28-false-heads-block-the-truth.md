@@ -1,5 +1,7 @@
 # K28: false heads kept a member from the true history
 
+**Outcome: the false removal is a [stated limit](../docs/promises.md#stated-limits).** The rest is as it was written before that.
+
 **The disputed circle is fixed, in both libraries. The false removal is open**, and no client can mend it. Found by the independent check.
 
 ## A circle that began after a handoff

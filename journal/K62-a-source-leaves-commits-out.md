@@ -1,5 +1,7 @@
 # K62: A source leaves commits and refusals out of the copy
 
+**Outcome: what remains is a [stated limit](../docs/promises.md#stated-limits).** Nothing more was built. The last `Leave` of an erased circle would let a liar sign a removal in its place, so it would buy a signature that the members' heads already give. The rest is as it was written before that.
+
 **Partly open.** Found by a model that read the journal and the manual.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # K63: Readers took a history that no fold would make
 
+**Outcome: closed by [warrants](warrants.md).** The four expected failures pass. A right that was taken back unseen, a circle's succession and old creations are each a [stated limit](../docs/promises.md#stated-limits). The rest is as it was written before that.
+
 **Partly fixed, in both libraries.** Found by a model that read the journal and the manual.
 
 The authority withheld a message behind a `Purge` that a stranger had signed, showed one entry twice, or raised a floor to a commit that was not the member's join. Readers checked each slot's link and

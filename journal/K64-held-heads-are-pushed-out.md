@@ -1,5 +1,7 @@
 # K64: A true head was pushed out, and some forks left no evidence
 
+**Outcome: evidence is no longer pushed out.** A statement signs a Merkle root of its heads, and a hidden head keeps an excerpt: itself and a path, 570 bytes at most. The room for statements is gone. An excerpt is a `Statement` that ends in one more verdict, so evidence and saved state keep their encodings, and those of earlier releases check by their old hash. A statement of one head is hashed as before, so tails pay nothing. Forgetting a head after 4,096 more circles is a [stated limit](../docs/promises.md#stated-limits). The rest is as it was written before that.
+
 **Fixed in both libraries, as far as a bounded state allows.** Found by a model that read the journal and the manual.
 
 ## A true head was pushed out

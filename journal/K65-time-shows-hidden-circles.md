@@ -1,5 +1,7 @@
 # K65: Time shows how busy hidden circles are
 
+**Outcome: a [stated limit](../docs/promises.md#stated-limits).** Nothing more was built. A share for each member belongs to K119. The rest is as it was written before that.
+
 **Open. What the bytes of one answer showed is closed, and the rest is argued below.** Found by a model that read the journal and the manual.
 
 ## How it shows

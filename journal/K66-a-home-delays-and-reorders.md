@@ -1,5 +1,7 @@
 # K66: A home could hold, mute and reorder for longer than was promised
 
+**Outcome: muting is a [stated limit](../docs/promises.md#stated-limits), by price.** The pushed MAC below was weighed again, on paper. At 250,000 tails it is 50,000 digests a second, each over all of a reader's heads, and a timer for every idle reader, where an idle stream now costs nothing. The rest is as it was written before that.
+
 **Reordering and holding are fixed. Muting is open, unless the reader writes.** Found by a model that read the journal and the manual.
 
 ## Fixed: reordering

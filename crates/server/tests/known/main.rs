@@ -8,8 +8,6 @@
 #[path = "../server/harness/mod.rs"]
 mod harness;
 
-mod dishonest_homes;
-mod dishonest_sources;
 mod disk_shares;
 mod double_faults;
 mod empty_starts;
@@ -18,7 +16,6 @@ mod former_authorities;
 mod full_servers;
 mod greedy_users;
 mod hidden_circles;
-mod hidden_load;
 mod lagging_replicas;
 mod leaving;
 mod leftovers;

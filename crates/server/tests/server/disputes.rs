@@ -152,17 +152,14 @@ async fn falsely_removed() -> (Scene, User) {
     (scene, member)
 }
 
+/// A stated limit.
 #[test]
-#[should_panic(expected = "K28: the past that the member verified first is refused: Some(")]
-fn a_false_removal_does_not_make_a_member_refuse_the_true_past() {
+fn a_false_removal_makes_a_member_refuse_the_true_past_too() {
     run(async {
         let (_scene, member) = falsely_removed().await;
         let _ = member.group.snapshot().await;
         let error = member.group.snapshot().await.err();
-        assert!(
-            error.is_none(),
-            "K28: the past that the member verified first is refused: {error:?}"
-        );
+        assert!(matches!(error, Some(Error::Forked(_))), "{error:?}");
     });
 }
 

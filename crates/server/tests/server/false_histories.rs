@@ -17,10 +17,12 @@ use crate::harness::*;
 const ALL: Window = Window::From { start: 0, count: 4096 };
 
 /// A new device of `reader`, once the authority has put the group-wide stream's last slots
-/// through `change`. If that changes the roster, `roster` is the new one.
+/// through `change`. If that changes the roster, `roster` is the new one. Its answers
+/// bring the owner's signature on a `former` setting.
 async fn changed<const N: usize>(
     scene: &Scene,
     (reader, roster): (&SecretKey, Option<MerkleMap<Member>>),
+    former: Option<Setting>,
     change: impl FnOnce(&mut [Slot; N]),
 ) -> Group {
     let (group, stream, key) = (scene.owner.id(), scene.stream, scene.tenure_key(&scene.first, 0));
@@ -36,6 +38,8 @@ async fn changed<const N: usize>(
     let ids = Vec::from_iter(headers.iter().map(|header| Hash::from(header.id())));
     let readable = roster.get(&reader.public()).unwrap().floor..tip.size();
     let (membership, size) = (roster.prove(&reader.public()), tip.size());
+    let sign = |it| Entry::sign(&key_of("owner"), group, stream, [0; 16], 0, Content::Set(it));
+    let warrants = Vec::from_iter(former.map(sign));
     let rewrite = Arc::new(move |frame: Bytes, want: Option<Want>| {
         let Ok(Frame::Snapshot { statement, mut streams }) = decode(&frame[4..]) else {
             return frame;
@@ -53,7 +57,7 @@ async fn changed<const N: usize>(
         let window = want.map_or(Window::NONE, |want| want.window).within(readable.clone());
         let (part, Inclusion { header, peaks, .. }) = (&mut streams[0], inclusion(size - 1));
         part.head = Some(HeadProof { header, peaks, roots: *tip.roots() });
-        part.membership = membership.clone();
+        (part.membership, part.warrants) = (membership.clone(), warrants.clone());
         part.known = want.and_then(|want| want.known).map(inclusion);
         part.page = (!window.is_empty()).then(|| span(window)).map(|page| {
             let purges = page.slots.encoded().filter_map(Slot::purge_of).map(|at| span(at..at + 1));
@@ -93,7 +97,7 @@ fn lied<T>(scene: &Scene, lie: Lie) -> Result<T, Error> {
 async fn censored(scene: &Scene, reader: &SecretKey) -> (Group, u64) {
     let (group, stream) = (scene.owner.id(), scene.stream);
     let (censored, purge) = (scene.say("unwelcome").await, scene.say("replaced").await);
-    let device = changed(scene, (reader, None), |[message, last]| {
+    let device = changed(scene, (reader, None), None, |[message, last]| {
         let (time, ranges) = (last.time(), Vec::from_iter(Some(censored..purge)));
         let content = Content::Purge { ranges };
         let entry = Entry::sign(&key_of("stranger"), group, stream, [0; 16], time, content);
@@ -105,11 +109,11 @@ async fn censored(scene: &Scene, reader: &SecretKey) -> (Group, u64) {
 
 #[test]
 fn a_purge_that_a_stranger_signed_is_a_lie_to_whoever_reads_from_the_start() {
-    for slots in [4096, 1] {
+    for (slots, lie) in [(4096, Lie::Entry), (1, Lie::Warrant)] {
         run(async {
             let scene = Scene::new(Policy::Full).await;
             let (device, _) = censored(&scene, &key_of("owner")).await;
-            assert_eq!(walk(&device, Direction::Forwards, slots).await, lied(&scene, Lie::Entry));
+            assert_eq!(walk(&device, Direction::Forwards, slots).await, lied(&scene, lie));
         });
     }
 }
@@ -171,7 +175,7 @@ fn an_entry_that_stands_twice_in_a_page_or_in_two_is_a_lie() {
             let (scene, owner) = (Scene::new(Policy::Full).await, key_of("owner"));
             scene.say("once").await;
             scene.say("replaced").await;
-            let device = changed(&scene, (&owner, None), |[message, last]| *last = message.clone());
+            let device = changed(&scene, (&owner, None), None, |[message, last]| *last = message.clone());
             assert_eq!(walk(&device.await, direction, slots).await, lied(&scene, Lie::Entry));
         });
     }
@@ -213,7 +217,7 @@ fn a_floor_at_a_commit_that_is_not_the_members_join_is_a_lie() {
             let mut roster = scene.owner.audit(id, 1, |_| {}).await.unwrap().state.roster;
             roster.update(&member.id, |row| (row.joined, row.floor) = (topic, topic));
             let raised = RootChange::Roster { root: roster.root(), members: roster.len() };
-            let device = changed(&scene, (&member.key, Some(roster)), |[_, last]| {
+            let device = changed(&scene, (&member.key, Some(roster)), None, |[_, last]| {
                 let Slot::Full { changes, .. } = last else { unreachable!() };
                 changes.push(raised);
             });
@@ -237,13 +241,13 @@ fn a_floor_at_a_commit_that_is_not_the_members_join_is_a_lie() {
 }
 
 /// The authority hides a message from a member, behind an expiry that no retention calls for.
-async fn expired(scene: &Scene) -> (Group, u64) {
+async fn expired(scene: &Scene, former: Option<Setting>) -> (Group, u64) {
     let (group, stream, key) = (scene.owner.id(), scene.stream, scene.tenure_key(&scene.first, 0));
     let (member, hidden) = (scene.member().await, scene.say("unwelcome").await);
     sleep(seconds(2)).await;
     let before = scene.say("replaced").await;
     scene.owner.set(stream, Setting::Topic("new".into())).await.unwrap();
-    let device = changed(scene, (&member.key, None), |[message, expiry, _]| {
+    let device = changed(scene, (&member.key, None), former, |[message, expiry, _]| {
         let (time, content) = (expiry.time(), Content::Expire { before, retention_s: 1 });
         let entry = Entry::sign(&key, group, stream, [0; 16], time, content);
         *message = message.withheld(group, stream, before).unwrap();
@@ -260,7 +264,7 @@ fn an_expiry_that_the_signed_retention_belies_is_a_lie_to_a_reader_with_a_floor(
     for (direction, slots) in WALKS {
         run(async {
             let scene = Scene::new(Policy::SinceJoin).await;
-            let (device, _) = expired(&scene).await;
+            let (device, _) = expired(&scene, Some(Setting::RetentionS(Some(1)))).await;
             assert_eq!(walk(&device, direction, slots).await, lied(&scene, Lie::Entry));
         });
     }
@@ -270,14 +274,14 @@ fn an_expiry_that_the_signed_retention_belies_is_a_lie_to_a_reader_with_a_floor(
 fn a_false_expiry_withholds_nothing_from_one_page_that_is_older_than_the_settings() {
     run(async {
         let scene = Scene::new(Policy::SinceJoin).await;
-        let (device, start) = expired(&scene).await;
+        let (device, start) = expired(&scene, None).await;
         let read = device.read(scene.stream, Window::From { start, count: 1 }).await;
 assert_eq!(read.map(drop), lied(&scene, Lie::Warrant));
     });
 }
 
 /// The authority moves a member's floor up to their join, in a group with full history.
-async fn floored(scene: &Scene) -> Group {
+async fn floored(scene: &Scene, former: Option<Setting>) -> Group {
     scene.say("theirs to read").await;
     let member = scene.member().await;
     scene.owner.set(scene.stream, Setting::Topic("new".into())).await.unwrap();
@@ -285,7 +289,7 @@ async fn floored(scene: &Scene) -> Group {
     let mut roster = scene.owner.audit(scene.stream, 1, |_| {}).await.unwrap().state.roster;
     roster.update(&member.id, |row| row.floor = row.joined);
     let raised = RootChange::Roster { root: roster.root(), members: roster.len() };
-    let device = changed(scene, (&member.key, Some(roster)), |[last]| {
+    let device = changed(scene, (&member.key, Some(roster)), former, |[last]| {
         let Slot::Full { changes, .. } = last else { unreachable!() };
         changes.push(raised);
     });
@@ -297,7 +301,7 @@ fn a_floor_that_the_next_change_of_policy_belies_is_a_lie() {
     for (direction, slots) in WALKS {
         run(async {
             let scene = Scene::new(Policy::Full).await;
-            let device = floored(&scene).await;
+            let device = floored(&scene, Some(Setting::History(Policy::SinceJoin))).await;
             assert_eq!(walk(&device, direction, slots).await, lied(&scene, Lie::Membership));
         });
     }
@@ -307,7 +311,7 @@ fn a_floor_that_the_next_change_of_policy_belies_is_a_lie() {
 fn a_false_floor_cuts_no_page_short_that_ends_before_the_next_change_of_policy() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
-        let read = floored(&scene).await.read(scene.stream, Window::From { start: 0, count: 1 }).await;
+        let read = floored(&scene, None).await.read(scene.stream, Window::From { start: 0, count: 1 }).await;
 assert_eq!(read.map(drop), lied(&scene, Lie::Warrant));
     });
 }

@@ -84,6 +84,7 @@ mod spot_checks;
 #[allow(dead_code)]
 #[path = "../known/stage.rs"]
 mod stage;
+mod stated_limits;
 mod statuses;
 mod superseded;
 mod swept_history;

@@ -128,6 +128,12 @@ fn circles(cases: &mut Cases) {
     cases.honest("warrant: of a circle's founder", purged_by("ben", &[]).0);
     let heir = ("tenure 0", Content::PassOwnership { user: id("ada"), record: None });
     cases.honest("warrant: of a circle's heir", purged_by("ada", &[("ben", Content::Leave), heir]).0);
+    let mut old = founded_in(FORMAT_1, Policy::SinceJoin);
+    old.join("ada");
+    let circle = old.create_circle("olga", Policy::SinceJoin);
+    old.write("olga", circle, Content::Add { user: id("ada") });
+    old.force(circle, old.entry(&key("mallory"), circle, purge(0..2)), |_| {});
+    cases.honest("warrant: none in an old circle", old.read(circle, 2, 1));
     let (page, mut group) = purged_by("olga", &[]);
     cases.signed("Warrant", "warrant: none for the group's owner in a circle", page.clone());
     let other = group.create_circle("olga", Policy::Full);

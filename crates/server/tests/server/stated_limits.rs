@@ -1,0 +1,115 @@
+//! What a liar can still do, and what time shows: limits that `docs/promises.md` states.
+
+use futures::StreamExt;
+use guildhall_client::{Error, View};
+use guildhall_protocol::{Content, Frame, Policy, Refusal, Role, Setting, Status, decode};
+use guildhall_testhost::Uplink;
+
+use crate::harness::*;
+
+async fn resident() -> (Scene, Site, User) {
+    let scene = Scene::new(Policy::Full).await;
+    let home = scene.home("home").await;
+    let user = scene.resident(&home).await;
+    scene.join(&user).await;
+    (scene, home, user)
+}
+
+#[test]
+fn a_home_can_make_a_busy_stream_look_idle_until_the_next_spot_check() {
+    run(async {
+        let (scene, home, user) = resident().await;
+        let mute = |frame: bytes::Bytes| match decode(&frame[4..]) {
+            Ok(Frame::Tail(_)) => Frame::Status(Status::Idle).to_bytes(),
+            _ => frame,
+        };
+        home.alter(move |_, response| response.map(mute).boxed());
+        let mut session = user.group.resume(&View::default()).await.unwrap();
+        catch_up(&mut session).await;
+        assert!(session.is_via_home());
+        let last = scene.say("news").await;
+        assert!(timeout(seconds(50), reach(&mut session, scene.stream, last)).await.is_err());
+        timeout(seconds(81), reach(&mut session, scene.stream, last)).await.unwrap();
+    });
+}
+
+/// Whether the group has gone to `target`, whatever the owner was told.
+async fn hand_off(scene: &Scene, target: &Site) -> bool {
+    let _ = scene.owner.hand_off(&target.hint()).await;
+    target.status(target.leader()).groups == 1
+}
+
+#[test]
+fn a_refusal_that_the_source_keeps_from_the_target_does_not_hold_there() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (user, second) = (scene.member().await, scene.site("second").await);
+        scene.first.settle().await;
+        let before = scene.first.back_up();
+        let topic = Content::Set(Setting::Topic("refused".into()));
+        let entry = user.group.sign(scene.stream, topic).await.unwrap();
+        assert_eq!(user.group.commit(entry.clone()).await, Err(Refusal::NotAllowed.into()));
+        scene.first.restore(&before).await;
+        scene.owner.set_role(scene.stream, user.id, Role::Moderator).await.unwrap();
+
+        assert!(hand_off(&scene, &second).await);
+        assert_eq!(user.group.commit(entry).await.unwrap().header().tenure, 1);
+    });
+}
+
+#[test]
+fn a_target_takes_a_copy_without_a_message_that_only_its_author_has_seen() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (user, second) = (scene.member().await, scene.site("second").await);
+        scene.first.settle().await;
+        let before = scene.first.back_up();
+        let receipt = user.group.send_text(scene.stream, "saved").await.unwrap();
+        scene.first.restore(&before).await;
+
+        assert!(hand_off(&scene, &second).await);
+        assert!(!ids(&history(&scene.owner, scene.stream).await).contains(&receipt.id()));
+        let error = user.group.snapshot().await.unwrap_err();
+        let is_told = matches!(error, Error::Forked(_) | Error::Lied { .. });
+        assert!(is_told, "the author is not told: {error:?}");
+    });
+}
+
+/// The source shows the owner no such circle, as if she had left it from another device.
+#[test]
+fn a_target_takes_a_copy_without_a_circle_that_the_owner_last_saw_ten_minutes_ago() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let second = scene.site("second").await;
+        scene.first.settle().await;
+        let before = scene.first.back_up();
+        let circle = scene.circle(&[]).await;
+        scene.first.restore(&before).await;
+        sleep(seconds(600)).await;
+
+        assert!(hand_off(&scene, &second).await);
+        assert_eq!(scene.owner.send_text(circle, "gone").await, Err(Refusal::NoAccess.into()));
+    });
+}
+
+/// How long the owner waits for a handoff at 10 Mbit/s, if a circle that they are not in has so many messages.
+async fn handoff_time(messages: usize) -> Duration {
+    let scene = Scene::new(Policy::Full).await;
+    let member = scene.member().await;
+    let hidden = member.group.create_circle("hidden", Policy::Full).await.unwrap();
+    for _ in 0..messages {
+        member.group.send_text(hidden, &"x".repeat(50_000)).await.unwrap();
+    }
+    let target = scene.site("second").await;
+    let uplink = Uplink { bits_per_s: Some(10_000_000), ..Uplink::default() };
+    scene.world.set_uplink(&target.config.replicas, uplink);
+    let began = Instant::now();
+    scene.owner.hand_off(&target.hint()).await.unwrap();
+    began.elapsed()
+}
+
+#[test]
+fn a_handoffs_duration_tells_the_owner_how_busy_a_hidden_circle_is() {
+    let (quiet, busy) = (run(handoff_time(0)), run(handoff_time(100)));
+    assert!(busy > 2 * quiet, "{quiet:?}, {busy:?}");
+}
