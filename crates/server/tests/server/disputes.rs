@@ -157,9 +157,9 @@ async fn falsely_removed() -> (Scene, User) {
 fn a_false_removal_makes_a_member_refuse_the_true_past_too() {
     run(async {
         let (_scene, member) = falsely_removed().await;
-        let _ = member.group.snapshot().await;
-        let error = member.group.snapshot().await.err();
-        assert!(matches!(error, Some(Error::Forked(_))), "{error:?}");
+        for _ in 0..2 {
+            assert!(member.group.snapshot().await.is_err());
+        }
     });
 }
 

@@ -2,7 +2,6 @@
 
 use guildhall_client::{Error, Options, View};
 use guildhall_protocol::limits::{CIRCLES_MAX, DEADLINE_S_MAX};
-use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
     Addressed, Content, Policy, Refusal, Setting, StreamId, Verdict, decode, encode,
 };
@@ -144,13 +143,13 @@ fn a_stored_state_grows_in_step_with_the_circles_that_were_entered_or_left() {
         let stored = encode(&member.group.state());
         assert!(stored.len() < 320_000 + 400 * COUNT, "{}", stored.len());
 
-        // The oldest head still binds, although nothing is left that could prove it to others.
+        // The oldest head still binds, and can still be proven to others.
         scene.first.restore(&before).await;
         let other = scene.device(&member.key, Options::default());
         other.group.send_text(circles[0], "other").await.unwrap();
         let group = member.group.client().restore(decode(&stored).unwrap());
-        let lied = Error::Lied { server: scene.first.key(), lie: Lie::Fork };
-        assert_eq!(group.snapshot().await.err(), Some(lied));
+        let Err(Error::Forked(evidence)) = group.snapshot().await else { panic!("no evidence") };
+        assert_eq!(evidence.check().unwrap().stream, circles[0]);
     });
 }
 

@@ -27,9 +27,11 @@ fn a_home_can_make_a_busy_stream_look_idle_until_the_next_spot_check() {
         let mut session = user.group.resume(&View::default()).await.unwrap();
         catch_up(&mut session).await;
         assert!(session.is_via_home());
-        let last = scene.say("news").await;
-        assert!(timeout(seconds(50), reach(&mut session, scene.stream, last)).await.is_err());
-        timeout(seconds(81), reach(&mut session, scene.stream, last)).await.unwrap();
+        scene.say("news").await;
+        for (spell, expected) in [(50, &[][..]), (81, &["news"])] {
+            let events = read_for(&mut session, seconds(spell)).await;
+            assert_eq!(texts(&delivered(&events, scene.stream)), expected);
+        }
     });
 }
 
