@@ -6,9 +6,9 @@ use guildhall_machine::Group;
 use guildhall_machine::history::{Archive, Blanks, Reach, ReadError, Reader, Stream};
 use guildhall_protocol::limits::{OFFERS_MAX, SNAPSHOT_STREAMS_MAX};
 use guildhall_protocol::{
-    Addressed, Content, Due, Entry, Frame, Hash, Head, HeadProof, Invite, Listing, MapName, Offer, Page,
-    Positions, PublicKey, Refusal, Signed, Statement, StreamId, StreamSnapshot, Tag, Time, Want,
-    Window, hash,
+    Addressed, Content, Due, Entry, Frame, Hash, Head, HeadProof, Invite, Listing, MapName, Offer,
+    Page, Positions, PublicKey, Refusal, Signed, Statement, StreamId, StreamSnapshot, Tag, Time,
+    Want, Window, hash,
 };
 
 /// One group at one moment, permissions included.

@@ -99,7 +99,12 @@ pub struct Folded(SavedStream, OrdMap<u64, u64>, Warrants, OrdMap<u64, ()>);
 
 impl Folded {
     pub fn of(stream: &Stream) -> Self {
-        Self(stream.save(), stream.covered().clone(), stream.warrants.clone(), stream.unread.clone())
+        Self(
+            stream.save(),
+            stream.covered().clone(),
+            stream.warrants.clone(),
+            stream.unread.clone(),
+        )
     }
 
     /// How many of its blocks must be in the store.

@@ -3,7 +3,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Claim, Hash, Head, PublicKey, Signed, Statement, Tag, Tagged, Verdict, bounded, hash, tree};
+use crate::{
+    Claim, Hash, Head, PublicKey, Signed, Statement, Tag, Tagged, Verdict, bounded, hash, tree,
+};
 
 /// Enough for the most heads that a statement can have.
 const DEPTH_MAX: usize = crate::limits::SNAPSHOT_STREAMS_MAX.ilog2() as usize;

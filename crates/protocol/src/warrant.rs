@@ -25,7 +25,9 @@ fn mark(bytes: &mut [u8], policy: Policy) {
 
 fn marked(bytes: &[u8]) -> Option<Policy> {
     let is_marked = |policy: &Policy| {
-        bytes.split_last().is_some_and(|(last, rest)| *last == *policy as u8 && rest.ends_with(&MARK))
+        bytes
+            .split_last()
+            .is_some_and(|(last, rest)| *last == *policy as u8 && rest.ends_with(&MARK))
     };
     [Policy::SinceJoin, Policy::Full].into_iter().find(is_marked)
 }
@@ -95,7 +97,8 @@ impl Due {
     /// In a snapshot, for a reader with this `floor`.
     pub fn at_floor(chain: &Chain, stream: StreamId, floor: u64) -> Self {
         let shared = Self::in_tail(chain.group(), stream);
-        let first = if shared.is_circle { marked(&stream.0) } else { marked(&chain.charter().salt) };
+        let first =
+            if shared.is_circle { marked(&stream.0) } else { marked(&chain.charter().salt) };
         Self {
             for_purges: shared.for_purges || floor == 0,
             for_floor: floor > 0 && first == Some(Policy::Full),
@@ -161,7 +164,8 @@ impl Warrants {
         let (mut shown, mut is_whole) = (BTreeMap::new(), true);
         let mut wanted = Vec::from_iter(rights.iter().map(|right| (*right, end)));
         while let Some((right, end)) = wanted.pop() {
-            let Some((position, entry)) = self.0.get(&right).map(|it| &**it).filter(|it| it.0 < end)
+            let Some((position, entry)) =
+                self.0.get(&right).map(|it| &**it).filter(|it| it.0 < end)
             else {
                 is_whole = false;
                 continue;

@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
 use guildhall_protocol::{
-    Due, Entry, Frame, Hash, Head, Header, PublicKey, RootChange, Roots, Signed, Slot, Slots, Statement, Step,
-    TailFrame, TailMode, Tip, Warrants, decode, tree,
+    Due, Entry, Frame, Hash, Head, Header, PublicKey, RootChange, Roots, Signed, Slot, Slots,
+    Statement, Step, TailFrame, TailMode, Tip, Warrants, decode, tree,
 };
 
 /// Batches are cut, and joined, up to this size.
@@ -32,7 +32,11 @@ pub struct Batch {
 
 impl Batch {
     /// `slots`, which lead from `tip` to the head that `statement` names.
-    pub fn new(tip: Tip, (slots, warrants): (Slots, Vec<Entry>), statement: Signed<Statement>) -> Arc<Self> {
+    pub fn new(
+        tip: Tip,
+        (slots, warrants): (Slots, Vec<Entry>),
+        statement: Signed<Statement>,
+    ) -> Arc<Self> {
         let start = tip.size();
         let removal = |(position, slot)| Some((position, Self::removed_by(slot)?));
         let removals = (start..).zip(slots.encoded()).filter_map(removal).collect();
@@ -64,7 +68,11 @@ impl Batch {
         let position = tip.size().checked_sub(1).filter(|last| *last >= before.size())?;
         let head = Head { stream: tip.stream(), position, id: tip.previous() };
         let value = Statement::of_tail(tip.group(), tenure, tip.time(), head);
-        Some(Self::new(before, (sent.slots, sent.warrants), Signed { value, signature: sent.signature }))
+        Some(Self::new(
+            before,
+            (sent.slots, sent.warrants),
+            Signed { value, signature: sent.signature },
+        ))
     }
 
     /// How many of consecutive `batches` can be [joined](Self::join).
@@ -87,7 +95,13 @@ impl Batch {
         let packed = Vec::from_iter(batches.iter().map(|batch| &batch.slots.0[..]));
         let (slots, statement) = (Slots(packed.concat().into()), last.statement.clone());
         let warrants = batches.iter().flat_map(|batch| &batch.warrants).cloned().collect();
-        Self::of(first.start, (slots, warrants), statement, first.before.clone(), last.removals.clone())
+        Self::of(
+            first.start,
+            (slots, warrants),
+            statement,
+            first.before.clone(),
+            last.removals.clone(),
+        )
     }
 
     /// The batch without what comes before `position`, which may lie below a reader's floor.
@@ -99,7 +113,13 @@ impl Batch {
             passed.0 = [&self.before.1.0[..], &passed.0].concat().into();
         }
         let removals = self.removals().filter(|(at, _)| *at >= position).collect();
-        Self::of(position, (slots, self.warrants.clone()), self.statement.clone(), (tip, passed), removals)
+        Self::of(
+            position,
+            (slots, self.warrants.clone()),
+            self.statement.clone(),
+            (tip, passed),
+            removals,
+        )
     }
 
     fn warrants_of<'a>(&self, slots: impl IntoIterator<Item = &'a Slots>) -> Vec<Entry> {

@@ -77,7 +77,14 @@ impl Dictionary {
             coder.output.clear();
             coder.slots(*room)?;
             *room -= coder.output.len();
-            Some(Batch { stream, start, opening, slots: Slots(coder.output.into()), warrants, signature })
+            Some(Batch {
+                stream,
+                start,
+                opening,
+                slots: Slots(coder.output.into()),
+                warrants,
+                signature,
+            })
         })
     }
 

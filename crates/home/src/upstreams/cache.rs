@@ -193,7 +193,7 @@ mod tests {
         let span = Span { opening, slots, closing: Vec::new() };
         assert_eq!(whole_blocks(&span).count(), 1);
         let part = StreamSnapshot {
-warrants: Vec::new(),
+            warrants: Vec::new(),
             head: None,
             settings: Arc::default(),
             membership: MapProof(Vec::new()),

@@ -64,7 +64,7 @@ mod tests {
         let frame = Frame::Tail(TailFrame {
             statement: key.sign(statement),
             steps: vec![Step::Slots(slots)],
-warrants: Vec::new(),
+            warrants: Vec::new(),
         });
         mask(&frame, frame.to_bytes().len(), &|_| None)
     }

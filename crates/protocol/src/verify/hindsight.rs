@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use super::past_settings::PastSettings;
 use super::{Commit, Lie, VerifiedStream, ensure};
 use crate::limits::PAGE_SLOTS_MAX;
-use crate::{Chain, Class, CommitId, Content, Entry, Hash, PublicKey, Role, Setting, StreamId, Tenure};
+use crate::{
+    Chain, Class, CommitId, Content, Entry, Hash, PublicKey, Role, Setting, StreamId, Tenure,
+};
 
 /// Entries remembered, and moderators of one stream.
 const REMEMBERED_MAX: usize = PAGE_SLOTS_MAX as usize;

@@ -8,9 +8,9 @@ use super::{Commit, Hindsight, Lie, Verifier, ensure};
 use crate::limits::{SNAPSHOT_PAGES_WEIGHT, SNAPSHOT_STREAMS_MAX};
 use crate::tree::Frontier;
 use crate::{
-    Ask, Claim, Class, Content, Due, Head, HeadProof, Header, Inclusion, LinkFault, Member, Operation,
-    Policy, Positions, Refusal, Setting, Settings, Signed, Statement, StreamId, StreamSnapshot,
-    Tagged, Time, Tip, Verdict, Want, Window,
+    Ask, Claim, Class, Content, Due, Head, HeadProof, Header, Inclusion, LinkFault, Member,
+    Operation, Policy, Positions, Refusal, Setting, Settings, Signed, Statement, StreamId,
+    StreamSnapshot, Tagged, Time, Tip, Verdict, Want, Window,
 };
 
 /// One stream's state at a signed head, as one member may see it.
@@ -191,7 +191,11 @@ impl Verifier<'_> {
                 if part.head.is_some() {
                     stream.page = self.span(&stream.tip, &page.span, &mut claims)?;
                 }
-                purges = self.justify((&stream.tip, &stream.settings), (page, &stream.page), &mut claims)?;
+                purges = self.justify(
+                    (&stream.tip, &stream.settings),
+                    (page, &stream.page),
+                    &mut claims,
+                )?;
                 Hindsight::default().check_page(self.chain, &stream)?;
                 self.check_page_against_state(ask, &stream)?;
                 weight += page.weight();

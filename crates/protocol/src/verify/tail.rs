@@ -6,7 +6,8 @@ use super::commits::{Linked, apply_purges, check_withheld};
 use super::statement::statement_claim;
 use super::{Commit, Hindsight, Lie, VerifiedStream, Verifier, check_statement, ensure};
 use crate::{
-    Chain, Claim, Class, Due, Head, LinkFault, Settings, Step, Tagged, TailFrame, TailMode, Time, Tip,
+    Chain, Claim, Class, Due, Head, LinkFault, Settings, Step, Tagged, TailFrame, TailMode, Time,
+    Tip,
 };
 
 /// A reader's place in one stream's tail.

@@ -33,7 +33,9 @@ impl Verifier<'_> {
                 Content::Create { .. } if due.is_circle => entry.circle(group) == stream,
                 Content::Create { .. } => entry.author == founder,
                 // The tenure names a circle's heir, and nothing that a reader is shown can belie that.
-                Content::PassOwnership { .. } if due.is_circle && tenures.contains(&entry.author) => {
+                Content::PassOwnership { .. }
+                    if due.is_circle && tenures.contains(&entry.author) =>
+                {
                     true
                 }
                 _ => entry.needs().is_some_and(|right| held.contains(&right)),

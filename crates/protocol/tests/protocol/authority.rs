@@ -116,7 +116,13 @@ impl Stream {
         all.select(due, &due.rights_in(slots), u64::MAX).0
     }
 
-    pub fn part(&self, chain: &Chain, user: &PublicKey, want: Option<&Want>, is_open: bool) -> StreamSnapshot {
+    pub fn part(
+        &self,
+        chain: &Chain,
+        user: &PublicKey,
+        want: Option<&Want>,
+        is_open: bool,
+    ) -> StreamSnapshot {
         let state = self.state();
         let readable = state.roster.get(user).map_or(0, |member| member.floor)..self.size();
         let window = want.map_or(Window::NONE, |want| want.window).within(readable.clone());
@@ -192,12 +198,8 @@ impl Authority {
     }
 
     fn found_with(owner: &str, salt: Salt) -> Self {
-        let charter = Charter {
-            version: RECORD_VERSION,
-            owner: id(owner),
-            server: id("server 0"),
-            salt,
-        };
+        let charter =
+            Charter { version: RECORD_VERSION, owner: id(owner), server: id("server 0"), salt };
         let first = tenure_key(0).public();
         let genesis = Genesis::sign(key(owner).sign(charter), first, &key("server 0"));
         let chain = Chain::found(genesis).unwrap();
@@ -325,13 +327,16 @@ impl Authority {
                 streams.retain(|(_, stream)| stream.state().roster.get(&ask.user).is_some());
                 streams.sort_by_key(|(id, _)| **id != self.main());
                 let want = |id| wants.iter().find(|want| want.stream == id);
-                let parts = streams
-                    .iter()
-                    .map(|(id, stream)| (**id, stream.part(&self.chain, &ask.user, want(**id), true)));
+                let parts = streams.iter().map(|(id, stream)| {
+                    (**id, stream.part(&self.chain, &ask.user, want(**id), true))
+                });
                 (parts.collect(), joins.len())
             }
             Operation::Read(want) => (
-                vec![(want.stream, self.streams[&want.stream].part(&self.chain, &ask.user, Some(want), false))],
+                vec![(
+                    want.stream,
+                    self.streams[&want.stream].part(&self.chain, &ask.user, Some(want), false),
+                )],
                 0,
             ),
             &Operation::List { stream, map, from, rows } => {
@@ -391,8 +396,10 @@ impl Authority {
     pub fn tail(&self, stream: StreamId, from: u64, mode: TailMode) -> Frame {
         let stream = &self.streams[&stream];
         let statement = self.statement(None, vec![stream.header().head()], vec![]);
-        let (steps, due) = (stream.steps(from, mode), Due::in_tail(self.group(), stream.tip().stream()));
-        let slots = steps.iter().filter_map(|it| if let Step::Slots(it) = it { Some(it) } else { None });
+        let (steps, due) =
+            (stream.steps(from, mode), Due::in_tail(self.group(), stream.tip().stream()));
+        let slots =
+            steps.iter().filter_map(|it| if let Step::Slots(it) = it { Some(it) } else { None });
         Frame::Tail(TailFrame { statement, warrants: stream.warrants(due, slots), steps })
     }
 }

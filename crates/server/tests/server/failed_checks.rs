@@ -203,7 +203,11 @@ fn a_former_authoritys_commits_do_not_meet_a_spot_check_of_its_successor() {
             let head = tip.append(&slot).unwrap().0.head();
             let statement = key.sign(Statement::of_tail(group, 0, time, head));
             let steps = vec![Step::Slots(Slots::from_iter([&slot]))];
-            sender.unbounded_send(Frame::Tail(TailFrame { statement, steps, warrants: vec![] }).to_bytes()).unwrap();
+            sender
+                .unbounded_send(
+                    Frame::Tail(TailFrame { statement, steps, warrants: vec![] }).to_bytes(),
+                )
+                .unwrap();
         }
         let reading = async { while session.next().await.is_ok() {} };
         timeout(seconds(11), reading).await.expect("the fork is reported");

@@ -133,7 +133,7 @@ fn a_purge_that_a_stranger_signed_withholds_nothing_from_one_screen() {
         let scene = Scene::new(Policy::Full).await;
         let (device, start) = censored(&scene, &key_of("owner")).await;
         let read = device.read(scene.stream, Window::From { start, count: 2 }).await;
-assert_eq!(read.map(drop), lied(&scene, Lie::Warrant));
+        assert_eq!(read.map(drop), lied(&scene, Lie::Warrant));
     });
 }
 
@@ -175,7 +175,8 @@ fn an_entry_that_stands_twice_in_a_page_or_in_two_is_a_lie() {
             let (scene, owner) = (Scene::new(Policy::Full).await, key_of("owner"));
             scene.say("once").await;
             scene.say("replaced").await;
-            let device = changed(&scene, (&owner, None), None, |[message, last]| *last = message.clone());
+            let device =
+                changed(&scene, (&owner, None), None, |[message, last]| *last = message.clone());
             assert_eq!(walk(&device.await, direction, slots).await, lied(&scene, Lie::Entry));
         });
     }
@@ -276,7 +277,7 @@ fn a_false_expiry_withholds_nothing_from_one_page_that_is_older_than_the_setting
         let scene = Scene::new(Policy::SinceJoin).await;
         let (device, start) = expired(&scene, None).await;
         let read = device.read(scene.stream, Window::From { start, count: 1 }).await;
-assert_eq!(read.map(drop), lied(&scene, Lie::Warrant));
+        assert_eq!(read.map(drop), lied(&scene, Lie::Warrant));
     });
 }
 
@@ -311,8 +312,11 @@ fn a_floor_that_the_next_change_of_policy_belies_is_a_lie() {
 fn a_false_floor_cuts_no_page_short_that_ends_before_the_next_change_of_policy() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
-        let read = floored(&scene, None).await.read(scene.stream, Window::From { start: 0, count: 1 }).await;
-assert_eq!(read.map(drop), lied(&scene, Lie::Warrant));
+        let read = floored(&scene, None)
+            .await
+            .read(scene.stream, Window::From { start: 0, count: 1 })
+            .await;
+        assert_eq!(read.map(drop), lied(&scene, Lie::Warrant));
     });
 }
 

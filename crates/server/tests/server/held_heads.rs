@@ -88,7 +88,7 @@ fn invented(scene: &Scene, user: PublicKey, number: u64, content: Content) -> St
     let span = Span { opening: tip.opening(), slots: Slots::from_iter([&slot]), closing: vec![] };
     let header = tip.append(&slot).unwrap().0;
     StreamSnapshot {
-warrants: Vec::new(),
+        warrants: Vec::new(),
         head: Some(HeadProof { header, peaks: span.opening.peaks.clone(), roots: state.roots() }),
         membership: state.roster.prove(&user),
         settings: state.settings,

@@ -24,7 +24,7 @@ fn leaving_out(scene: &Scene, head: Head) -> Down {
         Opening { position: head.position, ..Tip::start(group, head.stream, 0).opening() };
     let page = Page { span: Span { opening, slots, closing: Vec::new() }, purges: Vec::new() };
     let part = StreamSnapshot {
-warrants: Vec::new(),
+        warrants: Vec::new(),
         head: None,
         settings: Arc::default(),
         membership: MapProof(Vec::new()),

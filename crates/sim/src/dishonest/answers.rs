@@ -199,7 +199,8 @@ impl Answer {
 
     /// Every client must reject this too, although the tenure has signed it.
     fn purge_by_puppet(&self, frame: &Frame) -> Option<(Move, Vec<Frame>)> {
-        let has_tail = |ask: &Ask| matches!(&ask.operation, Operation::Open(it) if it.tail.is_some());
+        let has_tail =
+            |ask: &Ask| matches!(&ask.operation, Operation::Open(it) if it.tail.is_some());
         let Frame::Snapshot { statement, .. } = frame else { return None };
         let is_direct = self.caller.is_none() && self.ask.as_ref().is_some_and(has_tail);
         let key = self.liar.memory().tenure_key(statement.value.group, statement.value.tenure)?;

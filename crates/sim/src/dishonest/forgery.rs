@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use guildhall_protocol::tree::Frontier;
 use guildhall_protocol::{
-    Ask, Content, Entry, Frame, GroupId, Head, Refusal, Role, SecretKey, Slot, Slots, Statement, Step,
-    StreamId, Tagged, TailFrame, Time, Tip, Verdict,
+    Ask, Content, Entry, Frame, GroupId, Head, Refusal, Role, SecretKey, Slot, Slots, Statement,
+    Step, StreamId, Tagged, TailFrame, Time, Tip, Verdict,
 };
 
 use crate::dice::Dice;

@@ -28,7 +28,7 @@ fn span(slots: &[Slot], positions: Positions) -> Span {
 fn answer(slots: &[Slot]) -> (Signed<Statement>, Vec<StreamSnapshot>) {
     let head = Head { stream: STREAM, position: slots.len() as u64 - 1, id: CommitId::ZERO };
     let part = StreamSnapshot {
-warrants: Vec::new(),
+        warrants: Vec::new(),
         head: None,
         settings: Arc::new(Settings { topic: "the topic".into(), ..Settings::default() }),
         membership: MapProof(Vec::new()),

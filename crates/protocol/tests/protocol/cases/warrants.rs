@@ -83,7 +83,8 @@ fn purges(cases: &mut Cases) {
 fn expiries(cases: &mut Cases) {
     let expired = |setter: &str| {
         let mut group = early();
-        let set = group.entry(&key(setter), group.main(), Content::Set(Setting::RetentionS(Some(9))));
+        let set =
+            group.entry(&key(setter), group.main(), Content::Set(Setting::RetentionS(Some(9))));
         group.force(group.main(), set, |it| Arc::make_mut(&mut it.settings).retention_s = Some(9));
         force(&mut group, "tenure 0", Content::Expire { before: 9, retention_s: 9 });
         group
@@ -91,13 +92,18 @@ fn expiries(cases: &mut Cases) {
     let (honest, puppets) = (expired("olga"), expired("mallory"));
     let old = |group: &Authority| group.read(group.main(), 8, 1);
     cases.honest("warrant: of an expiry", old(&honest));
-    cases.relay("Warrant", "warrant: none for an expiry", &old(&honest), |it| it.warrants().clear());
+    cases
+        .relay("Warrant", "warrant: none for an expiry", &old(&honest), |it| it.warrants().clear());
     cases.relay("Warrant", "warrant: for another retention", &old(&honest), |it| {
         let other = Content::Set(Setting::RetentionS(Some(10)));
         *it.warrants() = vec![honest.entry(&key("olga"), honest.main(), other)];
     });
     cases.signed("Warrant", "warrant: a puppet's retention", old(&puppets));
-    cases.signed("Warrant", "warrant: a puppet's retention in a tail", following(&puppets, TailMode::Full));
+    cases.signed(
+        "Warrant",
+        "warrant: a puppet's retention in a tail",
+        following(&puppets, TailMode::Full),
+    );
 }
 
 fn floors(cases: &mut Cases) {
@@ -127,7 +133,10 @@ fn circles(cases: &mut Cases) {
     };
     cases.honest("warrant: of a circle's founder", purged_by("ben", &[]).0);
     let heir = ("tenure 0", Content::PassOwnership { user: id("ada"), record: None });
-    cases.honest("warrant: of a circle's heir", purged_by("ada", &[("ben", Content::Leave), heir]).0);
+    cases.honest(
+        "warrant: of a circle's heir",
+        purged_by("ada", &[("ben", Content::Leave), heir]).0,
+    );
     let mut old = founded_in(FORMAT_1, Policy::SinceJoin);
     old.join("ada");
     let circle = old.create_circle("olga", Policy::SinceJoin);
