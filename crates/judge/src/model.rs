@@ -101,6 +101,8 @@ struct Prefix {
     sent: Option<Micros>,
     last_sent: Option<Micros>,
     id_sum: Digest,
+    /// The index of the first message or purge from this slot on.
+    next_counted: usize,
 }
 
 /// One stream's whole history, as far as the rules need it.
@@ -237,6 +239,16 @@ impl<'a> StreamModel<'a> {
         slot.map_or(self.starting.messages.contains(position), |slot| slot.fact == Fact::Message)
     }
 
+    /// The first message or purge that is known to lie in `positions`.
+    pub fn first_counted(&self, positions: Range<u64>) -> Option<u64> {
+        let StartingStream { length, messages, purges, .. } = self.starting;
+        let old = [messages, purges].into_iter().filter_map(|set| set.first_in(positions.clone()));
+        old.min().or_else(|| {
+            let next = self.prefix(positions.start.max(*length))?.next_counted as u64 + length;
+            (next < positions.end.min(self.length())).then_some(next)
+        })
+    }
+
     /// The values after the commit at `position`, if that is no older than the start.
     pub fn values(&self, position: u64) -> Option<Values> {
         latest(&self.values, position).filter(|_| position < self.length())
@@ -295,8 +307,16 @@ fn prefixes(slots: &[Slot], writes: &[&Write]) -> Vec<Prefix> {
     let next = |before: &mut Prefix, slot: &Slot| {
         let sent = first_sent.get(&slot.entry).copied();
         let (last_sent, id_sum) = (before.last_sent.max(sent), before.id_sum.wrapping_add(slot.id));
-        *before = Prefix { sent, last_sent, id_sum };
+        *before = Prefix { sent, last_sent, id_sum, next_counted: 0 };
         Some(*before)
     };
-    slots.iter().scan(Prefix::default(), next).collect()
+    let mut prefixes = Vec::from_iter(slots.iter().scan(Prefix::default(), next));
+    let mut next_counted = slots.len();
+    for (index, (prefix, slot)) in prefixes.iter_mut().zip(slots).enumerate().rev() {
+        if matches!(slot.fact, Fact::Message | Fact::Purge(_) | Fact::Expire { .. }) {
+            next_counted = index;
+        }
+        prefix.next_counted = next_counted;
+    }
+    prefixes
 }

@@ -1,6 +1,8 @@
 //! The record of a run: what clients sent and saw, in the format that the simulation shares, and
 //! beside it what the lab did to the servers and how long things took.
 
+use std::ops::Range;
+
 pub use guildhall_judge::record::*;
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +58,9 @@ pub struct Visit {
     pub tenure: u32,
     pub attempts: u32,
     pub round_trips: u32,
+    /// Every call and every dial that its client made meanwhile, of any server.
+    pub requests: u32,
+    pub connections: u32,
     pub bytes: u64,
 }
 
@@ -69,6 +74,7 @@ impl Visit {
         began: Micros,
     ) -> Self {
         let (circles, tenure, attempts, round_trips, bytes) = Default::default();
+        let (requests, connections) = Default::default();
         let (ended, outcome) = (began, Outcome::Unfinished);
         Self {
             user,
@@ -82,9 +88,19 @@ impl Visit {
             tenure,
             attempts,
             round_trips,
+            requests,
+            connections,
             bytes,
         }
     }
+}
+
+/// The time for which one client was online: from first catching up until it left.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Presence {
+    pub mode: Mode,
+    pub from: Micros,
+    pub until: Micros,
 }
 
 /// One group's handoff.
@@ -130,6 +146,7 @@ pub struct Pager {
 /// One of a sample of tail deliveries.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Delivery {
+    pub reader: UserNumber,
     pub stream: StreamNumber,
     pub position: u64,
     pub at: Micros,
@@ -242,8 +259,40 @@ pub struct Crash {
     pub text: String,
 }
 
-/// The width of the buckets in which deliveries are counted.
+/// The width of [`Buckets`].
 pub const BUCKET: Micros = 100_000;
+
+/// A count for each [`BUCKET`] from time zero on.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Buckets(pub Vec<u64>);
+
+impl FromIterator<Micros> for Buckets {
+    fn from_iter<T: IntoIterator<Item = Micros>>(events: T) -> Self {
+        let mut buckets = Self::default();
+        events.into_iter().for_each(|at| buckets.count(at, 1));
+        buckets
+    }
+}
+
+impl Buckets {
+    /// What happened during setup is left out.
+    pub fn count(&mut self, at: Micros, count: u64) {
+        let Ok(bucket) = usize::try_from(at.div_euclid(BUCKET)) else { return };
+        if self.0.len() <= bucket {
+            self.0.resize(bucket + 1, 0);
+        }
+        self.0[bucket] += count;
+    }
+
+    /// The sum from one multiple of [`BUCKET`] until another.
+    pub fn during(&self, time: Range<Micros>) -> u64 {
+        self.0.iter().take((time.end / BUCKET) as usize).skip((time.start / BUCKET) as usize).sum()
+    }
+
+    fn merge(&mut self, other: Self) {
+        (0..).zip(other.0).for_each(|(bucket, count)| self.count(bucket * BUCKET, count));
+    }
+}
 
 /// The record of a run, or of one machine's or thread's share of it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -252,11 +301,20 @@ pub struct Record {
     pub answers: guildhall_judge::record::Record,
     /// Why the lab could not do what the scenario says, if it could not.
     pub void: Option<String>,
+    /// How often the lab had no socket for a client or a relay.
+    pub sockets_lacked: u64,
     pub visits: Vec<Visit>,
+    pub presences: Vec<Presence>,
     pub pagers: Vec<Pager>,
     pub deliveries: Vec<Delivery>,
     pub delays: Vec<Delay>,
-    pub deliveries_by_bucket: Vec<u64>,
+    /// The same sample, of the positions that tails of heads passed.
+    pub covered: Vec<Delivery>,
+    pub delivered: Buckets,
+    /// What the sockets of clients with a tail of messages received while those were online.
+    pub reader_bytes: Buckets,
+    /// First screens before a light tail that began above the floor, with too few messages.
+    pub short_screens: u64,
     pub observations: Vec<Observation>,
     pub handoffs: Vec<Handoff>,
     pub faults: Vec<Fault>,
@@ -283,26 +341,19 @@ impl Record {
         macro_rules! append {
             ($($list:ident),*) => { $(self.$list.append(&mut other.$list);)* };
         }
-        append!(visits, pagers, deliveries, delays, observations);
+        append!(visits, presences, pagers, deliveries, covered, delays, observations);
         append!(handoffs, faults, usage, sockets, paths, requests, crashes, read_again, notes);
         self.answers.merge(other.answers);
         self.added_above_tcp = self.added_above_tcp.take().or(other.added_above_tcp);
         self.count_trunk_opens(other.trunk_opens);
         self.void = self.void.take().or(other.void);
-        for (bucket, count) in other.deliveries_by_bucket.into_iter().enumerate() {
-            self.count_deliveries(bucket as Micros * BUCKET, count);
-        }
+        self.delivered.merge(other.delivered);
+        self.reader_bytes.merge(other.reader_bytes);
+        self.sockets_lacked += other.sockets_lacked;
+        self.short_screens += other.short_screens;
     }
 
     pub fn count_trunk_opens(&mut self, more: [u64; 4]) {
         self.trunk_opens.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
-    }
-
-    pub fn count_deliveries(&mut self, at: Micros, count: u64) {
-        let bucket = (at.max(0) / BUCKET) as usize;
-        if self.deliveries_by_bucket.len() <= bucket {
-            self.deliveries_by_bucket.resize(bucket + 1, 0);
-        }
-        self.deliveries_by_bucket[bucket] += count;
     }
 }

@@ -2,9 +2,10 @@
 
 use guildhall_judge::Rule;
 use guildhall_protocol::verify::Lie;
-use guildhall_protocol::{Content, Policy, Setting};
+use guildhall_protocol::{Content, Policy, Setting, TailMode};
 
 use crate::plan;
+use crate::record::Mode;
 
 /// The content type of every message.
 const CONTENT_TYPE: &str = "b";
@@ -24,6 +25,14 @@ pub fn content(planned: plan::Content) -> Content {
 
 pub fn policy(full_history: bool) -> Policy {
     if full_history { Policy::Full } else { Policy::SinceJoin }
+}
+
+pub fn mode(mode: Mode) -> TailMode {
+    match mode {
+        Mode::Full => TailMode::Full,
+        Mode::Messages => TailMode::Messages,
+        Mode::Heads => TailMode::Heads,
+    }
 }
 
 /// The rule that a real server broke by telling this lie.

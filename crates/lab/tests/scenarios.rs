@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use guildhall_lab::plan::{Plan, Step, StreamKind, expire, sequence};
+use guildhall_lab::record::Mode;
 use guildhall_lab::scenario::{Layout, Scenario};
 
 fn text(name: &str) -> String {
@@ -18,14 +19,31 @@ fn plan(name: &str, seed: u64, with_hidden: bool) -> Plan {
 }
 
 #[test]
-fn every_shipped_scenario_loads() {
-    let paths = std::fs::read_dir(directory()).unwrap().map(|entry| entry.unwrap().path());
-    let paths =
-        Vec::from_iter(paths.filter(|path| path.extension().is_some_and(|end| end == "toml")));
+fn every_shipped_scenario_loads_or_names_the_feature_that_it_lacks() {
+    let paths = walkdir::WalkDir::new(directory()).into_iter().map(|one| one.unwrap().into_path());
+    let paths = Vec::from_iter(paths.filter(|path| path.is_file()));
     assert!(paths.len() >= 11);
     for path in paths {
-        Scenario::load(&path).unwrap_or_else(|error| panic!("{path:?}: {error}"));
+        let lacked = match path.file_stem().unwrap().to_str().unwrap() {
+            "full-house" | "full-house-small" => Some("`fronts` in [federation]: it cannot be"),
+            "standby" => Some("`standby` in [[group]]: it cannot be played"),
+            _ => None,
+        };
+        match (Scenario::load(&path), lacked) {
+            (Ok(_), None) => {}
+            (Err(error), Some(lacked)) if error.to_string().starts_with(lacked) => {}
+            (loaded, _) => panic!("{path:?}: {:?}", loaded.err()),
+        }
     }
+}
+
+#[test]
+fn clients_follow_in_the_shares_that_tails_gives() {
+    let (house, smoke) = (plan("full-house-small", 1, false), plan("smoke", 1, false));
+    let count = |plan: &Plan, mode| (0..100_000).filter(|it| plan.tail_mode(*it) == mode).count();
+    assert!((29_000..31_000).contains(&count(&house, Mode::Messages)));
+    assert!((5..50).contains(&count(&house, Mode::Full)));
+    assert_eq!(count(&smoke, Mode::Full), 100_000);
 }
 
 #[test]
@@ -53,11 +71,16 @@ fn a_bad_file_is_refused_by_the_name_of_its_key() {
         ("members = 600", "members = 600\nstandby = \"server:3\"", "standby"),
         ("at_s = 4", "at_s = 4\nrescue = true", "rescue"),
         ("replica = \"writer\"", "[budget]\nrescue_lost_ms = 1", "rescue_lost_ms"),
+        ("replica = \"writer\"", "replica = \"front\"", "has no fronts"),
+        ("[clients]", "[clients]\ntails = { heads = 0.5 }", "`tails`"),
+        ("[clients]", "[clients]\ntails = { none = 1 }", "none"),
         ("kind = \"kill\"", "kind = \"old_disk\"", "image_at_s"),
         ("streams = \"circles\"", "streams = \"hidden\"", "streams"),
         ("replica = \"writer\"", "[budget]\njoin_p98_ms = 1", "join_p98_ms"),
     ] {
-        let error = Scenario::parse(&text("smoke").replace(from, to)).unwrap_err().to_string();
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, text("smoke").replace(from, to)).unwrap();
+        let error = Scenario::load(file.path()).unwrap_err().to_string();
         assert!(error.contains(named), "{to}: {error}");
     }
 }

@@ -80,16 +80,17 @@ pub enum Expect {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mode {
     Full,
-    /// Messages and purges.
+    /// Messages, purges and the reader's own removal.
     Messages,
+    /// Only that removal.
     Heads,
 }
 
 /// How a run was asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadKind {
-    /// A first screen of this many slots.
-    Screen(u32),
+    /// A first screen of this many slots, before a tail in this mode.
+    Screen(Mode, u32),
     Page,
     /// A page that came with a signed head. Its [`Expect`] is the bound as it was asked for, which
     /// may lie below the floor or beyond the head.
@@ -100,8 +101,21 @@ pub enum ReadKind {
     /// The reading of the final history.
     Final,
     Tail(Mode),
-    /// A full tail that was held to the end, and then waited for all that was saved by this time.
-    LastingTail(Micros),
+    /// A tail that was held to the end, and then waited for all that was saved by this time.
+    LastingTail(Mode, Micros),
+}
+
+impl ReadKind {
+    /// What it may not pass over. Any first screen shows messages.
+    pub fn owes(self) -> Mode {
+        match self {
+            Self::Tail(mode) | Self::LastingTail(mode, _) => mode,
+            Self::Screen(Mode::Messages | Mode::Heads, _) => Mode::Messages,
+            Self::Screen(Mode::Full, _) | Self::Page | Self::Window { .. } | Self::Final => {
+                Mode::Full
+            }
+        }
+    }
 }
 
 /// Consecutive slots that one client accepted.
@@ -121,8 +135,26 @@ pub struct Run {
     pub id_sum: Digest,
     /// Slots that came withheld though they started readable, or the reverse.
     pub flipped: Vec<Range<u64>>,
-    /// Slots that a tail passed over.
+    /// Slots that a tail passed over, in order. Frames with no delivery between them make one range,
+    /// so a run grows with what was delivered, and not with what was skipped.
     pub skipped: Vec<Range<u64>>,
+}
+
+impl Run {
+    /// The positions that were not skipped.
+    pub fn delivered(&self) -> impl Iterator<Item = u64> {
+        let starts = self.skipped.iter().map(|skipped| skipped.end);
+        let ends = self.skipped.iter().map(|skipped| skipped.start).chain([self.positions.end]);
+        [self.positions.start].into_iter().chain(starts).zip(ends).flat_map(|(from, to)| from..to)
+    }
+}
+
+/// Adds a range that lies after all of `ranges`.
+fn extend(ranges: &mut Vec<Range<u64>>, more: Range<u64>) {
+    match ranges.last_mut() {
+        Some(last) if last.end == more.start => last.end = more.end,
+        _ => ranges.push(more),
+    }
 }
 
 /// Collects slots, oldest first, into runs. A break in the positions starts a new run, whose
@@ -190,10 +222,7 @@ impl RunBuilder {
             run.mark = Some((position, id));
         }
         if withheld != starting.expired.contains(position) {
-            match run.flipped.last_mut() {
-                Some(last) if last.end == position => last.end += 1,
-                _ => run.flipped.push(position..position + 1),
-            }
+            extend(&mut run.flipped, position..position + 1);
         }
     }
 
@@ -202,7 +231,7 @@ impl RunBuilder {
         let end = self.end();
         if end < position {
             self.place(end);
-            self.run.skipped.push(end..position);
+            extend(&mut self.run.skipped, end..position);
             self.run.positions.end = position;
         }
     }
@@ -216,10 +245,11 @@ impl RunBuilder {
 
     /// Marks a tail as one that had to catch up with all that was saved by `at`.
     pub fn lasted_until(&mut self, at: Micros) {
-        self.run.kind = ReadKind::LastingTail(at);
+        self.run.kind = ReadKind::LastingTail(self.run.kind.owes(), at);
     }
 
-    pub fn finish(self, ended: Micros) -> impl Iterator<Item = Run> {
+    pub fn finish(mut self, ended: Micros) -> impl Iterator<Item = Run> {
+        self.run.skipped.shrink_to_fit();
         self.done.into_iter().chain([self.run]).map(move |run| Run { ended, ..run })
     }
 }

@@ -26,6 +26,17 @@ impl Bits {
     pub fn contains(&self, position: u64) -> bool {
         self.0.get((position / 64) as usize).is_some_and(|word| word >> (position % 64) & 1 == 1)
     }
+
+    /// The first of `positions` that it contains.
+    pub fn first_in(&self, positions: Range<u64>) -> Option<u64> {
+        let (start, end) = (positions.start, positions.end.min(self.0.len() as u64 * 64));
+        let first = (start / 64..end.div_ceil(64)).find_map(|index| {
+            let passed = start.saturating_sub(index * 64);
+            let word = self.0[index as usize] >> passed << passed;
+            (word != 0).then(|| index * 64 + u64::from(word.trailing_zeros()))
+        });
+        first.filter(|first| *first < end)
+    }
 }
 
 /// A stream before the run. The default is a stream that does not exist yet.
@@ -33,6 +44,7 @@ impl Bits {
 pub struct StartingStream {
     pub length: u64,
     pub messages: Bits,
+    pub purges: Bits,
     pub expired: Bits,
     /// The bytes of the messages that have not expired.
     pub message_bytes: u64,
@@ -50,7 +62,7 @@ impl StartingStream {
         match fact {
             Fact::Message => self.messages.insert(self.length),
             Fact::Set(Setting::Key { name, value }) => _ = self.keys.insert(name, value),
-            Fact::Purge(_) => {}
+            Fact::Purge(_) => self.purges.insert(self.length),
             fact => self.changes.push((self.length, time, fact)),
         }
         if self.length.is_multiple_of(ID_EVERY) {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::{Judge, Subject};
 use crate::Rule;
 use crate::model::{Stay, StreamModel};
-use crate::record::{Digest, Expect, Fact, Micros, Mode, ReadKind, Run};
+use crate::record::{Digest, Expect, Micros, Mode, ReadKind, Run};
 
 impl Judge<'_> {
     pub(super) fn check_runs(&mut self) {
@@ -17,6 +17,7 @@ impl Judge<'_> {
                 _ => self.check_meets(subject, run, run.expect),
             }
             self.check_is_whole(subject, run);
+            self.check_skips(subject, run);
             if let Some((position, id)) = run.mark {
                 self.check_id(subject, run.stream, position, id);
                 self.check_id_sum(subject, run);
@@ -61,14 +62,15 @@ impl Judge<'_> {
         let model = self.evidence.stream(stream);
         let stay = model.stay_at(run.reader, positions.end.saturating_sub(1));
         match kind {
-            ReadKind::LastingTail(at) if !self.evidence.context.is_lost(subject.group) => {
+            // One that has its reader's removal is over, and does not last.
+            ReadKind::LastingTail(_, at) if !self.evidence.context.is_lost(subject.group) => {
                 let saved = model.saved_before(at - self.evidence.record.skew).unwrap_or(0);
-                let stays = stay.is_some_and(|stay| stay.removed.is_none());
+                let owed = stay.map(|stay| stay.removed.unwrap_or(saved).min(saved));
                 let problem =
                     format_args!("a tail of {stream} stopped at {positions:?} of {saved}");
-                self.check(Rule::NoGaps, positions.end > saved || !stays, subject, problem);
+                self.check(Rule::NoGaps, Some(positions.end) > owed, subject, problem);
             }
-            ReadKind::Screen(wanted) if model.slots.is_some() => {
+            ReadKind::Screen(_, wanted) if model.slots.is_some() => {
                 let start = positions.end.saturating_sub(wanted.into());
                 let whole = stay.is_none_or(|stay| positions.start <= start.max(stay.floor));
                 let problem =
@@ -77,21 +79,27 @@ impl Judge<'_> {
             }
             _ => {}
         }
-        let is_owed = |position: &u64| match kind {
-            ReadKind::Tail(Mode::Heads) => false,
-            ReadKind::Tail(Mode::Messages) => {
-                let fact = model.slot(*position).map(|slot| &slot.fact);
-                model.is_message(*position)
-                    || matches!(fact, Some(Fact::Purge(_) | Fact::Expire { .. }))
-            }
-            _ => true,
-        };
-        for skipped in &run.skipped {
-            let owed =
-                skipped.clone().take_while(|position| *position < model.length()).find(is_owed);
-            let problem = format_args!("{kind:?} of stream {stream} left out slot {owed:?}");
-            self.check(Rule::NoGaps, owed.is_none(), subject, problem);
+    }
+
+    fn check_skips(&mut self, subject: Subject, run: &Run) {
+        let (Run { stream, kind, skipped, .. }, model) = (run, self.evidence.stream(run.stream));
+        if skipped.is_empty() {
+            return;
         }
+        let wanted = skipped.iter().find_map(|skipped| match kind.owes() {
+            Mode::Full => Some(skipped.start),
+            Mode::Messages => model.first_counted(skipped.clone()),
+            Mode::Heads => None,
+        });
+        // To a reader who has come back, and may read it, a removal is history like any other.
+        let stays = model.stays(run.reader);
+        let is_history = |at: u64| stays.iter().any(|later| later.floor <= at && at < later.joined);
+        let mut removals = stays.iter().filter_map(|stay| stay.removed);
+        let removal =
+            removals.find(|at| skipped.iter().any(|it| it.contains(at)) && !is_history(*at));
+        let owed = wanted.or(removal);
+        let problem = format_args!("{kind:?} of stream {stream} left out slot {owed:?}");
+        self.check(Rule::NoGaps, owed.is_none(), subject, problem);
     }
 
     fn check_id_sum(&mut self, subject: Subject, run: &Run) {
@@ -113,12 +121,10 @@ impl Judge<'_> {
         if let ReadKind::Window { head, .. } = run.kind {
             saved = saved.max(Some(head));
         }
-        let [mut flipped, mut skipped] = [&run.flipped, &run.skipped]
-            .map(|ranges| ranges.iter().flat_map(Range::clone).peekable());
+        let mut flipped = run.flipped.iter().flat_map(Range::clone).peekable();
         let is_wrong = |position: &u64| {
             let is_flipped = flipped.next_if_eq(position).is_some();
             match model.purged_by(*position) {
-                _ if skipped.next_if_eq(position).is_some() => false,
                 _ if model.starting.expired.contains(*position) => is_flipped,
                 Some(purge) if is_flipped => model.made_after(purge) > Some(run.ended + skew),
                 Some(purge) => Some(purge) <= saved,
@@ -126,7 +132,7 @@ impl Judge<'_> {
             }
         };
         let in_doubt = model.has_purges() || !run.flipped.is_empty();
-        let mut positions = run.positions.start..run.positions.end.min(model.length());
+        let mut positions = run.delivered().take_while(|position| *position < model.length());
         let wrong = in_doubt.then(|| positions.find(is_wrong)).flatten();
         let problem =
             format_args!("slot {wrong:?} of stream {stream} was wrongly shown or withheld");

@@ -68,8 +68,8 @@ fn reads(plan: &Plan, record: &Record) -> Option<String> {
     };
     let snapshots = record.answers.snapshots.iter().map(|one| (one.group, one.reader));
     let snapshots = FxHashSet::from_iter(snapshots);
-    let tails = readers(|kind| matches!(kind, ReadKind::Tail(_) | ReadKind::LastingTail(_)));
-    let screens = readers(|kind| matches!(kind, ReadKind::Screen(_)));
+    let tails = readers(|kind| matches!(kind, ReadKind::Tail(_) | ReadKind::LastingTail(..)));
+    let screens = readers(|kind| matches!(kind, ReadKind::Screen(..)));
     let pages = readers(|kind| kind == ReadKind::Page);
     let wants_screens = plan.scenario.clients.first_screen_commits > 0;
     let online = record.visits.iter().filter(|visit| visit.outcome == Outcome::Finished);

@@ -5,6 +5,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Circumstances;
 use super::removals::Removals;
+use super::timeline::NEVER;
 use crate::plan::{StreamKind, micros};
 use crate::record::{Crash, Micros, Motive, Outcome, Purpose, Visit};
 
@@ -94,10 +95,9 @@ impl Progress<'_> {
 
     /// The other replicas may have hidden a crash from every client, but no run that has one is sound.
     fn check_crashes(&mut self) {
-        let Circumstances { plan, record, .. } = self.run;
+        let Circumstances { timeline, record, .. } = self.run;
         for Crash { server, text } in &record.crashes {
-            let mut faults = record.faults.iter().filter(|fault| fault.server == *server);
-            match faults.any(|fault| plan.scenario.faults[fault.block].beyond_brief) {
+            match timeline.is_struck_beyond_brief(*server, NEVER) {
                 true => self.judge.verdict.excuse(Rule::Sound, || text.clone()),
                 false => self.judge.verdict.count(Rule::Sound, false, || text.clone()),
             }

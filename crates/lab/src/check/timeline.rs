@@ -125,13 +125,20 @@ impl<'a> Timeline<'a> {
         group: GroupNumber,
         by: Micros,
     ) -> bool {
-        let home = user.map(|user| self.plan.federation.home(user));
-        self.faults.iter().any(|fault| {
-            self.plan.scenario.faults[fault.block].beyond_brief
-                && fault.began <= by
-                && (home == Some(fault.server)
-                    || self.governs(fault.server, group, fault.began, NEVER))
+        self.beyond_brief(by).any(|fault| {
+            user.is_some_and(|user| self.plan.federation.home(user) == fault.server)
+                || self.governs(fault.server, group, fault.began, NEVER)
         })
+    }
+
+    /// Whether such a fault had struck `server` by then. It may rightly wait for its operator.
+    pub fn is_struck_beyond_brief(&self, server: ServerNumber, by: Micros) -> bool {
+        self.beyond_brief(by).any(|fault| fault.server == server)
+    }
+
+    fn beyond_brief(&self, by: Micros) -> impl Iterator<Item = &Fault> {
+        let is_marked = |fault: &&Fault| self.plan.scenario.faults[fault.block].beyond_brief;
+        self.faults.iter().copied().filter(is_marked).take_while(move |fault| fault.began <= by)
     }
 
     /// Names the last fault that began before `at`, or for a loss the first that began after.

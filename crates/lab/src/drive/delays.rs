@@ -16,7 +16,7 @@ pub fn stamped_salt(scheduled: Micros) -> Salt {
 }
 
 /// When a commit of the run was due, unless the product made its salt.
-fn stamp(commit: &Commit) -> Option<Micros> {
+pub fn stamp(commit: &Commit) -> Option<Micros> {
     let entry = commit.entry()?;
     let is_stamped = matches!(entry.content, Content::Message { .. } | Content::Set(_));
     is_stamped.then_some(u128::from_le_bytes(entry.salt) as Micros)

@@ -11,7 +11,7 @@ use guildhall_protocol::verify::{AuthorCheck, CheckAll, Commit};
 use super::World;
 use super::authors::SampledCheck;
 use super::settling::Settling;
-use super::tap::{Seen, Tap};
+use super::tap::{Seen, SocketTap, Tap};
 use crate::keys::Keys;
 use crate::plan::{GroupNumber, MILLISECOND, Micros, StreamNumber, UserNumber};
 use crate::record::{Complaint, RunBuilder, Sighting};
@@ -132,6 +132,7 @@ impl Member {
         let seen = Arc::<Seen>::default();
         let home = world.plan.federation.home(user);
         let dial = world.network.dialer(home, (style != Style::Operator).then_some(user));
+        let dial = Arc::new(SocketTap { world: world.clone(), dial, seen: seen.clone() });
         let dial = Arc::new(Settling { dial, settled: seen.settled.clone() });
         let net = HttpNet::new(NetOptions { dial: Some(dial), ..NetOptions::user() });
         let tap = Tap { world: world.clone(), net, seen: seen.clone() };

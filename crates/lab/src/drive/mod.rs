@@ -132,10 +132,7 @@ pub async fn conclude(world: &Arc<World>, cluster: &Cluster) -> Record {
     final_check::check_all(world).await;
     world.close_writers();
     let mut record = world.recorder.take();
-    let refused = world.network.sockets_refused();
-    if refused > 0 {
-        record.void.get_or_insert(format!("the generator lacked a socket {refused} times"));
-    }
+    record.sockets_lacked = world.network.sockets_lacked();
     record.added_above_tcp = world.network.describe();
     record.crashes = cluster.crashes();
     record

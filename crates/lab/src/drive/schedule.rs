@@ -151,7 +151,7 @@ impl Schedule {
     async fn keep_pace(&self) {
         let place = self.starting.clone().acquire_owned().await;
         let World { network, clock, .. } = &*self.world;
-        while network.is_short_of_sockets() && clock.now() < self.world.drain_end() {
+        while network.lacks_spare_sockets() && clock.now() < self.world.drain_end() {
             tokio::time::sleep(ROUND).await;
         }
         tokio::spawn(async move {

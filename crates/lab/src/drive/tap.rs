@@ -1,16 +1,20 @@
 //! Watches one client's calls, beneath the client library.
 
+use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use guildhall_host::{Call, Expected, Lane, Net, NetError, Reply, ServerKey};
-use guildhall_net::HttpNet;
+use guildhall_net::{ByteStream, Dial, HttpNet};
 use guildhall_protocol::{Hash, Open, Operation, Problem, Request, Tagged};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio_util::io::InspectReader;
 
 use super::World;
 use super::scan::Scanner;
@@ -32,6 +36,10 @@ pub struct Seen {
     /// Told when a server says that it is busy.
     pub turned_away: Notify,
     pub settled: Settled,
+    pub requests: AtomicU32,
+    pub connections: AtomicU32,
+    /// What its sockets receive counts as a reader's bytes.
+    pub is_metered: AtomicBool,
 }
 
 impl Seen {
@@ -61,6 +69,31 @@ impl Drop for TailCall {
     }
 }
 
+/// Watches the same client beneath TLS.
+pub struct SocketTap {
+    pub world: Arc<World>,
+    pub dial: Arc<dyn Dial>,
+    pub seen: Arc<Seen>,
+}
+
+impl Dial for SocketTap {
+    fn dial(
+        &self,
+        address: SocketAddr,
+        lane: Lane,
+    ) -> BoxFuture<'static, io::Result<Box<dyn ByteStream>>> {
+        self.seen.connections.fetch_add(1, Ordering::Relaxed);
+        let (world, seen) = (self.world.clone(), self.seen.clone());
+        let count = move |bytes: &[u8]| {
+            if seen.is_metered.load(Ordering::Relaxed) {
+                world.recorder.part().reader_bytes.count(world.clock.now(), bytes.len() as u64);
+            }
+        };
+        let dialed = self.dial.dial(address, lane);
+        Box::pin(async { Ok(Box::new(InspectReader::new(dialed.await?, count)) as _) })
+    }
+}
+
 /// A client's own connections.
 pub struct Tap {
     pub world: Arc<World>,
@@ -72,6 +105,7 @@ pub struct Tap {
 #[deny(clippy::missing_trait_methods)]
 impl Net for Tap {
     fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
+        self.seen.requests.fetch_add(1, Ordering::Relaxed);
         let mut tail = None;
         if call.lane == Lane::Live
             && let Ok(request) = Request::from_bytes(&call.body)

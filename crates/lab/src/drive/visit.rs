@@ -2,6 +2,7 @@
 
 use std::future::pending;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use guildhall_client::{Error, Group, Session, View};
 use guildhall_protocol::{InviteLink, StreamId};
@@ -12,6 +13,7 @@ use super::member::{Member, Style};
 use super::watcher::{Cursors, Watcher};
 use crate::plan::{GroupNumber, Micros, PlannedReconnect, StreamNumber, UserNumber, micros};
 use crate::record::{Outcome, Purpose, Visit};
+use crate::translate;
 
 /// When a client stops trying of its own accord.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,7 +56,8 @@ impl Member {
             [groupwide].into_iter().chain(circles.first().map(|one| world.stream_id(*one)));
         let screens: Vec<StreamId> = screens.collect();
         let first_screen = world.plan.scenario.clients.first_screen_commits;
-        let view = View { first_screen, streams: Some(screens.clone()), ..View::default() };
+        let tail = Some(translate::mode(world.plan.tail_mode(self.user)));
+        let view = View { first_screen, streams: Some(screens.clone()), tail };
         let attempt = async {
             tokio::select! {
                 biased;
@@ -68,6 +71,8 @@ impl Member {
         let counts = group.counts();
         (visit.attempts, visit.round_trips) = (counts.attempts as u32, counts.round_trips as u32);
         (visit.bytes, visit.circles) = (counts.received_bytes, circles);
+        [visit.requests, visit.connections] =
+            [&self.seen.requests, &self.seen.connections].map(|it| it.load(Ordering::Relaxed));
         let mut online = None;
         match opened {
             Ok(session) => {

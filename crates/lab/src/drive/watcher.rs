@@ -2,13 +2,14 @@
 //! library let through would show.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 
-use guildhall_client::{Event, Origin, Session};
+use guildhall_client::{Error, Event, Origin, Session};
 use guildhall_judge::{Rule, translate};
-use guildhall_protocol::StreamId;
 use guildhall_protocol::verify::{Commit, VerifiedSnapshot, VerifiedStream};
+use guildhall_protocol::{Class, Head, StreamId};
 
-use super::delays::Delays;
+use super::delays::{Delays, stamp};
 use super::member::Member;
 use crate::plan::{Micros, StreamNumber};
 use crate::record::*;
@@ -18,6 +19,7 @@ pub type Cursors = BTreeMap<StreamId, u64>;
 
 struct Followed {
     number: StreamNumber,
+    floor: u64,
     screen: Option<RunBuilder>,
     tail: RunBuilder,
     /// The reader was admitted while away, and has been handed none of it yet.
@@ -28,6 +30,11 @@ struct Followed {
 pub struct Watcher {
     pub member: Member,
     session: Session,
+    mode: Mode,
+    /// When it first caught up.
+    online_since: Option<Micros>,
+    /// The authority has signed that the reader is in the group no longer.
+    is_denied: bool,
     streams: BTreeMap<StreamId, Followed>,
     cursors: Cursors,
     screens: Vec<StreamId>,
@@ -51,6 +58,9 @@ impl Watcher {
         let (streams, began, resuming_since, tenure, delays) = Default::default();
         let (is_caught_up, has_snapshot, has_moved_on) = (false, false, false);
         Self {
+            mode: member.world.plan.tail_mode(member.user),
+            online_since: None,
+            is_denied: false,
             member,
             session,
             streams,
@@ -73,6 +83,7 @@ impl Watcher {
             Ok(None) => return false,
             Err(error) => {
                 self.member.complain(&error);
+                self.is_denied = matches!(error, Error::NotMember);
                 self.member.world.pause().await;
                 return error.is_passing();
             }
@@ -101,7 +112,8 @@ impl Watcher {
             watcher.streams.iter().any(|(id, stream)| owed.get(id) > Some(&stream.tail.end()))
         };
         world.patiently(now, async { while is_behind(self) && self.step().await {} }).await;
-        let owed = self.streams.iter_mut().filter(|(id, _)| owed.contains_key(id));
+        let owed =
+            self.streams.iter_mut().filter(|(id, _)| owed.contains_key(id) && !self.is_denied);
         owed.for_each(|(_, stream)| stream.tail.lasted_until(now));
     }
 
@@ -113,6 +125,10 @@ impl Watcher {
         self.close_runs();
         self.cursors.retain(|stream, _| !unread.contains(stream));
         let world = &self.member.world;
+        let (mode, until) = (self.mode, world.clock.now());
+        let presence = self.online_since.map(|from| Presence { mode, from, until });
+        world.recorder.part().presences.extend(presence);
+        self.member.seen.is_metered.store(false, Ordering::Relaxed);
         let reopening = self.member.seen.reopening_since();
         if let Some(since) =
             self.resuming_since.or(reopening.filter(|_| !self.session.is_connected()))
@@ -133,8 +149,8 @@ impl Watcher {
     fn take(&mut self, event: Event) {
         match event {
             Event::Snapshot(snapshot) => self.take_snapshot(&snapshot),
-            Event::Commits { stream, commits, origin, .. } => {
-                self.take_commits(stream, &commits, origin)
+            Event::Commits { stream, head, commits, origin } => {
+                self.take_commits(stream, head, &commits, origin)
             }
             Event::CaughtUp => {
                 self.is_caught_up = true;
@@ -150,6 +166,8 @@ impl Watcher {
                     self.record_resume(since, Outcome::Finished);
                 }
                 let reader = self.member.user;
+                self.online_since.get_or_insert(now);
+                self.member.seen.is_metered.store(self.mode == Mode::Messages, Ordering::Relaxed);
                 if self.delays.is_none() && world.plan.slowness(reader).is_none() {
                     self.delays = Some(Delays::new(reader, now));
                 }
@@ -259,37 +277,59 @@ impl Watcher {
         let start = cursor.unwrap_or(if is_unread { row.joined } else { head.position + 1 });
         let followed = Followed {
             number,
-            screen: has_screen
-                .then(|| run(ReadKind::Screen(wanted), Expect::EndsBefore(head.position + 1))),
-            tail: run(ReadKind::Tail(Mode::Full), Expect::StartsAt(start)),
+            floor: row.floor,
+            screen: has_screen.then(|| {
+                run(ReadKind::Screen(self.mode, wanted), Expect::EndsBefore(head.position + 1))
+            }),
+            tail: run(ReadKind::Tail(self.mode), Expect::StartsAt(start)),
             is_unread,
         };
         self.streams.insert(id, followed);
         Some(translate::view(&self.member.group.client().user(), number, stream))
     }
 
-    fn take_commits(&mut self, id: StreamId, commits: &[Commit], origin: Origin) {
-        let (world, reader) = (&self.member.world, self.member.user);
-        let Some(stream) = self.streams.get_mut(&id) else { return };
-        stream.is_unread = false;
-        let screen = stream.screen.as_mut().filter(|_| origin == Origin::FirstScreen);
-        world.push_commits(screen.unwrap_or(&mut stream.tail), stream.number, commits);
-        let (stream, at) = (stream.number, world.clock.now());
+    fn take_commits(&mut self, id: StreamId, head: Head, commits: &[Commit], origin: Origin) {
+        let (world, reader) = (&self.member.world, (self.member.user, self.mode));
+        let Some(followed) = self.streams.get_mut(&id) else { return };
+        followed.is_unread = false;
+        let (stream, passed) = (followed.number, followed.tail.end()..head.position + 1);
+        let screen = followed.screen.as_mut().filter(|_| origin == Origin::FirstScreen);
+        if screen.is_some() && self.mode != Mode::Full {
+            let messages = commits.iter().filter(|one| one.header().class == Class::Message);
+            let is_short = messages.count()
+                < world.plan.scenario.clients.first_screen_commits as usize
+                && commits.first().is_some_and(|first| first.position() > followed.floor);
+            world.recorder.part().short_screens += u64::from(is_short);
+        }
+        let run = screen.unwrap_or(&mut followed.tail);
+        for commit in commits {
+            run.skip_to(commit.position());
+            run.push_commit(world.starting_stream(stream), commit);
+        }
+        if run.end() != head.position + 1 || commits.is_empty() {
+            run.reach(head.position, digest(&head.id.0));
+        }
+        let at = world.clock.now();
         if origin == Origin::Tail {
-            world.recorder.part().count_deliveries(at, commits.len() as u64);
+            world.recorder.part().delivered.count(at, commits.len() as u64);
         }
         // Until the session first catches up, it delivers what was saved while its reader was away.
         let Some(delays) = self.delays.as_mut().filter(|_| origin != Origin::FirstScreen) else {
             return;
         };
+        let delivery = |position| Delivery { reader: reader.0, stream, position, at };
+        if self.mode == Mode::Heads {
+            delays.quiet_since = at;
+            return world
+                .recorder
+                .part()
+                .covered
+                .extend(world.sample.among(reader, passed).map(delivery));
+        }
         delays.take(world, stream, commits, at);
-        let positions = commits.iter().map(Commit::position);
-        let timed = positions.filter(|position| world.sample.has(reader, *position));
-        world.recorder.part().deliveries.extend(timed.map(|position| Delivery {
-            stream,
-            position,
-            at,
-        }));
+        let stamped = commits.iter().filter(|commit| stamp(commit).is_some()).map(Commit::position);
+        let timed = stamped.flat_map(|position| world.sample.among(reader, position..position + 1));
+        world.recorder.part().deliveries.extend(timed.map(delivery));
     }
 
     fn record_resume(&self, since: Micros, outcome: Outcome) {

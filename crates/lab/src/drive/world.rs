@@ -127,7 +127,7 @@ impl World {
             shared_check: Arc::new(SharedAuthorCheck::new(SHARED_SIGNATURES)),
             writers: Writers::default(),
             mocks: OnceLock::new(),
-            sample: plan.delivery_sample(),
+            sample: DeliverySample::new(&plan),
             news,
             old_heads: OnceLock::new(),
             link_homes: vec![OnceLock::new(); plan.groups.len()],

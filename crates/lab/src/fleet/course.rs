@@ -4,7 +4,7 @@
 use serde::Serialize;
 
 use crate::plan::{Micros, Plan, SECOND};
-use crate::record::{BUCKET, Handoff, Record};
+use crate::record::{Handoff, Record};
 use crate::report::samples::{Samples, joins, latency};
 
 const PERIOD: Micros = 5 * SECOND;
@@ -25,8 +25,7 @@ pub fn course(plan: &Plan, record: &Record) -> Vec<Period> {
         let is_due = |at| (from..from + PERIOD).contains(&at);
         let spread = |samples: Samples| [50, 99, 100].map(|percent| samples.percentile_ms(percent));
         let writes = record.answers.writes.iter().filter(|write| is_due(write.scheduled));
-        let buckets = record.deliveries_by_bucket.iter().skip((from / BUCKET) as usize);
-        let deliveries: u64 = buckets.take((PERIOD / BUCKET) as usize).sum();
+        let deliveries = record.delivered.during(from..from + PERIOD);
         Period {
             from_s: from / SECOND,
             join_ms: spread(

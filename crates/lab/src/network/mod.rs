@@ -18,6 +18,7 @@ use futures::future::BoxFuture;
 use guildhall_host::{Lane, Task};
 use guildhall_net::{ByteStream, Dial};
 use rand::Rng;
+use rustix::io::Errno;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep};
@@ -30,6 +31,12 @@ use crate::scenario::{self, CutFrom};
 /// What a slow client's socket and the wire after it may hold.
 const SLOW_BUFFER_BYTES: u32 = 16 << 10;
 const BUFFER_BYTES: usize = 256 << 10;
+
+/// How many sockets one process has for clients and relays. Its other files are for its own use.
+pub fn sockets_max() -> usize {
+    let files = guildhall_net::raise_open_file_limit().min(Semaphore::MAX_PERMITS);
+    files - files / 10
+}
 
 /// One replica's partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,10 +70,10 @@ pub struct Network {
     cuts: watch::Sender<Vec<Cut>>,
     /// Every client connection needs a wire, not only those of slow clients.
     wires_clients: bool,
-    /// What is left of this process's files for clients' sockets.
+    /// What is left of this process's files for clients' and relays' sockets.
     sockets: Arc<Semaphore>,
     sockets_spare: usize,
-    sockets_refused: AtomicU64,
+    sockets_lacked: AtomicU64,
 }
 
 impl Network {
@@ -98,8 +105,7 @@ impl Network {
         wires_clients: bool,
     ) -> Arc<Self> {
         let cuts = watch::Sender::default();
-        let files = guildhall_net::raise_open_file_limit().min(Semaphore::MAX_PERMITS);
-        let (sockets, sockets_refused) = (Arc::new(Semaphore::new(files - files / 10)), 0.into());
+        let sockets = sockets_max();
         Arc::new(Self {
             addresses,
             plan,
@@ -107,9 +113,9 @@ impl Network {
             links,
             cuts,
             wires_clients,
-            sockets,
-            sockets_spare: files / 32,
-            sockets_refused,
+            sockets: Arc::new(Semaphore::new(sockets)),
+            sockets_spare: sockets / 32,
+            sockets_lacked: 0.into(),
         })
     }
 
@@ -124,14 +130,29 @@ impl Network {
             .then(|| format!("round trips of up to {rtt_ms} ms, and a loss of up to {percent}%"))
     }
 
-    /// How many clients' connections failed for want of a file descriptor.
-    pub fn sockets_refused(&self) -> u64 {
-        self.sockets_refused.load(Ordering::Relaxed)
+    /// How often a client or a relay had to do without a socket, or wait for one.
+    pub fn sockets_lacked(&self) -> u64 {
+        self.sockets_lacked.load(Ordering::Relaxed)
     }
 
-    /// Whether clients have taken all sockets but a few, which those under way may need.
-    pub fn is_short_of_sockets(&self) -> bool {
-        self.sockets.available_permits() < self.sockets_spare
+    /// Whether all sockets are taken but a few, which those under way may need. That is a lack.
+    pub fn lacks_spare_sockets(&self) -> bool {
+        let lacks = self.sockets.available_permits() < self.sockets_spare;
+        self.sockets_lacked.fetch_add(lacks.into(), Ordering::Relaxed);
+        lacks
+    }
+
+    fn take_sockets(&self, count: u32) -> io::Result<OwnedSemaphorePermit> {
+        let taken = self.sockets.clone().try_acquire_many_owned(count);
+        self.note_lack(taken.map_err(|_| Errno::MFILE.into()))
+    }
+
+    /// Counts a failure for want of files or ports.
+    fn note_lack<T>(&self, result: io::Result<T>) -> io::Result<T> {
+        let cause = result.as_ref().err().and_then(Errno::from_io_error);
+        let lacks = matches!(cause, Some(Errno::MFILE | Errno::NFILE | Errno::ADDRNOTAVAIL));
+        self.sockets_lacked.fetch_add(lacks.into(), Ordering::Relaxed);
+        result
     }
 
     /// Between machines the delay is the real network's, so this adds none.
@@ -183,17 +204,18 @@ impl Network {
 
     async fn accept(self: Arc<Self>, listener: TcpListener, id: ReplicaId) {
         loop {
-            let Ok((caller, address)) = listener.accept().await else {
+            let Ok((caller, address)) = self.note_lack(listener.accept().await) else {
                 sleep(Duration::from_millis(50)).await;
                 continue;
             };
             let Some(from) = self.addresses.owner(address.ip()) else { continue };
             let (from, to) = ((from.server, Some(from.replica)), (id.server, Some(id.replica)));
             let (there, back) = (self.wire(from, to), self.wire(to, from));
-            let listen = self.addresses.listen(id);
+            let (network, listen) = (self.clone(), self.addresses.listen(id));
             tokio::spawn(async move {
-                if let (Ok(()), Ok(callee)) =
-                    (caller.set_nodelay(true), connect(listen, &there, false).await)
+                if let Ok(_both) = network.take_sockets(2)
+                    && let Ok(()) = caller.set_nodelay(true)
+                    && let Ok(callee) = network.note_lack(connect(listen, &there, false).await)
                 {
                     join(caller, callee, there, back).await;
                 }
@@ -272,12 +294,10 @@ impl Dial for Dialer {
         let back = (network.wires_clients || self.slow.is_some())
             .then(|| Wire { slow: self.slow.clone(), ..network.wire(far, near) });
         let slow = self.slow.is_some();
-        let Ok(permit) = network.sockets.clone().try_acquire_owned() else {
-            network.sockets_refused.fetch_add(1, Ordering::Relaxed);
-            return Box::pin(async { Err(io::Error::other("the lab has no socket to spare")) });
-        };
+        let network = network.clone();
         Box::pin(async move {
-            let socket = connect(address, &there, slow).await?;
+            let permit = network.take_sockets(1)?;
+            let socket = network.note_lack(connect(address, &there, slow).await)?;
             let Some(back) = back else { return Ok(counted(socket, permit)) };
             let (ours, theirs) =
                 tokio::io::duplex(if slow { SLOW_BUFFER_BYTES as usize } else { BUFFER_BYTES });

@@ -8,6 +8,7 @@ mod federation;
 mod groups;
 mod history;
 mod random;
+mod sample;
 mod traffic;
 
 use std::ops::Range;
@@ -17,40 +18,19 @@ pub use groups::{GroupPlan, StreamKind, StreamPlan};
 pub use guildhall_judge::record::{GroupNumber, Micros, ServerNumber, StreamNumber, UserNumber};
 pub use history::{Content, Step, TAG_BYTES, expire};
 use rand::Rng;
+use random::Weights;
 pub use random::{Sequence, derive, pair, sequence};
+pub use sample::DeliverySample;
 pub use traffic::{
     Author, BadInvite, Locator, PlannedChurn, PlannedCommit, PlannedHandoff, PlannedJoin,
     PlannedReconnect,
 };
 
-use crate::scenario::{self, Scenario, SlowClients};
+use crate::record::Mode;
+use crate::scenario::{self, Scenario, SlowClients, Tails};
 
 pub const MILLISECOND: Micros = 1_000;
 pub const SECOND: Micros = 1_000_000;
-
-/// About this many tail deliveries are timed in a run.
-const DELIVERIES_TIMED: f64 = 500_000.0;
-/// With fewer timed readers, a stall of a few tails could miss them all.
-const READERS_FOR_ONE_TIMED: u64 = 8;
-
-/// The deliveries that are timed: of one reader in `readers`, at one position in `positions`.
-/// Those readers' tails keep the lab's normal priority, so that their lag is the servers' doing.
-#[derive(Clone, Copy, Debug)]
-pub struct DeliverySample {
-    readers: u64,
-    positions: u64,
-}
-
-impl DeliverySample {
-    pub fn has_reader(self, reader: UserNumber) -> bool {
-        u64::from(reader).is_multiple_of(self.readers)
-    }
-
-    pub fn has(self, reader: UserNumber, position: u64) -> bool {
-        let offset = u64::from(reader) / self.readers;
-        self.has_reader(reader) && (position + offset).is_multiple_of(self.positions)
-    }
-}
 
 /// Converts from seconds.
 pub fn micros(seconds: f64) -> Micros {
@@ -214,20 +194,14 @@ impl Plan {
         micros(self.scenario.duration_s)
     }
 
-    /// By a rough count of the deliveries to residents, and to joiners while they stay.
-    pub fn delivery_sample(&self) -> DeliverySample {
-        let scenario = &self.scenario;
-        let visitors =
-            self.joins.len() as f64 * (scenario.clients.tail_hold_s / scenario.duration_s).min(1.0);
-        let deliveries = self.commits.iter().map(|commit| {
-            let group = commit.arrival.group;
-            let readers = self.group(group).online.len() as f64 + visitors;
-            readers * self.stream(commit.author.stream).members.len() as f64
-                / self.members(group).len() as f64
-        });
-        let one_in = (deliveries.sum::<f64>() / DELIVERIES_TIMED) as u64 + 1;
-        let readers = one_in.min(READERS_FOR_ONE_TIMED);
-        DeliverySample { readers, positions: one_in / readers }
+    /// What a user's tails follow.
+    pub fn tail_mode(&self, user: UserNumber) -> Mode {
+        let Some(Tails { full, messages, heads }) = self.scenario.clients.tails else {
+            return Mode::Full;
+        };
+        let random = &mut sequence(self.seed, "tails", user.into());
+        [Mode::Full, Mode::Messages, Mode::Heads]
+            [Weights::new([full, messages, heads]).draw(random)]
     }
 
     /// The `[[slow_clients]]` block that a user falls in.

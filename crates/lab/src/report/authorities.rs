@@ -11,7 +11,10 @@ use crate::record::*;
 use crate::scenario::FaultKind;
 
 fn named_sockets<'a>(run: &Measured<'a>) -> impl Iterator<Item = &'a SocketSample> {
-    run.record.sockets.iter().filter(|sample| run.plan.federation.servers[sample.server].named)
+    run.record.sockets.iter().filter(|SocketSample { server, at, .. }| {
+        run.plan.federation.servers[*server].named
+            && !run.timeline.is_struck_beyond_brief(*server, *at)
+    })
 }
 
 pub(super) fn connections(run: &Measured) -> Option<f64> {
@@ -74,6 +77,7 @@ fn ratio(
 ) -> Option<f64> {
     let (plan, record) = (run.plan, run.record);
     let reached = record.requests.iter().filter(|one| servers.contains(&one.server));
+    let reached = reached.filter(|one| !run.timeline.is_struck_beyond_brief(one.server, one.at));
     let reached: u64 = reached.filter(|one| period.contains(&one.at)).map(|one| one.count).sum();
     let is_governed = |group| {
         let governs =

@@ -5,10 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use rustc_hash::FxHashMap;
 
 use super::samples::{Samples, best_rate_per_s, is_timed, joins, latency};
-use super::{authorities, switch, tails};
+use super::tails::{self, Messages};
+use super::{audience, authorities, switch};
 use crate::check::timeline::{self, Timeline};
 use crate::plan::{Micros, Plan, SECOND, micros};
-use crate::record::{BUCKET, Motive, Outcome, Purpose, ReadKind, Record, StartingStream, Visit};
+use crate::record::{
+    Buckets, Mode, Motive, Outcome, Purpose, ReadKind, Record, StartingStream, Visit,
+};
 use guildhall_judge::model::Knowledge;
 
 /// Figures by their keys.
@@ -28,8 +31,11 @@ pub(super) struct Measured<'a> {
     pub commits: Vec<(Micros, Micros)>,
     /// The same for deliveries, which arrive when their commit is acknowledged.
     pub tail_lags: Vec<(Micros, Micros)>,
+    /// The same for heads that cover a message.
+    pub heads_lags: Vec<(Micros, Micros)>,
     /// By stream.
     pub saved: Vec<Knowledge>,
+    pub messages: Messages,
 }
 
 impl<'a> Measured<'a> {
@@ -40,6 +46,7 @@ impl<'a> Measured<'a> {
             let mut outages = timeline.outages(Some(join.user), join.group);
             matches!(join.purpose, Purpose::Join { misled: false, .. })
                 && plan.slowness(join.user).is_none()
+                && !timeline.is_beyond_brief(Some(join.user), join.group, join.ended)
                 && !outages
                     .any(|(from, to)| (from - SECOND..=to + recover).contains(&join.scheduled))
         };
@@ -52,12 +59,30 @@ impl<'a> Measured<'a> {
                 crate::record::Answer::Unknown => timeline::NEVER,
                 crate::record::Answer::Refused | crate::record::Answer::NotMember => return None,
             };
-            is_timed(write).then_some((write.scheduled, latency))
+            let group = plan.stream(write.stream).group;
+            let is_excused = timeline.is_beyond_brief(Some(write.author), group, write.answered);
+            (is_timed(write) && !is_excused).then_some((write.scheduled, latency))
         }));
         commits.sort_unstable();
         let saved = record.answers.knowledge(plan.streams.len());
-        let tail_lags = tails::lags(plan, record, &saved);
-        Self { plan, starting, record, timeline, all_joins, joins, commits, tail_lags, saved }
+        let (tail_lags, heads_lags) = Default::default();
+        let messages = Messages::new(plan, record);
+        let mut run = Self {
+            plan,
+            starting,
+            record,
+            timeline,
+            all_joins,
+            joins,
+            commits,
+            tail_lags,
+            heads_lags,
+            saved,
+            messages,
+        };
+        run.tail_lags = tails::lags(&run, &record.deliveries, &[Mode::Full, Mode::Messages]);
+        run.heads_lags = tails::lags(&run, &record.covered, &[Mode::Heads]);
+        run
     }
 
     pub fn figures(&self) -> Figures {
@@ -67,11 +92,13 @@ impl<'a> Measured<'a> {
             let calm = timed.iter().filter(|one| timeline.is_calm(one.0));
             Samples::from_iter(calm.map(|one| one.1)).p99_ms()
         };
-        let attempts = self.joins_where(|_| true).map(|join| join.attempts.into());
-        let done =
-            self.record.handoffs.iter().filter(|handoff| {
-                handoff.done || !self.plan.scenario.handoffs[handoff.block].may_fail
-            });
+        let per_join = |count: fn(&Visit) -> u32| {
+            Samples::from_iter(self.joins_where(|_| true).map(|join| count(join).into())).mean()
+        };
+        let done = self.record.handoffs.iter().filter(|handoff| {
+            (handoff.done || !self.plan.scenario.handoffs[handoff.block].may_fail)
+                && !timeline.is_beyond_brief(None, handoff.group, handoff.ended)
+        });
         let done =
             done.map(|one| if one.done { one.ended - one.requested } else { timeline::NEVER });
         let saved =
@@ -79,12 +106,8 @@ impl<'a> Measured<'a> {
         let saved =
             saved.filter(|write| write.motive != Motive::Control && write.receipt().is_some());
         let finished = self.all_joins.iter().filter(|join| join.outcome == Outcome::Finished);
-        let delivered =
-            (0..).map(|bucket| bucket * BUCKET).zip(self.record.deliveries_by_bucket.clone());
-        let rate = |events: &mut dyn Iterator<Item = (Micros, u64)>| {
-            best_rate_per_s(events, self.plan.duration())
-        };
-        let [per_open, per_join, per_resume] = self.trunk_bytes();
+        let rate = |counts: &Buckets| best_rate_per_s(counts, self.plan.duration());
+        let [open_bytes, join_bytes, resume_bytes] = self.trunk_bytes();
         let figures = [
             ("join_p99_switch_ms", switch.p99_ms()),
             ("join_max_switch_ms", switch.max_ms()),
@@ -95,7 +118,13 @@ impl<'a> Measured<'a> {
             ("write_gap_ms", switch::write_gaps(self).max_ms()),
             ("commit_p99_ms", calm_p99_ms(&self.commits)),
             ("tail_lag_p99_ms", calm_p99_ms(&self.tail_lags)),
-            ("attempts_per_join", Samples::from_iter(attempts).mean()),
+            ("heads_lag_p99_ms", calm_p99_ms(&self.heads_lags)),
+            ("reader_bytes_per_s", audience::reader_bytes_per_s(self)),
+            ("open_tails", audience::open_tails(self.record)),
+            ("short_screens", audience::short_screens(self)),
+            ("attempts_per_join", per_join(|join| join.attempts)),
+            ("requests_per_join", per_join(|join| join.requests)),
+            ("connections_per_join", per_join(|join| join.connections)),
             ("pager_slowdown", self.pager_slowdown()),
             ("pager_commits_per_s", self.pager_commits_per_s()),
             ("handoff_done_s", Samples::from_iter(done).max_ms().map(|ms| ms / 1e3)),
@@ -103,12 +132,12 @@ impl<'a> Measured<'a> {
             ("authority_segments_per_s", authorities::segments_per_s(self)),
             ("authority_connections", authorities::connections(self)),
             ("amplification", authorities::amplification(self)),
-            ("trunk_bytes_per_open", per_open),
-            ("trunk_bytes_per_join", per_join),
-            ("trunk_bytes_per_resume", per_resume),
-            ("joins_per_s", rate(&mut finished.map(|join| (join.ended, 1)))),
-            ("commits_per_s", rate(&mut saved.map(|write| (write.answered, 1)))),
-            ("deliveries_per_s", rate(&mut { delivered })),
+            ("trunk_bytes_per_open", open_bytes),
+            ("trunk_bytes_per_join", join_bytes),
+            ("trunk_bytes_per_resume", resume_bytes),
+            ("joins_per_s", rate(&finished.map(|join| join.ended).collect())),
+            ("commits_per_s", rate(&saved.map(|write| write.answered).collect())),
+            ("deliveries_per_s", rate(&self.record.delivered)),
             ("offered_per_s", self.offered_per_s()),
             ("generator_lag_p99_ms", self.generator_lags().p99_ms()),
         ];
@@ -175,7 +204,7 @@ impl<'a> Measured<'a> {
         rates.reduce(f64::max)
     }
 
-    fn resources(&self) -> [(&'static str, Option<f64>); 3] {
+    fn resources(&self) -> [(&'static str, Option<f64>); 5] {
         let (plan, record) = (self.plan, self.record);
         let joined = BTreeSet::from_iter(self.all_joins.iter().map(|join| join.group));
         let groups = 0..plan.groups.len() as u32;
@@ -193,7 +222,14 @@ impl<'a> Measured<'a> {
             .iter()
             .filter(|used| groups.clone().any(|group| governs(used.server, group)));
         let peak_rss = authorities.map(|used| used.peak_rss_bytes).max();
+        let cpu_s = |is_named: bool| {
+            let used = record.usage.iter();
+            let used = used.filter(|used| plan.federation.servers[used.server].named == is_named);
+            used.map(|used| used.cpu as f64 / SECOND as f64).reduce(|sum, cpu| sum + cpu)
+        };
         [
+            ("authorities_cpu_s", cpu_s(true)),
+            ("homes_cpu_s", cpu_s(false)),
             ("authority_cpu_us_per_join", cpu_per_join),
             ("authority_peak_rss_mib", peak_rss.map(|bytes| bytes as f64 / f64::from(1 << 20))),
             ("disk_bytes_per_commit", self.disk_bytes_per_commit()),

@@ -1,5 +1,6 @@
 //! The outcome of a run: gates, figures and budgets, as JSON, text and a plot.
 
+mod audience;
 mod authorities;
 mod figures;
 mod network;
@@ -17,7 +18,7 @@ pub use plot::plot;
 use samples::Samples;
 use serde::Serialize;
 
-use crate::check::{self, Gates};
+use crate::check::{self, Gate, Gates};
 use crate::plan::Plan;
 use crate::record::{Names, Outcome, Purpose, Record, StartingStream, Visit};
 use crate::scenario::Scenario;
@@ -32,6 +33,8 @@ pub struct Report {
     pub seed: u64,
     /// Why the run does not count, if it does not.
     pub void: Option<String>,
+    #[serde(skip)]
+    lacked_sockets: bool,
     pub gates: Gates,
     pub figures: Figures,
     pub joins: BTreeMap<String, JoinFigures>,
@@ -50,6 +53,8 @@ pub struct JoinFigures {
     pub max_ms: f64,
     pub bytes_mean: u64,
     pub round_trips_mean: f64,
+    pub requests_mean: f64,
+    pub connections_mean: f64,
 }
 
 /// One speed target.
@@ -80,6 +85,9 @@ impl Report {
         figures.values_mut().for_each(|value| *value = finite(*value));
         let lag_ms = figures.get("generator_lag_p99_ms").filter(|ms| **ms > GENERATOR_LAG_MS_MAX);
         let void = lag_ms.map(|ms| format!("the generator was {ms:.0} ms behind schedule at p99"));
+        let (lacked, lacked_sockets) = (record.sockets_lacked, record.sockets_lacked > 0);
+        let void =
+            lacked_sockets.then(|| format!("the lab lacked a socket {lacked} times")).or(void);
         let void =
             record.void.clone().or(void).or_else(|| check::find_unrecorded(plan, record, &gates));
         let crashes = record.crashes.iter().map(|crash| &crash.text);
@@ -87,8 +95,18 @@ impl Report {
         let joins = join_figures(plan, record);
         let (scenario, seed, budgets) = (plan.scenario.name.clone(), plan.seed, BTreeMap::new());
         let network = NetworkFigures::new(record);
-        let mut report =
-            Self { scenario, seed, void, gates, figures, joins, budgets, network, notes };
+        let mut report = Self {
+            scenario,
+            seed,
+            void,
+            lacked_sockets,
+            gates,
+            figures,
+            joins,
+            budgets,
+            network,
+            notes,
+        };
         plan.scenario.budget.iter().for_each(|(key, limit)| report.judge_budget(key, *limit));
         report
     }
@@ -100,6 +118,7 @@ impl Report {
             scenario: scenario.name.clone(),
             seed,
             void: Some(reason),
+            lacked_sockets: false,
             gates,
             figures,
             joins,
@@ -120,6 +139,7 @@ impl Report {
         self.gates.merge(a.gates);
         self.gates.add(check::compare_twins(&record_a.observations, &record_b.observations));
         self.void = self.void.take().or(a.void);
+        self.lacked_sockets |= a.lacked_sockets;
         self.notes.extend(a.notes.iter().map(|note| format!("run A: {note}")));
         let pairs =
             record_b.observations.iter().filter_map(|one| Some((one, one.absent.as_ref()?)));
@@ -142,7 +162,11 @@ impl Report {
 
     /// 0 if all holds, 1 for a violated gate, 3 for a missed budget alone, 4 for a void run.
     pub fn exit_status(&self) -> u8 {
-        if !self.gates.failed().is_empty() {
+        // A client with no socket is late, and its tail stands still, whatever the servers do.
+        let is_own_doing = |gate| {
+            self.lacked_sockets && matches!(gate, Gate::EveryoneIn | Gate::Paging | Gate::NoGaps)
+        };
+        if !self.gates.failed().into_iter().all(is_own_doing) {
             1
         } else if self.void.is_some() {
             4
@@ -176,6 +200,8 @@ fn join_figures(plan: &Plan, record: &Record) -> BTreeMap<String, JoinFigures> {
             max_ms: percentile(100),
             bytes_mean: mean(|join| join.bytes) as u64,
             round_trips_mean: finite(mean(|join| join.round_trips.into())),
+            requests_mean: finite(mean(|join| join.requests.into())),
+            connections_mean: finite(mean(|join| join.connections.into())),
         }
     };
     by_block.into_iter().map(|(label, joins)| (label, figures(joins))).collect()

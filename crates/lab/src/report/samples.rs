@@ -1,9 +1,11 @@
 //! Percentiles and rates.
 
+use std::ops::Range;
+
 use crate::check::removals::Removals;
 use crate::check::timeline::{NEVER, Timeline};
 use crate::plan::{MILLISECOND, Micros, Plan, SECOND};
-use crate::record::{BUCKET, Motive, Outcome, Purpose, Record, Visit, Write};
+use crate::record::{BUCKET, Buckets, Motive, Outcome, Purpose, Record, Visit, Write};
 
 /// A rate counts only if it was held this long.
 pub const RATE_WINDOW: Micros = 10 * SECOND;
@@ -64,16 +66,16 @@ pub fn latency(visit: &Visit) -> Micros {
     if visit.outcome == Outcome::Finished { visit.ended - visit.scheduled } else { NEVER }
 }
 
-/// The best mean rate over ten seconds, or over the whole of a shorter run.
-pub fn best_rate_per_s(
-    events: impl Iterator<Item = (Micros, u64)>,
-    duration: Micros,
-) -> Option<f64> {
-    let mut counted = Record::default();
-    events.for_each(|(at, count)| counted.count_deliveries(at, count));
-    let mut buckets = counted.deliveries_by_bucket;
-    let width = (duration.min(RATE_WINDOW) / BUCKET).max(1) as usize;
-    buckets.resize(buckets.len().max(width), 0);
-    let best = buckets.windows(width).map(|window| window.iter().sum::<u64>()).max()?;
-    (best > 0).then(|| best as f64 * SECOND as f64 / (width as Micros * BUCKET) as f64)
+/// The ten seconds with the highest count, or the whole of a shorter run. `None` if all are 0.
+pub fn busiest_time(counts: &Buckets, duration: Micros) -> Option<Range<Micros>> {
+    let width = (duration.min(RATE_WINDOW) / BUCKET).max(1);
+    let starts = (0..=(counts.0.len() as Micros - width).max(0)).rev();
+    let times = starts.map(|start| start * BUCKET..(start + width) * BUCKET);
+    times.max_by_key(|time| counts.during(time.clone())).filter(|it| counts.during(it.clone()) > 0)
+}
+
+/// The mean rate in that time.
+pub fn best_rate_per_s(counts: &Buckets, duration: Micros) -> Option<f64> {
+    let time = busiest_time(counts, duration)?;
+    Some(SECOND as f64 / (time.end - time.start) as f64 * counts.during(time) as f64)
 }

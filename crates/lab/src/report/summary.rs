@@ -55,12 +55,13 @@ impl Display for Report {
 
 impl Report {
     fn write_joins(&self, out: &mut Formatter<'_>) -> fmt::Result {
-        let mut row = |label: &str, cells: [String; 7]| {
+        let mut row = |label: &str, cells: [String; 8]| {
             write!(out, "\n{:<20}", label.escape_debug().to_string())?;
             cells.iter().try_for_each(|cell| write!(out, "{cell:>11}"))
         };
         if !self.joins.is_empty() {
-            let titles = ["count", "unfinished", "p50 ms", "p99 ms", "max ms", "bytes", "requests"];
+            let titles =
+                ["count", "unfinished", "p50 ms", "p99 ms", "max ms", "bytes", "requests", "dials"];
             row("joins", titles.map(String::from))?;
         }
         for (label, joins) in &self.joins {
@@ -71,7 +72,8 @@ impl Report {
                 number(joins.p99_ms),
                 number(joins.max_ms),
                 joins.bytes_mean.to_string(),
-                number(joins.round_trips_mean),
+                number(joins.requests_mean),
+                number(joins.connections_mean),
             ];
             row(label, cells)?;
         }

@@ -51,11 +51,11 @@ pub(super) fn write_gaps(run: &Measured) -> Samples {
     let mut writes = FxHashMap::<GroupNumber, Vec<_>>::default();
     for write in &run.record.answers.writes {
         let ended = if write.answer == Answer::Unknown { NEVER } else { write.answered };
-        if !run.timeline.lapses(write.sent, write.answered) {
-            writes
-                .entry(run.plan.stream(write.stream).group)
-                .or_default()
-                .push((ended, write.sent));
+        let group = run.plan.stream(write.stream).group;
+        if !run.timeline.lapses(write.sent, write.answered)
+            && !run.timeline.is_beyond_brief(Some(write.author), group, write.answered)
+        {
+            writes.entry(group).or_default().push((ended, write.sent));
         }
     }
     let mut gaps = Vec::new();
@@ -100,6 +100,7 @@ pub(super) fn recoveries(run: &Measured) -> Samples {
         ("join_p99_calm_ms", &joins),
         ("commit_p99_ms", &run.commits),
         ("tail_lag_p99_ms", &run.tail_lags),
+        ("heads_lag_p99_ms", &run.heads_lags),
     ];
     let limits = limits.iter().filter_map(|(key, requests)| Some((*budget.get(*key)?, *requests)));
     let limits = Vec::from_iter(limits);
@@ -127,6 +128,9 @@ pub(super) fn recoveries(run: &Measured) -> Samples {
         .record
         .faults
         .iter()
+        .filter(|fault| {
+            !run.timeline.is_struck_beyond_brief(fault.server, fault.recovered.unwrap_or(NEVER))
+        })
         .filter_map(|fault| Some(fault.recovered.unwrap_or(NEVER) - fault.ended?));
     calm_again.chain(whole_again).collect()
 }

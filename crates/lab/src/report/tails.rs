@@ -1,39 +1,63 @@
 //! How long tails kept their readers waiting.
 
-use guildhall_judge::model::Knowledge;
 use rustc_hash::FxHashMap;
 
 use super::figures::Measured;
 use super::samples::{Samples, latency};
 use crate::check::timeline::NEVER;
-use crate::plan::{Plan, micros};
+use crate::plan::{DeliverySample, Plan, micros};
 use crate::record::*;
 
-/// For each timed delivery, in order: when its commit was acknowledged, and how much later it came.
-/// A commit that a stalled tail never delivered counts as coming when the reader left.
-pub(super) fn lags(plan: &Plan, record: &Record, saved: &[Knowledge]) -> Vec<(Micros, Micros)> {
-    let sample = plan.delivery_sample();
-    let missed =
+/// By stream, the positions of the messages that have a receipt, in order.
+pub(super) struct Messages(Vec<Vec<u64>>);
+
+impl Messages {
+    pub fn new(plan: &Plan, record: &Record) -> Self {
+        let mut streams = vec![Vec::new(); plan.streams.len()];
+        for write in record.answers.writes.iter().filter(|write| write.fact == Fact::Message) {
+            streams[write.stream as usize].extend(write.receipt().map(|receipt| receipt.position));
+        }
+        streams.iter_mut().for_each(|positions| positions.sort_unstable());
+        Self(streams)
+    }
+
+    /// The first position from `next` on that a tail in this mode may be said to wait for.
+    fn awaited(&self, mode: Mode, stream: StreamNumber, next: u64) -> Option<u64> {
+        let messages = &self.0[stream as usize];
+        let message = messages.get(messages.partition_point(|position| *position < next));
+        if mode == Mode::Full { Some(next) } else { message.copied() }
+    }
+}
+
+/// For each timed delivery to tails in `modes`, in order: when its commit was acknowledged, and how
+/// much later it came. What a stalled tail never delivered counts as coming when the reader left.
+pub(super) fn lags(run: &Measured, timed: &[Delivery], modes: &[Mode]) -> Vec<(Micros, Micros)> {
+    let (Measured { plan, record, .. }, sample) = (run, DeliverySample::new(run.plan));
+    let left =
         record.delays.iter().filter(|one| one.last.is_none() && sample.has_reader(one.reader));
-    let missed = missed.flat_map(|delay| {
-        let Delay { reader, stream, first: (next, at), .. } = *delay;
-        let end = saved[stream as usize].before(at - STALL).map_or(0, |last| last + 1);
-        let timed = (next..end).filter(move |position| sample.has(reader, *position));
-        timed.map(move |position| Delivery { stream, position, at })
+    let missed = left.filter_map(|&Delay { reader, stream, first: (next, at), .. }| {
+        let mode = Some(plan.tail_mode(reader)).filter(|mode| modes.contains(mode))?;
+        let next = run.messages.awaited(mode, stream, next)?;
+        let end = run.saved[stream as usize].before(at - STALL)? + 1;
+        let timed = sample.among((reader, mode), next..end);
+        Some(timed.map(move |position| Delivery { reader, stream, position, at }))
     });
-    let deliveries = Vec::from_iter(record.deliveries.iter().copied().chain(missed));
+    let deliveries = Vec::from_iter(timed.iter().copied().chain(missed.flatten()));
     let mut answered =
         FxHashMap::from_iter(deliveries.iter().map(|one| ((one.stream, one.position), None)));
     for write in &record.answers.writes {
-        if let Some(receipt) = write.receipt() {
+        let counts = write.fact == Fact::Message || modes != [Mode::Heads];
+        if let Some(receipt) = write.receipt().filter(|_| counts) {
             answered.entry((write.stream, receipt.position)).and_modify(|first| {
                 *first = Some(write.answered.min(first.unwrap_or(Micros::MAX)));
             });
         }
     }
     let mut lags = Vec::from_iter(deliveries.iter().filter_map(|delivery| {
-        let answered = answered[&(delivery.stream, delivery.position)]?;
-        Some((answered, (delivery.at - answered).max(0)))
+        let Delivery { reader, stream, position, at } = *delivery;
+        let is_excused = run.timeline.is_beyond_brief(Some(reader), plan.stream(stream).group, at);
+        let answered = answered[&(stream, position)].filter(|_| !is_excused)?;
+        Some((answered, (at - answered).max(0)))
     }));
     lags.sort_unstable();
     lags
@@ -68,8 +92,12 @@ fn stalls<'a>(run: &'a Measured) -> impl Iterator<Item = Stall> + 'a {
     });
     let delayed = run.record.delays.iter().filter_map(|delay| {
         let saved = &run.saved[delay.stream as usize];
+        // A tail of heads may rightly take longer than a stall, so only reopening shows one.
+        let mode = Some(run.plan.tail_mode(delay.reader)).filter(|mode| *mode != Mode::Heads)?;
         let batches = [delay.first].into_iter().chain(delay.last);
-        let times = batches.filter_map(|(position, at)| Some((saved.since(position)?, at)));
+        let times = batches.filter_map(|(position, at)| {
+            Some((saved.since(run.messages.awaited(mode, delay.stream, position)?)?, at))
+        });
         let late = times.filter(|(saved, at)| at - saved >= STALL);
         let (showed, ended) = late.reduce(|first, last| (first.0, last.1))?;
         (!run.timeline.lapses(showed, ended)).then(|| Stall {
@@ -81,13 +109,16 @@ fn stalls<'a>(run: &'a Measured) -> impl Iterator<Item = Stall> + 'a {
             is_cut_short: delay.last.is_none(),
         })
     });
-    reopened.chain(delayed)
+    let is_excused =
+        |one: &Stall| run.timeline.is_beyond_brief(Some(one.reader), one.group, one.ended);
+    reopened.chain(delayed).filter(move |stall| !is_excused(stall))
 }
 
 fn is_timed(run: &Measured, visit: &Visit) -> bool {
     matches!(visit.outcome, Outcome::Finished | Outcome::Unfinished)
         && run.plan.slowness(visit.user).is_none()
         && !run.timeline.lapses(visit.scheduled, visit.ended)
+        && !run.timeline.is_beyond_brief(Some(visit.user), visit.group, visit.ended)
 }
 
 /// The time to a caught-up tail, for each member's return, and for each session and fault that

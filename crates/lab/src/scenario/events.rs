@@ -34,6 +34,8 @@ pub struct Handoff {
     pub spread_s: f64,
     #[serde(default)]
     pub may_fail: bool,
+    #[serde(default)]
+    pub rescue: bool,
 }
 
 /// `[[fault]]`.
@@ -101,6 +103,7 @@ impl FaultKind {
 pub enum ReplicaChoice {
     Writer,
     Other,
+    Front,
     #[default]
     All,
 }

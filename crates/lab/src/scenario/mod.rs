@@ -19,7 +19,7 @@ pub use traffic::{
     SlowClients, Span, Traffic,
 };
 pub use world::{
-    Clients, Federation, Group, Layout, Link, MessageBytes, Network, RouteChoice, Visibility,
+    Clients, Federation, Group, Layout, Link, MessageBytes, Network, RouteChoice, Tails, Visibility,
 };
 
 /// No real scenario comes near this size.
@@ -98,7 +98,7 @@ pub enum Tier {
 }
 
 /// The figures that `[budget]` may limit.
-pub const BUDGET_KEYS: [&str; 15] = [
+pub const BUDGET_KEYS: [&str; 18] = [
     "join_p99_switch_ms",
     "join_p99_calm_ms",
     "join_p99_disturbed_ms",
@@ -106,6 +106,8 @@ pub const BUDGET_KEYS: [&str; 15] = [
     "write_gap_ms",
     "commit_p99_ms",
     "tail_lag_p99_ms",
+    "heads_lag_p99_ms",
+    "reader_bytes_per_s",
     "attempts_per_join",
     "pager_slowdown",
     "pager_commits_per_s",
@@ -114,10 +116,11 @@ pub const BUDGET_KEYS: [&str; 15] = [
     "authority_segments_per_s",
     "authority_connections",
     "amplification",
+    "rescue_lost_ms",
 ];
 
 impl Scenario {
-    /// Reads and checks a file.
+    /// Reads and checks a file that is to be played.
     pub fn load(path: &Path) -> Result<Self, ScenarioError> {
         let file = std::io::Read::take(std::fs::File::open(path)?, FILE_BYTES_MAX + 1);
         let text = std::io::read_to_string(file)?;
@@ -125,7 +128,8 @@ impl Scenario {
             let problem = format!("it is longer than {FILE_BYTES_MAX} bytes");
             return Err(ScenarioError::Value { place: "the file".into(), problem });
         }
-        Self::parse(&text)
+        let scenario = Self::parse(&text)?;
+        validate::playable(&scenario).map(|()| scenario)
     }
 
     /// Parses and checks a file's text.

@@ -49,6 +49,12 @@ impl Place<'_> {
         self.within(key, max, min..=*SECONDS.end())
     }
 
+    fn add_up(&self, key: &str, shares: &[f64]) -> Checked {
+        shares.iter().try_for_each(|share| self.within(key, *share, SHARE))?;
+        let total = shares.iter().sum::<f64>();
+        self.require((total - 1.0).abs() < 0.02, key, format!("the shares add to {total}, not 1"))
+    }
+
     fn server(&self, key: &str, server: usize) -> Checked {
         let servers = self.scenario.federation.servers;
         self.require(server < servers, key, format_args!("there are only {servers} servers"))
@@ -136,6 +142,23 @@ pub(super) fn validate(scenario: &Scenario) -> Checked {
     Ok(())
 }
 
+/// Refuses the keys that the product has no feature for. Leaving one out would play another scenario.
+pub(super) fn playable(scenario: &Scenario) -> Checked {
+    let Scenario { federation, groups, handoffs, faults, budget, .. } = scenario;
+    let strikes_front = faults.iter().any(|fault| fault.replica == ReplicaChoice::Front);
+    for (block, key, is_used, feature) in [
+        ("[federation]", "fronts", !federation.fronts.is_empty(), "fronts"),
+        ("[[fault]]", "replica = \"front\"", strikes_front, "fronts"),
+        ("[[group]]", "standby", groups.iter().any(|one| one.standby.is_some()), "standbys"),
+        ("[[handoff]]", "rescue", handoffs.iter().any(|one| one.rescue), "standbys"),
+        ("[budget]", "rescue_lost_ms", budget.contains_key("rescue_lost_ms"), "standbys"),
+    ] {
+        let problem = format_args!("it cannot be played, because Guildhall has no {feature}");
+        Place { scenario, name: block.into() }.require(!is_used, key, problem)?;
+    }
+    Ok(())
+}
+
 fn top_level(place: &Place) -> Checked {
     let scenario = place.scenario;
     place.require(scenario.schema == 1, "schema", "only schema 1 is supported")?;
@@ -160,6 +183,11 @@ fn federation_and_clients(place: &Place, clients_place: &Place) -> Checked {
     place.within("users", federation.users, 1..=100_000_000)?;
     place.within("server_size_zipf", federation.server_size_zipf, ZIPF)?;
     place.within("replica_cores", federation.replica_cores, 1..=1_024)?;
+    federation.fronts.iter().try_for_each(|fronts| place.within("fronts", *fronts, 0..=1_000))?;
+    place.server("fronts", federation.fronts.len().saturating_sub(1))?;
+    if let Some(Tails { full, messages, heads }) = clients.tails {
+        clients_place.add_up("tails", &[full, messages, heads])?;
+    }
     clients_place.within("first_screen_commits", clients.first_screen_commits, 0..=10_000)?;
     clients_place.within("tail_hold_s", clients.tail_hold_s, SECONDS)?;
     clients_place.within("deadline_s", clients.deadline_s, 1e-3..=*SECONDS.end())?;
@@ -200,6 +228,10 @@ fn group(place: &Place, group: &Group) -> Checked {
     place.within("online_share", group.online_share, SHARE)?;
     if let ServerChoice::Server(server) = group.authority {
         place.server("authority", server)?;
+    }
+    match group.standby {
+        Some(ServerChoice::Server(server)) => place.server("standby", server)?,
+        standby => place.require(standby.is_none(), "standby", "it must be `server:N`")?,
     }
     let handoffs_max = if federation.servers > 1 { CHAIN_RECORDS_MAX as u32 - 1 } else { 0 };
     place.within("prior_handoffs", group.prior_handoffs, 0..=handoffs_max)?;
@@ -292,16 +324,14 @@ fn joins(place: &Place, block: &Joins) -> Checked {
     place.within("duplicate_share", block.duplicate_share, SHARE)?;
     place.within("abandon_share", block.abandon_share, SHARE)?;
     place.within("bad_invite_share", block.bad_invite_share, SHARE)?;
-    let add_up = |key, shares: &[f64]| {
-        shares.iter().try_for_each(|share| place.within(key, *share, SHARE))?;
-        let total = shares.iter().sum::<f64>();
-        place.require((total - 1.0).abs() < 0.02, key, format!("the shares add to {total}, not 1"))
-    };
     if let Some(shares) = block.locator {
-        add_up("locator", &[shares.current, shares.stale, shares.dead, shares.lying])?;
+        place.add_up("locator", &[shares.current, shares.stale, shares.dead, shares.lying])?;
     }
     if !block.stale_depth.is_empty() {
-        add_up("stale_depth", &Vec::from_iter(block.stale_depth.iter().map(|depth| depth.share)))?;
+        place.add_up(
+            "stale_depth",
+            &Vec::from_iter(block.stale_depth.iter().map(|depth| depth.share)),
+        )?;
     }
     let mut depths = block.stale_depth.iter();
     depths.try_for_each(|depth| place.within("stale_depth.min", depth.min, 0..=depth.max))

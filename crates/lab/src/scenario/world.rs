@@ -13,6 +13,9 @@ pub struct Federation {
     #[serde(default)]
     pub server_size_zipf: f64,
     pub replica_cores: Option<usize>,
+    /// For each server, from the largest on.
+    #[serde(default)]
+    pub fronts: Vec<u32>,
 }
 
 /// `[network]`.
@@ -64,6 +67,17 @@ pub struct Clients {
     pub fallback_hint_after_s: Option<f64>,
     #[serde(default)]
     pub route: RouteChoice,
+    /// Without it, all follow every commit.
+    pub tails: Option<Tails>,
+}
+
+/// The shares of clients by what their tails follow.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Tails {
+    pub full: f64,
+    pub messages: f64,
+    pub heads: f64,
 }
 
 fn first_screen_commits() -> u32 {
@@ -97,6 +111,7 @@ pub struct Group {
     pub authority: ServerChoice,
     #[serde(default)]
     pub prior_handoffs: u32,
+    pub standby: Option<ServerChoice>,
     #[serde(default)]
     pub circles: u32,
     pub circle_size: Option<CircleSize>,

@@ -109,3 +109,38 @@ fn the_plot_marks_events_and_keeps_names_as_text() {
     let svg = crate::report::plot(&history.plan, &history.record, &[]);
     assert!(svg.contains(">handoff<") && svg.contains(">kill<") && !svg.contains("<script>"));
 }
+
+#[test]
+fn a_run_that_lacked_sockets_is_void_unless_an_answer_was_wrong() {
+    let mut history = History::sound();
+    history.record.sockets_lacked = 1;
+    history.record.visits[0].ended = at(9.0);
+    let report = history.report();
+    assert_eq!(report.exit_status(), 4);
+    assert_eq!(report.void.unwrap(), "the lab lacked a socket 1 times");
+    history.record.answers.runs[1].id_sum ^= 1;
+    assert_eq!(history.report().exit_status(), 1);
+}
+
+#[test]
+fn a_server_that_waits_for_its_operator_misses_no_budget() {
+    let missed = |is_beyond_brief, server| {
+        let mut history = History::sound();
+        let scenario = &mut history.plan.scenario;
+        scenario.faults[0].beyond_brief = is_beyond_brief;
+        scenario.budget.extend(["commit_p99_ms", "write_gap_ms"].map(|key| (key.into(), 100.0)));
+        (history.record.faults[0].server, history.record.faults[0].recovered) = (server, None);
+        for sent_s in [9.5, 16.0] {
+            history.write(CIRCLE, sent_s, Motive::Traffic, Fact::Message);
+            history.record.answers.writes.last_mut().unwrap().answered += at(2.0);
+        }
+        let budgets = history.report().budgets.into_iter();
+        Vec::from_iter(budgets.filter(|one| one.1.met == Some(false)).map(|one| one.0))
+    };
+    assert_eq!(missed(false, 0), ["commit_p99_ms", "recover_s", "write_gap_ms"]);
+    assert_eq!(missed(true, 0), [""; 0]);
+    // Everyone else keeps their budgets.
+    let history = History::sound();
+    assert_ne!(history.plan.federation.home(history.owner), 2);
+    assert!(missed(true, 2).contains(&"commit_p99_ms".into()));
+}

@@ -97,8 +97,8 @@ impl History {
         self.snapshot(JOINER, 1.0, 1.02, &[(GROUPWIDE, 10)]);
         self.snapshot(owner, 1.99, 2.03, &[(GROUPWIDE, 11), (CIRCLE, 10)]);
         self.snapshot(JOINER, 3.5, 3.52, &[(GROUPWIDE, 12)]);
-        self.run(JOINER, ReadKind::Screen(50), 1.0, 10..11, &[]);
-        self.run(JOINER, ReadKind::LastingTail(at(20.0)), 1.0, 11..16, &[]);
+        self.run(JOINER, ReadKind::Screen(Mode::Full, 50), 1.0, 10..11, &[]);
+        self.run(JOINER, ReadKind::LastingTail(Mode::Full, at(20.0)), 1.0, 11..16, &[]);
         self.run(banned, TAIL, 0.0, 10..15, &[]);
         self.run(owner, ReadKind::Page, 1.0, 0..10, &[4]);
         self.run(owner, ReadKind::Page, 5.0, 0..10, &[4, 5, 6, 8]);
@@ -229,7 +229,7 @@ impl History {
         for position in positions {
             run.push(starting, *position, id(stream, *position), withheld.contains(position));
         }
-        let lasts = matches!(kind, ReadKind::Tail(_) | ReadKind::LastingTail(_));
+        let lasts = matches!(kind, ReadKind::Tail(_) | ReadKind::LastingTail(..));
         self.record.answers.runs.extend(run.finish(at(began_s + if lasts { 19.0 } else { 0.01 })));
     }
 
@@ -269,6 +269,8 @@ pub fn visit(user: UserNumber, purpose: Purpose, scheduled_s: f64, outcome: Outc
         tenure: 0,
         attempts: 1,
         round_trips: 2,
+        requests: 3,
+        connections: 2,
         bytes: 5_000,
     }
 }

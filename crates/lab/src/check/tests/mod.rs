@@ -2,6 +2,7 @@
 
 mod figures;
 mod history;
+mod light;
 mod progress;
 mod reads;
 mod tails;
@@ -10,7 +11,7 @@ use history::{CIRCLE, GROUPWIDE, History, JOINER, TAIL, at, join};
 
 use super::Gate::{self, *};
 use super::Gates;
-use crate::record::{Answer, Attestation, Fact, Outcome, ReadKind, Receipt};
+use crate::record::{Answer, Attestation, Fact, Mode, Outcome, ReadKind, Receipt};
 
 #[track_caller]
 fn plant(expected: &[Gate], fault: impl FnOnce(&mut History)) -> Vec<String> {
@@ -129,7 +130,7 @@ fn no_gaps_catches_a_dropped_slot_a_repeated_slot_and_a_tail_that_stops() {
     plant(&[NoGaps], |history| history.read((JOINER, GROUPWIDE), TAIL, 1.0, &[11, 12, 14], &[]));
     plant(&[NoGaps], |history| history.read((JOINER, GROUPWIDE), TAIL, 1.0, &[11, 12, 12], &[]));
     plant(&[NoGaps], |history| {
-        history.run(JOINER, ReadKind::LastingTail(at(20.0)), 1.0, 11..15, &[])
+        history.run(JOINER, ReadKind::LastingTail(Mode::Full, at(20.0)), 1.0, 11..15, &[])
     });
 }
 
@@ -171,7 +172,7 @@ fn allowed_catches_content_from_an_absence() {
             history.write(GROUPWIDE, 14.0, crate::record::Motive::Traffic, Fact::Message);
             history.append(GROUPWIDE, join(JOINER));
             history.record.answers.runs[1].kind = TAIL;
-            history.run(JOINER, ReadKind::Screen(50), 15.0, first..19, &[]);
+            history.run(JOINER, ReadKind::Screen(Mode::Full, 50), 15.0, first..19, &[]);
         }
     };
     plant(&[], rejoin(18));

@@ -37,7 +37,9 @@ fn a_ban_from_the_group_ends_reads_of_a_circle_whose_removal_nobody_has_seen() {
 #[test]
 fn a_tail_or_a_screen_asked_for_after_a_ban_is_caught() {
     plant(&[Allowed], |history| history.run(history.banned, TAIL, 7.0, 12..15, &[]));
-    plant(&[Allowed], |history| history.run(history.banned, ReadKind::Screen(2), 7.0, 12..14, &[]));
+    plant(&[Allowed], |history| {
+        history.run(history.banned, ReadKind::Screen(Mode::Full, 2), 7.0, 12..14, &[])
+    });
 }
 
 #[test]
@@ -93,27 +95,6 @@ fn a_false_or_old_roster_is_caught() {
 #[test]
 fn a_false_id_in_the_middle_of_a_run_is_caught() {
     plant(&[NoFork], |history| history.record.answers.runs[1].id_sum ^= 1);
-}
-
-#[test]
-fn a_light_tail_may_pass_over_only_what_it_did_not_ask_for() {
-    let tail = |mode, delivered: &'static [u64]| {
-        move |history: &mut History| {
-            let (kind, expect) = (ReadKind::Tail(mode), Expect::StartsAt(11));
-            let mut run = RunBuilder::new(JOINER, GROUPWIDE, kind, expect, at(1.0));
-            for position in delivered {
-                run.skip_to(*position);
-                run.push(&history.starting[0], *position, id(GROUPWIDE, *position), false);
-            }
-            run.reach(14, id(GROUPWIDE, 14));
-            history.record.answers.runs.extend(run.finish(at(7.0)));
-        }
-    };
-    plant(&[], tail(Mode::Heads, &[]));
-    plant(&[], tail(Mode::Messages, &[11, 13]));
-    plant(&[NoGaps], tail(Mode::Messages, &[11]));
-    plant(&[NoGaps], tail(Mode::Messages, &[13]));
-    plant(&[NoGaps], tail(Mode::Full, &[11, 13]));
 }
 
 #[test]

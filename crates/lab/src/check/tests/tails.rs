@@ -62,7 +62,8 @@ fn recovery_waits_for_the_tails_and_sees_a_relapse() {
             (history.record.handoffs, history.plan.scenario.handoffs) = Default::default();
             history.plan.scenario.budget.insert("recover_s".into(), 5.0);
             history.write(GROUPWIDE, sent_s, Motive::Traffic, Fact::Message);
-            let delivery = Delivery { stream: GROUPWIDE, position: OWED + 1, at: at(17.0) };
+            let delivery =
+                Delivery { reader: JOINER, stream: GROUPWIDE, position: OWED + 1, at: at(17.0) };
             history.record.deliveries.push(delivery);
         }
     };
