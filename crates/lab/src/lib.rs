@@ -9,8 +9,8 @@
 //! | [`drive`] | Plays the clients and the faults |
 //! | [`record`] | What the clients sent and saw |
 //! | [`check`], [`report`] | Gates and figures, from the record alone, with `guildhall-judge` |
-//! | [`fleet`] | The same run, shared among many machines |
-//! | [`news`] | What those machines tell each other |
+//! | [`fleet`] | A whole run, shared among processes or machines |
+//! | [`news`] | What those tell each other |
 //! | [`packets`] | Such a run on one machine, with real packets between its sites |
 //! | [`calls`] | Times what one user calls, on idle servers |
 //!
@@ -31,7 +31,6 @@ pub mod packets;
 pub mod plan;
 pub mod record;
 pub mod report;
-pub mod run;
 pub mod scenario;
 pub mod setup;
 mod translate;

@@ -18,14 +18,17 @@ pub enum Topic {
     Handoff(u32),
     /// This server left the final reading unanswered.
     Unread(ServerNumber),
+    /// The partitions in force after so many changes.
+    Cuts(u32),
 }
 
 impl Topic {
     /// Its place in a [`News::summary`].
     fn bit(self) -> usize {
         match self {
-            Self::Handoff(index) => 2 * index as usize,
-            Self::Unread(server) => 2 * server + 1,
+            Self::Handoff(index) => 3 * index as usize,
+            Self::Unread(server) => 3 * server + 1,
+            Self::Cuts(change) => 3 * change as usize + 2,
         }
     }
 }
@@ -48,6 +51,11 @@ impl News {
             items.entry(topic).or_insert(word);
             is_new
         });
+    }
+
+    /// Changes with each new item.
+    pub fn subscribe(&self) -> watch::Receiver<impl Sized + use<>> {
+        self.0.subscribe()
     }
 
     /// Waits for word on `topic`. `None` if that is not a `T`.

@@ -29,10 +29,14 @@ fn is_empty(directory: &Path) -> bool {
 /// Expects every gate to hold. Being too slow to offer the load is the machine's fault, not the
 /// product's, so that alone may void the run.
 fn passes_every_gate(path: &str) -> Value {
+    passes_every_gate_as(path, |command| command)
+}
+
+fn passes_every_gate_as(path: &str, wrap: impl FnOnce(Command) -> Command) -> Value {
     let _turn = MACHINE.lock();
     let directory = tempfile::tempdir().unwrap();
     let (report, plot) = (directory.path().join("report.json"), directory.path().join("plot.svg"));
-    let mut command = lab(&scenario(path), directory.path());
+    let mut command = wrap(lab(&scenario(path), directory.path()));
     let output = command.arg("--report").arg(&report).arg("--plot").arg(&plot).output().unwrap();
     let text = String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr);
     let report: Value = serde_json::from_slice(&std::fs::read(report).unwrap()).expect(&text);
@@ -69,6 +73,32 @@ fn smoke_passes_every_gate() {
     assert!(report["figures"].get("pager_slowdown").is_none());
 }
 
+fn with_few_files(command: Command) -> Command {
+    let mut shell = Command::new("sh");
+    shell.args(["-c", "ulimit -n 1024 && exec \"$@\"", "sh"]);
+    shell.arg(command.get_program()).args(command.get_args());
+    shell
+}
+
+#[test]
+fn an_audience_too_large_for_one_process_is_played_and_judged_as_several() {
+    let report = passes_every_gate_as("tests/scenarios/audience.toml", with_few_files);
+    let figure = |key: &str| report["figures"][key].as_f64().expect(key);
+    assert!(figure("client_processes") > 1.0 && figure("open_tails") > 1_000.0, "{report:#}");
+    assert!(report["gates"]["no_gaps"]["checked"].as_u64() > Some(2_000));
+    for key in ["reader_bytes_per_s", "authorities_cpu_s", "homes_cpu_s", "clients_cpu_s"] {
+        assert!(figure(key) > 0.0, "{key}");
+    }
+    assert!(figure("requests_per_join") >= 1.0 && figure("connections_per_join") >= 1.0);
+
+    let directory = tempfile::tempdir().unwrap();
+    let mut alone =
+        with_few_files(lab(&scenario("tests/scenarios/audience.toml"), directory.path()));
+    let output = alone.args(["--processes", "1"]).output().unwrap();
+    assert_eq!(output.status.code(), Some(4));
+    assert!(String::from_utf8_lossy(&output.stdout).contains("1000 members stay online"));
+}
+
 #[test]
 fn a_bad_call_or_file_exits_with_2_and_names_the_cause() {
     let directory = tempfile::tempdir().unwrap();
@@ -78,6 +108,8 @@ fn a_bad_call_or_file_exits_with_2_and_names_the_cause() {
         (&bad, &[][..], "colour"),
         (&directory.path().join("absent.toml"), &[], "absent.toml"),
         (&smoke, &["--seed", "many"], "many"),
+        (&scenario("../../scenarios/twins.toml"), &["--processes", "2"], "[twin]"),
+        (&scenario("../../scenarios/full-house-small.toml"), &[], "`fronts`"),
         (&smoke, &["--guildhall", "absent-binary"], "absent-binary"),
     ] {
         let output = lab(scenario, directory.path()).args(arguments).output().unwrap();
@@ -111,6 +143,7 @@ fn a_killed_lab_leaves_no_process_and_no_file() {
     let directory = tempfile::tempdir().unwrap();
     let run = directory.path().join("run");
     let mut command = lab(&scenario("../../scenarios/smoke.toml"), directory.path());
+    command.args(["--processes", "2"]);
     let mut lab = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
     let lab_ended = Mutex::new(|| lab.try_wait().unwrap().is_some());
     wait_until("servers run", || processes_in(&run).len() > 4 || lab_ended.lock().unwrap()());

@@ -14,7 +14,7 @@ use super::table::{milliseconds, print_row};
 use crate::cluster::cores::Cores;
 use crate::cluster::{Cluster, hint, replicas};
 use crate::keys::{Keys, secret};
-use crate::network::Network;
+use crate::network::{Addresses, Network};
 use crate::plan::{Plan, ServerNumber, Share};
 use crate::record::digest;
 use crate::scenario::Scenario;
@@ -49,7 +49,8 @@ impl Stage {
         (directory, cache): (&Path, Option<&Path>),
     ) -> anyhow::Result<Self> {
         let plan = Arc::new(Plan::new(scenario, seed, false));
-        let (network, keys) = (Network::new(plan.clone())?, Keys::new(&plan));
+        let (network, keys) =
+            (Network::new(plan.clone(), Addresses::claim(&plan)?), Keys::new(&plan));
         let servers = 0..plan.federation.servers.len();
         let ids = Vec::from_iter(servers.flat_map(|server| replicas(&plan, server)));
         let cores = Cores::new(&plan, (Share::WHOLE, &ids), 0)?;

@@ -108,7 +108,20 @@ impl Process {
 
 /// The processor time so far of the process with this id.
 pub fn cpu(process: u32) -> Micros {
-    let fields = stat(Path::new(&format!("/proc/{process}"))).unwrap_or_default();
+    cpu_in(Path::new(&format!("/proc/{process}")))
+}
+
+/// The same for this process's threads with this name.
+pub fn thread_cpu(name: &str) -> Micros {
+    let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    let is_named = |thread: &PathBuf| {
+        fs::read_to_string(thread.join("comm")).is_ok_and(|own| own.trim_end() == name)
+    };
+    threads.map(|thread| thread.path()).filter(is_named).map(|thread| cpu_in(&thread)).sum()
+}
+
+fn cpu_in(directory: &Path) -> Micros {
+    let fields = stat(directory).unwrap_or_default();
     let user_and_system = fields.iter().skip(11).take(2);
     let ticks: Micros = user_and_system.filter_map(|field| field.parse::<Micros>().ok()).sum();
     ticks * SECOND / rustix::param::clock_ticks_per_second() as Micros

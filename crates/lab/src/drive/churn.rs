@@ -144,7 +144,7 @@ pub struct Purged(Mutex<FxHashMap<StreamNumber, Bits>>);
 pub async fn expire_block(world: &Arc<World>, block: usize, purged: &Purged) {
     let (plan, spec) = (&world.plan, &world.plan.scenario.expiries[block]);
     world.cues.give(spec.label.as_deref(), false, world.clock.now());
-    let groups = plan.family_named(&spec.group).filter(|group| world.share.has(*group));
+    let groups = plan.family_named(&spec.group).filter(|group| world.share.has_group(*group));
     let streams = Vec::from_iter(groups.flat_map(|group| plan.group(group).streams(spec.streams)));
     let purge = async |stream: StreamNumber| {
         let ranges = tokio::task::block_in_place(|| {

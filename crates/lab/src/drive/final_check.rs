@@ -36,7 +36,7 @@ const RESTART_PATIENCE: plan::Micros = 60 * SECOND;
 /// its disks. That fails the run all the same, but shows whether anything was lost.
 pub async fn check_all(world: &Arc<World>) {
     let groups =
-        (0..world.plan.groups.len() as GroupNumber).filter(|group| world.share.has(*group));
+        (0..world.plan.groups.len() as GroupNumber).filter(|group| world.share.has_group(*group));
     let checks = stream::iter(groups).map(|group| tokio::spawn(check_group(world.clone(), group)));
     let mut unread: Vec<_> = checks.buffer_unordered(GROUPS_AT_ONCE).map(ok).concat().await;
     let authority = |stream| world.governance(world.plan.stream(stream).group).authority();

@@ -23,7 +23,7 @@ pub async fn hand_off_block(world: &Arc<World>, block: usize) {
         let (world, planned, topic) = (world.clone(), planned.clone(), Topic::Handoff(index));
         tokio::spawn(async move {
             world.clock.sleep_until(began + planned.delay).await;
-            if !world.share.has(planned.group) {
+            if !world.share.has_group(planned.group) {
                 return watch(&world, &planned, topic).await;
             }
             hand_off(&world, &planned).await;

@@ -32,7 +32,6 @@ mod world;
 mod writers;
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use faults::Faults;
 pub use final_check::restart_unread;
@@ -48,7 +47,7 @@ use crate::cluster::cores::{Cores, pin};
 use crate::plan::{Micros, SECOND};
 use crate::record::Record;
 
-/// From the end of setup to time zero, in which the lanes sign their first entries.
+/// A request that begins over this long before time zero belongs to the setup.
 const LEAD: Micros = SECOND / 2;
 const PROGRESS_EVERY: Micros = 5 * SECOND;
 const RESIDENTS_CONNECTING_MAX: usize = 64;
@@ -71,18 +70,16 @@ pub async fn prepare(world: &Arc<World>) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Runs the scenario from time zero, which is `start` or else shortly, until the drain is over.
+/// Runs the scenario from time zero until the drain is over.
 pub fn play(
     world: &Arc<World>,
     cluster: &Arc<Cluster>,
     cores: &Cores,
     [runtime, pager_runtime, control_runtime]: [&Handle; 3],
-    start: Option<Instant>,
 ) -> anyhow::Result<()> {
     let (schedule, lanes) = (Schedule::new(world), commits::lanes(world, cores.shared.len()));
     let faults = Faults::new(world.clone(), cluster.clone());
     cluster.start_measuring();
-    world.clock.start_at(start.unwrap_or_else(|| Instant::now() + clock::duration(LEAD)));
     let struck = control_runtime.spawn(async move { faults.run_all().await });
     let progress = control_runtime.spawn(show_progress(world.clone()));
     let counters = control_runtime.spawn(gauges::read_counters(world.clone(), cluster.clone()));
@@ -112,11 +109,10 @@ pub fn play(
 }
 
 /// Closes each tail once it has caught up.
-pub async fn close_tails(world: &World, cluster: &Cluster) {
+pub async fn close_tails(world: &World) {
     world.closing.cancel();
     world.tails.close();
     world.tails.wait().await;
-    world.recorder.part().usage = cluster.usage();
 }
 
 async fn show_progress(world: Arc<World>) {
@@ -128,12 +124,11 @@ async fn show_progress(world: Arc<World>) {
 }
 
 /// Reads every group's final state, and returns the record. [`restart_unread`] runs beside it.
-pub async fn conclude(world: &Arc<World>, cluster: &Cluster) -> Record {
+pub async fn conclude(world: &Arc<World>) -> Record {
     final_check::check_all(world).await;
     world.close_writers();
     let mut record = world.recorder.take();
     record.sockets_lacked = world.network.sockets_lacked();
     record.added_above_tcp = world.network.describe();
-    record.crashes = cluster.crashes();
     record
 }

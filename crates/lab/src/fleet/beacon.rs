@@ -13,7 +13,7 @@ use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::clock::{Reading, SharedClock};
+use super::clock::{Reading, SharedClock, machine_origin};
 use crate::news::{Item, News};
 use crate::plan::{MILLISECOND, Micros, SECOND};
 
@@ -58,6 +58,8 @@ pub struct Place {
     pub attended: Vec<usize>,
     /// The machines that this one's servers or clients will call.
     pub neighbours: Vec<usize>,
+    /// All are processes of one machine, so their own times agree already.
+    pub has_one_clock: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -91,7 +93,7 @@ struct Knowledge {
 pub struct Beacon {
     place: Place,
     /// Whose clock it follows. The first machine follows none.
-    leader: Option<SocketAddr>,
+    timekeeper: Option<SocketAddr>,
     origin: Instant,
     socket: UdpSocket,
     known: Mutex<Knowledge>,
@@ -123,9 +125,13 @@ impl Beacon {
         let mut stages = vec![Stage::Done; addresses.len()];
         attended.iter().for_each(|machine| stages[*machine] = Stage::Starting);
         let known = Mutex::new(Knowledge { stages, ..Knowledge::default() });
-        let (origin, news) = (Instant::now(), Arc::default());
-        let beacon = Arc::new(Self { place, leader, origin, socket, known, news });
-        let [listening, trading, warming] = [(); 3].map(|()| beacon.clone());
+        let followers = (rank * FOLLOWERS + 1..attended.len()).take(FOLLOWERS).map(at_rank);
+        let tree = Vec::from_iter(leader.into_iter().chain(followers));
+        let timekeeper = leader.filter(|_| !place.has_one_clock);
+        let (origin, news) = (machine_origin(), Arc::default());
+        let beacon = Arc::new(Self { place, timekeeper, origin, socket, known, news });
+        let [listening, trading, telling, warming] = [(); 4].map(|()| beacon.clone());
+        std::thread::spawn(move || telling.pass_news_on(&tree));
         std::thread::spawn(move || listening.listen());
         std::thread::spawn(move || trading.trade(&partners));
         std::thread::spawn(move || warming.keep_links_warm());
@@ -137,7 +143,7 @@ impl Beacon {
     }
 
     fn tell(&self, known: &Knowledge) -> Option<(Micros, Micros)> {
-        self.leader.map_or(Some((self.own_time(), 0)), |_| known.clock.tell(self.own_time()))
+        self.timekeeper.map_or(Some((self.own_time(), 0)), |_| known.clock.tell(self.own_time()))
     }
 
     /// Sends a question, or the answer to one. What is lost is sent again in the next round.
@@ -192,7 +198,7 @@ impl Beacon {
         }
         if message.is_answer && (0..=now).contains(&message.asked) {
             known.longest_round_trip = known.longest_round_trip.max(now - message.asked);
-            if let Some(told) = message.told.filter(|_| self.leader == Some(from)) {
+            if let Some(told) = message.told.filter(|_| self.timekeeper == Some(from)) {
                 known.clock.hear(Reading { asked: message.asked, answered: now, told });
             }
         }
@@ -202,6 +208,15 @@ impl Beacon {
         for partner in partners.iter().cycle() {
             self.send(*partner, None, true, Vec::new());
             std::thread::sleep(ROUND / partners.len() as u32);
+        }
+    }
+
+    /// Starts a trade up and down the tree of clocks whenever there is news.
+    fn pass_news_on(&self, tree: &[SocketAddr]) {
+        let mut news = self.news.subscribe();
+        loop {
+            tree.iter().for_each(|peer| self.send(*peer, None, true, Vec::new()));
+            let _ = futures::executor::block_on(news.changed());
         }
     }
 
@@ -315,7 +330,14 @@ mod tests {
         let address = |index| SocketAddr::from(([127, 250 + high % 5, low, index as u8 + 1], port));
         let play = |index| {
             let (addresses, attended) = ((0..count).map(address).collect(), (0..count).collect());
-            let place = Place { run: 1, index, addresses, attended, neighbours: Vec::new() };
+            let place = Place {
+                run: 1,
+                index,
+                addresses,
+                attended,
+                neighbours: Vec::new(),
+                has_one_clock: false,
+            };
             part(index, &Beacon::light(place).unwrap())
         };
         std::thread::scope(|scope| {

@@ -3,12 +3,25 @@
 //! Clocks of separate machines drift tens of milliseconds apart in ten minutes, so each follows
 //! another's for the whole run. The system's clock is left alone.
 
+use std::time::{Duration, Instant};
+
+use rustix::time::{ClockId, clock_gettime};
+
 use crate::plan::Micros;
 
 /// A clock drifts by at most one part in this many.
 const DRIFT: Micros = 10_000;
 /// A reading counts as this many drifts slower for its age, so that a fresh one replaces it in time.
 const AGEING: Micros = 3;
+
+/// The zero of the monotonic clock, which is the same for all processes of a machine.
+pub fn machine_origin() -> Instant {
+    // Each try is too early by the time between its two readings.
+    let tries = (0..16).filter_map(|_| {
+        Instant::now().checked_sub(Duration::try_from(clock_gettime(ClockId::Monotonic)).ok()?)
+    });
+    tries.max().expect("an instant is a reading of the monotonic clock")
+}
 
 /// A question to the machine that is followed, and its answer.
 #[derive(Clone, Copy)]

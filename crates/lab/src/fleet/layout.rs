@@ -135,7 +135,7 @@ impl Layout {
         let mut players = (0..).zip(&self.players);
         players.find(|one| one.1.0 == host).map_or(Share::NOTHING, |(index, (_, ranges))| {
             let site = Some((self.hosts[host].site, *ranges));
-            Share { index, count: self.players.len() as u32, site }
+            Share { index, count: self.players.len() as u32, site, owns_all: None }
         })
     }
 
@@ -149,9 +149,9 @@ impl Layout {
         let share = self.share(host);
         let users = plan.actors().filter(|user| share.has_user(plan, *user));
         let mut called = BTreeSet::from_iter(users.map(|user| plan.federation.home(user)));
-        let groups = (0..plan.groups.len() as GroupNumber).filter(|group| share.has(*group));
+        let groups = (0..plan.groups.len() as GroupNumber).filter(|group| share.has_group(*group));
         called.extend(groups.flat_map(|group| &plan.group(group).tenures));
-        let handoffs = plan.handoffs.iter().filter(|handoff| share.has(handoff.group));
+        let handoffs = plan.handoffs.iter().filter(|handoff| share.has_group(handoff.group));
         called.extend(handoffs.flat_map(|handoff| handoff.targets));
         let calls = |id: &ReplicaId| !self.replicas[host].is_empty() || called.contains(&id.server);
         let others = (0..self.hosts.len()).filter(|other| *other != host);

@@ -1,19 +1,22 @@
-//! Gates and budgets, from the records of all machines.
+//! Gates and budgets, from the records of all processes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::Write;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use clap::Args;
+use itertools::Itertools;
 use rayon::prelude::*;
 use serde::Serialize;
 
 use super::beacon::name_machines;
 use super::busiest::{Busiest, MIB};
 use super::course::{Period, course, handoff_pause};
-use super::part::{Part, TICK, restore_entries};
+use super::part::{Part, restore_entries};
+use super::tables;
 use super::watch::Outage;
 use crate::keys::{Keys, Users};
 use crate::plan::{MILLISECOND, Micros, Plan, SECOND};
@@ -34,6 +37,13 @@ pub struct MergeArguments {
     /// Add this to the report's notes, such as what the network was set to do.
     #[arg(long = "note", value_name = "TEXT")]
     pub notes: Vec<String>,
+    #[command(flatten)]
+    pub outputs: Outputs,
+}
+
+/// The files to write of a run.
+#[derive(Args)]
+pub struct Outputs {
     /// Write the report here, as JSON.
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,
@@ -50,18 +60,26 @@ pub struct MergeArguments {
 
 /// A run's report, with what each machine and process used.
 #[derive(Serialize)]
-struct Merged {
+pub(super) struct Merged {
     #[serde(flatten)]
     report: Report,
     #[serde(flatten)]
     busiest: Busiest,
     course: Vec<Period>,
+    /// Unless the run could not be made.
+    #[serde(skip)]
+    played: Option<Played>,
+}
+
+struct Played {
+    plan: Arc<Plan>,
+    record: Record,
+    outages: Vec<Outage>,
 }
 
 /// Checks a run and reports on it. Returns the exit status.
 pub fn merge(arguments: &MergeArguments) -> anyhow::Result<u8> {
-    let MergeArguments { scenario: path, records, lost, notes, report, plot, joins, commits } =
-        arguments;
+    let MergeArguments { scenario: path, records, lost, notes, outputs } = arguments;
     let scenario = Scenario::load(path).with_context(|| path.display().to_string())?;
     let load = |path: &PathBuf| {
         let unpack = || fs::read(path).map(|bytes| Ok((Part::unpack(&bytes)?, bytes.len())))?;
@@ -72,28 +90,46 @@ pub fn merge(arguments: &MergeArguments) -> anyhow::Result<u8> {
     parts.sort_by_key(|part| part.index);
     let plan = Plan::new(&scenario, parts[0].seed, false);
     check_whole(&plan, &parts, lost)?;
-    let busiest = Busiest::new(&parts);
     let failed = |part: &Part| Some(format!("machine {}: {}", part.index, part.void.as_ref()?));
     // The machine that failed by itself says why. The others only name it.
     let cause = parts.iter().filter_map(failed).min_by_key(|why| why.ends_with("has failed"));
-    let (mut judged, [svg, join_rows, commit_rows], course) = match cause {
-        Some(reason) => {
-            (Report::void(&scenario, plan.seed, reason), Default::default(), Vec::new())
-        }
-        None => judge(&plan, parts, lost),
+    let mut merged = match cause {
+        Some(reason) => Merged::void(&scenario, plan.seed, reason),
+        None => Merged::new(plan.into(), parts, lost),
     };
-    judged.notes.extend_from_slice(notes);
-    judged.add_figure("records_mib", sizes.iter().sum::<usize>() as f64 / MIB, None);
-    let merged = Merged { report: judged, busiest, course };
-    let json = serde_json::to_string_pretty(&merged)? + "\n";
-    for (path, text) in [(report, json), (plot, svg), (joins, join_rows), (commits, commit_rows)] {
-        if let Some(path) = path {
-            fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))?;
-        }
+    merged.report.notes.extend_from_slice(notes);
+    merged.report.add_figure("records_mib", sizes.iter().sum::<usize>() as f64 / MIB, None);
+    outputs.write(&merged)
+}
+
+impl Outputs {
+    /// A path that cannot be written should fail before a run, not after it.
+    pub(super) fn check(&self) -> anyhow::Result<()> {
+        let paths = [&self.report, &self.plot, &self.joins, &self.commits];
+        paths.into_iter().try_for_each(|path| write_file(path, String::new))
     }
-    // A closed pipe must not hide the exit status.
-    let _ = write!(std::io::stdout(), "{}\n{}", merged.busiest, merged.report);
-    Ok(merged.report.exit_status())
+
+    /// Also prints the summary. Returns the exit status.
+    pub(super) fn write(&self, merged: &Merged) -> anyhow::Result<u8> {
+        let json = serde_json::to_string_pretty(merged)? + "\n";
+        write_file(&self.report, || json)?;
+        let mut out = std::io::stdout();
+        if let Some(Played { plan, record, outages }) = &merged.played {
+            let downs = outages.iter().map(|one| (one.began, one.ended.unwrap_or(plan.duration())));
+            write_file(&self.plot, || report::plot(plan, record, &Vec::from_iter(downs)))?;
+            write_file(&self.joins, || tables::joins(plan, record))?;
+            write_file(&self.commits, || tables::commits(plan, record))?;
+            let _ = writeln!(out, "{}", merged.busiest);
+        }
+        // A closed pipe must not hide the exit status.
+        let _ = write!(out, "{}", merged.report);
+        Ok(merged.report.exit_status())
+    }
+}
+
+fn write_file(path: &Option<PathBuf>, text: impl FnOnce() -> String) -> anyhow::Result<()> {
+    let Some(path) = path else { return Ok(()) };
+    fs::write(path, text()).with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// A record that is left out would take its violations with it.
@@ -110,47 +146,67 @@ fn check_whole(plan: &Plan, parts: &[Part], lost: &[usize]) -> anyhow::Result<()
     Ok(())
 }
 
-fn judge(plan: &Plan, parts: Vec<Part>, lost: &[usize]) -> (Report, [String; 3], Vec<Period>) {
-    // The gates compare only clients' times. Two clocks may be off in opposite directions.
-    let players = parts.iter().filter(|part| part.plays_clients(part.index));
-    let skew = 2 * players.map(|part| part.clock_error).max().unwrap_or(0) + TICK;
-    let round_trip = parts.iter().map(|part| part.longest_round_trip).max().unwrap_or(0);
-    let setup = parts.iter().map(|part| part.setup).max().unwrap_or_default();
-    let (machines, cores) = (parts.len(), parts.iter().map(|part| part.cores).sum::<u32>());
-    let outages = Vec::from_iter(parts.iter().flat_map(|part| part.outages.clone()));
-    let mut record = absences(plan, &parts, lost);
-    record.answers.skew = skew;
-    record.notes.extend(outages.iter().map(describe));
-    let mut starting = vec![StartingStream::default(); plan.streams.len()];
-    for part in parts {
-        record.merge(part.record);
-        part.starting.into_iter().for_each(|(stream, one)| starting[stream as usize] = one);
+impl Merged {
+    /// Of a run that could not be made.
+    pub fn void(scenario: &Scenario, seed: u64, reason: String) -> Self {
+        let report = Report::void(scenario, seed, reason);
+        Self { report, busiest: Busiest::new(&[]), course: Vec::new(), played: None }
     }
-    record.notes.sort();
-    record.notes.dedup();
-    restore_entries(&mut record, &starting);
-    let misfired = merge_faults(&mut record.faults).err();
-    let mut report = Report::new(plan, &Users(plan, &Keys::new(plan)), &starting, &record);
-    report.void = report.void.or(misfired);
-    report.add_figure("setup_s", setup.as_secs_f64(), plan.scenario.setup_budget_s);
-    let ms = |time: Micros| time as f64 / MILLISECOND as f64;
-    let figures = [
-        ("clock_skew_ms", Some(ms(skew))),
-        ("longest_round_trip_ms", Some(ms(round_trip))),
-        ("handoff_pause_ms", handoff_pause(plan, &record).map(ms)),
-        ("machines", Some(machines as f64)),
-        ("cores", Some(cores.into())),
-    ];
-    for (key, value) in figures {
-        value.into_iter().for_each(|value| report.add_figure(key, value, None));
+
+    /// Judges the records of all but the `lost`.
+    pub fn new(plan: Arc<Plan>, parts: Vec<Part>, lost: &[usize]) -> Self {
+        // The gates compare only clients' times. Two clocks may be off in opposite directions.
+        let players = || parts.iter().filter(|part| part.plays_clients(part.index));
+        let skew = 2 * players().map(|part| part.clock_error).max().unwrap_or(0);
+        let round_trip = parts.iter().map(|part| part.longest_round_trip).max().unwrap_or(0);
+        let setup = parts.iter().map(|part| part.setup).max().unwrap_or_default();
+        let machines =
+            Vec::from_iter(parts.iter().unique_by(|part| part.machine).map(|it| it.cores));
+        let clients_cpu = players().map(|part| part.lab_cpu - part.relay_cpu).sum::<Micros>();
+        let relays_cpu = parts.iter().map(|part| part.relay_cpu).sum::<Micros>();
+        let outages = Vec::from_iter(parts.iter().flat_map(|part| part.outages.clone()));
+        let (busiest, processes) = (Busiest::new(&parts), players().count());
+        let mut record = absences(&plan, &parts, lost);
+        record.answers.skew = skew;
+        record.notes.extend(outages.iter().map(describe));
+        let mut starting = vec![StartingStream::default(); plan.streams.len()];
+        for part in parts {
+            record.merge(part.record);
+            part.starting.into_iter().for_each(|(stream, one)| starting[stream as usize] = one);
+        }
+        record.notes.sort();
+        record.notes.dedup();
+        restore_entries(&mut record, &starting);
+        let misfired = merge_faults(&mut record.faults).err();
+        let mut report = Report::new(&plan, &Users(&plan, &Keys::new(&plan)), &starting, &record);
+        report.void = report.void.or(misfired);
+        report.add_figure("setup_s", setup.as_secs_f64(), plan.scenario.setup_budget_s);
+        let [ms, s] =
+            [MILLISECOND, SECOND].map(|unit| move |time: Micros| time as f64 / unit as f64);
+        let is_spread = machines.len() > 1;
+        let figures = [
+            ("clock_skew_ms", is_spread.then(|| ms(skew))),
+            ("longest_round_trip_ms", is_spread.then(|| ms(round_trip))),
+            ("handoff_pause_ms", handoff_pause(&plan, &record).map(ms)),
+            ("clients_cpu_s", Some(s(clients_cpu))),
+            ("relays_cpu_s", (relays_cpu > 0).then(|| s(relays_cpu))),
+            ("client_processes", Some(processes as f64)),
+            ("machines", Some(machines.len() as f64)),
+            ("cores", Some(machines.iter().sum::<u32>().into())),
+        ];
+        for (key, value) in figures {
+            value.into_iter().for_each(|value| report.add_figure(key, value, None));
+        }
+        let course = course(&plan, &record);
+        Self { report, busiest, course, played: Some(Played { plan, record, outages }) }
     }
-    let downs = outages.iter().map(|one| (one.began, one.ended.unwrap_or(plan.duration())));
-    let svg = report::plot(plan, &record, &Vec::from_iter(downs));
-    (
-        report,
-        [svg, super::tables::joins(plan, &record), super::tables::commits(plan, &record)],
-        course(plan, &record),
-    )
+
+    /// Adds run A of a twin scenario to this, its run B.
+    pub fn add_twin(&mut self, a: Self) {
+        if let (Some(played_a), Some(played_b)) = (a.played, &self.played) {
+            self.report.add_twin(a.report, &played_a.record, &played_b.record);
+        }
+    }
 }
 
 fn describe(Outage { replica, began, ended }: &Outage) -> String {

@@ -1,12 +1,13 @@
-//! A run on many machines. Each works out its own share from the scenario, the seed and the list
-//! of hosts, and one command merges what they recorded.
+//! A run as many processes, on one machine or on many. Each works out its own share from the
+//! scenario and the seed, and what they recorded is merged and judged.
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `hosts` | Reads the list of hosts |
+//! | `run`, `processes` | Start the processes of one machine, and say how many |
+//! | `share`, `hosts` | Start one machine of many, from their list |
 //! | `layout` | Says which machine runs which replicas and plays which clients |
-//! | `beacon`, `clock` | Spread the time, and how far each machine has come |
-//! | `share` | One machine's part, from setup to its record |
+//! | `beacon`, `clock` | Spread the time, and how far each has come |
+//! | `player` | One process's part, from setup to its record |
 //! | `watch`, `load` | What it keeps up meanwhile, and what the machine uses |
 //! | `part`, `columns` | That record, and its compact file |
 //! | `merge` | Gates and budgets, from all records |
@@ -23,11 +24,15 @@ mod layout;
 mod load;
 mod merge;
 mod part;
+mod player;
+mod processes;
+mod run;
 mod share;
 mod tables;
 mod watch;
 
-pub use merge::{MergeArguments, merge};
+pub use merge::{MergeArguments, Outputs, merge};
+pub use run::{RunArguments, Seat, assist, run};
 pub use share::{ShareArguments, share};
 
 use crate::plan::{Plan, derive};

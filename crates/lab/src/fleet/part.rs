@@ -22,7 +22,7 @@ const ENTRY_MASK: u64 = (1 << 48) - 1;
 /// A receipt's id is a hash over its entry, so of a saved entry's own hash a byte is kept.
 const SAVED_ENTRY_MASK: u64 = 0xff;
 /// The times of writes, runs and deliveries are rounded down to a multiple of this.
-pub const TICK: Micros = 64;
+const TICK: Micros = 64;
 
 /// What one machine knows once the run is over.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -32,6 +32,8 @@ pub struct Part {
     /// Also covers the hosts and the day.
     pub run: u64,
     pub index: usize,
+    /// The same as `index`, unless processes share a machine.
+    pub machine: usize,
     /// For each machine of the run, whether it plays clients.
     pub players: Vec<bool>,
     pub cores: u32,
@@ -41,6 +43,8 @@ pub struct Part {
     /// The time over which processors were measured.
     pub measured: Duration,
     pub lab_cpu: Micros,
+    /// The part of that which went to relays.
+    pub relay_cpu: Micros,
     pub lab_peak_rss_bytes: u64,
     pub load: Load,
     /// How far its clock may have been from the shared time.
@@ -63,6 +67,7 @@ impl Part {
     }
 
     pub fn pack(mut self) -> anyhow::Result<Vec<u8>> {
+        self.clock_error += TICK / 2;
         let record = &mut self.record;
         record.answers.writes.sort_by_key(|write| (write.stream, write.scheduled));
         record.answers.runs.sort_by_key(|run| (run.reader, run.began));

@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
+use serde::{Deserialize, Serialize};
 use tokio::net::TcpSocket;
 
 use crate::plan::{Plan, ServerNumber};
@@ -20,7 +21,7 @@ const BLOCKS: std::ops::Range<u8> = 16..250;
 const FIRST_HOST: usize = 2;
 
 /// One process of one server.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReplicaId {
     pub server: ServerNumber,
     pub replica: usize,
@@ -31,8 +32,9 @@ pub struct Addresses {
     pub block: u8,
     /// Other servers reach each replica through a relay.
     pub relayed: bool,
-    /// Bound and never listening: it claims the block, and refuses connections.
-    claim: TcpSocket,
+    /// Bound and never listening: it claims the block, and refuses connections. Of the processes
+    /// of one machine, only the one that runs the servers has it.
+    claim: Option<TcpSocket>,
     spread: Option<Spread>,
 }
 
@@ -47,35 +49,46 @@ pub struct Spread {
 impl Addresses {
     /// Claims the first block that no other run holds.
     pub fn claim(plan: &Plan) -> io::Result<Self> {
-        let scenario = &plan.scenario;
-        let partitions = scenario.faults.iter().any(|fault| fault.kind == FaultKind::Partition);
-        let relayed = partitions || scenario.network.is_some();
         for block in BLOCKS {
-            let addresses = Self { block, relayed, claim: TcpSocket::new_v4()?, spread: None };
-            if addresses.claim.bind(addresses.dead()).is_ok() {
-                return Ok(addresses);
+            let (addresses, claim) = (Self::within(plan, block), TcpSocket::new_v4()?);
+            if claim.bind(addresses.dead()).is_ok() {
+                return Ok(Self { claim: Some(claim), ..addresses });
             }
         }
         Err(io::Error::other("no block of loopback addresses is free"))
+    }
+
+    /// Those of a block that another process has claimed.
+    pub fn within(plan: &Plan, block: u8) -> Self {
+        let scenario = &plan.scenario;
+        let partitions = scenario.faults.iter().any(|fault| fault.kind == FaultKind::Partition);
+        Self { block, relayed: partitions || scenario.network.is_some(), claim: None, spread: None }
     }
 
     /// Claims this machine's part of `spread`.
     pub fn spread(spread: Spread) -> io::Result<Self> {
         let claim = TcpSocket::new_v4()?;
         claim.bind(spread.own)?;
-        Ok(Self { block: 0, relayed: false, claim, spread: Some(spread) })
+        Ok(Self { block: 0, relayed: false, claim: Some(claim), spread: Some(spread) })
     }
 
     pub fn is_spread(&self) -> bool {
         self.spread.is_some()
     }
 
-    /// Whether this machine runs a replica of `server`.
+    /// Whether another process runs this machine's servers.
+    pub fn is_elsewhere(&self) -> bool {
+        self.claim.is_none()
+    }
+
+    /// Whether this process runs a replica of `server`.
     pub fn is_here(&self, server: ServerNumber) -> bool {
-        self.spread.as_ref().is_none_or(|Spread { replicas, own }| {
-            let places = (0..3).filter_map(|replica| replicas.get(&ReplicaId { server, replica }));
-            places.into_iter().any(|place| place.ip() == own.ip())
-        })
+        !self.is_elsewhere()
+            && self.spread.as_ref().is_none_or(|Spread { replicas, own }| {
+                let places =
+                    (0..3).filter_map(|replica| replicas.get(&ReplicaId { server, replica }));
+                places.into_iter().any(|place| place.ip() == own.ip())
+            })
     }
 
     fn at(&self, host: usize, port: u16) -> SocketAddr {
@@ -108,6 +121,11 @@ impl Addresses {
     /// Refuses every connection.
     pub fn dead(&self) -> SocketAddr {
         self.spread.as_ref().map_or_else(|| self.at(1, 3), |spread| spread.own)
+    }
+
+    /// The UDP address of one of the lab's processes on one machine.
+    pub fn beacon(&self, process: usize) -> SocketAddr {
+        self.at(1, process as u16)
     }
 
     /// For a mock to bind: the lab's own address, with any free port.

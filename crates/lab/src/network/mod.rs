@@ -19,12 +19,14 @@ use guildhall_host::{Lane, Task};
 use guildhall_net::{ByteStream, Dial};
 use rand::Rng;
 use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::io::InspectReader;
 use wire::{Bottleneck, SlowReading, Wire};
 
+use crate::news::{News, Topic};
 use crate::plan::{Plan, ServerNumber, UserNumber, sequence};
 use crate::scenario::{self, CutFrom};
 
@@ -39,7 +41,7 @@ pub fn sockets_max() -> usize {
 }
 
 /// One replica's partition.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cut {
     pub replica: ReplicaId,
     pub from: CutFrom,
@@ -77,7 +79,8 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(plan: Arc<Plan>) -> io::Result<Arc<Self>> {
+    /// Of a run on one machine.
+    pub fn new(plan: Arc<Plan>, addresses: Addresses) -> Arc<Self> {
         let spec = plan.scenario.network.clone().unwrap_or_default();
         let mut links = HashMap::new();
         for link in &spec.links {
@@ -94,8 +97,7 @@ impl Network {
         let cuts_clients =
             plan.scenario.faults.iter().any(|fault| fault.cuts() == Some(CutFrom::Everyone));
         let wires_clients = cuts_clients || plan.scenario.network.is_some();
-        let addresses = Addresses::claim(&plan)?;
-        Ok(Self::with(plan, addresses, (spec, links), wires_clients))
+        Self::with(plan, addresses, (spec, links), wires_clients)
     }
 
     fn with(
@@ -166,6 +168,19 @@ impl Network {
 
     pub fn heal(&self, healed: Cut) {
         self.cuts.send_modify(|cuts| _ = cuts.extract_if(.., |cut| *cut == healed).next());
+    }
+
+    /// Keeps the partitions of all processes of a machine alike: the one with the servers makes
+    /// them, and the others copy it.
+    pub async fn share_cuts(self: Arc<Self>, news: Arc<News>) {
+        let mut made = self.cuts.subscribe();
+        for topic in (0..).map(Topic::Cuts) {
+            if self.addresses.is_elsewhere() {
+                self.cuts.send_replace(news.wait_for(topic).await.unwrap_or_default());
+            } else if made.changed().await.is_ok() {
+                news.publish(topic, &*made.borrow_and_update());
+            }
+        }
     }
 
     /// The wire between two ends, each a server or else a user of that server.

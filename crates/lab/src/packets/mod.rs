@@ -20,7 +20,7 @@ use site::Site;
 
 use crate::cluster::cores;
 use crate::cluster::process::{Process, WorkDirectory, tethered};
-use crate::fleet::{self, MergeArguments};
+use crate::fleet::{self, MergeArguments, Outputs};
 use crate::plan::sequence;
 use crate::scenario::{Network, Scenario};
 
@@ -121,10 +121,12 @@ pub fn run(arguments: &PacketsArguments) -> anyhow::Result<u8> {
         records: (0..count).map(|index| file(index, "record")).collect(),
         lost: Vec::new(),
         notes,
-        report: Some(out.join("report.json")),
-        plot: Some(out.join("joins.svg")),
-        joins: Some(out.join("joins.csv")),
-        commits: Some(out.join("commits.csv")),
+        outputs: Outputs {
+            report: Some(out.join("report.json")),
+            plot: Some(out.join("joins.svg")),
+            joins: Some(out.join("joins.csv")),
+            commits: Some(out.join("commits.csv")),
+        },
     })
 }
 

@@ -51,29 +51,38 @@ pub struct Arrival {
 /// From which user until which: for each of a site's three largest homes, and for all its others.
 pub type UserRanges = [(UserNumber, UserNumber); 4];
 
-/// One machine's part of the clients' work.
+/// One process's part of the clients' work.
 #[derive(Clone, Copy, Debug)]
 pub struct Share {
     pub index: u32,
     pub count: u32,
     /// Set if the machine is in a site: that site, and which of its users it plays.
     pub site: Option<(usize, UserRanges)>,
+    /// Set if it acts for the owners of all groups, or of none.
+    pub owns_all: Option<bool>,
 }
 
 impl Share {
-    /// Everything, on one machine.
-    pub const WHOLE: Self = Self { index: 0, count: 1, site: None };
+    /// Everything.
+    pub const WHOLE: Self = Self { index: 0, count: 1, site: None, owns_all: None };
     /// For a machine that only runs servers.
-    pub const NOTHING: Self = Self { index: 1, count: 1, site: None };
+    pub const NOTHING: Self = Self { index: 1, ..Self::WHOLE };
 
-    /// Whether this machine plays the group or serial with this number.
+    /// Whether it orders a group's handoffs and purges, and reads it back.
+    pub fn has_group(self, group: GroupNumber) -> bool {
+        self.owns_all.unwrap_or(self.has(group))
+    }
+
+    /// Whether it plays the event with this serial number.
     pub fn has(self, number: u32) -> bool {
         number % self.count == self.index
     }
 
     /// A user is played from the site of their home.
     pub fn has_user(self, plan: &Plan, user: UserNumber) -> bool {
-        let Some((site, ranges)) = &self.site else { return self.has(user) };
+        // Scrambled, or the timed readers, whose numbers are multiples, would share a process.
+        let scrambled = user.wrapping_mul(0x9e37_79b9) >> 16;
+        let Some((site, ranges)) = &self.site else { return self.has(scrambled) };
         ranges.iter().any(|(from, until)| (*from..*until).contains(&user))
             && plan.site_of(user) == *site
     }

@@ -1,6 +1,6 @@
 //! The blocks that happen once.
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use super::{After, FaultTarget, Layout, ServerChoice, Streams};
 
@@ -109,7 +109,7 @@ pub enum ReplicaChoice {
 }
 
 /// Whom a partitioned replica loses.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum CutFrom {
     Peers,
