@@ -304,6 +304,11 @@ impl Beacon {
         (error, known.longest_round_trip, known.given_up.clone())
     }
 
+    /// Tells all not to wait for one that has ended without a word.
+    pub fn note_death(&self, index: usize) {
+        self.known.lock().stages[index] = Stage::Failed;
+    }
+
     /// Tells the others how this machine ended, for as long as they may need to hear it.
     pub fn go_out(&self, failed: bool) {
         let _ = self.wait(if failed { Stage::Failed } else { Stage::Done }, FAREWELL);

@@ -34,6 +34,7 @@ const READING_LIMIT: Duration = Duration::from_secs(600);
 /// Real members have a processor each, so one's join never queues behind another's tail. The tails
 /// whose lag is timed stay out of this.
 const TAIL_NICENESS: i32 = 8;
+const DAY: Duration = Duration::from_secs(86_400);
 const RELAY_THREADS: &str = "relay";
 
 /// What one process is to do.
@@ -141,8 +142,7 @@ impl Player {
         let addresses = &self.network.addresses;
         let budget = Duration::from_secs_f64(self.plan.scenario.setup_budget_s.unwrap_or(0.0));
         // The process with the servers keeps the time, and ends the others of its machine.
-        let limit =
-            if addresses.is_elsewhere() { Duration::MAX } else { budget.max(SETUP_LIMIT_MIN) };
+        let limit = if addresses.is_elsewhere() { DAY } else { budget.max(SETUP_LIMIT_MIN) };
         beacon.reach(Stage::Built, limit)?;
         self.progress("starting servers");
         cluster.ids.iter().try_for_each(|id| cluster.start(*id))?;

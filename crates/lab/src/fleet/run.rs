@@ -4,6 +4,7 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread::JoinHandle;
 use std::time::Instant;
 
 use anyhow::{Context, bail, ensure};
@@ -108,13 +109,10 @@ pub fn assist(seat: &Seat) -> anyhow::Result<u8> {
     let network = Network::new(plan.clone(), Addresses::within(&plan, seat.block));
     let player = seat.player(plan, network, began)?;
     let (beacon, mut part) = seat.begin(&player)?;
-    let played = player.play(&beacon, &mut part);
-    match &played {
-        Ok(()) => fs::write(seat.file(seat.index, "record"), bcs::to_bytes(&part)?)?,
-        Err(error) => fs::write(seat.file(seat.index, "void"), format!("{error:#}"))?,
-    }
-    beacon.go_out(played.is_err());
-    played.map(|()| 0)
+    player.play(&beacon, &mut part)?;
+    fs::write(seat.file(seat.index, "record"), bcs::to_bytes(&part)?)?;
+    beacon.go_out(false);
+    Ok(0)
 }
 
 impl Seat {
@@ -163,36 +161,47 @@ impl Seat {
         Ok((Beacon::light(place)?, Part { seed, index, players, cores, ..Part::default() }))
     }
 
-    fn start(&self, index: usize) -> anyhow::Result<Process> {
+    /// The thread ends with the process, and says whether that ended well.
+    fn start(&self, index: usize, beacon: Arc<Beacon>) -> anyhow::Result<JoinHandle<bool>> {
         let Self { scenario, directory, seed, epoch, block, count, .. } = self;
         let mut command = tethered(Path::new("/proc/self/exe"), &cores::allowed()?)?;
         command.args(["assist", "--"]).args([scenario, directory]);
         command.args(format!("{seed} {epoch} {block} {count} {index}").split(' '));
         let log = File::create(self.file(index, "log"))?;
-        command.stdout(log.try_clone()?).stderr(log);
-        Ok(Process::spawn(command)?)
+        command.stdout(log.try_clone()?).stderr(log).env("RUST_BACKTRACE", "0");
+        let process = Process::spawn(command)?;
+        Ok(std::thread::spawn(move || {
+            let is_done = process.wait().is_ok_and(|status| status.success());
+            if !is_done {
+                beacon.note_death(index);
+            }
+            is_done
+        }))
+    }
+
+    fn failure(&self, index: usize) -> String {
+        let log = fs::read_to_string(self.file(index, "log")).unwrap_or_default();
+        let last = log.lines().last().unwrap_or_default().escape_debug();
+        format!("process {index} did not finish, after: {last}")
     }
 
     /// Starts the other processes, plays the first one's part, and merges all records.
     fn conduct(&self, player: &Player) -> anyhow::Result<Merged> {
         let (beacon, mut part) = self.begin(player)?;
         player.progress(&format!("processes for clients and relays: {}", self.count));
-        let others =
-            (1..self.count).map(|index| self.start(index)).collect::<Result<Vec<_>, _>>()?;
-        player.play(&beacon, &mut part).map_err(|error| {
-            let cause = |index| fs::read_to_string(self.file(index, "void")).ok();
-            (1..self.count).find_map(cause).map_or(error, anyhow::Error::msg)
-        })?;
+        let others = (1..self.count).map(|index| Ok((index, self.start(index, beacon.clone())?)));
+        let others = others.collect::<anyhow::Result<Vec<_>>>()?;
+        if let Err(error) = player.play(&beacon, &mut part) {
+            let ended = others.iter().find(|(_, process)| process.is_finished());
+            return Err(ended.map_or(error, |(index, _)| anyhow::Error::msg(self.failure(*index))));
+        }
         beacon.go_out(false);
         let (mut parts, mut lost) = (vec![part], Vec::new());
-        for (index, process) in (1..).zip(others) {
-            if !parts[0].given_up.contains(&index) && process.wait()?.success() {
+        for (index, process) in others {
+            if !parts[0].given_up.contains(&index) && process.join().is_ok_and(|is_done| is_done) {
                 parts.push(bcs::from_bytes(&fs::read(self.file(index, "record"))?)?);
             } else {
-                let log = fs::read_to_string(self.file(index, "log"))?;
-                let last = log.lines().last().unwrap_or_default().escape_debug();
-                parts[0].record.void =
-                    Some(format!("process {index} did not finish, after: {last}"));
+                parts[0].record.notes.push(self.failure(index));
                 lost.push(index);
             }
         }
