@@ -1,7 +1,6 @@
 //! Puts entries in order. The fold judges each within its stream; this adds the rules that span
 //! streams.
 
-use std::collections::BTreeSet;
 use std::hint::black_box;
 use std::sync::Arc;
 
@@ -47,8 +46,6 @@ pub(super) struct Sequencer<'a> {
     changes: &'a mut Changes,
     erasures: &'a mut u64,
     rules: Rules,
-    /// The circles whose rosters have been searched for an owner.
-    searched: BTreeSet<StreamId>,
 }
 
 impl View {
@@ -62,8 +59,7 @@ impl View {
         let group = Arc::make_mut(self.groups.get_mut(&id)?);
         let time = group.time(self.time);
         let erasures = &mut self.erasures;
-        let searched = BTreeSet::new();
-        Some(Sequencer { rules, searched, group, time, salt, changes, erasures })
+        Some(Sequencer { rules, group, time, salt, changes, erasures })
     }
 
     pub(super) fn write(
@@ -185,9 +181,7 @@ impl Sequencer<'_> {
             let (circle, removed) = (*stream, entry.removes());
             let role = self.role_in(circle, &entry.author);
             // An earlier release may have left the circle with no owner.
-            if role.is_some_and(|role| role < entry.content.role_needed(true))
-                && self.searched.insert(circle)
-            {
+            if role.is_some_and(|role| role < entry.content.role_needed(true)) {
                 self.name_heir(circle);
             }
             let role = removed.and_then(|user| self.role_in(circle, &user));

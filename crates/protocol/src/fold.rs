@@ -1,6 +1,5 @@
 //! The fold: who may write what, and what it does to a stream's state.
 
-use std::cmp::Reverse;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -46,6 +45,15 @@ impl Content {
             Self::SetRole { .. } | Self::PassOwnership { .. } => Role::Owner,
             _ => Role::Moderator,
         }
+    }
+}
+
+/// The order of succession: by role, and in one role the earliest first.
+impl crate::MapValue for crate::Member {
+    fn rank(&self) -> u64 {
+        // No stream gets that far.
+        const POSITIONS: u64 = 1 << 62;
+        self.role as u64 * POSITIONS + (POSITIONS - 1).saturating_sub(self.joined)
     }
 }
 
@@ -110,7 +118,7 @@ impl State {
 
     /// Who is to own a circle that has members and no owner: the earliest of the highest role.
     pub fn heir(&self) -> Option<PublicKey> {
-        let first = self.roster.iter().max_by_key(|(_, it)| (it.role, Reverse(it.joined)));
+        let first = self.roster.highest();
         first.filter(|(_, member)| member.role != Role::Owner).map(|(user, _)| *user)
     }
 

@@ -68,7 +68,9 @@ pub use ledger::{Ledger, Refold, ReplayError};
 pub use loss::{LOSS_STEP_MAX, Loss, LossOrder};
 pub use makers::Makers;
 pub use mandate::{Mandate, Terms};
-pub use map::{MapProof, MapProofError, MerkleMap, Token};
+#[cfg(feature = "planted")]
+pub use map::ROWS_WALKED;
+pub use map::{MapProof, MapProofError, MapValue, MerkleMap, Token};
 pub use message::{
     Mismatch, WIRE_VERSION, decode_message, decode_versioned, decode_weighed, encode_versioned,
 };

@@ -2,14 +2,12 @@
 
 use std::sync::Arc;
 
-use serde::Serialize;
-
-use super::{Leaf, Link, MerkleMap};
+use super::{Leaf, Link, MapValue, MerkleMap};
 use crate::PublicKey;
 
 type Rows<'a, V> = Vec<(&'a PublicKey, Option<&'a V>)>;
 
-impl<V: Clone + Serialize> MerkleMap<V> {
+impl<V: MapValue> MerkleMap<V> {
     /// What turns `old` into this map: each key's new value, or `None` if it was removed. Subtrees
     /// with equal hashes are skipped, so the cost follows the difference and not the size.
     pub fn changes_from<'a>(&'a self, old: &'a Self) -> Rows<'a, V> {
@@ -19,7 +17,7 @@ impl<V: Clone + Serialize> MerkleMap<V> {
     }
 }
 
-fn diff<'a, V: Clone + Serialize>(old: &'a Link<V>, new: &'a Link<V>, rows: &mut Rows<'a, V>) {
+fn diff<'a, V: MapValue>(old: &'a Link<V>, new: &'a Link<V>, rows: &mut Rows<'a, V>) {
     match (old, new) {
         // What the maps share is not even read.
         (Link::Branch(old), Link::Branch(new)) if Arc::ptr_eq(old, new) => {}
@@ -63,10 +61,10 @@ mod tests {
     proptest! {
         #[test]
         fn the_changes_are_exactly_the_rows_that_differ(
-            old in btree_map(0..30_u8, 0..2_u8, 0..30),
-            new in btree_map(0..30_u8, 0..2_u8, 0..30),
+            old in btree_map(0..30_u8, 0..2_u64, 0..30),
+            new in btree_map(0..30_u8, 0..2_u64, 0..30),
         ) {
-            let map = |rows: &BTreeMap<u8, u8>| {
+            let map = |rows: &BTreeMap<u8, u64>| {
                 MerkleMap::from_iter(rows.iter().map(|(&key, &value)| (PublicKey([key; 32]), value)))
             };
             let (old_map, new_map) = (map(&old), map(&new));

@@ -33,7 +33,42 @@ struct Leaf<V> {
 #[derive(Clone, Debug)]
 struct Branch<V> {
     hash: Hash,
+    /// The highest of its rows'. No hash covers it.
+    rank: u64,
     children: [Link<V>; 2],
+}
+
+/// The value of a row.
+pub trait MapValue: Clone + Serialize {
+    /// See [`MerkleMap::highest`].
+    fn rank(&self) -> u64 {
+        0
+    }
+}
+
+impl MapValue for u64 {}
+impl MapValue for crate::Invite {}
+impl MapValue for crate::Origin {}
+
+#[cfg(feature = "planted")]
+thread_local! {
+    /// How many rows [`MerkleMap::iter`] has given on this thread, for tests that count work.
+    pub static ROWS_WALKED: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+}
+
+impl<V: MapValue> Branch<V> {
+    fn new(children: [Link<V>; 2]) -> Self {
+        let mut branch = Self { hash: Hash::ZERO, rank: 0, children };
+        branch.refresh();
+        branch
+    }
+
+    /// Follows a change of its children.
+    fn refresh(&mut self) {
+        let [left, right] = &self.children;
+        self.hash = hash_pair(Tag::MapBranch, &left.hash(), &right.hash());
+        self.rank = left.rank().max(right.rank()).unwrap_or(0);
+    }
 }
 
 fn path_of(key: &PublicKey) -> Hash {
@@ -48,12 +83,20 @@ fn bit(path: &Hash, depth: usize) -> usize {
     usize::from(path.0[depth / 8] >> (7 - depth % 8) & 1)
 }
 
-impl<V: Clone + Serialize> Link<V> {
+impl<V: MapValue> Link<V> {
     fn hash(&self) -> Hash {
         match self {
             Self::Empty => Hash::ZERO,
             Self::Leaf(leaf) => leaf.hash,
             Self::Branch(branch) => branch.hash,
+        }
+    }
+
+    fn rank(&self) -> Option<u64> {
+        match self {
+            Self::Empty => None,
+            Self::Leaf(leaf) => Some(leaf.value.rank()),
+            Self::Branch(branch) => Some(branch.rank),
         }
     }
 
@@ -70,8 +113,7 @@ impl<V: Clone + Serialize> Link<V> {
                 let (left, right) =
                     leaves.split_at(leaves.partition_point(|(path, _)| bit(path, depth) == 0));
                 let children = [left, right].map(|half| Self::build(half, depth + 1));
-                let hash = hash_pair(Tag::MapBranch, &children[0].hash(), &children[1].hash());
-                Self::Branch(Arc::new(Branch { hash, children }))
+                Self::Branch(Arc::new(Branch::new(children)))
             }
         }
     }
@@ -95,9 +137,7 @@ impl<V: Clone + Serialize> Link<V> {
                     [Self::Empty, only @ Self::Leaf(_)] | [only @ Self::Leaf(_), Self::Empty] => {
                         *self = only.clone();
                     }
-                    [left, right] => {
-                        branch.hash = hash_pair(Tag::MapBranch, &left.hash(), &right.hash())
-                    }
+                    _ => branch.refresh(),
                 }
                 found
             }
@@ -121,14 +161,14 @@ impl<V: Clone + Serialize> Link<V> {
                 let mut children = [Self::Empty, Self::Empty];
                 let side = bit(&path_of(&leaf.key), depth);
                 children[side] = std::mem::replace(self, Self::Empty);
-                *self = Self::Branch(Arc::new(Branch { hash: Hash::ZERO, children }));
+                *self = Self::Branch(Arc::new(Branch { hash: Hash::ZERO, rank: 0, children }));
                 self.merge(other, depth)
             }
             (Self::Branch(branch), Self::Branch(other)) => {
-                let Branch { hash, children } = Arc::make_mut(branch);
-                let halves = children.iter_mut().zip(Arc::unwrap_or_clone(other).children);
+                let branch = Arc::make_mut(branch);
+                let halves = branch.children.iter_mut().zip(Arc::unwrap_or_clone(other).children);
                 let replaced = halves.map(|(half, other)| half.merge(other, depth + 1)).sum();
-                *hash = hash_pair(Tag::MapBranch, &children[0].hash(), &children[1].hash());
+                branch.refresh();
                 replaced
             }
         }
@@ -148,7 +188,7 @@ impl<V> Default for MerkleMap<V> {
     }
 }
 
-impl<V: Clone + Serialize> MerkleMap<V> {
+impl<V: MapValue> MerkleMap<V> {
     /// The root hash, which is zero for an empty map.
     pub fn root(&self) -> Hash {
         self.root.hash()
@@ -176,6 +216,18 @@ impl<V: Clone + Serialize> MerkleMap<V> {
                 Link::Branch(branch) => link = &branch.children[bit(&path, depth)],
             }
             depth += 1;
+        }
+    }
+
+    /// The last of the rows with the highest [rank](MapValue::rank). It costs as much as a lookup.
+    pub fn highest(&self) -> Option<(&PublicKey, &V)> {
+        let mut link = &self.root;
+        loop {
+            match link {
+                Link::Empty => return None,
+                Link::Leaf(leaf) => return Some((&leaf.key, &leaf.value)),
+                Link::Branch(branch) => link = branch.children.iter().max_by_key(|it| it.rank())?,
+            }
         }
     }
 
@@ -209,7 +261,11 @@ impl<V: Clone + Serialize> MerkleMap<V> {
             loop {
                 match stack.pop()? {
                     Link::Empty => {}
-                    Link::Leaf(leaf) => return Some((&leaf.key, &leaf.value)),
+                    Link::Leaf(leaf) => {
+                        #[cfg(feature = "planted")]
+                        ROWS_WALKED.set(ROWS_WALKED.get() + 1);
+                        return Some((&leaf.key, &leaf.value));
+                    }
                     Link::Branch(branch) => stack.extend(branch.children.iter().rev()),
                 }
             }
@@ -219,7 +275,7 @@ impl<V: Clone + Serialize> MerkleMap<V> {
 
 /// Hashes each node once, where inserting would hash a whole path for each row. Of rows with one
 /// key, the first is kept.
-impl<V: Clone + Serialize> FromIterator<(PublicKey, V)> for MerkleMap<V> {
+impl<V: MapValue> FromIterator<(PublicKey, V)> for MerkleMap<V> {
     fn from_iter<I: IntoIterator<Item = (PublicKey, V)>>(rows: I) -> Self {
         let leaf = |(key, value)| (path_of(&key), Link::leaf(key, value));
         let mut leaves: Vec<_> = rows.into_iter().map(leaf).collect();
@@ -229,7 +285,7 @@ impl<V: Clone + Serialize> FromIterator<(PublicKey, V)> for MerkleMap<V> {
     }
 }
 
-impl<V: Clone + Serialize> Serialize for MerkleMap<V> {
+impl<V: MapValue> Serialize for MerkleMap<V> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut rows = serializer.serialize_seq(Some(self.len as usize))?;
         self.iter().try_for_each(|row| rows.serialize_element(&row))?;
@@ -237,7 +293,7 @@ impl<V: Clone + Serialize> Serialize for MerkleMap<V> {
     }
 }
 
-impl<'de, V: Clone + Serialize + Deserialize<'de>> Deserialize<'de> for MerkleMap<V> {
+impl<'de, V: MapValue + Deserialize<'de>> Deserialize<'de> for MerkleMap<V> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let rows = Vec::<(PublicKey, V)>::deserialize(deserializer)?.into_iter();
         let leaves: Vec<_> =

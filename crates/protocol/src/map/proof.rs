@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Link, MerkleMap, leaf_hash, path_of};
+use super::{Link, MapValue, MerkleMap, leaf_hash, path_of};
 use crate::codec::hash_pair;
 use crate::limits::PROOF_TOKENS_MAX;
 use crate::{Hash, PublicKey, Tag, bounded};
@@ -35,7 +35,7 @@ impl Region {
     }
 }
 
-impl<V: Clone + Serialize> MerkleMap<V> {
+impl<V: MapValue> MerkleMap<V> {
     /// Proves the value of `key`, or that it has none.
     pub fn prove(&self, key: &PublicKey) -> MapProof<V> {
         let path = path_of(key);
@@ -55,7 +55,7 @@ impl<V: Clone + Serialize> MerkleMap<V> {
     }
 }
 
-impl<V: Clone + Serialize> Link<V> {
+impl<V: MapValue> Link<V> {
     /// Reveals the paths from `paths.start()`, and lowers `paths.end()` once `rows` run out.
     fn prove(
         &self,
@@ -112,7 +112,7 @@ pub struct MapProof<V>(
 #[error("a map proof does not match its root")]
 pub struct MapProofError;
 
-impl<V: Clone + Serialize> MapProof<V> {
+impl<V: MapValue> MapProof<V> {
     /// The proven value of `key`, or its proven absence.
     pub fn value(&self, root: Hash, key: &PublicKey) -> Result<Option<V>, MapProofError> {
         let path = path_of(key);

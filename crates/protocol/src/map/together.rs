@@ -3,12 +3,10 @@
 use std::hint::black_box;
 use std::sync::Arc;
 
-use serde::Serialize;
-
-use super::{Link, MerkleMap, bit, path_of};
+use super::{Link, MapValue, MerkleMap, bit, path_of};
 use crate::PublicKey;
 
-impl<V: Clone + Serialize> MerkleMap<V> {
+impl<V: MapValue> MerkleMap<V> {
     /// How many of the keys have a value, each in its own map. The searches go down together, a
     /// level at a time, so that their waits for memory overlap.
     pub fn count_found<'a>(searches: impl Iterator<Item = (&'a Self, &'a PublicKey)>) -> usize

@@ -130,7 +130,7 @@ fn run(seed: u64) -> (Authority, StreamId, BTreeSet<(String, bool)>) {
     (group, stream, seen)
 }
 
-fn rows<V: Clone + serde::Serialize>(map: &MerkleMap<V>) -> BTreeMap<PublicKey, V> {
+fn rows<V: guildhall_protocol::MapValue>(map: &MerkleMap<V>) -> BTreeMap<PublicKey, V> {
     map.iter().map(|(key, value)| (*key, value.clone())).collect()
 }
 

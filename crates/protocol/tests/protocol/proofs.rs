@@ -122,6 +122,30 @@ proptest! {
     }
 
     #[test]
+    fn the_highest_row_is_the_one_that_a_scan_finds(first in writes(), second in writes()) {
+        #[derive(Clone, Debug, PartialEq, serde::Serialize)]
+        struct Ranked(u64);
+        impl guildhall_protocol::MapValue for Ranked {
+            fn rank(&self) -> u64 {
+                self.0 % 16
+            }
+        }
+        let check = |map: &MerkleMap<Ranked>| {
+            assert_eq!(map.highest(), map.iter().max_by_key(|(_, value)| value.0 % 16));
+        };
+        let mut map = MerkleMap::default();
+        for (index, value) in first {
+            match value {
+                Some(value) => map.insert(user(index), Ranked(value)),
+                None => map.remove(&user(index)),
+            }
+            check(&map);
+        }
+        map.merge(built(&second).1.into_iter().map(|(key, value)| (key, Ranked(value))).collect());
+        check(&map);
+    }
+
+    #[test]
     fn a_page_of_a_map_is_the_next_rows(writes in writes(), from in any::<[u8; 32]>(), count in 1u32..9) {
         let ((map, mut rows), from) = (built(&writes), Hash(from));
         rows.retain(|row| path(&row.0) >= from);

@@ -2,10 +2,10 @@ use std::iter::repeat_n;
 
 use guildhall_machine::Command;
 use guildhall_machine::history::{Reach, Reader};
-use guildhall_protocol::Content;
 use guildhall_protocol::limits::{
     CIRCLES_MAX, DEADLINE_S_MAX, ENTRIES_MAX, MESSAGE_BYTES_MAX, PURGE_RANGES_MAX,
 };
+use guildhall_protocol::{Content, InviteTerms, ROWS_WALKED, Role, Setting, Signature, Time};
 
 use super::rig::*;
 use super::{KIB, MIB};
@@ -66,6 +66,50 @@ fn a_kick_from_the_most_circles_is_one_bounded_step() {
     let kick = (owner(), Content::Kick { user: user(1) });
     let cost = rig.measure("the kick", |rig| rig.write(rig.group_wide(), [kick]));
     assert!(cost.peak < 8 * KIB * CIRCLES_MAX as u64 && cost.work < 24 * MIB);
+}
+
+#[test]
+fn no_entry_walks_a_map_whether_it_is_committed_or_refused() {
+    const MEMBERS: u32 = 300;
+    let mut rig = Rig::new();
+    rig.admit(1..MEMBERS);
+    let (wide, circle) = (rig.group_wide(), rig.circle(user(1)));
+    let terms = InviteTerms { expires: Time::MAX, uses: None };
+    let invite = |key| Content::Invite { key, terms };
+    let join = Content::Join { invite: user(0), proof: Signature::ZERO, profile: <_>::default() };
+    rig.write(circle, [(user(1), invite(user(0)))]);
+    rig.write(circle, (2..MEMBERS).map(|number| (user(number), join.clone())));
+    let (other, role) = (user(9), Role::Moderator);
+    let refused = [
+        join.clone(),
+        Content::Accept,
+        Content::Decline,
+        invite(other),
+        Content::Revoke { key: user(0) },
+        Content::Offer { user: other },
+        Content::Kick { user: other },
+        Content::Ban { user: other },
+        Content::Unban { user: other },
+        Content::SetRole { user: other, role },
+        Content::Set(Setting::Name("mine".into())),
+        Content::Purge { ranges: Vec::from_iter(Some(0..1)) },
+        Content::PassOwnership { user: other, record: None },
+    ];
+    let before = ROWS_WALKED.get();
+    for (stream, content) in
+        [wide, circle].iter().flat_map(|it| refused.iter().map(move |c| (*it, c)))
+    {
+        assert!(rig.refusal(stream, user(5), content.clone()).is_some(), "{content:?}");
+    }
+    rig.write(circle, [(user(1), Content::SetRole { user: other, role }), (user(5), message(1))]);
+    // Each of these has the circle pass on: to its moderator, and then to its earliest members.
+    rig.write(circle, [(user(1), Content::Leave), (other, Content::Leave)]);
+    rig.write(wide, [(owner(), Content::Ban { user: user(2) }), (user(3), Content::Leave)]);
+    assert_eq!(ROWS_WALKED.get() - before, 0);
+    let roster = rig.stream(circle).state().roster.clone();
+    let owners = roster.iter().filter(|(_, it)| it.role == Role::Owner).map(|(user, _)| *user);
+    assert_eq!(Vec::from_iter(owners), [user(4)]);
+    assert_eq!(ROWS_WALKED.get() - before, roster.len());
 }
 
 #[test]
