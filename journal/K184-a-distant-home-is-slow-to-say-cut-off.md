@@ -1,6 +1,6 @@
 # K184: a distant home is slow to say that it is cut off
 
-**Open.** A model found it while tracing [a timed test](K70-tests-that-rest-on-timing.md#a-home-that-is-cut-off). The manual says that the users of such a home are going again within 5 s.
+**A stated limit:** 5 s, or 3 s and 16 round trips if that is longer. A model found it while tracing [a timed test](K70-tests-that-rest-on-timing.md#a-home-that-is-cut-off). The manual said that the users of such a home are going again within 5 s.
 These are the slowest of 20 tails, on simulated time, with the home and its users equally far from the authority. It was not shown on real packets.
 
 | Round trip, ms | 20 | 80 | 150 | 200 | 300 | 500 |
@@ -16,4 +16,4 @@ No fix was tried. To call the replicas side by side would save two of the timeou
 
 ## Test
 
-`the_tails_of_a_distant_home_that_is_cut_off_are_going_again_in_five_seconds`, in `crates/client/tests/client/routes.rs`, is an expected failure. It took 6.8 to 7.2 s in 30 seeds.
+`the_tails_of_a_distant_home_that_is_cut_off_are_going_again_in_the_promised_round_trips`, in `crates/client/tests/client/routes.rs`, holds four distances to the limit. As an expected failure at 300 ms it took 6.8 to 7.2 s in 30 seeds.

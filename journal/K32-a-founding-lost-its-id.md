@@ -1,5 +1,7 @@
 # K32: a founding that lost its link left a group whose id nobody had
 
+**Fixed for whoever repeats the command. [What remains](#what-remains) is a stated limit.**
+
 **Found by** the tester of the field cases, a model (the tester's script `field/3`).
 
 **How it showed.** `group create` exited 3 or 7 after the server had founded the group. The id was nowhere, a repeat founded a second group, and the first stayed for good.
@@ -22,9 +24,9 @@ Both copies fail on 0.3.0, and their controls pass.
 
 ## What remains
 
-A founding whose answer is lost, and which nobody repeats, leaves an empty group for good. Its expected failure is in `crates/server/tests/known/lost_foundings.rs`.
+A founding whose answer is lost, and which nobody repeats, leaves an empty group for good. `crates/server/tests/server/lost_foundings.rs` holds it to one group and its size, and to a repeat an hour later.
 
 | Option, judged by reading | What stands against it |
 |---|---|
-| Derive the id from the charter alone | Released clients could not verify such a chain. |
+| Derive the id from the charter alone | The id would no longer fix the first tenure's key, so a server could sign two beginnings of one group. |
 | Drop a group that has no first commit after some time | A new rule of erasure. A late repeat would then get another id than the one that its profile has saved. |

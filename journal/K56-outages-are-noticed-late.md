@@ -1,15 +1,15 @@
 # K56: an outage was noticed late
 
-**Partly fixed:** a second outage [can still be noticed late](#still-open-a-new-trunk-after-an-outage). Found by a model that read the manual, and in other ways by testers, models too, with their scripts `record/3`, `older/46`, `47` and `51`, `2a-lone-writer-waits` and `2b-stall-then-cut`.
+**Fixed**, last of all for [a new trunk](#a-new-trunk-after-an-outage). Found by a model that read the manual, and in other ways by testers, models too, with their scripts `record/3`, `older/46`, `47` and `51`, `2a-lone-writer-waits` and `2b-stall-then-cut`.
 
 ## A home's second outage
 
 It took 13 s to notice, where the first took 2. The home first dialled the authority's spare replicas during the first outage, and took the wait for its end as their round trip. A replica that falls
 silent before it has any estimate now starts from a fellow's. One that really is much farther learns that from its pings.
 
-The test is `replicas_that_were_first_called_in_an_outage_do_not_hide_the_next`, in `trunk/src/home_end/tests.rs`, and fails without the fix. `record/3` passes, with and without its control.
+The test is `replicas_that_were_first_called_in_an_outage_do_not_hide_the_next`, in `trunk/src/home_end/tests.rs`, and failed without the fix. That borrowing has since given way to the next section's fix. `record/3` passes, with and without its control.
 
-## Still open: a new trunk after an outage
+## A new trunk after an outage
 
 After that fix `record/3` failed once, at a load average of about 25. `send` took 2.4 s in the first cut and 13.3 s in the second, and `tail` was as late. It then passed 14 runs of 14, and as many on an earlier build.
 Some processes of such runs had been killed by accident about 5 s after its first cut. Whether one was its own is not known, but the first row below matches it.
@@ -33,8 +33,21 @@ A model varied the script, and found three ways that repeat. The times are of `s
 It starts each replica from the time that the last connection to it took (`Path::round_trip`). A home's other replicas make such connections in an outage, as scouts.
 One that waited for a cut to end took a second or more, which gives a timeout of 2.1 s. Answers to requests are not samples, and spare replicas are not pinged on a quiet trunk, so use does not correct it.
 
-The expected failure is `connections_that_waited_out_an_outage_do_not_hide_the_next_from_a_new_trunk`, in `trunk/src/home_end/tests.rs`. There the home says that it is cut off after 8.7 s, and after 1.7 s if its connections had opened at once.
-No fix was tried, since there was no time left to test one.
+In the state machine alone, the home then said that it was cut off after 8.7 s, and after 1.7 s if its connections had opened at once.
+
+**Fix.** No wait for an outage is taken as a sample, in either of the two places that did.
+
+- The network applies Karn's rule. If the kernel sent a connection's first packet again, the round trip is the shorter of that wait and the handshake that follows. A path of over a second repeats its first packet too, and so still gets its measure.
+- A `HomeEnd` with no estimate took the whole time of the opening that was first confirmed. It now takes the network's figure. So it no longer borrows a fellow's.
+
+| Option | Why not |
+|---|---|
+| The kernel's own estimate, by TCP timestamps | By reading, after a cut of only the way back it echoes the first packet, and includes the wait |
+| Always the shorter of connection and handshake | It comes a round trip later. From about 500 ms a new trunk would take all three replicas for silent meanwhile. |
+| The shortest connection ever | A new process has only the one |
+
+The tests are `the_wait_of_a_connection_for_a_cut_to_end_is_no_round_trip`, in `net/tests/loopback/failures.rs`, on real sockets, and
+`connections_that_waited_out_an_outage_do_not_hide_the_next_from_a_new_trunk`. That was the expected failure, which gave the state machine a false round trip. It now lets the first calls wait out the outage.
 
 Of the other variations, one run took over 5 s. Its cause was not looked into.
 

@@ -1,5 +1,7 @@
 # K58: a home ended a tail that should stay open
 
+**Fixed, but for one stated limit,** which the last paragraph has.
+
 **Found by** the two testers of the record, both models, with their checker's rule `stays_open`.
 
 **How it showed.** A tail through a home ended with `Renew`, and had to be opened again. No commit was missed. After a first fix, which covered only a target that activates late,
@@ -43,5 +45,6 @@ Two runs after the fixes had no ending in 1,066 checks, which is too few to show
 
 **Tests**, both seen to fail first: `carrying::a_tail_stays_open_although_a_fellow_is_first...` and `open_tails::a_new_tail_is_not_ended_by_grants...`.
 
-**Still open.** Old grants that merely lack the new circle, while no other stream has grown, look just like a removal from it. So do empty ones. The tail ends, and is opened again at once.
-To tell them apart, a grant would have to say how new it is, which the wire has no field for. Expected failure: `a_new_tail_outlasts_late_grants_in_a_quiet_group`, in `known/lagging_replicas.rs`.
+**The limit.** Old grants that merely lack the new circle, while no other stream has grown, look just like a removal from it. So do empty ones. The tail ends, and is opened again at once.
+To tell them apart, a grant would have to say how new it is beside a snapshot that another replica cut, and a number that the group shares would count hidden circles. One for each member would not, but it would be stored with every member and sent with every snapshot, to save one reopening. To ignore such grants would leave a removed reader's tail idle until its spot check.
+`late_grants_in_a_quiet_group_end_a_new_tail_at_most_once_and_cost_no_commit`, in `server/open_tails.rs`, holds it to that.

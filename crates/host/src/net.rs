@@ -135,7 +135,8 @@ pub trait Net: Send + Sync + 'static {
         0
     }
 
-    /// How long the last connection to `address` took to open, before its handshake.
+    /// How long the last connection to `address` took to open, before its handshake, and without
+    /// any wait for an outage to end.
     fn round_trip(&self, _address: &str) -> Option<Duration> {
         None
     }

@@ -18,7 +18,7 @@ use tokio::time::{Duration, Instant, sleep, timeout};
 use crate::drive::{FRAME_BYTES_MAX, HEADER_BYTES_MAX, SERVER_CALLS_MAX, STREAM_ERRORS_MAX};
 use crate::gauge::Gauge;
 use crate::listen::socket_for;
-use crate::path::Path;
+use crate::path::{Path, TIMEOUTS};
 use crate::session::{ByteStream, Session, SharedSession};
 use crate::tcp::{self, Descriptor};
 use crate::{Identity, NetOptions, REPLICA_PREFIX, SERVER_PREFIX, address, lane_name};
@@ -79,10 +79,10 @@ type Place = Option<OwnedSemaphorePermit>;
 
 /// Runs a step that takes one round trip, whose limit follows from the steps before it.
 async fn step<T, E: ToString>(
-    (path, options): (&Path, &NetOptions),
+    (path, least): (&Path, Duration),
     step: impl Future<Output = Result<T, E>>,
 ) -> Result<(T, Duration), NetError> {
-    let (began, done) = (Instant::now(), timeout(path.limit(options.connect_timeout), step).await);
+    let (began, done) = (Instant::now(), timeout(path.limit(least), step).await);
     Ok((done.map_err(|_| unreachable("timed out"))?.map_err(unreachable)?, began.elapsed()))
 }
 
@@ -91,14 +91,19 @@ pub(crate) async fn connect(
     gauge: Arc<Gauge>,
     options: &NetOptions,
 ) -> Result<(SendRequest<Bytes>, Connection<SharedSession>, SharedSession, Place), NetError> {
-    let is_replica = target.is_replica;
+    let (is_replica, least) = (target.is_replica, options.connect_timeout);
     let name = target.address.split_once('#').map_or(&*target.address, |(name, _)| name);
-    let (found, _) = step((path, options), options.resolver.find(name, is_replica)).await?;
+    let (found, _) = step((path, least), options.resolver.find(name, is_replica)).await?;
     let allow_private = options.allow_private_addresses || is_replica;
     let candidates = address::allowed(found, allow_private, options.allow_loopback)?;
     let dialling = dial_any(candidates, target.lane, is_replica, options);
-    let ((mut socket, descriptor, place), took) = step((path, options), dialling).await?;
-    path.connected(took);
+    let ((mut socket, descriptor, place), opened_in) = step((path, least), dialling).await?;
+    // Karn's rule: a first packet that was sent again may have waited out an outage, or only a very
+    // long path. The handshake tells which.
+    let is_doubtful = descriptor.is_some_and(|socket| socket.has_resent());
+    if !is_doubtful {
+        path.connected(opened_in);
+    }
     let prefix = if options.identity.is_some() { SERVER_PREFIX } else { "" };
     let replica = options.replicas.iter().position(|it| is_replica && **it == *name);
     let replica = replica.map(|number| format!("{REPLICA_PREFIX}{number}.")).unwrap_or_default();
@@ -106,8 +111,11 @@ pub(crate) async fn connect(
     let name = ServerName::try_from(name).map_err(unreachable)?;
     let config = Identity::calling(options.identity.as_ref());
     let tls = ClientConnection::new(config, name).map_err(unreachable)?;
-    let (session, took) =
-        step((path, options), Session::handshake(tls.into(), socket.as_mut())).await?;
+    let handshake = Session::handshake(tls.into(), socket.as_mut());
+    let (session, took) = step((path, least.max(opened_in * TIMEOUTS)), handshake).await?;
+    if is_doubtful {
+        path.connected(opened_in.min(took));
+    }
     path.shook_hands(took);
     if session.peer_key() != Some(target.server) {
         return Err(NetError::WrongKey);

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use crate::gauge::Gauge;
 
 /// A limit allows for this many of the estimator's timeouts, so a packet may be lost three times.
-const TIMEOUTS: u32 = 4;
+pub(crate) const TIMEOUTS: u32 = 4;
 /// A peer cannot stretch a limit past this by answering ever more slowly.
 const STRETCHED_MAX: Duration = Duration::from_secs(60);
 

@@ -67,6 +67,10 @@ mod linux {
             }
         }
 
+        pub fn has_resent(&self) -> bool {
+            self.info().is_some_and(|info| info.tcpi_total_retrans > 0)
+        }
+
         pub fn sending(&self) -> Option<Sending> {
             let info = self.info()?;
             let bytes = |packets: u32| i64::from(packets) * i64::from(info.tcpi_snd_mss);
@@ -116,6 +120,10 @@ mod elsewhere {
     impl Descriptor {
         pub fn of(_: &TcpStream) -> Self {
             Self
+        }
+
+        pub fn has_resent(&self) -> bool {
+            false
         }
 
         pub fn sending(&self) -> Option<Sending> {

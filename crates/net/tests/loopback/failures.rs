@@ -250,3 +250,27 @@ async fn a_backlog_that_a_cut_makes_is_no_sign_of_life() {
     sleep(Duration::from_millis(500)).await;
     assert_eq!(net.progress(&address), before);
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn the_wait_of_a_connection_for_a_cut_to_end_is_no_round_trip() {
+    use socket2::{SockFilter, SockRef};
+    const RETURN: u16 = 6;
+
+    let (server, firewall) =
+        (Server::start(Limits::default()), listen(([127, 0, 0, 1], 0).into()).unwrap());
+    let address: Arc<str> = firewall.local_addr().unwrap().to_string().into();
+    SockRef::from(&firewall).attach_filter(&[SockFilter::new(RETURN, 0, 0, 0)]).unwrap();
+    let (net, began) = (HttpNet::new(peer(SEED)), tokio::time::Instant::now());
+    let call = tokio::spawn(net.call(Call { address: address.clone(), ..server.call(vec![1]) }));
+    sleep(Duration::from_millis(500)).await;
+    SockRef::from(&firewall).detach_filter().unwrap();
+    let (mut caller, _) = firewall.accept().await.unwrap();
+    let waited = began.elapsed();
+    let mut callee = guildhall_net::connect_tcp(server.address).await.unwrap();
+    let _relay =
+        Task::spawn(async move { drop(copy_bidirectional(&mut caller, &mut callee).await) });
+    call.await.unwrap().unwrap().count().await;
+    assert!(waited >= Duration::from_secs(1), "TCP repeats a lost first packet after a second");
+    assert!(net.round_trip(&address).unwrap() <= began.elapsed() - Duration::from_secs(1));
+}

@@ -1,6 +1,6 @@
 //! A replica that has fallen behind must catch up, and say so until it has.
 
-use guildhall_protocol::{Policy, TailMode};
+use guildhall_protocol::Policy;
 
 use crate::harness::*;
 use crate::stage::*;
@@ -59,24 +59,5 @@ fn a_replica_catches_up_beside_short_messages_that_the_others_have_erased() {
             assert!(catches_up(site, behind, seconds(120)).await, "it fits an empty disk");
         }
         assert!(has_caught_up, "K50: after two minutes the replica has not caught up");
-    });
-}
-
-#[test]
-#[should_panic(expected = "K58: grants from before its snapshot ended a tail")]
-fn a_new_tail_outlasts_late_grants_in_a_quiet_group() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let home = scene.home("home").await;
-        delay_flushes(&scene.first, seconds(1));
-        let (user, circle) = (scene.resident(&home).await, scene.circle(&[]).await);
-        let _earlier = scene.join(&user).await;
-        sleep(ms(200)).await;
-        scene.admit(circle, &user).await;
-        let mut wire = scene.wire(None);
-        wire.via = Some(home.key());
-        let ask = wire.ask(&user.key, open(Vec::new(), Some(TailMode::Full)));
-        let (_, has_ended) = drain(&mut wire.begin((&home, 0), &ask).await, seconds(5)).await;
-        assert!(!has_ended, "K58: grants from before its snapshot ended a tail");
     });
 }

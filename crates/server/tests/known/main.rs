@@ -19,7 +19,6 @@ mod hidden_circles;
 mod lagging_replicas;
 mod leaving;
 mod leftovers;
-mod lost_foundings;
 mod missed_handoffs;
 mod moved_homes;
 mod slow_phones;

@@ -40,6 +40,7 @@ mod late_tails;
 mod leaps;
 mod long_handoffs;
 mod loopback;
+mod lost_foundings;
 mod lost_handoffs;
 mod lost_links;
 mod mandates;

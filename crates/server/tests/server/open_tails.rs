@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, stream};
-use guildhall_client::View;
+use guildhall_client::{Event, View};
 use guildhall_host::{Handler, Incoming, Reply, Response, Route};
 use guildhall_protocol::{Policy, TailMode};
 use guildhall_server::Server;
@@ -130,6 +130,33 @@ fn a_new_tail_is_not_ended_by_grants_that_are_older_than_its_snapshot() {
             assert_goes_on(&scene, &mut tail).await;
         });
     }
+}
+
+/// Such grants look just like a removal from the circle. This is a limit in `docs/promises.md`.
+#[test]
+fn late_grants_in_a_quiet_group_end_a_new_tail_at_most_once_and_cost_no_commit() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        delay_flushes(&scene.first, seconds(1));
+        let (user, circle) = (scene.resident(&home).await, scene.circle(&[]).await);
+        let _earlier = scene.join(&user).await;
+        sleep(ms(200)).await;
+        scene.admit(circle, &user).await;
+        let mut session = user.group.resume(&View::default()).await.unwrap();
+        let mut events = Vec::new();
+        let reading = async {
+            while let Some(event) = session.next().await.unwrap() {
+                events.push(event);
+            }
+        };
+        assert!(tokio::time::timeout(seconds(5), reading).await.is_err());
+        let last = scene.owner.send_text(circle, "later").await.unwrap().position();
+        events.extend(reach(&mut session, circle, last).await);
+        let snapshots = events.iter().filter(|it| matches!(it, Event::Snapshot(_))).count();
+        assert!(snapshots <= 2 && session.is_via_home(), "{snapshots} snapshots");
+        assert_eq!(positions(&delivered(&events, circle)), span(last - 1..=last));
+    });
 }
 
 #[test]

@@ -259,18 +259,6 @@ impl HomeEnd {
                 // It has had its wait, and a replica that wakes is to find a call there.
                 self.retry_at = now;
             }
-            self.borrow_estimate(index);
-        }
-    }
-
-    /// A replica that is first called during an outage connects when that ends, which is no measure
-    /// of the path. So it starts from the estimate of a fellow.
-    fn borrow_estimate(&mut self, index: usize) {
-        let peer = &self.peers[index];
-        if index >= self.siblings && peer.rtt.is_unknown() && peer.is_lost() {
-            let known =
-                self.peers[self.siblings..].iter().map(|it| it.rtt).filter(|it| !it.is_unknown());
-            self.peers[index].rtt = known.max_by_key(|it| it.timeout()).unwrap_or_default();
         }
     }
 
@@ -335,8 +323,10 @@ impl HomeEnd {
         let is_new_trunk = self.take_trunk(index, probe.purpose);
         self.end_ride(index, is_new_trunk);
         let (is_ping, peer) = (probe.purpose == Purpose::Ping, &mut self.peers[index]);
-        // Any other probe may have waited for a handshake, which is no measure of the path.
-        if peer.rtt.is_unknown() || is_ping && peer.health == Health::Working {
+        // Any other probe may have waited for a handshake or an outage, and is no measure of the path.
+        if peer.rtt.is_unknown() {
+            peer.rtt.sample(links.round_trip(index).unwrap_or(now - probe.began));
+        } else if is_ping && peer.health == Health::Working {
             peer.rtt.sample(now - probe.began);
         }
         (peer.health, peer.pongs) = (Health::Working, if is_ping { peer.pongs + 1 } else { 0 });

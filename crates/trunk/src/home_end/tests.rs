@@ -322,18 +322,21 @@ fn what_was_decided_for_the_old_addresses_is_not_done_at_the_new() {
     }
 }
 
+/// Links that have had no connection yet.
+struct Unconnected;
+
+impl Links for Unconnected {
+    fn progress(&self, _: usize) -> u64 {
+        0
+    }
+
+    fn round_trip(&self, _: usize) -> Option<Duration> {
+        None
+    }
+}
+
 #[test]
 fn replicas_that_were_first_called_in_an_outage_do_not_hide_the_next() {
-    struct Unconnected;
-    impl Links for Unconnected {
-        fn progress(&self, _: usize) -> u64 {
-            0
-        }
-
-        fn round_trip(&self, _: usize) -> Option<Duration> {
-            None
-        }
-    }
     let mut rig = Rig::established(0);
     rig.end.peers[1..].iter_mut().for_each(|peer| peer.rtt = <_>::default());
     rig.request(WRITE);
@@ -341,7 +344,7 @@ fn replicas_that_were_first_called_in_an_outage_do_not_hide_the_next() {
         rig.now += Duration::from_millis(100);
         while rig.end.poll(rig.now, &Unconnected).is_some() {}
     }
-    (0..3).for_each(|peer| rig.end.handle(Event::Confirmed(peer), rig.now, &Unconnected));
+    (0..3).for_each(|peer| rig.end.handle(Event::Confirmed(peer), rig.now, &rig.paths));
     rig.poll();
     assert_eq!(rig.end.outage(), None);
     rig.request(WRITE);
@@ -349,21 +352,16 @@ fn replicas_that_were_first_called_in_an_outage_do_not_hide_the_next() {
     assert!(rig.end.outage().is_some());
 }
 
-/// How long a home takes to say that it is cut off, a minute after it has opened a trunk over links
-/// whose last connections `took` so long. A user answers its check at once.
-fn time_to_cut_off(took: Duration) -> Duration {
-    struct Connected(Duration);
-    impl Links for Connected {
-        fn progress(&self, _: usize) -> u64 {
-            0
-        }
-
-        fn round_trip(&self, _: usize) -> Option<Duration> {
-            Some(self.0)
-        }
+/// How long a home takes to say that it is cut off, a minute after its first calls have waited out an
+/// `outage`. A user answers its check at once.
+fn time_to_cut_off(outage: Duration) -> Duration {
+    let (links, mut now) = (Paths::default(), Instant::now());
+    let (mut end, healed) = (HomeEnd::new(PublicKey([7; 32]), (0, 3), [0; 16], now), now + outage);
+    while now < healed {
+        while end.poll(now, &Unconnected).is_some() {}
+        now += PATH;
     }
-    let (links, mut now) = (Connected(took), Instant::now());
-    let mut end = HomeEnd::new(PublicKey([7; 32]), (0, 3), [0; 16], now);
+    (0..3).for_each(|peer| end.handle(Event::Confirmed(peer), now, &links));
     let cut = now + Duration::from_secs(60);
     for id in 0..1500 {
         end.handle(Event::Request(id, WRITE), now, &links);
@@ -388,11 +386,9 @@ fn time_to_cut_off(took: Duration) -> Duration {
 }
 
 #[test]
-#[should_panic(expected = "K56: the next cut is noticed late")]
 fn connections_that_waited_out_an_outage_do_not_hide_the_next_from_a_new_trunk() {
-    let promised = Duration::from_secs(5);
-    assert!(time_to_cut_off(PATH) < promised);
-    // TCP repeats a lost first packet after a second.
-    let took = time_to_cut_off(PATH + Duration::from_secs(1));
-    assert!(took < promised, "K56: the next cut is noticed late, after {took:?}");
+    for outage_ms in [80, 500, 1080, 3080, 7080] {
+        let took = time_to_cut_off(Duration::from_millis(outage_ms));
+        assert!(took < Duration::from_secs(2), "{took:?} after an outage of {outage_ms} ms");
+    }
 }

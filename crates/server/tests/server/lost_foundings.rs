@@ -1,0 +1,33 @@
+//! A founding whose answer is lost. What stays of it is a limit in `docs/promises.md`.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use futures::StreamExt;
+use guildhall_protocol::{Policy, Request};
+
+use crate::harness::*;
+
+#[test]
+fn a_founding_that_is_given_up_leaves_one_empty_group_which_a_late_repeat_finishes() {
+    static IS_LOST: AtomicBool = AtomicBool::new(true);
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        scene.first.alter(|called, response| match called.request() {
+            Some(Request::Found(_)) if IS_LOST.load(Relaxed) => response.skip(usize::MAX).boxed(),
+            _ => response,
+        });
+        let (founder, hint) = (scene.user(), scene.first.hint());
+        let found = || founder.group.client().found(&hint, "Lost", Policy::Full);
+        let before = scene.first.status(0).group_memory_bytes;
+        for _ in 0..2 {
+            assert!(found().await.is_err());
+        }
+        sleep(HOUR).await;
+        let status = scene.first.status(0);
+        assert!(status.groups == 2 && status.group_memory_bytes <= before + (9 << 10));
+        IS_LOST.store(false, Relaxed);
+        let group = found().await.unwrap();
+        group.send_text(group.id().stream(), "at last").await.unwrap();
+        assert_eq!(scene.first.status(0).groups, 2);
+    });
+}
