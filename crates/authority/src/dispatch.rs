@@ -6,7 +6,7 @@ use bytes::Bytes;
 use guildhall_machine::TenureId;
 use guildhall_protocol::{Ask, Operation, PublicKey, Signed, Submit, decode_weighed};
 use guildhall_replica::peer::{Fragment, PeerFrame, PeerRequest, ReplicaRequest};
-use guildhall_replica::{Answer, Shard, bad_request, one, upkeep};
+use guildhall_replica::{Answer, Shard, backup, bad_request, one, upkeep};
 use guildhall_trunk::Held;
 
 use crate::trunks::watch_quorum;
@@ -58,6 +58,9 @@ impl Authority {
             }
             ReplicaRequest::Fragment { source, tenure, attempt, fragment } => {
                 return self.tenure(tenure).gather((source, attempt), fragment).await;
+            }
+            ReplicaRequest::Cut { log, logs, since } => {
+                return backup::answer_cut(&self.replica, (log, logs), since).await;
             }
             ReplicaRequest::Reaches { tenure, attempt } => {
                 handoff::reaches(self.tenure(tenure), attempt).await

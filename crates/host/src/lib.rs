@@ -11,6 +11,7 @@ mod locked;
 mod memory;
 mod net;
 mod open_files;
+mod read_only;
 mod system;
 mod threads;
 
@@ -25,6 +26,7 @@ pub use net::{
     Call, Expected, Handler, Incoming, Lane, Net, NetError, Reply, Response, Route, ServerKey,
 };
 pub use open_files::OpenFiles;
+pub use read_only::ReadOnlyDisk;
 pub use system::{Clock, Random, SystemClock, SystemRandom};
 pub use threads::{InlineThreads, Task, Threads};
 

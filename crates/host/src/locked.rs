@@ -15,7 +15,7 @@ use rustix::io::Errno;
 
 use crate::{Disk, File, FreeSpace, SystemDisk};
 
-const LOCK: &str = "lock";
+pub(crate) const LOCK: &str = "lock";
 
 /// The files in some locked directories. It refuses every other path.
 #[derive(Default)]

@@ -65,4 +65,4 @@ pub use proposals::COMMAND_BYTES_MAX;
 pub use status::{FollowerStatus, Phase, Role, Status};
 pub use strangers::Difference;
 pub use time::FOREIGN_LEAD_S_MAX;
-pub use wal::{Logged, inspect, read_beyond, seed, set_aside, was_being_filled};
+pub use wal::{Logged, inspect, lay_out, read_beyond, seed, set_aside, was_being_filled};

@@ -62,10 +62,15 @@ fn stream_table(blocks: Space) -> Space {
     blocks.map(|byte| !byte)
 }
 
+/// Those of its blocks and of its table.
+pub fn spaces_of_stream(blocks: Space) -> [Space; 2] {
+    [blocks, stream_table(blocks)]
+}
+
 fn spaces(view: &View) -> BTreeSet<Space> {
     let tenures = view.groups.values().map(|group| tenure_table(group.id(), group.tenure.arrival));
     let streams = view.groups.values().flat_map(|group| group.streams.values());
-    let streams = streams.flat_map(|stream| [stream.space, stream_table(stream.space)]);
+    let streams = streams.flat_map(|stream| spaces_of_stream(stream.space));
     streams.chain(tenures).chain([ROOT.space]).collect()
 }
 

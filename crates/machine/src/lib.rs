@@ -45,10 +45,11 @@ mod sweep;
 mod target;
 #[cfg(test)]
 mod tests;
+mod update;
 mod view;
 
 pub use checked::{Checked, Flaw, Hashed, Run};
-pub use checkpoint::{Saved, load, remove_unused, save, unused};
+pub use checkpoint::{Saved, load, remove_unused, save, spaces_of_stream, unused};
 pub use command::{Command, Foretold, NextStep, Outcome, SourceStep, TargetStep, Write, Written};
 pub use dating::{Dating, MISDATED_MAX, Misdated};
 pub use diff::diff;
@@ -63,4 +64,5 @@ pub use homes::{HomeCard, HomeStep};
 pub use mandates::{Awaited, Demands, Mandates};
 pub use manifest::{Folded, Manifest, Outline};
 pub use refusals::{Refusals, Refused};
+pub use update::Update;
 pub use view::{Changes, View};

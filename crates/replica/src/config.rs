@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
+use guildhall_host::Disk;
 use guildhall_protocol::{GroupId, Hint, PublicKey, SecretKey};
 
 /// Who may do something that costs this server resources.
@@ -62,6 +63,8 @@ impl Config {
     pub const LOGS_DEFAULT: u8 = 3;
     /// The most logs that a server can run.
     pub const LOGS_MAX: u8 = 16;
+    /// An empty file in the data directory, from before a restore's first write until after its last.
+    pub(crate) const RESTORING: &str = "restoring";
 
     /// The server's key and public addresses.
     pub fn hint(&self) -> Hint {
@@ -86,6 +89,22 @@ impl Config {
 
     pub(crate) fn log_directory(&self, log: u8) -> PathBuf {
         self.directory.join(format!("log-{log}-of-{}", self.logs))
+    }
+
+    /// Whether the directories hold only a part of a backup. Blocks.
+    pub(crate) fn has_unfinished_restore(&self, disk: &dyn Disk) -> bool {
+        disk.list(&self.directory).is_ok_and(|names| names.iter().any(|it| it == Self::RESTORING))
+    }
+
+    pub(crate) fn log_settings(&self, number: u8) -> guildhall_log::Config {
+        guildhall_log::Config {
+            number,
+            logs: self.logs,
+            server: self.key.public().0,
+            replica: self.replica,
+            addresses: self.replicas.iter().map(|address| address.as_str().into()).collect(),
+            directory: self.log_directory(number),
+        }
     }
 
     /// The directories of a log's store: current, then sealed.

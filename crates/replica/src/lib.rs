@@ -15,15 +15,18 @@
 //! | `answer`, [`peer`], `fragment`, `versions` | How a call ends, and what servers say to each other |
 //! | [`upkeep`] | Retention, erasure, repair and comparison |
 //! | [`seed`] | Builds a replica's data offline |
+//! | [`backup`], `cuts` | Writes, checks and restores a server's backup |
 
 #![allow(missing_docs, reason = "a part of guildhall-server, which may change in any release")]
 
 mod admission;
 mod answer;
+pub mod backup;
 mod checkpoints;
 mod config;
 #[cfg(test)]
 mod costs;
+mod cuts;
 mod directory;
 mod disk;
 mod driver;

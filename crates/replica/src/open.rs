@@ -111,6 +111,9 @@ impl Config {
         if !self.hint().within_limits() {
             return wrong("a server has 1 to 8 public addresses, each host:port".into());
         }
+        if self.has_unfinished_restore(&*host.disk) {
+            return wrong("a restore was cut short here; run `guildhall restore` again".into());
+        }
         // Groups are spread over logs by their count, so another count would lose track of them.
         let names = host.disk.list(&self.directory).unwrap_or_default();
         let counts = names.iter().filter_map(|name| name.strip_prefix("log-")?.split_once("-of-"));
@@ -138,14 +141,7 @@ pub async fn survey(host: &Host, config: &Arc<Config>) -> Result<Vec<Survey>, Op
 }
 
 fn survey_log(host: &Host, config: &Config, number: u8) -> Result<Survey, OpenError> {
-    let settings = guildhall_log::Config {
-        number,
-        logs: config.logs,
-        server: config.key.public().0,
-        replica: config.replica,
-        addresses: config.replicas.iter().map(|address| address.as_str().into()).collect(),
-        directory: config.log_directory(number),
-    };
+    let settings = config.log_settings(number);
     let (mut history, mut unstamped) = (guildhall_log::inspect(host, &settings)?, None);
     let (directories, mut stamped) = (config.store_directories(number), None);
     for directory in &directories {

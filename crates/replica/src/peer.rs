@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
 use guildhall_copy::{Found, Part, Wanted};
 use guildhall_flow::CALL_LIMIT;
 use guildhall_host::{Call, Frames, Host, Lane, NetError, Reply, Route};
@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::Config;
+use crate::cuts::Cut;
 use crate::disk::Reading;
 pub use crate::fragment::{Assembly, Fragment};
 
@@ -123,6 +124,8 @@ pub enum ReplicaRequest {
     Fragment { source: PublicKey, tenure: TenureId, attempt: u64, fragment: Fragment },
     /// Does that log have a stream whose blocks go in one of these spaces? No other server has.
     UsesAny { log: u8, spaces: Vec<Space> },
+    /// By a backup: a cut of one of so many logs, as a difference from an earlier one.
+    Cut { log: u8, logs: u8, since: Option<u64> },
 }
 
 /// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.
@@ -162,6 +165,9 @@ pub enum PeerFrame {
     },
     /// For each purge that was foretold, the size of its stream up to which the text is withheld.
     Sizes(Vec<u64>),
+    Cut(Cut),
+    /// The next bytes of a cut's update.
+    Update(Bytes),
 }
 
 #[doc(hidden)]
@@ -205,12 +211,36 @@ pub async fn ask_replica(
     replica: usize,
     request: &ReplicaRequest,
 ) -> Option<PeerFrame> {
-    let reply =
-        timeout(CALL_LIMIT, begin_call(host, config, replica, request)?).await.ok()?.ok()?;
-    let chunks = stream::unfold(reply, async |mut reply| {
-        Some((timeout(CALL_LIMIT, reply.next()).await.ok()??, reply))
-    });
-    answers(chunks.boxed()).next().await
+    match hear_replica(host, config, (replica, Lane::Copy), request).next().await?.ok()? {
+        Heard::Peer(frame) => Some(frame),
+        Heard::Client(_) => None,
+    }
+}
+
+/// A replica's frames. It fails, in words, if one is awaited and no byte comes for the time of a call.
+pub(crate) fn hear_replica(
+    host: &Host,
+    config: &Config,
+    way: (usize, Lane),
+    request: &ReplicaRequest,
+) -> BoxStream<'static, Result<Heard, String>> {
+    let silence = || NetError::Broken("no answer".into());
+    let chunk = move |mut reply: Reply| async move {
+        Some((timeout(CALL_LIMIT, reply.next()).await.unwrap_or(Some(Err(silence())))?, reply))
+    };
+    let frame = async |mut frames: Frames| {
+        let Some(frame) = frames.next_prefixed().await? else { return Ok(None) };
+        let malformed = || NetError::Broken("a malformed answer".into());
+        Ok(Some((Heard::from_prefixed(&frame).ok_or_else(malformed)?, frames)))
+    };
+    let open = move |call| async move {
+        let reply: Result<Reply, NetError> =
+            timeout(CALL_LIMIT, call).await.map_err(|_| silence())?;
+        let frames = Frames::new(stream::unfold(reply?, chunk).boxed(), FRAME_BYTES_MAX);
+        Ok::<_, NetError>(stream::try_unfold(frames, frame))
+    };
+    let frames = stream::iter(begin_call_on(host, config, way, request)).then(open).try_flatten();
+    frames.map_err(|error: NetError| error.to_string()).boxed()
 }
 
 /// A fellow replica's answers, up to the first failure.
@@ -231,11 +261,20 @@ pub fn begin_call(
     replica: usize,
     request: &ReplicaRequest,
 ) -> Option<BoxFuture<'static, Result<Reply, NetError>>> {
+    begin_call_on(host, config, (replica, Lane::Copy), request)
+}
+
+fn begin_call_on(
+    host: &Host,
+    config: &Config,
+    (replica, lane): (usize, Lane),
+    request: &ReplicaRequest,
+) -> Option<BoxFuture<'static, Result<Reply, NetError>>> {
     config.replicas.get(replica).map(|address| {
         host.net.call(Call {
             server: config.key.public().0,
             address: address.as_str().into(),
-            lane: Lane::Copy,
+            lane,
             route: Route::Replica,
             body: encode(&(REPLICA_TAG, WIRE_VERSION, request)).into(),
         })

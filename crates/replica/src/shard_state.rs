@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use guildhall_host::Host;
 use guildhall_machine::footprint::Footprint;
 use guildhall_machine::history::{Archive, Reach, ReadError};
-use guildhall_machine::{Changes, TenureId, View};
+use guildhall_machine::{Changes, Folded, Manifest, TenureId, View};
 use guildhall_protocol::Hint;
 use guildhall_tail::{Fanout, Hub, Hubs, Wakes};
 use parking_lot::Mutex;
@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::Config;
 use crate::checkpoints::Checkpoints;
+use crate::cuts::Cuts;
 use crate::disk::{Calls, Chores, Usage};
 use crate::peer::Digests;
 
@@ -60,6 +61,7 @@ pub struct ShardState {
     pub keeps_up: AtomicBool,
     pub checkpoints: Checkpoints,
     pub comparison: Comparison,
+    pub(crate) cuts: Cuts,
     pub usage: Usage,
     pub disk_calls: Arc<Calls>,
     pub chores: Chores,
@@ -93,6 +95,7 @@ impl ShardState {
             fanout,
             keeps_up: AtomicBool::new(false),
             comparison: Comparison::default(),
+            cuts: Cuts::default(),
             usage: Usage::default(),
             disk_calls: Arc::default(),
             chores: Chores::default(),
@@ -126,6 +129,18 @@ impl ShardState {
     /// pass the mark at which all others stop, and are held only if they fill as much again.
     pub fn promised_copies_await_checkpoint(&self, view: &View) -> bool {
         view.unsaved_copy_bytes() >= 2 * unsaved_bytes_max(self.host.memory_bytes, self.config.logs)
+    }
+
+    /// Describes `view` for a copy. A stream with a block that no replica has goes folded.
+    pub(crate) fn manifest_of(&self, view: &View) -> Manifest {
+        let mut holed = BTreeSet::new();
+        if self.uncopied_values.load(Ordering::Relaxed) > 0 {
+            holed.extend(self.archive.damaged().iter().map(|key| key.space));
+        }
+        let streams = view.groups.values().flat_map(|group| group.streams.values());
+        let holed = streams.filter(|stream| holed.contains(&stream.space));
+        let folded = holed.map(|stream| (stream.space, Folded::of(stream))).collect();
+        Manifest { folded, ..Manifest::of(view) }
     }
 
     /// Only the log's machine publishes.

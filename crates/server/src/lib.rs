@@ -6,6 +6,7 @@
 //! | `server`, `operate`, `status` | Starting and stopping, and what an operator asks and sees |
 //! | `dispatch`, `status_frames` | Where a call goes, and what its caller hears meanwhile |
 //! | [`seed`] | Builds a replica's data offline |
+//! | [`backup`] | Writes, checks and restores a server's backup |
 
 mod dispatch;
 mod operate;
@@ -19,7 +20,9 @@ pub use guildhall_machine::planted;
 #[cfg(feature = "fuzzing")]
 #[doc(hidden)]
 pub use guildhall_replica::fuzzing;
-pub use guildhall_replica::{Allow, Build, Config, DiskStatus, Mismatches, OpenError, Unfit, seed};
+pub use guildhall_replica::{
+    Allow, Build, Config, DiskStatus, Mismatches, OpenError, Unfit, backup, seed,
+};
 pub use operate::ConfirmTimeError;
 pub use server::Server;
 pub use status::{FullGroup, GroupStatus, Status, Unreached};

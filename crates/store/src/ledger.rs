@@ -14,6 +14,8 @@ pub struct Ledger {
     in_doubt: bool,
     /// Packs that `manifest` does not list, and that nobody is writing.
     garbage: Vec<PackId>,
+    /// The disk keeps an earlier manifest, and the packs that it lists.
+    pub is_staged: bool,
 }
 
 impl Ledger {
@@ -40,7 +42,7 @@ impl Ledger {
             }
         };
         let garbage = found.into_iter().filter(|id| !manifest.packs.contains_key(id)).collect();
-        Ok(Self { manifest, in_doubt: false, garbage })
+        Ok(Self { manifest, in_doubt: false, garbage, is_staged: false })
     }
 
     pub fn manifest(&self) -> &Manifest {
@@ -54,10 +56,12 @@ impl Ledger {
 
     /// Puts `next` in force durably. The packs that it drops become garbage.
     pub fn replace(&mut self, files: &Files, next: Manifest) -> io::Result<()> {
-        files.draft_manifest(&next)?;
-        self.in_doubt = true;
-        files.adopt_draft()?;
-        self.in_doubt = false;
+        if !self.is_staged {
+            files.draft_manifest(&next)?;
+            self.in_doubt = true;
+            files.adopt_draft()?;
+            self.in_doubt = false;
+        }
         let is_new =
             |id: &PackId| id.life() == Life::Sealed && !self.manifest.packs.contains_key(id);
         if next.packs.keys().any(is_new) {
@@ -81,6 +85,9 @@ impl Ledger {
 
     /// Removes the garbage. A power loss may bring it back, until the next open removes it again.
     pub fn sweep(&mut self, files: &Files) -> io::Result<()> {
+        if self.is_staged {
+            return Ok(());
+        }
         if self.in_doubt {
             self.restate(files)?;
         }

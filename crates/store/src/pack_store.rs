@@ -147,6 +147,19 @@ impl PackStore {
         Ok(keys)
     }
 
+    /// Makes all later batches one: reads see each, but until [`Self::publish`] a crash undoes them
+    /// all. Only for a store in one directory.
+    pub fn stage(&self) {
+        self.ledger.lock().is_staged = true;
+    }
+
+    /// Makes what is staged durable, and ends the staging.
+    pub fn publish(&self) -> io::Result<()> {
+        let mut ledger = self.ledger.lock();
+        ledger.is_staged = false;
+        ledger.restate(&self.files).inspect_err(|_| ledger.is_staged = true)
+    }
+
     fn new_pack_id(&self, life: Life) -> PackId {
         PackId::new(self.next_number.fetch_add(1, Ordering::Relaxed), life)
     }

@@ -1,6 +1,7 @@
 //! The command line. A doc comment on an argument or a command is its `--help`.
 
 mod audit;
+mod backup;
 mod founding;
 mod governance;
 mod groups;
@@ -80,6 +81,10 @@ enum Command {
     Serve(Serve),
     /// Show replicas' leaders, lag, handoffs and limits. Fails unless all of them serve
     Status(status::StatusCommand),
+    /// Copy a running server into a directory, keep that up to date, or check it
+    Backup(backup::Backup),
+    /// Lay a backup out on an empty replica, with its groups held
+    Restore(backup::Restore),
     /// Print a completion script for a shell
     Completions {
         /// The shell
@@ -128,6 +133,7 @@ impl Arguments {
             self.command,
             Command::Demo(_)
                 | Command::Serve(_)
+                | Command::Backup(_)
                 | Command::User(
                     History(_) | Audit(_) | Members(members::MemberCommand::Roster { .. })
                 )
@@ -149,6 +155,8 @@ impl Arguments {
                 outcome
             }
             Command::Status(status) => status.run(output),
+            Command::Backup(backup) => backup.run(output, self.timeout).await,
+            Command::Restore(restore) => restore.run(output).await,
             Command::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut Self::command(), "guildhall", &mut script);

@@ -65,7 +65,8 @@ impl Serve {
             // Right for a new server or a replacement, but a mistyped path looks the same.
             tracing::warn!(directory = %directories[0].display(), "starting with no data");
         }
-        let disk = lock(directories)?;
+        let disk =
+            lock(directories, "stop it first, or check that --replica names this host's replica")?;
         let mut displaced = pin!(displacement(disk.clone()));
 
         let (server, _listeners) = tokio::select! {
@@ -91,14 +92,17 @@ impl Serve {
 }
 
 /// Locks each directory until the process has ended, and with it every thread that writes there.
-fn lock(directories: [PathBuf; 2]) -> Outcome<Arc<LockedDisk>> {
+/// `if_taken` is the next step if another process has one.
+pub fn lock(
+    directories: impl IntoIterator<Item = PathBuf>,
+    if_taken: &str,
+) -> Outcome<Arc<LockedDisk>> {
     let mut disk = LockedDisk::default();
     for directory in directories {
         match disk.lock(&directory) {
             Err(TryLockError::WouldBlock) => {
                 let cause = format!("another process is using {}", directory.display());
-                return Err(Failure::local(cause)
-                    .next("stop it first, or check that --replica names this host's replica"));
+                return Err(Failure::local(cause).next(if_taken));
             }
             Err(TryLockError::Error(error)) => {
                 let cause = format!("cannot lock {}: {error}", directory.display());
@@ -214,7 +218,8 @@ fn host(config: &Config, replica: usize, identity: Identity) -> Outcome<Host> {
     })
 }
 
-fn server_config(config: &Config, replica: usize, key: SecretKey) -> guildhall_server::Config {
+/// What one replica runs by.
+pub fn server_config(config: &Config, replica: usize, key: SecretKey) -> guildhall_server::Config {
     let allow = |who: &Who| match who {
         Who::Nobody => Allow::Nobody,
         Who::Keys(keys) => Allow::Keys(keys.clone()),

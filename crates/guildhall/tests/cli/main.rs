@@ -1,5 +1,6 @@
 //! The built program, run as a user would run it, against real server processes.
 
+mod backups;
 mod balancer;
 mod dead_connections;
 mod demo;

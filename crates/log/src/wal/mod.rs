@@ -32,7 +32,7 @@ use tokio::time::{Instant, sleep};
 use self::files::Files;
 use self::format::Record;
 use self::recover::{Recovered, recover};
-pub use self::seed::seed;
+pub use self::seed::{lay_out, seed};
 use self::segment::Place;
 use self::slots::{Slot, Slots};
 pub use self::unopened::{Logged, inspect, read_beyond, set_aside, was_being_filled};

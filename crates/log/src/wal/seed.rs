@@ -6,6 +6,7 @@ use std::path::Path;
 use guildhall_host::Disk;
 
 use super::format::{self, INDEX_NAME, Index, Original, Owner};
+use crate::Config;
 use crate::entry::{Ballot, Mark, Position};
 use crate::history::{History, Lineage};
 use crate::watermarks::Watermarks;
@@ -14,11 +15,30 @@ use crate::watermarks::Watermarks;
 /// checkpoint the machine. The state counts as trimmed entries, so a replica with an empty disk
 /// fetches it from a peer. No command will get a time before `time`.
 pub fn seed(disk: &dyn Disk, directory: &Path, replicas: usize, time: u32) -> io::Result<Vec<u8>> {
+    write(disk, directory, replicas, time, |_| ())
+}
+
+/// As [`seed`], for the state of a backup that `origin` names. The log is no replica's own, so the
+/// first start of three finds a loss.
+pub fn lay_out(disk: &dyn Disk, config: &Config, time: u32, origin: u64) -> io::Result<Vec<u8>> {
+    write(disk, &config.directory, config.addresses.len(), time, |index| {
+        index.owner.log = Some((config.server, config.number));
+        index.lineage = Lineage::of(History { root: origin.max(1), branch: 0 });
+    })
+}
+
+fn write(
+    disk: &dyn Disk,
+    directory: &Path,
+    replicas: usize,
+    time: u32,
+    adapt: impl FnOnce(&mut Index),
+) -> io::Result<Vec<u8>> {
     if !matches!(replicas, 1 | 3) {
         return Err(io::Error::new(io::ErrorKind::InvalidInput, "a log has 1 or 3 replicas"));
     }
     let mark = Mark { position: Some(Position { term: 1, index: 0 }), time, loss_term: 0 };
-    let index = Index {
+    let mut index = Index {
         owner: Owner { log: None, replicas: replicas as u8 },
         ballot: Ballot::spent(1),
         trimmed: mark.position,
@@ -31,6 +51,7 @@ pub fn seed(disk: &dyn Disk, directory: &Path, replicas: usize, time: u32) -> io
         generation: 0,
         watermarks: Watermarks::default(),
     };
+    adapt(&mut index);
     disk.create_dir(directory)?;
     let file = disk.create(&directory.join(INDEX_NAME))?;
     file.append(&format::index_file(&index))?;

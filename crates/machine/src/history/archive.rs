@@ -5,6 +5,7 @@ use std::future::poll_fn;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::Poll;
 
 use futures::task::AtomicWaker;
@@ -79,6 +80,7 @@ pub struct Archive {
     writing: Mutex<()>,
     damaged: Mutex<BTreeSet<Key>>,
     damage_found: AtomicWaker,
+    holes_written: AtomicU64,
 }
 
 impl Archive {
@@ -93,6 +95,7 @@ impl Archive {
             writing: Mutex::default(),
             damaged: Mutex::default(),
             damage_found: AtomicWaker::new(),
+            holes_written: AtomicU64::new(0),
         }
     }
 
@@ -129,6 +132,11 @@ impl Archive {
     /// Whether no later read will give this block. Blocks.
     pub fn is_lost(&self, key: Key) -> bool {
         self.store.lengths(key.space, key.index..key.index + 1) == [0] || self.store.is_spoilt(key)
+    }
+
+    /// Rises whenever a purge passes over a lost block, which makes earlier copies of that too old to store.
+    pub fn holes_written(&self) -> u64 {
+        self.holes_written.load(Ordering::SeqCst)
     }
 
     /// Reports the holes that a refill has left in `stream`. Reads no file.
@@ -215,8 +223,12 @@ impl Archive {
         }
         let is_stored = |index: &u64| (*index < last || has_last) && !unsaved.contains_key(index);
         for index in stream.purges.pending_blocks().filter(is_stored) {
-            if let Some(block) = load(index)?.purged(group, id, &stream.purges) {
-                writer.put(key(index), &block)?;
+            match load(index).map(|block| block.purged(group, id, &stream.purges)) {
+                Ok(Some(block)) => writer.put(key(index), &block)?,
+                Ok(None) => {}
+                // Its bytes may still show the text. If a fellow has the block, a repair brings it back.
+                Err(_) if self.is_lost(key(index)) => writer.put_hole(key(index)),
+                Err(error) => return Err(error),
             }
         }
         for (index, block) in unsaved {
@@ -325,10 +337,15 @@ impl BlockWriter<'_> {
             (Some(block), None) => self.put(key, &block),
             (None, Some(_)) => Err(StoreError::DamagedValue(key)),
             (None, None) => {
-                self.batch.puts.push((key, Life::Sealed, <_>::default()));
+                self.put_hole(key);
                 Ok(())
             }
         }
+    }
+
+    fn put_hole(&mut self, key: Key) {
+        self.archive.holes_written.fetch_add(1, Ordering::SeqCst);
+        self.batch.puts.push((key, Life::Sealed, <_>::default()));
     }
 
     pub fn commit(mut self) -> Result<(), StoreError> {

@@ -6,7 +6,7 @@ mod rehearsal;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -14,9 +14,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use guildhall_flow::SWEEP_PERIOD;
-use guildhall_machine::{
-    Changes, Command, Folded, Manifest, Outcome, Saved, TenureId, View, period,
-};
+use guildhall_machine::{Changes, Command, Outcome, Saved, TenureId, View, period};
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{StreamId, Time, encode};
 use tokio::sync::oneshot;
@@ -204,16 +202,10 @@ impl guildhall_log::Machine for Machine {
 
     fn manifest(&self) -> Box<dyn FnOnce() -> Bytes + Send> {
         let (mut view, mut deferred) = (self.view.clone(), self.deferred.clone());
-        let mut holed = BTreeSet::new();
-        if self.state.uncopied_values.load(Ordering::Relaxed) > 0 {
-            holed.extend(self.state.archive.damaged().iter().map(|key| key.space));
-        }
+        let state = self.state.clone();
         Box::new(move || {
             deferred.apply(None, &mut view, &mut Changes::default());
-            let streams = view.groups.values().flat_map(|group| group.streams.values());
-            let holed = streams.filter(|stream| holed.contains(&stream.space));
-            let folded = holed.map(|stream| (stream.space, Folded::of(stream))).collect();
-            encode(&Manifest { folded, ..Manifest::of(&view) }).into()
+            encode(&state.manifest_of(&view)).into()
         })
     }
 

@@ -71,7 +71,7 @@ async fn tidy(state: Arc<ShardState>) {
 }
 
 pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answer<PeerFrame> {
-    let (tenure, id, wanted, is_repair) = match request {
+    let (tenure, id, wanted, view, is_for_backup) = match request {
         ReplicaRequest::Intact { log, history } => {
             let shard = replica.shards.get(usize::from(log)).ok_or(PeerFrame::No)?;
             let is_whole = replica.shards.iter().all(|shard| shard.log.is_whole())
@@ -127,20 +127,27 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
         | ReplicaRequest::KeepCard { .. }
         | ReplicaRequest::Fragment { .. }
         | ReplicaRequest::Checked { .. }
+        | ReplicaRequest::Cut { .. }
         | ReplicaRequest::HasInquired { .. } => return Ok(PeerFrame::No),
-        ReplicaRequest::Read { tenure, stream, wanted, .. } => (tenure, stream, wanted, false),
+        ReplicaRequest::Read { tenure, stream, wanted, cut: None } => {
+            (tenure, stream, wanted, replica.shard(tenure.group).view(), false)
+        }
+        ReplicaRequest::Read { tenure, stream, wanted, cut: Some(cut) } => {
+            let view = replica.shard(tenure.group).state.cuts.get(cut).ok_or(PeerFrame::No)?;
+            (tenure, stream, wanted, view, true)
+        }
+        // A repair must not bring back what the asker has already purged.
         ReplicaRequest::Block { tenure, stream, index } => {
-            (tenure, stream, Wanted::Block(index), true)
+            let view = replica.shard(tenure.group).confirmed_view().await?;
+            (tenure, stream, Wanted::Block(index), view, false)
         }
     };
-    let shard = replica.shard(tenure.group);
-    // A repair must not bring back what the asker has already purged.
-    let view = if is_repair { shard.confirmed_view().await? } else { shard.view() };
-    let stream = view
-        .groups
-        .get(&tenure)
-        .and_then(|group| group.streams.get(&id).cloned())
-        .ok_or(PeerFrame::No)?;
-    let found = shard.state.read_for_copy(move |archive, _| wanted.read(&stream, archive)).await?;
+    let stream = view.groups.get(&tenure).and_then(|group| group.streams.get(&id).cloned());
+    let (stream, state) = (stream.ok_or(PeerFrame::No)?, &replica.shard(tenure.group).state);
+    let read = move |archive: &_, _| wanted.read(&stream, archive);
+    let found = match is_for_backup {
+        true => state.read_at_leisure(read).await?,
+        false => state.read_for_copy(read).await?,
+    };
     Ok(found.map_or(PeerFrame::No, PeerFrame::Found))
 }

@@ -93,6 +93,7 @@ async fn replace(state: &Arc<ShardState>, key: Key) -> Replaced {
     };
     let request = ReplicaRequest::Block { tenure, stream, index: key.index };
     for peer in state.config.peers() {
+        let holes = state.archive.holes_written();
         let Some(PeerFrame::Found(Found::Block(block))) =
             ask_replica(&state.host, &state.config, peer, &request).await
         else {
@@ -101,7 +102,11 @@ async fn replace(state: &Arc<ShardState>, key: Key) -> Replaced {
         let shared = state.clone();
         let put = move || {
             let mut writer = shared.archive.writer();
-            // While it is damaged no checkpoint can purge it, so the peer's copy is as new as any.
+            // The peer's copy has every purge from before the question. One that came since is still
+            // pending, or has left a hole.
+            if shared.archive.holes_written() != holes {
+                return Ok(Replaced::NoCopy);
+            }
             if block.start() == key.index * BLOCK_SLOTS
                 && matches!(shared.archive.load(key), Err(ReadError::Unreadable))
             {
@@ -109,9 +114,9 @@ async fn replace(state: &Arc<ShardState>, key: Key) -> Replaced {
                 writer.commit()?;
                 shared.archive.store.get(key)?;
             }
-            Ok::<_, StoreError>(())
+            Ok::<_, StoreError>(Replaced::Yes)
         };
-        return state.host.threads.bulk(put).await.map_or(Replaced::DiskFails, |()| Replaced::Yes);
+        return state.host.threads.bulk(put).await.unwrap_or(Replaced::DiskFails);
     }
     Replaced::NoCopy
 }

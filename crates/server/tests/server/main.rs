@@ -3,6 +3,7 @@
 mod access;
 mod backlogs;
 mod backups;
+mod backups_taken;
 mod bad_input;
 mod balancers;
 mod carrying;

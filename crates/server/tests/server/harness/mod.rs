@@ -1,6 +1,7 @@
 //! What every test starts from.
 
 mod hang;
+mod keeper;
 mod meter;
 mod peers;
 mod reading;
@@ -15,6 +16,7 @@ pub use std::time::Duration;
 
 pub use guildhall_testhost::run;
 pub use hang::Hang;
+pub use keeper::*;
 pub use meter::*;
 pub use peers::*;
 pub use reading::*;

@@ -1,0 +1,116 @@
+//! A view described to a backup, which may hold an earlier one. Between two views of one replica it
+//! costs what has changed, at both ends.
+
+use std::sync::Arc;
+
+use guildhall_protocol::encode;
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use crate::history::Stream;
+use crate::{Group, Manifest, Misdated, TenureId, View, diff};
+
+#[derive(Serialize, Deserialize)]
+pub struct Update {
+    /// Of the groups, chains, offers and accounts it has only those that have changed, unless it is whole.
+    pub manifest: Manifest,
+    /// The tenures that have gone. `None` if the manifest is whole.
+    erased: Option<Vec<TenureId>>,
+}
+
+/// A restored server could not go on with a copy that it had not promised to keep.
+fn is_kept(group: &Group) -> bool {
+    !group.is_unfinished_copy()
+}
+
+/// The rows of `new` that `old` lacks or has otherwise, if `new` has every key of `old`.
+fn changed<K: Ord + Clone, V: Clone + PartialEq>(
+    old: &OrdMap<K, V>,
+    new: &OrdMap<K, V>,
+) -> Option<OrdMap<K, V>> {
+    diff(old, new).map(|(key, _, new)| Some((key.clone(), new?.clone()))).collect()
+}
+
+impl Update {
+    /// From `old` to `new`. `describe` makes the manifest of a view, or of a part of one.
+    pub fn new(old: Option<&View>, new: &View, describe: impl FnOnce(&View) -> Manifest) -> Self {
+        match old.and_then(|old| Self::changes(old, new)) {
+            Some((part, erased)) => Self { manifest: describe(&part), erased: Some(erased) },
+            None => {
+                let groups = new.groups.clone().into_iter().filter(|(_, it)| is_kept(it)).collect();
+                Self { manifest: describe(&View { groups, ..new.clone() }), erased: None }
+            }
+        }
+    }
+
+    fn changes(old: &View, new: &View) -> Option<(View, Vec<TenureId>)> {
+        let (mut groups, mut erased) = (OrdMap::new(), Vec::new());
+        for (id, _, group) in diff(&old.groups, &new.groups) {
+            match group.filter(|it| is_kept(it)) {
+                Some(group) => _ = groups.insert(*id, group.clone()),
+                None => erased.push(*id),
+            }
+        }
+        let part = View {
+            groups,
+            directory: changed(&old.directory, &new.directory)?.into(),
+            offers: changed(&old.offers, &new.offers)?,
+            accounts: Arc::new(changed(old.accounts.handles(), new.accounts.handles())?.into()),
+            ..new.clone()
+        };
+        Some((part, erased))
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.erased.is_none()
+    }
+
+    /// The new view, given the old one and each of the manifest's streams in order. It shares with
+    /// `old` whatever is the same, so a checkpoint writes only the rest.
+    pub fn apply(self, old: &View, streams: Vec<Stream>) -> View {
+        let Manifest { outline, accounts, .. } = self.manifest;
+        let (part, mut kept) = (outline.filled(accounts, streams), old.clone());
+        let Some(erased) = self.erased else { return part.sharing(old) };
+        erased.iter().for_each(|id| _ = kept.groups.remove(id));
+        kept.groups.extend(part.groups.clone());
+        part.directory.iter().for_each(|(group, it)| kept.directory.insert(*group, it.clone()));
+        kept.offers.extend(part.offers.clone());
+        for (handle, user) in part.accounts.handles() {
+            Arc::make_mut(&mut kept.accounts).insert(*user, handle.clone());
+        }
+        let View { groups, directory, offers, accounts, .. } = kept;
+        View { groups, directory, offers, accounts, ..part }
+    }
+}
+
+impl View {
+    /// This view, with the groups and chains of `old` in place of those that equal them.
+    fn sharing(mut self, old: &Self) -> Self {
+        let described = |group: &Arc<Group>| {
+            let groups = OrdMap::unit(group.id(), group.clone());
+            encode(&Manifest::of(&Self { groups, ..Self::default() }))
+        };
+        for (id, group) in &old.groups {
+            if self.groups.get(id).is_some_and(|new| described(new) == described(group)) {
+                self.groups.insert(*id, group.clone());
+            }
+        }
+        for (id, known) in old.directory.iter() {
+            if self.directory.get(id).is_some_and(|new| encode(new) == encode(known)) {
+                self.directory.insert(*id, known.clone());
+            }
+        }
+        self
+    }
+
+    /// Has each tenure keep the `leaps` of this view's log, as it goes to a log that knows none of them.
+    pub fn keep_leaps(&mut self, leaps: &[Misdated]) {
+        let begun = self.groups.values().filter(|it| !it.tenure.is_copy() && !leaps.is_empty());
+        for id in Vec::from_iter(begun.map(|group| group.id())) {
+            if let Some(group) = self.group_mut(id) {
+                let dating = &mut Arc::make_mut(&mut group.tenure).dating;
+                dating.inherit(dating.misdated(leaps));
+            }
+        }
+    }
+}

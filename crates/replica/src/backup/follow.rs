@@ -1,0 +1,276 @@
+//! Brings a backup up to date, in rounds. Each takes one cut of a log, and fetches what is new in it.
+//!
+//! A replica's store may have applied a purge that comes after the cut. A checkpoint with such a slot
+//! could never be verified, since a restored stream goes on without that purge. So a round's writes
+//! are staged, and rounds follow each other until one owes nothing. Only that one is published. A
+//! later round reads recent slots from the cut's own memory, so two or three are enough.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use guildhall_copy::{Copier, CopyError, Sink, own_start};
+use guildhall_flow::RETRY_MAX;
+use guildhall_host::Host;
+use guildhall_machine::history::{Archive, BlockWriter, Stream};
+use guildhall_machine::{Outline, TenureState, Update, View};
+use guildhall_protocol::{Head, Time};
+use guildhall_store::{Space, Store, StoreError};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::fetch::OpenCut;
+use super::stored::{Label, Part, count_logs, part_path, summarize};
+use super::{BackupError, Progress, Summary};
+use crate::Config;
+
+/// A backup that is open for writing. Only one may be, in any process.
+pub struct Backup(Vec<Follower>);
+
+/// Follows one log.
+struct Follower {
+    host: Host,
+    config: Arc<Config>,
+    log: u8,
+    /// Those to try, the present one first.
+    replicas: Vec<usize>,
+    /// Its view and label are those of the last round, published or not.
+    part: Part,
+    /// The last round, if it worked. Its cut is still open.
+    last: Option<Arc<Round>>,
+    fetched: Arc<Mutex<Fetched>>,
+    /// The spaces whose replaced values hold purged text or a spent key. `None` if any may.
+    to_erase: Option<BTreeSet<Space>>,
+}
+
+type Round = Copier<OpenCut, Staged>;
+/// The stored starts of streams that no round has ended with, each as of a time.
+type Fetched = BTreeMap<Space, (Time, Stream)>;
+
+/// The copier's sink.
+struct Staged {
+    archive: Arc<Archive>,
+    view: View,
+    fetched: Arc<Mutex<Fetched>>,
+}
+
+impl Sink for Staged {
+    fn archive(&self) -> &Archive {
+        &self.archive
+    }
+
+    fn base(&self, tenure: &TenureState, head: &Head, now: Time) -> Option<Stream> {
+        let (fetched, own) = (self.fetched.lock(), own_start(&self.view, tenure, head.stream));
+        let tried = fetched.get(&tenure.space(head.stream)).filter(|(time, _)| *time <= now);
+        let bases = own.into_iter().chain(tried.map(|(_, tried)| tried));
+        bases.max_by_key(|base| base.size()).cloned()
+    }
+
+    fn writer(&self, _: usize) -> Result<BlockWriter<'_>, CopyError> {
+        Ok(self.archive.writer())
+    }
+
+    fn stored(&self, stream: &Stream, now: Time) {
+        self.fetched.lock().insert(stream.space, (now, stream.clone()));
+    }
+}
+
+impl Backup {
+    /// Opens or begins the backup in `directory`, of the server of `config`. `host` must prove that
+    /// server's key. It reads from any replica that serves, or `only` from one.
+    pub async fn open(
+        host: &Host,
+        config: Config,
+        directory: &Path,
+        only: Option<usize>,
+    ) -> Result<Self, BackupError> {
+        let config = Arc::new(config);
+        let has_parts = count_logs(&*host.disk, directory, Some(config.logs))?.is_some();
+        let open = async |log| {
+            let (disk, path) = (host.disk.clone(), part_path(directory, log, config.logs));
+            let part = host.threads.bulk(move || Part::open(disk, path, log)).await?;
+            part.belongs_to(config.key.public())?;
+            // A log's leader has the most to do, and is at first the replica of its number.
+            let count = config.replicas.len();
+            let all = (1..=count).map(|step| (usize::from(log) + step) % count);
+            Ok::<_, BackupError>(Follower {
+                host: host.clone(),
+                config: config.clone(),
+                log,
+                replicas: only.map_or_else(|| all.collect(), |replica| vec![replica]),
+                part,
+                last: None,
+                fetched: Arc::default(),
+                // The last run may have stopped between a checkpoint and its erasure.
+                to_erase: (!has_parts).then(BTreeSet::new),
+            })
+        };
+        try_join_all((0..config.logs).map(open)).await.map(Self)
+    }
+
+    /// Adds all that the server had saved when the call began, and erases what it had purged. A log
+    /// is given up once `patience` has passed with no progress. After that error it may be repeated,
+    /// but not after another, nor after it was dropped unfinished.
+    pub async fn update(
+        &mut self,
+        patience: Duration,
+        progress: &Arc<Progress>,
+    ) -> Result<Summary, BackupError> {
+        let updates = self.0.iter_mut().map(|follower| follower.update(patience, progress));
+        let errors = join_all(updates).await.into_iter().filter_map(Result::err);
+        match errors.min_by_key(|error| matches!(error, BackupError::Unreachable { .. })) {
+            Some(error) => Err(error),
+            None => summarize(self.0.iter().map(|follower| &follower.part)),
+        }
+    }
+}
+
+impl Follower {
+    async fn update(
+        &mut self,
+        patience: Duration,
+        progress: &Arc<Progress>,
+    ) -> Result<(), BackupError> {
+        let (mut moved, mut reasons) = ((Instant::now(), self.part.store.size()), BTreeMap::new());
+        self.part.store.stage();
+        loop {
+            match self.round(progress).await {
+                Ok(true) => return self.publish().await,
+                Ok(false) => continue,
+                Err(BackupError::Unreachable { reason, .. }) => {
+                    reasons.insert(self.replicas[0], reason);
+                }
+                Err(error) => return Err(error),
+            }
+            self.replicas.rotate_left(1);
+            if moved.1 != self.part.store.size() {
+                moved = (Instant::now(), self.part.store.size());
+            }
+            if reasons.len() == self.replicas.len() {
+                if moved.0.elapsed() >= patience {
+                    let each =
+                        reasons.iter().map(|(replica, it)| format!("replica {replica}: {it}"));
+                    let reason = Vec::from_iter(each).join("; ");
+                    return Err(BackupError::Unreachable { log: self.log, reason });
+                }
+                sleep(RETRY_MAX).await;
+            }
+        }
+    }
+
+    /// Stages a checkpoint of the next cut. Returns whether that may be published.
+    async fn round(&mut self, progress: &Arc<Progress>) -> Result<bool, BackupError> {
+        let (log, last) = (self.log, self.last.take());
+        let unreachable = |reason| BackupError::Unreachable { log, reason };
+        let since = last.as_ref().map(|last| last.source.cut.id);
+        let asked =
+            OpenCut::ask((&self.host, &self.config), (self.replicas[0], log), since, progress);
+        let (source, update) = asked.await.map_err(unreachable)?;
+        drop(last);
+        let (archive, view) = (self.part.archive.clone(), self.part.view.clone());
+        let sink = Staged { archive, view, fetched: self.fetched.clone() };
+        let round = Arc::new(Copier { source, sink, threads: self.host.threads.clone() });
+        let outline = &update.manifest.outline;
+        progress.expect(self.count_new(&round, outline)?);
+        let streams = round.streams(outline, &update.manifest.folded).await;
+        let streams = streams.map_err(|error| match error {
+            CopyError::Store(error) => BackupError::at(&self.part.path)(error),
+            CopyError::Differs(reason) => self.parted(reason),
+            CopyError::Unsent | CopyError::NoRoom => unreachable("it did not send history".into()),
+        })?;
+        // A copy that is arriving at the server may owe purges there too. Whole blocks are not read
+        // for theirs, but the next cut has any that they show.
+        let mut owed = streams.iter().zip(&update.manifest.owed);
+        let is_settled = owed.all(|(stream, owed)| stream.is_settled() || owed.runs() > 0)
+            && round.source.blocks.lock().is_empty();
+        self.save(&round, update, streams).await?;
+        self.last = Some(round);
+        Ok(is_settled)
+    }
+
+    fn parted(&self, reason: impl Into<String>) -> BackupError {
+        BackupError::Parted { path: self.part.path.clone(), reason: reason.into() }
+    }
+
+    /// How many commits the cut adds, if it can continue the backup.
+    fn count_new(&self, round: &Round, outline: &Outline) -> Result<u64, BackupError> {
+        match &self.part.label {
+            Some(label) if label.history != round.source.cut.history => {
+                return Err(self.parted("its log has another history"));
+            }
+            // The time of the last command never falls.
+            _ if outline.time < self.part.view.time => {
+                return Err(self.parted("its log is shorter"));
+            }
+            _ => {}
+        }
+        let count = |(tenure, head): (&Arc<TenureState>, &Head)| {
+            let held = round.sink.base(tenure, head, outline.time).map_or(0, |base| base.size());
+            let lacks = || self.parted(format!("it lacks commits of group {}", tenure.id.group));
+            (head.position + 1).checked_sub(held).ok_or_else(lacks)
+        };
+        outline.streams().map(count).sum()
+    }
+
+    async fn save(
+        &mut self,
+        round: &Arc<Round>,
+        update: Update,
+        streams: Vec<Stream>,
+    ) -> Result<(), BackupError> {
+        let (cut, last) = (&round.source.cut, self.part.label.clone());
+        let mut label = Label {
+            server: self.config.key.public(),
+            log: self.log,
+            history: cut.history,
+            name: u64::from_le_bytes(self.host.random.bytes()),
+            time: cut.time,
+            leaps: cut.leaps.clone(),
+            holes: last.map(|last| last.holes).unwrap_or_default(),
+        };
+        let round = round.clone();
+        let save = move || {
+            let Staged { archive, view: last, .. } = &round.sink;
+            // A round that failed may have stored blocks of a group that has gone since.
+            let may_have_strays = update.is_whole();
+            let mut view = update.apply(last, streams);
+            label.note_holes(&view, &round.source.blocks.lock());
+            let rewrite = last.older_format.is_some();
+            let saved = guildhall_machine::save(archive, &view, last, label.encode(), rewrite)?;
+            view.forget(&saved.streams);
+            let has_strays =
+                may_have_strays && !guildhall_machine::unused(archive, &view).is_empty();
+            if has_strays {
+                guildhall_machine::remove_unused(archive, &view)?;
+            }
+            Ok((view, label, Some(saved.to_erase).filter(|_| !has_strays && !rewrite)))
+        };
+        let saved = self.host.threads.bulk(save).await;
+        let (view, label, to_erase) = saved.map_err(BackupError::at(&self.part.path))?;
+        // The copier keeps no list of what it has purged in the blocks that it stored by itself.
+        let stored = std::mem::take(&mut *self.fetched.lock()).into_keys();
+        let stored = stored.flat_map(guildhall_machine::spaces_of_stream);
+        let both = self.to_erase.take().zip(to_erase);
+        self.to_erase = both.map(|(old, new)| old.into_iter().chain(new).chain(stored).collect());
+        let is_damaged = self.part.archive.damaged().iter().any(|key| !label.has_hole(*key));
+        (self.part.view, self.part.label) = (view, Some(label));
+        match is_damaged {
+            true => Err(BackupError::at(&self.part.path)(StoreError::Damaged(
+                "a block of history cannot be read".into(),
+            ))),
+            false => Ok(()),
+        }
+    }
+
+    async fn publish(&mut self) -> Result<(), BackupError> {
+        let (store, to_erase) = (self.part.store.clone(), self.to_erase.replace(BTreeSet::new()));
+        let publish = move || {
+            store.publish()?;
+            to_erase.map_or_else(|| store.erase(), |spaces| store.erase_spaces(&spaces))?;
+            store.tidy()
+        };
+        self.host.threads.bulk(publish).await.map_err(BackupError::at(&self.part.path))
+    }
+}

@@ -1,0 +1,112 @@
+//! A server's backup: a directory with one store for each log, which holds one checkpoint.
+//!
+//! A group lives in one log, so each checkpoint is a whole cut of its groups. It is replaced in one
+//! step, and only by one in which every withheld slot has its purge.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `serve` | What a running replica gives a backup |
+//! | `fetch`, `follow` | Asking for that, and bringing a backup up to date with it |
+//! | `stored` | Its files, and checking them |
+//! | `restore` | Lays it out as a replica's data |
+
+mod fetch;
+mod follow;
+mod restore;
+mod serve;
+mod stored;
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use guildhall_protocol::{PublicKey, Time};
+use guildhall_store::StoreError;
+use serde::Serialize;
+
+pub use self::follow::Backup;
+pub use self::restore::restore;
+pub use self::serve::answer_cut;
+pub use self::stored::check;
+
+/// What a backup holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Summary {
+    /// Whose it is.
+    pub server: PublicKey,
+    /// It has all that the server had saved by this time of its own.
+    pub time: Time,
+    pub groups: usize,
+    pub commits: u64,
+    pub accounts: usize,
+    pub bytes: u64,
+    /// Blocks of 64 commits that it lacks: those that the server had lost, and any damaged ones.
+    pub lost_blocks: usize,
+}
+
+/// How far the work has come, in commits. Another task may read it meanwhile.
+#[derive(Debug, Default)]
+pub struct Progress {
+    done: AtomicU64,
+    due: AtomicU64,
+}
+
+impl Progress {
+    /// What is done, and all that is known to be due.
+    pub fn commits(&self) -> (u64, u64) {
+        (self.done.load(Ordering::Relaxed), self.due.load(Ordering::Relaxed))
+    }
+
+    fn expect(&self, commits: u64) {
+        self.due.fetch_add(commits, Ordering::Relaxed);
+    }
+
+    fn advance(&self, commits: u64) {
+        self.done.fetch_add(commits, Ordering::Relaxed);
+    }
+}
+
+/// Why a backup was not written, or is refused. Each path is the directory that is at fault.
+#[derive(Debug, thiserror::Error)]
+pub enum BackupError {
+    #[error("{} holds no backup", .0.display())]
+    Absent(PathBuf),
+    #[error("the backup is partial: {} is missing, or was never finished", .0.display())]
+    Partial(PathBuf),
+    #[error("the backup is damaged: in {}, {damage}", path.display())]
+    Damaged { path: PathBuf, damage: String },
+    /// Only history is damaged, so the rest could be restored.
+    #[error("the backup is damaged: in {}, {first} cannot be read; blocks of history like that: {count}", path.display())]
+    DamagedHistory { path: PathBuf, first: String, count: usize },
+    #[error("the backup is foreign: {} is of {whose}", path.display())]
+    Foreign { path: PathBuf, whose: String },
+    #[error("{} was written by a later release", .0.display())]
+    Newer(PathBuf),
+    /// To follow the server would destroy what only the backup has.
+    #[error(
+        "the server does not continue the backup in {}: it has been restored, rolled back or \
+         started on other disks since ({reason})",
+        path.display()
+    )]
+    Parted { path: PathBuf, reason: String },
+    #[error("no replica gave log {log}: {reason}")]
+    Unreachable { log: u8, reason: String },
+    #[error("{} is not empty", .0.display())]
+    NotEmpty(PathBuf),
+    #[error("cannot use {}: {source}", path.display())]
+    Disk { path: PathBuf, source: std::io::Error },
+}
+
+impl BackupError {
+    /// For a failure of the store in `path`.
+    fn at(path: &std::path::Path) -> impl Fn(StoreError) -> Self {
+        move |error| {
+            let path = path.to_owned();
+            match error {
+                StoreError::Io(source) => Self::Disk { path, source },
+                StoreError::Version(_) => Self::Newer(path),
+                StoreError::Damaged(damage) => Self::Damaged { path, damage },
+                error => Self::Damaged { path, damage: error.to_string() },
+            }
+        }
+    }
+}
