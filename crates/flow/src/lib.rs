@@ -14,3 +14,9 @@ pub use quotas::{Quota, Quotas};
 pub use rtt::{Rtt, TIMEOUT_MIN};
 pub use turns::{Turn, Turns};
 pub use window::{Admitted, Flow, Room, Window};
+
+/// This replica cannot serve the call now, though another may. A command that was refused may
+/// still be applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this replica has no leader, is catching up, has disk trouble or is overloaded")]
+pub struct Unavailable;

@@ -58,8 +58,9 @@ mod watermarks;
 mod wire;
 
 pub use config::{Config, OpenError};
+pub use guildhall_flow::Unavailable;
 pub use history::History;
-pub use log::{Log, Unavailable};
+pub use log::Log;
 pub use machine::Machine;
 pub use proposals::COMMAND_BYTES_MAX;
 pub use status::{FollowerStatus, Phase, Role, Status};

@@ -12,6 +12,8 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 
+use guildhall_flow::Unavailable;
+
 use crate::applier::Applier;
 use crate::entry::Mark;
 use crate::gate::Stage;
@@ -38,12 +40,6 @@ struct Inner<M: Machine> {
     /// The applier and the writer, which a shutdown lets finish.
     disk_tasks: Mutex<Vec<Task>>,
 }
-
-/// This replica cannot serve the call now, though another may. A command that was refused may
-/// still be applied.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("this replica has no leader, is catching up, has disk trouble or is overloaded")]
-pub struct Unavailable;
 
 impl<M: Machine> Clone for Log<M> {
     fn clone(&self) -> Self {

@@ -8,19 +8,16 @@
 //! | `shard`, `driver`, `shard_state` | One log, what applies it, and the result |
 //! | `checkpoints` | Saving that result, and erasing what it replaced |
 //! | `directory`, `unfiled` | The chains that this server knows |
-//! | `admission`, `signatures` | Limits on work in progress, and signatures checked in batches |
 //! | `disk`, `space` | Measuring the disk, and keeping its reserve |
 //! | `fitness`, `slow_logs`, `yielding` | Yielding to a fellow while this replica is unfit |
 //! | `memory` | How much of it groups, copies, chains and accounts may take |
-//! | `answer`, [`peer`], `fragment`, `versions` | How a call ends, and what servers say to each other |
+//! | [`peer`], `fragment` | What servers say to each other |
 //! | [`upkeep`] | Retention, erasure, repair and comparison |
 //! | [`seed`] | Builds a replica's data offline |
 //! | [`backup`], `cuts` | Writes, checks and restores a server's backup |
 
 #![allow(missing_docs, reason = "a part of guildhall-server, which may change in any release")]
 
-mod admission;
-mod answer;
 pub mod backup;
 mod checkpoints;
 mod config;
@@ -43,26 +40,18 @@ mod replica;
 pub mod seed;
 mod shard;
 mod shard_state;
-mod signatures;
 mod slow_logs;
 mod space;
 mod unfiled;
 pub mod upkeep;
-mod versions;
 mod yielding;
 
-pub use admission::{
-    Admission, COPY_PIECES_MAX, Load, PAGE_PART_BYTES, Reader, SNAPSHOT_PART_BYTES, Ticket,
-    parts_of_text,
-};
-pub use answer::{Answer, Reply, bad_request, one, respond};
 pub use config::{Allow, Config};
 pub use disk::Floor;
 pub use fitness::Unfit;
+pub use guildhall_serving::*;
 pub use memory::{HeldRequest, MemoryBooking};
 pub use open::OpenError;
 pub use replica::Replica;
 pub use shard::Shard;
-pub use signatures::BATCH_CLAIMS;
 pub use space::{Booking, COMMAND_BYTES, DiskStatus};
-pub use versions::{Build, Mismatches};

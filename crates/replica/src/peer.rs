@@ -181,7 +181,7 @@ impl PeerFrame {
     }
 }
 
-impl From<PeerFrame> for crate::answer::Reply {
+impl From<PeerFrame> for crate::Reply {
     fn from(frame: PeerFrame) -> Self {
         Self(frame.to_bytes())
     }

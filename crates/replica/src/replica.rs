@@ -1,5 +1,6 @@
 //! A running replica: the parts that its home and its authority share.
 
+use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
 use futures::future::{join_all, try_join_all};
@@ -7,46 +8,43 @@ use guildhall_flow::UPKEEP_PERIOD;
 use guildhall_host::Host;
 use guildhall_machine::TenureId;
 use guildhall_protocol::{Card, GroupId, Signed};
-use guildhall_tail::{Fanout, Trunks};
+use guildhall_serving::Serving;
+use guildhall_tail::Trunks;
 use parking_lot::{Mutex, RwLock};
-use tokio::runtime::Handle;
-use tokio_util::sync::CancellationToken;
 
-use crate::admission::Admission;
 use crate::disk::Volumes;
 use crate::fitness::Finding;
 use crate::memory::Memory;
 use crate::open::{open_shard, open_store, survey};
 use crate::shard::Shard;
-use crate::signatures::Signatures;
 use crate::space::Space;
 use crate::unfiled::Unfiled;
-use crate::versions::Versions;
 use crate::{Config, OpenError};
 
 type SuccessorListener = Box<dyn Fn(TenureId, &Signed<Card>, u64) + Send + Sync>;
 
 /// See the module.
 pub struct Replica {
-    pub host: Host,
+    pub serving: Arc<Serving>,
     pub config: Arc<Config>,
     pub shards: Vec<Shard>,
-    pub signatures: Signatures,
-    pub admission: Admission,
     pub space: Space,
     pub memory: Memory,
-    pub versions: Versions,
     pub(crate) fitness: Mutex<Finding>,
-    pub fanout: Arc<Fanout>,
     /// Those that homes have opened to this replica.
     pub trunks: Trunks,
     pub(crate) unfiled: RwLock<Unfiled>,
     pub(crate) chain_listener: OnceLock<Box<dyn Fn(GroupId) + Send + Sync>>,
     successor_listener: OnceLock<SuccessorListener>,
     card: Mutex<Signed<Card>>,
-    /// Shared tasks run here even when a history thread starts them.
-    live: Handle,
-    stop: CancellationToken,
+}
+
+impl Deref for Replica {
+    type Target = Serving;
+
+    fn deref(&self) -> &Serving {
+        &self.serving
+    }
 }
 
 fn sign_card(config: &Config, serial: u64) -> Signed<Card> {
@@ -87,7 +85,7 @@ impl Replica {
         if !card.is_valid() {
             return Err(OpenError::Config("the server's name or web address is too long".into()));
         }
-        Admission::announce_counters();
+        let serving = Serving::new(host.clone());
         for name in [
             "authority_requests",
             "snapshots",
@@ -107,43 +105,31 @@ impl Replica {
         let (disk, shared) = (host.disk.clone(), config.clone());
         let volumes = host.threads.blocking(move || Volumes::open(disk, &shared)).await;
         let volumes = Arc::new(volumes.map_err(OpenError::Space)?);
-        let (live, stop) = (Handle::current(), CancellationToken::new());
-        let fanout = Arc::new(Fanout::new(live.metrics().num_workers()));
         // One store may show that all are outdated, and a log that is open changes its own.
         let open = |survey| open_store(&host, &config, &volumes, survey, &report);
         let stores = try_join_all(surveys.into_iter().map(open)).await?;
-        let open = |store| open_shard(&host, &config, store, &fanout, &report);
+        let open = |store| open_shard(&host, &config, store, &serving.fanout, &report);
         let shards = try_join_all(stores.into_iter().map(open)).await?;
-        let admission = Admission::new(host.memory_bytes);
-        let (measured, noting) = (shards.clone(), admission.clone());
+        let (measured, noting) = (shards.clone(), serving.admission.clone());
         let space = host.threads.blocking(move || Space::new(volumes, measured, noting)).await;
         let space = space.map_err(OpenError::Space)?;
         let states = shards.iter().map(|shard| shard.state.clone()).collect();
-        let memory = Memory::new(states, admission.clone());
+        let memory = Memory::new(states, serving.admission.clone());
         memory.recall_inheritance().await;
         let replica = Arc::new(Self {
             space,
             memory,
-            admission,
-            host,
+            serving,
             config,
             shards,
-            signatures: Signatures::default(),
-            versions: Versions::new(),
             fitness: Mutex::default(),
-            fanout,
             trunks: Trunks::default(),
             unfiled: RwLock::default(),
             chain_listener: OnceLock::new(),
             successor_listener: OnceLock::new(),
             card: Mutex::new(card),
-            live,
-            stop,
         });
-        for _ in 0..replica.live.metrics().num_workers() {
-            replica.spawn(replica.signatures.worker());
-        }
-        replica.spawn(replica.fanout.clone().run());
+        replica.start_tasks();
         replica.spawn(replica.clone().date_card());
         replica.spawn(replica.clone().watch_fitness());
         let shared = replica.clone();
@@ -167,13 +153,8 @@ impl Replica {
 
     /// Ends all tasks, and closes the logs.
     pub async fn stop(&self) {
-        self.stop.cancel();
+        self.end_tasks();
         join_all(self.shards.iter().map(|shard| shard.log.shutdown())).await;
-    }
-
-    /// Runs `task` on the live threads until it ends or the server stops.
-    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.live.spawn(self.stop.clone().run_until_cancelled_owned(task));
     }
 
     pub fn shard(&self, group: GroupId) -> &Shard {

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use crate::admission::content_bytes;
+use crate::content_bytes;
 use crate::disk::{Floor, Peer, Reading, Volumes};
 use crate::shard::Shard;
 use crate::{Admission, Config, Load};

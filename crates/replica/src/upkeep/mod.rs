@@ -13,8 +13,8 @@ use std::time::Duration;
 use guildhall_copy::Wanted;
 use guildhall_flow::UPKEEP_PERIOD;
 
+use crate::Answer;
 use crate::Replica;
-use crate::answer::Answer;
 use crate::peer::{PeerFrame, ReplicaRequest};
 use crate::shard::Shard;
 use crate::shard_state::ShardState;

@@ -157,7 +157,7 @@ impl Load {
     }
 }
 
-pub(crate) fn content_bytes(content: &Content) -> usize {
+pub fn content_bytes(content: &Content) -> usize {
     match content {
         Content::Message { body, .. } => body.len(),
         content => encode(content).len(),
@@ -217,7 +217,7 @@ impl Admission {
     }
 
     /// Shows each limit's counter at zero, so that a monitor sees its first rise.
-    pub fn announce_counters() {
+    pub(crate) fn announce_counters() {
         let (stream, user) = (StreamId::ZERO, PublicKey::ZERO);
         let by_stream = [Load::Entries, Load::Copy].map(|load| load(stream));
         let by_key = [
@@ -350,7 +350,7 @@ impl Admission {
         Problem::Busy { retry_after_ms: load.limit().2 }.into()
     }
 
-    pub(crate) fn note_refusal(&self, load: Load) {
+    pub fn note_refusal(&self, load: Load) {
         *self.counts.lock().fired.entry(load.limit().0).or_default() += 1;
         load.refusals().increment(1);
     }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use guildhall_flow::Unavailable;
 use guildhall_host::Response;
 use guildhall_machine::history::ReadError;
 use guildhall_protocol::{DecodeError, Frame, Problem};
@@ -30,8 +31,8 @@ impl From<DecodeError> for Reply {
     }
 }
 
-impl From<guildhall_log::Unavailable> for Reply {
-    fn from(_: guildhall_log::Unavailable) -> Self {
+impl From<Unavailable> for Reply {
+    fn from(_: Unavailable) -> Self {
         Problem::Unavailable.into()
     }
 }

@@ -1,0 +1,25 @@
+//! What any process that answers calls has. None of it needs a log or a disk, so a home can run on
+//! it alone.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `serving` | These parts together, and the tasks that end with them |
+//! | `admission`, `signatures` | Limits on work in progress, and signatures checked in batches |
+//! | `answer`, `versions` | How a call ends, and the peers that speak another version |
+
+#![allow(missing_docs, reason = "a part of guildhall-server, which may change in any release")]
+
+mod admission;
+mod answer;
+mod serving;
+mod signatures;
+mod versions;
+
+pub use admission::{
+    Admission, COPY_PIECES_MAX, Load, PAGE_PART_BYTES, Reader, SNAPSHOT_PART_BYTES, Ticket,
+    content_bytes, parts_of_text,
+};
+pub use answer::{Answer, Reply, bad_request, one, respond};
+pub use serving::Serving;
+pub use signatures::BATCH_CLAIMS;
+pub use versions::{Build, Mismatches};
