@@ -11,35 +11,19 @@ use futures::channel::oneshot;
 use guildhall_flow::{Quota, WAIT_LIMIT};
 use guildhall_host::{Lane, Net, Route};
 use guildhall_link::Link;
-use guildhall_protocol::{
-    Frame, GroupId, Hash, Hint, Problem, PublicKey, Request, Tag, encode_versioned, hash,
-};
+use guildhall_protocol::{Frame, Hash, Hint, Problem, PublicKey, Request, Tag, hash};
 use guildhall_replica::peer::Heard;
 use guildhall_replica::{Answer, Load};
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::Home;
 use crate::home::Asking;
 use crate::way::ends_of_trunk;
+use crate::{Home, Inquiry, SiblingRequest};
 
 /// How long a lookup waits for a hint that is silent, and how long an answer stands for others.
 const LOOKUP_WAIT: Duration = Duration::from_secs(1);
 
-/// A question to a server that may know a group's chain as far as the tenure `least` and the
-/// record `last`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Inquiry {
-    pub(crate) hint: Hint,
-    pub(crate) group: GroupId,
-    pub(crate) least: u32,
-    pub(crate) last: Option<Hash>,
-}
-
 impl Inquiry {
-    /// The first byte of one that is passed to another replica.
-    pub const REPLICA_TAG: u8 = 0xfd;
-
     /// Names it, as put by way of `sibling`.
     fn question(&self, sibling: Option<usize>) -> Hash {
         hash(Tag::Server, &("lookup", self, sibling))
@@ -73,7 +57,7 @@ impl Home {
 
     /// All that is known of the chain afterwards, or `Renew` if the hint has not answered. The inquiry
     /// is passed to no third replica.
-    pub async fn inquire_for_sibling(self: &Arc<Self>, inquiry: Inquiry) -> Frame {
+    pub(crate) async fn inquire_for_sibling(self: &Arc<Self>, inquiry: Inquiry) -> Frame {
         let group = inquiry.group;
         if self.inquire_by(None, inquiry, None).await.is_err() {
             return Frame::Renew;
@@ -96,8 +80,7 @@ impl Home {
                 Some(owner) => {
                     let siblings =
                         Hint { server: own.key.public(), addresses: own.replicas.clone() };
-                    let body = [&[Inquiry::REPLICA_TAG], &encode_versioned(&inquiry)[..]].concat();
-                    (siblings, owner, Route::Replica, body.into())
+                    (siblings, owner, Route::Sibling, SiblingRequest::Inquiry(inquiry).to_bytes())
                 }
                 None => {
                     let chain = self.replica.known(group).map(|known| known.chain.clone());

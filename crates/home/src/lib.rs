@@ -12,7 +12,7 @@
 //! | `outage` | Finds out why an authority is out of reach |
 //! | `scout` | Finds out whether a fellow replica can reach it |
 //! | `way` | The candidates for a trunk, and a call to one of them |
-//! | `siblings` | Shares the trunks with the server's other replicas |
+//! | `siblings`, `message` | Shares the trunks with the server's other replicas |
 
 mod accounts;
 mod caller;
@@ -20,6 +20,7 @@ mod greetings;
 mod home;
 mod inquiry;
 mod lookup;
+mod message;
 mod outage;
 mod proxy;
 mod scout;
@@ -29,5 +30,4 @@ mod upstreams;
 mod way;
 
 pub use home::{Home, LocalAuthority};
-pub use inquiry::Inquiry;
-pub use scout::Scout;
+pub use message::{Inquiry, SiblingRequest};

@@ -9,17 +9,14 @@ use guildhall_link::Link;
 use guildhall_protocol::{Hint, Problem, encode_versioned};
 use guildhall_replica::{Answer, Replica, one};
 use guildhall_trunk::{Down, FRAME_BYTES_MAX, Up};
-use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use crate::SiblingRequest;
+
 /// To another replica of this home: does this authority answer it?
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Scout(pub(crate) Hint);
+pub(crate) struct Scout(pub Hint);
 
 impl Scout {
-    /// Its first byte, among the requests of a server's replicas to each other.
-    pub const REPLICA_TAG: u8 = 0xfc;
-
     /// Whether it is sent this many seconds into an outage, if no byte has come since it last was due.
     pub(crate) fn is_due(round: u32) -> bool {
         matches!(round, 1 | 3) || round > 0 && round.is_multiple_of(8)
@@ -27,12 +24,11 @@ impl Scout {
 
     /// Whether any fellow says so.
     pub(crate) async fn send(self, replica: &Replica) -> bool {
-        let (config, body) =
-            (&*replica.config, [&[Self::REPLICA_TAG], &encode_versioned(&self)[..]].concat());
+        let (config, body) = (&*replica.config, SiblingRequest::Scout(self.0).to_bytes());
         let ask = async |fellow: usize| {
             let (server, address) =
                 (config.key.public().0, config.replicas[fellow].as_str().into());
-            let (lane, route, body) = (Lane::Live, Route::Replica, body.clone().into());
+            let (lane, route, body) = (Lane::Live, Route::Sibling, body.clone());
             let reply = replica.host.net.call(Call { server, address, lane, route, body });
             let mut frames = Frames::new(reply.await.ok()?, FRAME_BYTES_MAX);
             Down::from_prefixed(&frames.next_prefixed().await.ok()??)
@@ -50,7 +46,7 @@ impl Scout {
     }
 
     /// Pings the authority for the fellow that has sent this.
-    pub async fn answer(self, host: &Host) -> Answer {
+    pub(crate) async fn answer(self, host: &Host) -> Answer {
         let link = Link::new(&self.0, host.net.clone(), host.random.clone());
         match link.errand(Route::Trunk, Lane::Live, encode_versioned(&Up::Ping)).await {
             Ok((frame, _)) if Down::from_prefixed(&frame) == Some(Down::Done) => Ok(one(frame)),

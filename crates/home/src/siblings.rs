@@ -11,7 +11,8 @@ use guildhall_replica::{Answer, one};
 use guildhall_tail::{Found, Groups};
 use guildhall_trunk::{Change, Down, End, Ending, Event, Up, ViaReplica};
 
-use crate::Home;
+use crate::scout::Scout;
+use crate::{Home, SiblingRequest};
 
 /// The home, and the authority whose trunk the sibling shares.
 struct Relayed(Arc<Home>, PublicKey);
@@ -28,8 +29,18 @@ impl Groups for Relayed {
 }
 
 impl Home {
-    /// Answers another replica of this home, which shares a trunk.
-    pub async fn answer_sibling(self: Arc<Self>, via: ViaReplica) -> Answer {
+    /// Answers another replica of this home.
+    pub async fn answer_sibling(self: Arc<Self>, request: SiblingRequest) -> Answer {
+        match request {
+            SiblingRequest::Trunk(via) => self.share_trunk(via).await,
+            SiblingRequest::Inquiry(inquiry) => {
+                Ok(one(self.inquire_for_sibling(inquiry).await.to_bytes()))
+            }
+            SiblingRequest::Scout(hint) => Box::pin(Scout(hint).answer(&self.replica.host)).await,
+        }
+    }
+
+    async fn share_trunk(self: Arc<Self>, via: ViaReplica) -> Answer {
         let (ViaReplica { authority: key, card, class, up }, trunks) =
             (via, &self.upstreams.sibling_trunks);
         let upstream =

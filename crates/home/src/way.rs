@@ -8,9 +8,11 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use guildhall_host::{Call, Frames, Lane, Net, NetError, Reply, Route, ServerKey};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
-use guildhall_protocol::{Card, Hint, PublicKey, Signed, WIRE_VERSION, encode, encode_versioned};
+use guildhall_protocol::{Card, Hint, PublicKey, Signed, encode_versioned};
 use guildhall_replica::{Config, Replica};
-use guildhall_trunk::{Class, Links, REPLICA_TAG, Up, ViaReplica};
+use guildhall_trunk::{Class, Links, Up, ViaReplica};
+
+use crate::SiblingRequest;
 
 /// The peers of one trunk, best first.
 ///
@@ -125,7 +127,7 @@ impl Way {
             None => (Route::Trunk, encode_versioned(&up)),
             Some((authority, card)) => {
                 let via = ViaReplica { authority, card, class, up };
-                (Route::Replica, encode(&(REPLICA_TAG, WIRE_VERSION, via)).into())
+                (Route::Sibling, SiblingRequest::Trunk(via).to_bytes())
             }
         };
         let call = Call { server: self.server, address: self.address, lane, route, body };

@@ -19,18 +19,27 @@ pub enum Route {
     Server,
     /// A home, which proved its key.
     Trunk,
-    /// A fellow replica, which proved this server's own key.
+    /// A fellow replica's log. The body begins with the log's number.
+    Log,
+    /// A fellow replica, for all else about what it holds.
     Replica,
+    /// A fellow replica as a home, which needs none of its logs.
+    Sibling,
 }
 
 impl Route {
+    /// Whether the caller has to prove the key of the server that it calls.
+    pub const fn is_internal(self) -> bool {
+        matches!(self, Self::Log | Self::Replica | Self::Sibling)
+    }
+
     /// The largest request body that the route accepts.
     pub const fn request_bytes_max(self) -> usize {
         match self {
             Self::Client | Self::Server => 1 << 20,
             // A user's largest request, and what their home adds to it.
             Self::Trunk => (1 << 20) + (4 << 10),
-            Self::Replica => 256 << 20,
+            Self::Log | Self::Replica | Self::Sibling => 256 << 20,
         }
     }
 }
@@ -67,7 +76,7 @@ pub struct Call {
 #[derive(Clone, Debug)]
 pub struct Incoming {
     /// The server key that the caller proved, if any. Always set except on [`Route::Client`], and
-    /// always this server's own on [`Route::Replica`].
+    /// always this server's own on an [internal](Route::is_internal) route.
     pub caller: Option<ServerKey>,
     /// Which request format `body` has.
     pub route: Route,

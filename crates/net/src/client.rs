@@ -32,7 +32,7 @@ pub struct NetOptions {
     pub identity: Option<Identity>,
     /// Its own server's replicas, by number. A call to one connects to no other.
     pub replicas: Vec<Arc<str>>,
-    /// Whether loopback and private addresses may be called. [`Route::Replica`] always may.
+    /// Whether loopback and private addresses may be called. An internal route always may.
     pub allow_private_addresses: bool,
     /// Whether loopback may be called even if other private addresses may not.
     pub allow_loopback: bool,
@@ -179,8 +179,7 @@ impl Links {
         }
         let is_server = self.dialler.options.identity.is_some();
         let is_brief = is_server && (route, lane) == (Route::Client, Lane::History);
-        let target =
-            Target { server, address, lane, is_replica: route == Route::Replica, is_brief };
+        let target = Target { server, address, lane, is_replica: route.is_internal(), is_brief };
         let is_pooled = matches!(route, Route::Trunk | Route::Server);
         let (began, mut retried) = (Instant::now(), false);
         let (response, open, link, was_queued, early) = loop {

@@ -204,14 +204,21 @@ impl Gate {
     }
 
     fn route(&self, caller: Option<ServerKey>, head: &Parts) -> Result<Route, StatusCode> {
-        let route = [Route::Client, Route::Trunk, Route::Server, Route::Replica]
-            .into_iter()
-            .find(|route| path(*route) == head.uri.path())
-            .ok_or(StatusCode::NOT_FOUND)?;
+        let route = [
+            Route::Client,
+            Route::Trunk,
+            Route::Server,
+            Route::Log,
+            Route::Replica,
+            Route::Sibling,
+        ]
+        .into_iter()
+        .find(|route| path(*route) == head.uri.path())
+        .ok_or(StatusCode::NOT_FOUND)?;
         let allowed = match route {
             Route::Client => true,
             Route::Server | Route::Trunk => caller.is_some(),
-            Route::Replica => self.is_replica(caller),
+            Route::Log | Route::Replica | Route::Sibling => self.is_replica(caller),
         };
         let declared_bytes = head.headers.get(header::CONTENT_LENGTH);
         let declared_bytes = declared_bytes.and_then(|value| value.to_str().ok()?.parse().ok());

@@ -1,6 +1,6 @@
 //! The real network and threads behind [`guildhall_host`].
 //!
-//! A call is `POST /v1/client`, `/v1/trunk`, `/v1/server` or `/v1/replica` over HTTP/2 and TLS 1.3. Its body is
+//! A call is a `POST` to its route's path, such as `/v1/client`, over HTTP/2 and TLS 1.3. Its body is
 //! the request, and a status of 200 is followed by the streamed response. A server is known by the
 //! Ed25519 key that its handshake proves; names and dates in certificates are ignored.
 //!
@@ -79,7 +79,10 @@ const fn path(route: Route) -> &'static str {
         Route::Client => "/v1/client",
         Route::Server => "/v1/server",
         Route::Trunk => "/v1/trunk",
-        Route::Replica => "/v1/replica",
+        // Every release's logs call here, so a replica of another one is known for what it is.
+        Route::Log => "/v1/replica",
+        Route::Replica => "/v1/fellow",
+        Route::Sibling => "/v1/sibling",
     }
 }
 

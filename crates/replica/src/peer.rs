@@ -17,8 +17,7 @@ use guildhall_machine::{Foretold, Hashed, Misdated, NextStep, Refused, Run, Tenu
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
     Card, ClockFault, DecodeError, Frame, Hash, Head, Hint, Order, PublicKey, Record, Signature,
-    Signed, StreamId, Succession, Time, WIRE_VERSION, decode_message, decode_versioned, encode,
-    encode_versioned,
+    Signed, StreamId, Succession, Time, decode_message, decode_versioned, encode_versioned,
 };
 use guildhall_store::Space;
 use serde::{Deserialize, Serialize};
@@ -31,8 +30,6 @@ pub use crate::fragment::{Assembly, Fragment};
 
 /// The first byte of a [`PeerFrame`], which no client frame starts with.
 const PEER_TAG: u8 = 0x7f;
-/// The first byte of a [`ReplicaRequest`]. Lower ones are the numbers of logs.
-pub const REPLICA_TAG: u8 = 0xff;
 
 /// From one side of a handoff to the other, which knows the caller's key from TLS.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -276,7 +273,7 @@ fn begin_call_on(
             address: address.as_str().into(),
             lane,
             route: Route::Replica,
-            body: encode(&(REPLICA_TAG, WIRE_VERSION, request)).into(),
+            body: encode_versioned(request),
         })
     })
 }

@@ -6,15 +6,14 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use guildhall_home::{Inquiry, Scout};
+use guildhall_home::SiblingRequest;
 use guildhall_host::{Handler, Incoming, Response, Route, ServerKey};
 use guildhall_machine::TenureId;
 use guildhall_protocol::{
     Attestation, DecodeError, Frame, Problem, PublicKey, Request, decode_versioned, decode_weighed,
 };
-use guildhall_replica::peer::REPLICA_TAG;
 use guildhall_replica::{Answer, Load, Reply, bad_request, one, respond};
-use guildhall_trunk::{Up, ViaReplica};
+use guildhall_trunk::Up;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, timeout};
 
@@ -29,7 +28,7 @@ impl Handler for Server {
         let checked = self.replica.versions.check_call(&request);
         let Incoming { caller, route, body } = request;
         let log = body.first().and_then(|&number| self.replica.shards.get(usize::from(number)));
-        let log = log.filter(|_| route == Route::Replica);
+        let log = log.filter(|_| route == Route::Log);
         if let Err(mismatch) = checked {
             log.inspect(|shard| shard.log.hear_of_other_release(&body[1..]));
             return one(Reply::from(DecodeError::Wire(mismatch)).0);
@@ -37,12 +36,10 @@ impl Handler for Server {
         if let Some(shard) = log {
             return shard.log.handle(body.slice(1..));
         }
-        if route == Route::Replica && body.first() == Some(&REPLICA_TAG) {
-            return respond(async move {
-                self.authority.clone().answer_replica(decode_versioned(&body[1..])?).await
-            });
-        }
         match (route, caller.map(PublicKey)) {
+            (Route::Replica, _) => respond(async move {
+                self.authority.clone().answer_replica(decode_versioned(&body)?).await
+            }),
             _ if self.draining.load(Ordering::Relaxed) || self.replica.is_withdrawn() => {
                 one(Reply::from(Problem::Unavailable).0)
             }
@@ -66,23 +63,10 @@ impl Handler for Server {
             (Route::Server, Some(caller)) => {
                 respond(self.authority.clone().answer_peer(caller, body))
             }
-            (Route::Replica, _) if body.first() == Some(&guildhall_trunk::REPLICA_TAG) => {
-                respond(async move {
-                    let via: ViaReplica = decode_versioned(&body[1..])?;
-                    in_time(via.up.time_left(), pin!(self.home.clone().answer_sibling(via))).await
-                })
-            }
-            (Route::Replica, _) if body.first() == Some(&Inquiry::REPLICA_TAG) => {
-                respond(async move {
-                    let inquiry = decode_versioned(&body[1..])?;
-                    Ok(one(self.home.inquire_for_sibling(inquiry).await.to_bytes()))
-                })
-            }
-            (Route::Replica, _) if body.first() == Some(&Scout::REPLICA_TAG) => {
-                respond(async move {
-                    decode_versioned::<Scout>(&body[1..])?.answer(&self.replica.host).await
-                })
-            }
+            (Route::Sibling, _) => respond(async move {
+                let request: SiblingRequest = decode_versioned(&body)?;
+                in_time(request.time_left(), pin!(self.home.clone().answer_sibling(request))).await
+            }),
             _ => one(bad_request("not a request for this route").0),
         }
     }

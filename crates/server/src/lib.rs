@@ -31,8 +31,9 @@ pub use status::{FullGroup, GroupStatus, Status, Unreached};
 #[doc(hidden)]
 pub mod peers {
     pub use guildhall_copy::Wanted;
+    pub use guildhall_home::SiblingRequest;
     pub use guildhall_machine::{Foretold, NextStep, Refused, Run, TenureId};
     pub use guildhall_replica::peer::{
-        Assembly, Fragment, Heard, PeerFrame, PeerRequest, REPLICA_TAG, ReplicaRequest,
+        Assembly, Fragment, Heard, PeerFrame, PeerRequest, ReplicaRequest,
     };
 }

@@ -71,11 +71,12 @@ impl Versions {
         Self(Mutex::default())
     }
 
-    /// Checks the version of a call. A replica's follows the byte that says what the call is for.
+    /// Checks the version of a call. In one for a log it follows the log's number.
     pub fn check_call(&self, Incoming { caller, route, body }: &Incoming) -> Result<(), Mismatch> {
         let [client, server, replica] = PEERS;
         let (peer, version) = match (route, caller) {
-            (Route::Replica, _) => (replica, body.get(1)),
+            (Route::Log, _) => (replica, body.get(1)),
+            _ if route.is_internal() => (replica, body.first()),
             (_, Some(_)) => (server, body.first()),
             (_, None) => (client, body.first()),
         };

@@ -8,7 +8,6 @@ use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use guildhall_host::{Call, Expected, Host, Lane, Net, NetError, Random, Reply, Route, ServerKey};
 use guildhall_protocol::WIRE_VERSION;
-use guildhall_server::peers::REPLICA_TAG;
 
 use crate::Stage;
 use crate::marker::Marker;
@@ -16,10 +15,10 @@ use crate::marker::Marker;
 /// No second copy of a request leaves later than this after the first.
 pub const ECHO_MS_MAX: u64 = 3000;
 /// How a replica's requests to its fellows begin.
-pub const SLOTS_REQUEST: &[u8] = &[REPLICA_TAG, WIRE_VERSION, 0];
+pub const SLOTS_REQUEST: &[u8] = &[WIRE_VERSION, 0];
 const REPLICA_REQUESTS: [(&[u8], &str); 2] = [
     (SLOTS_REQUEST, "recovery: history fetched for a snapshot"),
-    (&[REPLICA_TAG, WIRE_VERSION, 1], "recovery: damaged block fetched"),
+    (&[WIRE_VERSION, 1], "recovery: damaged block fetched"),
 ];
 
 #[derive(Clone)]
@@ -76,21 +75,21 @@ impl Wire {
         }
         self.stage.until_free(&call).await;
         record.trace(&call.address, &call.body);
-        if call.route != Route::Replica {
+        if !call.route.is_internal() {
             *self.stage.requests.lock().entry(call.server).or_default() += 1;
         }
         let delay_ms = match (call.route, call.lane) {
             (Route::Server | Route::Trunk, _) => plan.server_delay_ms,
-            (Route::Replica, Lane::Copy) => plan.history_delay_ms,
+            (Route::Log | Route::Replica | Route::Sibling, Lane::Copy) => plan.history_delay_ms,
             _ => 0,
         };
         if delay_ms > 0 && self.stage.is_stormy() && !dice.one_in(4) {
             dice.pause(0..delay_ms).await;
         }
         let (route, mut odds) = (call.route, plan.mishap_odds.filter(|_| self.stage.is_stormy()));
-        if route == Route::Replica {
+        if route.is_internal() {
             let kind = REPLICA_REQUESTS.iter().find(|(start, _)| call.body.starts_with(start));
-            kind.inspect(|(_, name)| record.count(name));
+            kind.filter(|_| route == Route::Replica).inspect(|(_, name)| record.count(name));
             odds = odds.map(|odds| odds * 20);
         } else if odds.is_some_and(|odds| dice.one_in(odds)) {
             record.count("fault: request delivered again");
@@ -104,7 +103,7 @@ impl Wire {
             }
         };
         let mut reply = self.host.net.call(call).await.inspect_err(refused)?;
-        if route != Route::Replica {
+        if !route.is_internal() {
             let wire = self.clone();
             reply = reply.inspect_ok(move |chunk| wire.hear(chunk)).boxed();
         }

@@ -20,9 +20,7 @@ mod thin;
 
 pub use dictionary::{Dictionary, PackedBatch};
 pub use home_end::{Action, Event, HomeEnd, LINGER, Links, RequestId};
-pub use message::{
-    CHANGES_MAX, Change, Class, Down, FLUSH_BYTES, FRAME_BYTES_MAX, REPLICA_TAG, Up, ViaReplica,
-};
+pub use message::{CHANGES_MAX, Change, Class, Down, FLUSH_BYTES, FRAME_BYTES_MAX, Up, ViaReplica};
 pub use section::{Batch, End, Ending, Grant, Section};
 pub use seen::{SEEN_MAX, Seen};
 pub use subscriptions::{Cursor, Subscriptions};

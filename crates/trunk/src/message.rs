@@ -15,8 +15,6 @@ use crate::{Batch, Held, PackedBatch, Section, Thin};
 
 /// The first byte of a [`Down`], which no client frame starts with.
 const DOWN_TAG: u8 = 0x7e;
-/// The first byte of a [`ViaReplica`], among the requests of a server's replicas to each other.
-pub const REPLICA_TAG: u8 = 0xfe;
 /// Changes in one [`Up::Change`].
 pub const CHANGES_MAX: usize = 4096;
 /// A flush takes no more once it holds this much. The next follows at once.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use guildhall_host::{Call, Expected, Net, NetError, Reply, Route, ServerKey};
+use guildhall_host::{Call, Expected, Net, NetError, Reply, ServerKey};
 
 /// Sends those calls to the replicas' own addresses. The public ones may be private addresses,
 /// which the server refuses to call, or lead to a gateway that does not turn traffic back inside.
@@ -33,7 +33,7 @@ impl OwnCalls {
 #[deny(clippy::missing_trait_methods)]
 impl Net for OwnCalls {
     fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
-        if call.server != self.server || call.route == Route::Replica {
+        if call.server != self.server || call.route.is_internal() {
             return self.outside.call(call);
         }
         self.inside.call(Call { address: self.replica_at(&call.address).clone(), ..call })

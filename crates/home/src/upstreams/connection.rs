@@ -15,7 +15,7 @@ use guildhall_trunk::{Action, Down, Event, HomeEnd, RequestId, Up};
 use tokio::time::{Instant, sleep_until};
 
 use super::Upstreams;
-use crate::Scout;
+use crate::scout::Scout;
 use crate::upstream::{Command, Order, Upstream};
 use crate::way::Ways;
 

@@ -193,7 +193,7 @@ impl Replica {
             server: self.config.server,
             address: self.config.addresses[peer].clone(),
             lane,
-            route: Route::Replica,
+            route: Route::Log,
             body: self.letter(peer, nonce, request).to_request(self.config.number),
         };
         let mut frames = Frames::new(self.host.net.call(call).await?, frame_bytes_max);

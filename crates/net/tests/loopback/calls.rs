@@ -74,12 +74,12 @@ async fn each_route_admits_only_its_callers() {
     let callers = [
         (None, &[Route::Client][..]),
         (Some([2; 32]), &[Route::Client, Route::Server]),
-        (Some(SEED), &[Route::Client, Route::Server, Route::Replica]),
+        (Some(SEED), &[Route::Client, Route::Server, Route::Log, Route::Replica, Route::Sibling]),
     ];
     for (seed, allowed) in callers {
         let net = HttpNet::new(seed.map_or_else(NetOptions::user, peer));
         let key = seed.map(|seed| Identity::new(&seed).key().to_vec()).unwrap_or_default();
-        for route in [Route::Replica, Route::Server, Route::Client] {
+        for route in [Route::Log, Route::Replica, Route::Sibling, Route::Server, Route::Client] {
             let result = fetch(&net, Call { route, ..server.call("caller") }).await;
             if allowed.contains(&route) {
                 assert_eq!(result, Ok(key.clone()));
@@ -88,7 +88,7 @@ async fn each_route_admits_only_its_callers() {
             }
         }
     }
-    assert_eq!(server.script.handled.load(SeqCst), 6);
+    assert_eq!(server.script.handled.load(SeqCst), 8);
 }
 
 #[tokio::test]

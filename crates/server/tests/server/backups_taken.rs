@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use guildhall_host::Route;
-use guildhall_protocol::{Policy, WIRE_VERSION, encode};
+use guildhall_protocol::{Policy, encode_versioned};
 use guildhall_server::Config;
 use guildhall_server::backup::BackupError;
-use guildhall_server::peers::{REPLICA_TAG, ReplicaRequest};
+use guildhall_server::peers::ReplicaRequest;
 use guildhall_testhost::{Uplink, World, WriteFault};
 
 use crate::harness::*;
@@ -325,7 +325,7 @@ fn only_the_servers_own_key_is_given_a_cut() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let request = ReplicaRequest::Cut { log: 0, logs: 1, since: None };
-        let body = bytes::Bytes::from(encode(&(REPLICA_TAG, WIRE_VERSION, request)));
+        let body = encode_versioned(&request);
         let wire = scene.wire(Some(key_of("stranger").public()));
         for route in [Route::Client, Route::Server, Route::Trunk] {
             let answer = wire.raw((&scene.first, 0), route, body.clone()).await;

@@ -8,9 +8,9 @@ use guildhall_client::View;
 use guildhall_host::Route;
 use guildhall_protocol::{
     Hash, Head, MapProof, Opening, Page, Policy, Slot, Slots, Span, Statement, StreamSnapshot, Tip,
-    encode_versioned,
 };
-use guildhall_trunk::{Class, Down, Held, HeldStream, REPLICA_TAG, Thin, Up, ViaReplica};
+use guildhall_server::peers::SiblingRequest;
+use guildhall_trunk::{Class, Down, Held, HeldStream, Thin, Up, ViaReplica};
 use tokio::sync::Notify;
 
 use crate::harness::*;
@@ -114,8 +114,7 @@ fn a_sibling_that_lags_shows_neither_a_former_authority_nor_a_rival_what_the_hom
             };
             let via =
                 ViaReplica { authority: site.key(), card: None, class: Class::Join(user.id), up };
-            let body = [&[REPLICA_TAG], &encode_versioned(&via)[..]].concat();
-            wire.raw((&home, 0), Route::Replica, body.into()).await;
+            wire.raw((&home, 0), Route::Sibling, SiblingRequest::Trunk(via).to_bytes()).await;
             named.extend(meter.calls(Called::is_open).iter().map(|called| match called.up() {
                 Some(Up::Pass { held: Some(held), .. }) => held.streams.len(),
                 _ => 0,

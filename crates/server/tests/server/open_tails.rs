@@ -39,7 +39,7 @@ struct Deaf(Arc<Server>, Vec<usize>);
 
 impl Handler for Deaf {
     fn handle(self: Arc<Self>, call: Incoming) -> Response {
-        match call.route == Route::Replica && self.1.contains(&call.body[0].into()) {
+        match call.route == Route::Log && self.1.contains(&call.body[0].into()) {
             true => stream::empty().boxed(),
             false => self.0.clone().handle(call),
         }

@@ -98,7 +98,7 @@ struct LateLog(Arc<Server>, usize, Instant);
 
 impl Handler for LateLog {
     fn handle(self: Arc<Self>, call: Incoming) -> Response {
-        let is_for_log = call.route == Route::Replica && usize::from(call.body[0]) == self.1;
+        let is_for_log = call.route == Route::Log && usize::from(call.body[0]) == self.1;
         match is_for_log && Instant::now() < self.2 {
             true => stream::empty().boxed(),
             false => self.0.clone().handle(call),

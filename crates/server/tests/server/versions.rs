@@ -27,9 +27,7 @@ pub enum Later {
 impl Handler for Later {
     fn handle(self: Arc<Self>, mut request: Incoming) -> Response {
         match &*self {
-            Self::Incompatible(server) | Self::Adding(server, _)
-                if request.route == Route::Replica =>
-            {
+            Self::Incompatible(server) | Self::Adding(server, _) if request.route.is_internal() => {
                 server.clone().handle(request)
             }
             Self::Incompatible(_) => {
@@ -71,7 +69,7 @@ fn a_server_tells_and_counts_each_kind_of_caller_that_speaks_another_version() {
         let callers = [
             ("client", Route::Client, None, vec![1, 0]),
             ("server", Route::Server, other, vec![1, 0]),
-            ("replica", Route::Replica, own, vec![0, 1, 0]),
+            ("replica", Route::Log, own, vec![0, 1, 0]),
         ];
         for (peer, route, key, body) in callers {
             assert_eq!(last_met(&scene.first, peer), None);
@@ -153,7 +151,7 @@ fn a_replica_of_another_wire_version_is_a_stranger_to_the_log() {
             site.crash(2);
             // For log 0, from replica 2 to replica 0.
             let letter = vec![0, version, 2, 0];
-            scene.wire(Some(site.key())).raw((site, 0), Route::Replica, letter.into()).await;
+            scene.wire(Some(site.key())).raw((site, 0), Route::Log, letter.into()).await;
             let differences = &site.status(0).logs[0].differences;
             assert_eq!(differences[..], [guildhall_log::Difference::Release { replica: 2 }]);
         });

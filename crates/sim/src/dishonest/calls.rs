@@ -33,9 +33,9 @@ impl Random for Caller {
 
 impl Net for Caller {
     fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
-        match call.route {
-            Route::Replica => self.host.net.call(call),
-            _ => Box::pin(self.liar.clone().tamper_with_call(self.host.net.clone(), call)),
+        match call.route.is_internal() {
+            true => self.host.net.call(call),
+            false => Box::pin(self.liar.clone().tamper_with_call(self.host.net.clone(), call)),
         }
     }
 

@@ -57,7 +57,7 @@ impl Handler for Altered {
     fn handle(self: Arc<Self>, request: Incoming) -> Response {
         let (route, body, caller) = (request.route, request.body.clone(), request.caller);
         let response = self.0.clone().handle(request);
-        if route == Route::Replica {
+        if route.is_internal() {
             return response;
         }
         let (at, replica, caller) = (Instant::now(), self.1, caller.map(PublicKey));

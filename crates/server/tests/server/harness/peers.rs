@@ -8,11 +8,10 @@ use futures::{StreamExt, stream};
 use guildhall_host::{Handler, Incoming, Response, Route};
 use guildhall_protocol::{
     Card, Chain, Frame, Hash, Hint, Operation, Order, Policy, Request, Signed, Slots, Succession,
-    Tip, encode,
+    Tip,
 };
 use guildhall_server::peers::{
-    Assembly, Heard, NextStep, PeerFrame, PeerRequest, REPLICA_TAG, ReplicaRequest, Run, TenureId,
-    Wanted,
+    Assembly, Heard, NextStep, PeerFrame, PeerRequest, ReplicaRequest, Run, TenureId, Wanted,
 };
 use parking_lot::Mutex;
 
@@ -141,7 +140,7 @@ impl Peers {
             ReplicaRequest::Holds { tenure },
             ReplicaRequest::Digests { log: 0 },
         ];
-        let to_replica = to_replica.map(|request| encode(&request).into());
+        let to_replica = to_replica.map(|request| guildhall_protocol::encode_versioned(&request));
         let kinds: [&[Bytes]; 4] = [&to_target, &to_authority, &to_replica, &to_source];
         let inputs = [0, 1, 2, 4].into_iter().zip(kinds).flat_map(|(kind, bodies)| {
             bodies.iter().map(move |body| [&[kind], &body[..]].concat())
@@ -159,9 +158,9 @@ impl Peers {
             1 => (1, &self.scene.first, Route::Server),
             _ => (0, &self.scene.first, Route::Replica),
         };
-        if route == Route::Replica {
-            body = [&[REPLICA_TAG], &body[..]].concat().into();
-        } else if let Ok(mut request) = PeerRequest::from_bytes(&body) {
+        if route != Route::Replica
+            && let Ok(mut request) = PeerRequest::from_bytes(&body)
+        {
             // Each is for a fresh copy, since a bad one ends its attempt.
             if let PeerRequest::Offer { attempt, .. } | PeerRequest::Copy { attempt, .. } =
                 &mut request
