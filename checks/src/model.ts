@@ -21,7 +21,7 @@ const EMPTY: State = {
 };
 const RANKS = ["Member", "Moderator", "Owner"];
 const LEAST_RANK: Record<string, number> = { Message: 0, Leave: 0, Retract: 0, SetProfile: 0, SetRole: 2 };
-export const BY_TENURE = ["Removal", "Expire", "Seal", "HandoffAborted", "Upgrade", "Close"];
+export const BY_TENURE = ["Removal", "Expire", "Seal", "HandoffAborted", "Upgrade", "Close", "Home"];
 
 /** Why a user's entry would be refused in this state, or null. */
 export function refusal(

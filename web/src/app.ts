@@ -10,6 +10,7 @@ import { askToKeep, KeptGroup, loadGroups, loadKey, loadName, saveName } from ".
 
 interface Home {
   readonly server: string;
+  readonly addresses: readonly string[];
   readonly name: string;
 }
 
@@ -31,7 +32,12 @@ function showMe(key: SecretKey, home: Home): void {
 /** Joins by the link, or returns to a group that this browser knows. */
 async function enter(key: SecretKey, home: Home, name: string, id: string, link: InviteLink | null): Promise<void> {
   const web = new URL(".", location.href).href;
-  const client = new Client({ key, name, home: { server: home.server, web }, transport: new WebTransport() });
+  const client = new Client({
+    key,
+    name,
+    home: { server: home.server, addresses: home.addresses, web },
+    transport: new WebTransport(),
+  });
   saveName(name);
   showMe(key, home);
   const kept = new KeptGroup(client, id);

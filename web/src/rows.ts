@@ -109,6 +109,8 @@ function describe(
       return [people.label(content.user), " is no longer in the group"];
     case "Expire":
       return [`Messages before #${content.before} expired`];
+    case "Home":
+      return ["The addresses of the home ", checks.server(content.home), " were noted"];
     case "HandoffAborted":
       return ["A handoff to ", checks.server(content.server), " was given up. That server may have read a copy."];
   }

@@ -130,7 +130,7 @@ export async function rebuiltPast({ root, keep, note }: Stage): Promise<void> {
     const ask = signAsk(
       user,
       { group, via: null, tenure: 1, record: current.record },
-      { kind: "Open", joins: [], wants, tail: null },
+      { kind: "Open", joins: [], wants, tail: null, home: null },
     );
     return frameOf(Buffer.from(await spy.send(ask), "hex")) as Snapshot;
   };

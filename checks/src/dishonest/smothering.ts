@@ -39,6 +39,7 @@ export async function smothering({ root, keep, den, dice, note }: Stage): Promis
       request: bare(ask),
       held: null,
       opening: null,
+      card: null,
     });
     for (let left = COPIES; left > 0; left--, await sleep(20))
       for (const address of parseHint(keep.hint).addresses)

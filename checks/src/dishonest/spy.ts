@@ -95,13 +95,23 @@ export class Spy {
       request,
       held: null,
       opening: null,
+      card: null,
     });
   }
 
   /** Passes on an open as a home that holds `streams` would. The snapshot's streams then start unasked. */
   async passThin(tenure: number, request: Uint8Array, streams: Held["streams"]): Promise<string> {
     const held = { trunk: await this.open(), streams };
-    return this.ask({ kind: "Pass", tenure, record: null, time_left_ms: 0xffff_ffff, request, held, opening: null });
+    return this.ask({
+      kind: "Pass",
+      tenure,
+      record: null,
+      time_left_ms: 0xffff_ffff,
+      request,
+      held,
+      opening: null,
+      card: null,
+    });
   }
 
   /** Gives the first frame in hex, or nothing if the call failed. */

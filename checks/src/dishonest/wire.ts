@@ -69,6 +69,7 @@ export const Up = variants({
     request: bytes,
     held: option(Held),
     opening: option(u64),
+    card: option(signed(Card)),
   },
   Backfill: { group: Hash, tenure: u32, stream: Hash, user: Key, from: u64 },
 });

@@ -167,7 +167,7 @@ test("a home is not left for a page of a gap that it holds for most of a time li
   assert.deepEqual([user.count("home Read"), user.requests.filter((it) => it.startsWith("direct"))], [1, []]);
 });
 
-test("a change of home that went direct is followed by a request through that home", limit, async ({ signal }) => {
+test("a change of home that goes direct brings its addresses, and is one request", limit, async ({ signal }) => {
   const { group, session, requests } = await resident(cluster, "Moving", signal);
   session.close();
   await group.write(group.id, { kind: "SetProfile", value: { name: "", home: null } });
@@ -175,25 +175,26 @@ test("a change of home that went direct is followed by a request through that ho
   await group.snapshot();
   requests.length = 0;
   await group.write(group.id, { kind: "SetProfile", value: { name: "", home: parseHint(cluster.hearth).server } });
-  assert.deepEqual(requests, ["direct Submit", "home Open"]);
+  assert.deepEqual(requests, ["direct Submit"]);
+  const { page } = await group.read(group.id, { kind: "Before", end: 2n ** 53n, count: 1 });
+  assert.equal(page[0]?.entry?.content.kind, "Home");
 });
 
-test("a join that went around a restarting home is followed by a request through it", limit, async ({ signal }) => {
+test("a join that goes around a home makes it known, with no call to it", limit, async ({ signal }) => {
   const [key, home, link] = [new SecretKey(), parseHint(cluster.hearth), await cluster.found("Restarting")];
-  let [isDown, isPassedOn] = [false, false];
+  let isDown = false;
   async function* call(call: Call) {
     if (isDown && call.server === home.server) throw new Error("refused");
-    isPassedOn ||= decode(Request, call.body.subarray(1)).kind === "ViaHome";
     yield* pinned.call(call);
   }
   const client = new Client({ key, home, transport: { addresses: pinned.addresses, call } });
   await client.register(key.public.slice(0, 16));
   isDown = true;
-  (await client.join(link, { signal })).session.close();
-  await setTimeout(1500);
-  isDown = false;
-  for (let looks = 0; looks < 100 && !isPassedOn; looks++) await setTimeout(50);
-  assert.ok(isPassedOn);
+  const { group, session } = await client.join(link, { signal });
+  session.close();
+  const contents = [];
+  for await (const page of group.pages(group.id)) contents.push(...page.map(({ entry }) => entry?.content));
+  assert.deepEqual(contents.at(-1), { kind: "Home", home: home.server, contacts: [{ kind: "Hint", value: home }] });
 });
 
 test("a join that was given up does not undo a leave", limit, async ({ signal }) => {

@@ -156,20 +156,22 @@ test("a resume delivers a long gap whole, and pages stop at the floor", limit, a
   session.close();
   const saved = group.save();
 
+  // After the join, and the card of its home.
+  const first = floor + 2n;
   const regret = await group.sign(group.id, { kind: "Message", content_type: "text/plain", body: new Uint8Array() });
   await group.submit([regret]);
   await sendMany(group, 250);
   await sendMany(group, 250);
-  await group.write(group.id, { kind: "Retract", position: floor + 1n, salt_hash: hash.salt(regret.entry.salt) });
+  await group.write(group.id, { kind: "Retract", position: first, salt_hash: hash.salt(regret.entry.salt) });
 
   const restored = (await atHome({ key })).restore(saved);
   const watch = new Watch(await restored.resume({ signal }));
   await watch.until("CaughtUp");
   assert.equal(watch.commits.length, 502);
-  assert.deepEqual([watch.commits[0]?.position, watch.commits[0]?.purge], [floor + 1n, floor + 502n]);
+  assert.deepEqual([watch.commits[0]?.position, watch.commits[0]?.purge], [first, first + 501n]);
   const paged = (await all(restored.pages(group.id))).flat();
   assert.equal(paged[0]?.position, floor);
-  assert.deepEqual(paged.slice(1), watch.commits);
+  assert.deepEqual(paged.slice(2), watch.commits);
 
   const roster = new Map(await all(restored.list(group.id, "Roster")));
   assert.deepEqual(
@@ -280,7 +282,8 @@ test("a home that the roster does not name is passed over", limit, async ({ sign
   };
   const cornered = direct({ key, home, transport: onlyHome, timeLimitMs: 4000 }).restore(saved);
   await assert.rejects(cornered.snapshot(), /WrongHome/);
-  await group.write(group.id, { kind: "SetProfile", value: { name: "Tess", home: home.server } });
+  const moved = (await atHome({ key })).restore(saved);
+  await moved.write(group.id, { kind: "SetProfile", value: { name: "Tess", home: home.server } });
   assert.equal((await cornered.snapshot()).streams.length, 1);
 });
 

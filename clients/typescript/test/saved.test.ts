@@ -69,7 +69,7 @@ test("what a former tenure signed outside its seal is told once, and then given 
   context.after(original.stop);
   const [writer, reader] = [await tess(original), await tess(original)];
   const lost: { saved: string; position: bigint }[] = [];
-  for (let count = 0; count < 6; count++) {
+  for (let count = 0; count < 8; count++) {
     const { position } = await writer.sendText(writer.id, "lost");
     for await (const { kind } of await reader.resume()) if (kind === "CaughtUp") break;
     lost.push({ saved: writer.save(), position }, { saved: reader.save(), position });

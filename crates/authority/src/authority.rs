@@ -1,12 +1,12 @@
 //! What an authority keeps in memory, beside its replica's logs.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
 
 use guildhall_flow::Turns;
 use guildhall_machine::TenureId;
-use guildhall_protocol::{Card, GroupId, Hint, PublicKey, Signed};
+use guildhall_protocol::{GroupId, Hint, PublicKey};
 use guildhall_replica::{Load, Replica};
 use guildhall_tail::RateLimit;
 use parking_lot::Mutex;
@@ -27,7 +27,6 @@ pub struct Authority {
     pub(crate) queues: Queues,
     /// For the tails that no home carries.
     pub(crate) direct_tails: RateLimit,
-    pub(crate) trunk_cards: TrunkCards,
     pub(crate) openings: Openings,
     pub(crate) assemblies: Assemblies,
     pub(crate) proposed: Proposed,
@@ -40,7 +39,7 @@ pub struct Authority {
 impl Authority {
     /// It does nothing of its own accord until [`Self::start`].
     pub fn new(replica: Arc<Replica>) -> Arc<Self> {
-        let (queues, trunk_cards, openings, assemblies, proposed) = Default::default();
+        let (queues, openings, assemblies, proposed) = Default::default();
         let direct_tails =
             RateLimit::new(tokio::runtime::Handle::current().metrics().num_workers());
         Arc::new(Self {
@@ -53,7 +52,6 @@ impl Authority {
             replica,
             queues,
             direct_tails,
-            trunk_cards,
             openings,
             assemblies,
             proposed,
@@ -73,15 +71,6 @@ pub enum Source {
 pub struct Queues {
     /// Those in use, and at most as many more.
     pub windows: Mutex<(Windows, usize)>,
-}
-
-/// The cards of the homes that have a trunk open at this replica.
-#[derive(Default)]
-pub struct TrunkCards {
-    /// One for each trunk. A home has several while one of its replicas stands in for another.
-    pub open: Mutex<BTreeMap<PublicKey, Vec<Weak<Signed<Card>>>>>,
-    /// Those on their way into a log, so that a crowd from one home proposes its card once.
-    pub proposed: Mutex<BTreeSet<(TenureId, PublicKey)>>,
 }
 
 /// How far this replica has got with asking whether one log's groups have gone on elsewhere.

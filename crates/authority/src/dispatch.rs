@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use guildhall_machine::TenureId;
-use guildhall_protocol::{Ask, Operation, PublicKey, Signed, Submit, decode_weighed};
+use guildhall_protocol::{Ask, Contact, Operation, PublicKey, Signed, Submit, decode_weighed};
 use guildhall_replica::peer::{Fragment, PeerFrame, PeerRequest, ReplicaRequest};
 use guildhall_replica::{Answer, Shard, backup, bad_request, one, upkeep};
 use guildhall_trunk::Held;
@@ -17,14 +17,16 @@ impl Authority {
     pub fn start(self: &Arc<Self>, shard: &Shard) {
         self.replica.spawn(handoff::supervise(self.clone(), shard.clone()));
         self.replica.spawn(handoff::inquire(self.clone(), shard.clone()));
-        self.replica.spawn(handoff::tell_homes(self.clone(), shard.clone()));
+        self.replica.spawn(crate::debts::pay(self.clone(), shard.clone()));
         self.replica.spawn(watch_quorum(shard.clone()));
-        self.replica.spawn(crate::reminders::remind_homes(self.clone(), shard.clone()));
     }
 
     /// Commits entries that came on no trunk.
     pub async fn submit(self: Arc<Self>, id: TenureId, submit: Submit) -> Answer {
-        let local = self.tenure(id).begun_by(submit.record);
+        let local = self
+            .tenure(id)
+            .begun_by(submit.record)
+            .bringing(submit.home.clone().map(Contact::Hint));
         local.reached_by(submit.entries.len()).submit(submit, None).await
     }
 
@@ -39,7 +41,11 @@ impl Authority {
         if ask.value.record.is_none() {
             return Err(bad_request("a direct ask must name the record that began its tenure"));
         }
-        local.reached_by(1).answer(ask, None, None).await
+        let home = match &ask.value.operation {
+            Operation::Open(open) => open.home.clone().map(Contact::Hint),
+            _ => None,
+        };
+        local.bringing(home).reached_by(1).answer(ask, None, None).await
     }
 
     /// Answers an ask that names this server as its home.
@@ -67,9 +73,6 @@ impl Authority {
             }
             ReplicaRequest::Checked { tenure, attempt, runs } => {
                 handoff::take_checked(&self.tenure(tenure), attempt, runs).await?
-            }
-            ReplicaRequest::KeepCard { tenure, home } => {
-                self.tenure(tenure).keep_card_for_fellow(home).await?
             }
             ReplicaRequest::HasInquired { log } => {
                 let has_ended =
@@ -114,7 +117,7 @@ impl Authority {
         view.groups.get(tenure).is_some_and(|group| handoff::is_from(group, caller, *attempt))
     }
 
-    async fn answer_whole(
+    pub(crate) async fn answer_whole(
         self: Arc<Self>,
         caller: PublicKey,
         request: PeerRequest,
@@ -141,8 +144,8 @@ impl Authority {
             PeerRequest::Fits { tenure, attempt, bytes, footprint } => {
                 handoff::fits(&self.tenure(tenure), caller, attempt, (bytes, footprint)).await?
             }
-            PeerRequest::Cards { tenure, attempt, cards } => {
-                handoff::cards(&self.tenure(tenure), caller, attempt, cards).await?
+            PeerRequest::Card { tenure, card } => {
+                self.tenure(tenure).take_card(caller, card).await?
             }
             PeerRequest::HasCommits { tenure, earlier, commits } => {
                 handoff::has_commits(&self.tenure(tenure), caller, earlier, commits).await?

@@ -7,8 +7,8 @@ use std::time::Duration;
 use guildhall_flow::WAIT_LIMIT;
 use guildhall_machine::{Command, Outcome, Phase, TenureId, TenureState, Write, Written};
 use guildhall_protocol::{
-    Ask, Chain, Content, Frame, HandoffOutcome, Hash, Head, Problem, Refusal, Signed, Statement,
-    Verdict,
+    Ask, Chain, Contact, Content, Frame, HandoffOutcome, Hash, Head, Problem, Refusal, Signed,
+    Statement, Verdict,
 };
 use guildhall_replica::{Answer, Replica, Reply, Shard, bad_request};
 
@@ -24,11 +24,13 @@ pub struct LocalTenure {
     pub id: TenureId,
     /// The record that began the tenure which the caller means, if they have said.
     record: Option<Hash>,
+    /// What the request brings of its user's home. Unverified.
+    pub contact: Option<Arc<Contact>>,
 }
 
 impl Authority {
     pub(crate) fn tenure(self: &Arc<Self>, id: TenureId) -> LocalTenure {
-        LocalTenure { authority: self.clone(), id, record: None }
+        LocalTenure { authority: self.clone(), id, record: None, contact: None }
     }
 }
 
@@ -46,6 +48,10 @@ impl LocalTenure {
             return self;
         }
         Self { record, ..self }
+    }
+
+    pub fn bringing(self, contact: Option<impl Into<Arc<Contact>>>) -> Self {
+        Self { contact: contact.map(Into::into), ..self }
     }
 
     fn is_meant_by_caller(&self, chain: &Chain) -> bool {
@@ -171,31 +177,42 @@ impl LocalTenure {
 
     /// Commits `writes`. The cut that follows is current, because the command is new to the log
     /// even if its entries are not.
-    pub async fn write(&self, writes: Vec<Write>) -> Answer<(ConfirmedCut, Vec<Written>)> {
+    pub async fn write(&self, mut writes: Vec<Write>) -> Answer<(ConfirmedCut, Vec<Written>)> {
         if writes.is_empty() {
             return Ok((self.current().await?, Vec::new()));
         }
         self.check_invites(&writes).await?;
         let salt = self.replica().host.random.bytes();
-        let command = Command::Write { tenure: self.id, writes, salt };
-        let (Command::Write { writes, .. }, encoded) = (&command, command.encode()) else {
-            unreachable!("it was just made")
-        };
         loop {
-            let is_too_soon = |cut: Cut| cut.group.is_too_soon(writes, cut.time);
-            let cut = self.glance_when(TenureState::takes_writes).await?;
-            if cut.is_none() && self.follows_halted() {
+            let Some(cut) = self.glance_when(TenureState::takes_writes).await? else {
+                if !self.follows_halted() {
+                    return Err(Problem::UnknownGroup.into());
+                }
                 self.current().await?;
-            } else if cut.map(is_too_soon).ok_or(Problem::UnknownGroup)? {
+                continue;
+            };
+            if cut.group.is_too_soon(&writes, cut.time) {
                 tokio::time::sleep(RETURN_PAUSE).await;
                 continue;
             }
-            let turn = self.turn_at_log(writes).await?;
-            let outcome = self.shard().log.propose(encoded.clone()).await?;
+            let (tenure, contact) = (self.id, self.contact_for(&cut, &writes)?);
+            drop(cut);
+            let turn = self.turn_at_log(&writes).await?;
+            let command = match contact {
+                Some(contact) => Command::WriteWithContact { tenure, writes, salt, contact },
+                None => Command::Write { tenure, writes, salt },
+            };
+            let outcome = self.shard().propose(&command).await?;
             drop(turn);
             if let Outcome::Written(written) = outcome {
                 return Ok((self.cut().await?, written));
             }
+            let (Command::Write { writes: again, .. }
+            | Command::WriteWithContact { writes: again, .. }) = command
+            else {
+                unreachable!("it was just made")
+            };
+            writes = again;
         }
     }
 

@@ -148,7 +148,10 @@ impl LocalTenure {
         cut.check_relay(user, relay).map_err(|refusal| cut.refuse(claim.digest, refusal))?;
         if ask.value.operation == Operation::Homes {
             cut.group.member(&user).ok_or_else(|| cut.refuse(claim.digest, Refusal::NoAccess))?;
-            let (homes, last) = (cut.group.homes.for_link(), cut.group.tenure.chain.last());
+            let (homes, last) = (
+                cut.group.homes.for_link(self.replica().config.key.public()),
+                cut.group.tenure.chain.last(),
+            );
             return Err(cut.verdict(claim.digest, Verdict::Homes { homes, last }));
         }
         let heads = cut.grants(user).iter().map(Grant::head).collect();

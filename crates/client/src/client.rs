@@ -7,7 +7,7 @@ use std::time::Duration;
 use guildhall_host::{Clock, Host, Net, Random};
 use guildhall_link::Link;
 use guildhall_protocol::verify::{AuthorCheck, CheckAll};
-use guildhall_protocol::{Card, Charter, Hint, Profile, PublicKey, SecretKey, Signed};
+use guildhall_protocol::{Addressed, Card, Charter, Hint, Profile, PublicKey, SecretKey, Signed};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::dispatcher::Dispatcher;
@@ -123,6 +123,17 @@ impl Client {
     pub fn profile(&self) -> Profile {
         let Options { name, home, .. } = self.options();
         Profile { name: name.clone(), home: home.as_ref().map(|home| home.server) }
+    }
+
+    /// The home's addresses, if one of `entries` names it and it does not carry them itself.
+    pub(crate) fn home_to_bring(
+        &self,
+        entries: &[Addressed],
+        via: Option<PublicKey>,
+    ) -> Option<Hint> {
+        let home = self.options().home.as_ref().filter(|_| via.is_none())?;
+        let is_named = entries.iter().any(|it| it.entry.content.named_home() == Some(home.server));
+        is_named.then(|| home.clone())
     }
 
     pub(crate) fn key(&self) -> &SecretKey {

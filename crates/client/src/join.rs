@@ -8,7 +8,6 @@ use guildhall_protocol::{InviteLink, Refusal, SecretKey, StreamId, TailMode, Win
 
 use crate::delivery::Delivery;
 use crate::open::Opener;
-use crate::router::Way;
 use crate::{Client, Error, Group, Selection, Session};
 
 /// What a session shows.
@@ -116,21 +115,12 @@ impl Group {
             opener.windows.entry(stream).or_insert(window);
         }
         opener.has_whole_screens = has_whole_screens;
-        let is_joining = invites.iter().any(|(stream, _)| *stream == self.id().stream());
         opener.invites = invites;
         opener.last_look = delivery.last_look();
         let opened = opener.run(self.clone()).await?;
         if opened.snapshot.streams().is_empty() {
             return Err(Error::NotMember);
         }
-        // A group learns where a home is only from a request through it.
-        let named = opened.snapshot.streams()[0].member().profile.home;
-        let is_owed = is_joining
-            && opened.connection.way == Way::Direct
-            && self.client().home().is_some_and(|home| Some(home.server()) == named);
-        let mut session = Session::new(self.clone(), view.tail, delivery, opened, &screens);
-        session.introduction =
-            is_owed.then(|| tokio::spawn(self.clone().introduce_home_when_back()));
-        Ok(session)
+        Ok(Session::new(self.clone(), view.tail, delivery, opened, &screens))
     }
 }

@@ -9,7 +9,6 @@ use futures::future::RemoteHandle;
 use guildhall_host::Task;
 use guildhall_protocol::verify::{Commit, Follower, VerifiedSnapshot, VerifiedStream};
 use guildhall_protocol::{Entry, Head, Refusal, StreamId, TailMode, Window};
-use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::delivery::Delivery;
@@ -51,8 +50,6 @@ pub struct Session {
     opening: Option<RemoteHandle<Result<Opened, Error>>>,
     /// Fetches the authority's card, which may be why a direct tail ended.
     relocating: Option<Task>,
-    /// Makes known the home that a join went around. It outlasts the session, whose end waits for it.
-    pub(crate) introduction: Option<JoinHandle<()>>,
     /// The last tenure announced.
     tenure: u32,
     /// Since when nobody has been reading the tail.
@@ -91,7 +88,6 @@ impl Session {
             gaps: Gaps::default(),
             opening: None,
             relocating: None,
-            introduction: None,
             unread_since: now,
             was_direct: false,
         };
@@ -166,10 +162,6 @@ impl Session {
                 }
             } else if self.mode.is_none() || self.cursors.is_empty() {
                 self.tail = None;
-                if let Some(introduction) = &mut self.introduction {
-                    let _ = introduction.await;
-                    self.introduction = None;
-                }
                 return Ok(None);
             } else if let Some(tail) = &mut self.tail {
                 self.spot_checks.excuse(self.unread_since.elapsed());

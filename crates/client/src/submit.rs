@@ -30,7 +30,8 @@ impl Question for Submission {
         via: Option<PublicKey>,
     ) -> Result<(Request, Submit), Error> {
         let record = group.knowledge().directory.record_of(tenure).filter(|_| via.is_none());
-        let mut submit = Submit { tenure, record, ..self.0.clone() };
+        let home = group.client().home_to_bring(&self.0.entries, via);
+        let mut submit = Submit { tenure, record, home, ..self.0.clone() };
         if self.1 == Order::Kept && via.is_some_and(|home| group.is_relay(home)) {
             submit.entries.truncate(1);
         }
@@ -88,8 +89,10 @@ impl Group {
             self.make_room_for_receipt(own.stream).await?;
         }
         let nonce = self.client().random().bytes();
-        let mut submission =
-            Submission(Submit { group: self.id(), tenure: 0, record: None, nonce, entries }, order);
+        let mut submission = Submission(
+            Submit { group: self.id(), tenure: 0, record: None, nonce, entries, home: None },
+            order,
+        );
         let exchange = Exchange::new(self);
         let (result, delivered) =
             (exchange.run(&mut submission).await, exchange.may_have_arrived());

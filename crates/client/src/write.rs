@@ -1,7 +1,6 @@
 //! Signing entries and getting their receipts.
 
 use bytes::Bytes;
-use guildhall_flow::WAIT_LIMIT;
 use guildhall_protocol::verify::Receipt;
 use guildhall_protocol::{
     Addressed, Content, Entry, Policy, Positions, Problem, Profile, PublicKey, Refusal, Role,
@@ -149,8 +148,6 @@ impl Group {
         self.tell_router(Event::Mended);
         if names_home {
             self.knowledge().excuse_home();
-            // The entry may have gone direct, and the former home is told of no more handoffs.
-            let _ = self.introduce_home_within(WAIT_LIMIT).await;
         }
         Ok(receipt)
     }

@@ -94,6 +94,10 @@ fn content_json(content: &Content) -> (&'static str, Value) {
         }
         Content::Seal { server, .. } => ("seal", json!({ "server": server })),
         Content::HandoffAborted { server } => ("handoff_aborted", json!({ "server": server })),
+        Content::Home { home, contacts } => {
+            let addresses = contacts.iter().flat_map(|contact| &contact.hint().addresses);
+            ("home", json!({ "home": home, "addresses": Vec::from_iter(addresses) }))
+        }
         Content::Upgrade => ("upgrade", json!({})),
         Content::Offer { user } => about("offer", user),
         Content::Accept => ("accept", json!({})),
@@ -185,6 +189,9 @@ impl Names {
             Content::Accept => "accepted a place".into(),
             Content::Decline => "declined a place".into(),
             Content::Upgrade => "moved the stream to a newer format".into(),
+            Content::Home { home, .. } => {
+                format!("noted the addresses of the home {}", short(home))
+            }
             Content::Close(_) => "closed the empty circle".into(),
             Content::Leave => "left".into(),
             Content::Kick { user } => format!("kicked {}", self.of(user)),

@@ -52,7 +52,6 @@ impl Home {
         let dials = dials(&replica);
         let home = Arc::new(Self { replica, local, asking, dials, introduced, upstreams });
         home.replica.spawn(home.upstreams.clone().sweep());
-        home.replica.spawn(home.clone().greet_authorities());
         home
     }
 

@@ -16,7 +16,6 @@
 
 mod accounts;
 mod caller;
-mod greetings;
 mod home;
 mod inquiry;
 mod lookup;

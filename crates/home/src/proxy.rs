@@ -169,9 +169,12 @@ impl Home {
     ) -> Answer {
         let pass = async |class, request: Request| {
             let time_left_ms = deadline.duration_since(Instant::now()).as_millis() as u32;
+            let is_named = request.names_home(self.replica.config.key.public());
+            let card = is_named.then(|| Box::new(self.replica.card()));
             let (tenure, request) = (known.tenure().number, request.to_bytes());
             let record = Some(known.chain.current().record);
-            let up = Up::Pass { tenure, record, time_left_ms, request, held: None, opening: None };
+            let up =
+                Up::Pass { tenure, record, time_left_ms, request, held: None, opening: None, card };
             let answer = self.upstreams.call(upstream, class, up).await?;
             let version = self.replica.versions.check_answer(known.chain.current().server, &answer);
             let is_end = Frame::is_chain(&answer) || Frame::problem(&answer).is_some();

@@ -33,6 +33,8 @@ pub(crate) struct Way {
     /// For a sibling: the authority that it passes the call on to, and its card if need be.
     beyond: Option<(PublicKey, Option<Arc<Signed<Card>>>)>,
     opening: Option<u64>,
+    /// It leads to the authority's replica that has this home's card from the trunk's opening.
+    has_card: bool,
 }
 
 impl Ways {
@@ -75,7 +77,8 @@ impl Ways {
             true => (self.authority(), None),
             false => (self.home, Some((self.authority(), (!has_trunk).then(|| self.card.clone())))),
         };
-        Way { server: server.0, address: self.address(peer), beyond, opening: None }
+        let has_card = has_trunk && self.is_direct(peer);
+        Way { server: server.0, address: self.address(peer), beyond, opening: None, has_card }
     }
 
     /// Makes one of the trunk's own calls.
@@ -115,8 +118,9 @@ impl Way {
         mut up: Up,
         count: F,
     ) -> impl Future<Output = Result<(Bytes, Frames), NetError>> + use<F> {
-        if let Up::Pass { opening, .. } = &mut up {
+        if let Up::Pass { opening, card, .. } = &mut up {
             *opening = self.opening;
+            card.take_if(|_| self.has_card);
         }
         let lane = if matches!(class, Class::History(_)) { Lane::History } else { Lane::Live };
         let bytes_max = match up {

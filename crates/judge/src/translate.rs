@@ -95,7 +95,7 @@ pub fn fact(users: &mut impl Numbering, entry: Option<&Entry>) -> Fact {
         Content::Upgrade => Fact::Upgrade,
         Content::Close(closing) => Fact::Close(users.number(&closing.user)),
         Content::Seal { .. } => Fact::Seal,
-        Content::HandoffAborted { .. } => Fact::Notice,
+        Content::HandoffAborted { .. } | Content::Home { .. } => Fact::Notice,
     }
 }
 

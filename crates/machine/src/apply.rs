@@ -5,10 +5,7 @@ use std::sync::Arc;
 use guildhall_protocol::{Hash, PublicKey, SecretKey, Time};
 
 use crate::format::Rule;
-use crate::homes::{HomeCard, Homes};
-use crate::{
-    Changes, Command, Group, Halt, HomeStep, Known, Outcome, Phase, TenureId, TenureState, View,
-};
+use crate::{Changes, Command, Group, Halt, Known, Outcome, Phase, TenureId, TenureState, View};
 
 /// Groups in one log's directory. Beyond this, new ones are looked up each time.
 const DIRECTORY_GROUPS_MAX: usize = 200_000;
@@ -18,9 +15,10 @@ impl View {
         self.time = time;
         let outcome = match command {
             Command::Write { tenure, writes, salt } => {
-                // Text that comes after its tenure was erased is in the log all the same.
-                self.erasures += u64::from(!self.groups.contains_key(&tenure));
-                self.write(tenure, writes, salt, changes)
+                self.write(tenure, (writes, None), salt, changes)
+            }
+            Command::WriteWithContact { tenure, writes, salt, contact } => {
+                self.write(tenure, (writes, Some(contact)), salt, changes)
             }
             Command::Expire { tenure, stream, before, cited, salt } => {
                 self.expire(tenure, stream, (before, cited), salt, changes)
@@ -117,33 +115,5 @@ impl View {
             self.directory.insert(group, Arc::new(known.clone()));
         }
         Some(self.learn(known, changes))
-    }
-
-    fn home_step(
-        &mut self,
-        id: TenureId,
-        step: HomeStep,
-        changes: &mut Changes,
-    ) -> Option<Outcome> {
-        let keep =
-            if self.rules().has(Rule::HomesAreTold) { Homes::keep } else { Homes::keep_latest };
-        let homes = &mut self.group_mut(id)?.homes;
-        match step {
-            HomeStep::Keep(cards) => {
-                for card in cards {
-                    if keep(homes, HomeCard { card, is_told: false }) {
-                        changes.homes.insert(id);
-                    }
-                }
-            }
-            HomeStep::Called { hint, has_chain } => {
-                let card = homes.card_at(&hint)?.id();
-                match has_chain {
-                    true => homes.cards.get_mut(&card)?.is_told = true,
-                    false => drop(homes.cards.remove(&card)),
-                }
-            }
-        }
-        Some(Outcome::Done)
     }
 }

@@ -3,7 +3,7 @@
 //! | Table | Header | Rows |
 //! |---|---|---|
 //! | Root | The format, the log's mark, the time and the mandates | Tenures, the directory, offers, accounts |
-//! | Tenure | Its state, with the key | Its streams, its refusals, its homes' cards |
+//! | Tenure | Its state, with the key | Its streams, its refusals, its homes |
 //! | Stream | The head, the settings and the open block | Roster, bans, invites, purged ranges, warrants |
 
 mod save;
@@ -21,10 +21,10 @@ use serde::{Deserialize, Serialize};
 
 pub use self::save::{Saved, save};
 use self::table::{Rows, fold};
-use super::homes::{CardId, Cards, HomeCard};
+use super::homes::{HomeRow, HomeRows};
 use super::{FORMAT, Group, Known, Mandates, Refused, TenureId, TenureState, View};
 use crate::history::{Archive, SavedStream, Stream};
-use crate::legacy::{format1, format2};
+use crate::legacy::{cards, format1, format2};
 use crate::restore::{damaged, restore};
 
 /// In every format, this value begins with the format's number.
@@ -44,9 +44,10 @@ type RootChanges = (
     Rows<GroupId, (u32, u64)>,
     Rows<String, PublicKey>,
 );
-/// The streams, the refusals, and the homes' cards, which format 2 named by their server alone.
-type TenureChanges<Name = CardId> =
-    (Rows<StreamId, ()>, Rows<(Time, Hash), (Refusal, PublicKey)>, Rows<Name, HomeCard>);
+/// The streams, the refusals, and the homes.
+type TenureChanges<Name = PublicKey, Home = Arc<HomeRow>> =
+    (Rows<StreamId, ()>, RefusalRows, Rows<Name, Home>);
+type RefusalRows = Rows<(Time, Hash), (Refusal, PublicKey)>;
 /// The roster, the bans, the invites, and the ends of purged ranges.
 type StreamChanges =
     (Rows<PublicKey, Member>, Rows<PublicKey, u64>, Rows<PublicKey, Invite>, Rows<u64, u64>);
@@ -134,25 +135,32 @@ fn load_group(
     time: Time,
 ) -> Result<Group, StoreError> {
     let (store, space) = (&*archive.store, tenure_table(id, arrival));
-    let (mut tenure, (streams, refusals, cards)): (TenureState, _) = match format {
-        2 => table::load::<format2::TenureState, TenureChanges<PublicKey>>(store, space)
-            .map(|(tenure, changes)| (tenure.into(), with_cards_folded(changes)))?,
-        _ => table::load::<_, TenureChanges>(store, space)
-            .map(|(tenure, changes)| (tenure, with_cards_folded(changes)))?,
+    let (mut tenure, (streams, refusals, homes)): (TenureState, _) = match format {
+        2 => table::load::<format2::TenureState, _>(store, space).map(|(tenure, changes)| {
+            (tenure.into(), with_homes(changes, cards::rows::<PublicKey>))
+        })?,
+        3 => table::load(store, space).map(|(tenure, changes)| {
+            (tenure, with_homes(changes, cards::rows::<(PublicKey, u64)>))
+        })?,
+        _ => table::load(store, space).map(|(tenure, changes)| {
+            (tenure, with_homes::<PublicKey, Arc<HomeRow>>(changes, HomeRows::from))
+        })?,
     };
     for ((deadline, entry), (refusal, account)) in fold(refusals) {
         tenure.refusals.insert(Refused { deadline, entry, refusal, account });
     }
     let stream = |(id, ())| Ok((id, Arc::new(load_stream(archive, &tenure, id, (format, time))?)));
     let streams = fold(streams).map(stream).collect::<Result<_, StoreError>>()?;
-    Ok(Group::with_streams(Arc::new(tenure), streams).with_cards(cards))
+    Ok(Group::with_streams(Arc::new(tenure), streams).with_homes(homes))
 }
 
-fn with_cards_folded<Streams, Refusals, Name: Ord>(
-    changes: Vec<(Streams, Refusals, Rows<Name, HomeCard>)>,
-) -> (Vec<Streams>, Vec<Refusals>, Cards) {
-    let (streams, refusals, cards): (_, _, Vec<_>) = changes.into_iter().collect();
-    (streams, refusals, fold(cards).map(|(_, card)| (card.id(), card)).collect())
+/// Folds the rows of homes, which each format has stored in its own way.
+fn with_homes<Name: Ord, Home>(
+    changes: Vec<TenureChanges<Name, Home>>,
+    convert: fn(Vec<(Name, Home)>) -> HomeRows,
+) -> (Vec<Rows<StreamId, ()>>, Vec<RefusalRows>, HomeRows) {
+    let (streams, refusals, homes): (_, _, Vec<_>) = changes.into_iter().collect();
+    (streams, refusals, convert(fold(homes).collect()))
 }
 
 /// The head's state root vouches for the rows that the table adds up to.

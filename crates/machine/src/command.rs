@@ -1,12 +1,15 @@
 //! What goes through a log, and what its proposer learns.
 
+use std::sync::Arc;
+
 use guildhall_protocol::{
-    Addressed, Card, EntryHashes, Facts, Handoff, HandoffOutcome, Hash, Head, Header, Hint, Order,
-    Positions, PublicKey, Refusal, Salt, SecretKey, Signed, StreamId, Succession, Time,
+    Addressed, Card, Contact, EntryHashes, Facts, Handoff, HandoffOutcome, Hash, Head, Header,
+    Hint, Order, Positions, PublicKey, Refusal, Salt, SecretKey, Signed, StreamId, Succession,
+    Time,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Checked, Demands, Halt, HomeStep, Incoming, Known, Misdated, Refused, TenureId};
+use super::{Checked, Demands, Halt, Incoming, Known, Misdated, Refused, TenureId};
 
 /// Signatures, chains and links in a command were checked by the replica that proposed it. Any
 /// command may be applied twice. A `salt` seeds the entries that the tenure key signs.
@@ -65,6 +68,13 @@ pub enum Command {
         known: Known,
         left: Hash,
     },
+    /// [`Self::Write`], with news of where a home that the entries name can be called.
+    WriteWithContact {
+        tenure: TenureId,
+        writes: Vec<Write>,
+        salt: Salt,
+        contact: Contact,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,6 +83,17 @@ pub struct Write {
     pub hashes: EntryHashes,
     /// Read by the proposer, so that applying needs no disk.
     pub cited: Option<Facts>,
+}
+
+/// See [`Command::Homes`].
+#[derive(Debug, Serialize, Deserialize)]
+pub enum HomeStep {
+    /// As earlier formats logged cards, which they kept beside the stream.
+    Keep(Vec<Arc<Signed<Card>>>),
+    /// The home answered at `hint`. Only earlier releases logged that it lacks the chain, which drops its card.
+    Called { hint: Hint, has_chain: bool },
+    /// Commits the card, if it is news of a home in the roster.
+    Commit { card: Signed<Card>, salt: Salt },
 }
 
 /// The outgoing server's steps. `tenure` is the one that ends.

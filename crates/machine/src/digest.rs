@@ -43,7 +43,7 @@ impl Digest {
     /// Becomes the digest of `new`. Returns how many rows it hashed.
     pub fn move_to(&mut self, new: Arc<View>) -> usize {
         let (old, mut rows) = (std::mem::replace(&mut self.view, new.clone()), Vec::new());
-        let (no_streams, no_cards) = (OrdMap::new(), OrdMap::new());
+        let (no_streams, no_homes) = (OrdMap::new(), OrdMap::new());
         for (id, old, new) in diff(&old.groups, &new.groups) {
             for tenure in old.into_iter().chain(new).map(|group| &group.tenure) {
                 let progress = (
@@ -56,8 +56,8 @@ impl Digest {
                 rows.push(row("tenure", id, (progress, tenure.key.public(), &tenure.phase, times)));
                 rows.extend(tenure.incoming().map(|_| row("awaited", id, tenure.awaited.rows())));
             }
-            let cards = [old, new].map(|group| group.map_or(&no_cards, |it| &it.homes.cards));
-            changed(&mut rows, cards[0], cards[1], |home, card| row("home", (id, home), card));
+            let homes = [old, new].map(|group| group.map_or(&no_homes, |it| &it.homes.rows));
+            changed(&mut rows, homes[0], homes[1], |home, it| row("home", (id, home), it));
             let [old, new] = [old, new]
                 .map(|group: Option<&Arc<Group>>| group.map_or(&no_streams, |it| &it.streams));
             changed(&mut rows, old, new, |name, it| row("stream", (id, name), it.tip().previous()));

@@ -80,7 +80,7 @@ impl Group {
                 .map_or(0, |copy| REQUEST_BYTES + u64::from(copy.is_promised()) * REMAINDER_BYTES)
             + of_refusals(self.tenure.refusals.rows().len())
             + self.tenure.awaited.rows() as u64 * SMALL_ROW_BYTES
-            + of_cards(self.homes.cards.len())
+            + of_cards(self.homes.contacts().count())
     }
 }
 

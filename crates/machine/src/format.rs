@@ -36,6 +36,8 @@ pub(crate) enum Rule {
     HaltsEnd,
     /// A tenure keeps how far its group's time was ahead at its activation.
     Dating,
+    /// No member gets a home that cannot be called, and the group-wide stream says where.
+    HomesInStream,
 }
 
 impl Rule {
@@ -46,6 +48,7 @@ impl Rule {
             CountedRefusals | Limits | StrictImports => 2,
             Heirs | OffersEndWithStays | LinksSpentTogether | LeavesOutdateJoins | HomesAreTold
             | HaltsEnd | Dating => 3,
+            HomesInStream => 4,
         }
     }
 }

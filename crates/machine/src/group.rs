@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::circles::Circles;
 use super::dating::Dating;
-use super::homes::{Cards, Homes};
+use super::homes::{HomeRows, Homes};
 use super::mandates::Awaited;
 use super::refusals::Refusals;
 use crate::history::Stream;
@@ -245,9 +245,9 @@ impl Group {
         group
     }
 
-    /// The group with the cards that were stored beside these streams.
-    pub(super) fn with_cards(mut self, cards: Cards) -> Self {
-        self.homes.cards = cards;
+    /// The group with its homes' rows, as they were folded from these streams.
+    pub(super) fn with_homes(mut self, rows: HomeRows) -> Self {
+        self.homes.rows = rows;
         self
     }
 

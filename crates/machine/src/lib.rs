@@ -50,7 +50,9 @@ mod view;
 
 pub use checked::{Checked, Flaw, Hashed, Run};
 pub use checkpoint::{Saved, load, remove_unused, save, spaces_of_stream, unused};
-pub use command::{Command, Foretold, NextStep, Outcome, SourceStep, TargetStep, Write, Written};
+pub use command::{
+    Command, Foretold, HomeStep, NextStep, Outcome, SourceStep, TargetStep, Write, Written,
+};
 pub use dating::{Dating, MISDATED_MAX, Misdated};
 pub use diff::diff;
 pub use digest::{Digest, period};
@@ -60,7 +62,7 @@ pub use foretold::FORETOLD_MAX;
 pub use format::FORMAT;
 pub use format::FORMAT as DATA_FORMAT;
 pub use group::{Aborted, Attempt, Group, Halt, Incoming, Phase, TenureId, TenureState};
-pub use homes::{HomeCard, HomeStep};
+pub use homes::{HomeRow, Kept};
 pub use mandates::{Awaited, Demands, Mandates};
 pub use manifest::{Folded, Manifest, Outline};
 pub use refusals::{Refusals, Refused};

@@ -8,7 +8,7 @@ use guildhall_store::{Space, StoreError};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::homes::Cards;
+use super::homes::HomeRows;
 use super::{Accounts, Directory, FORMAT, Group, Mandates, TenureState, View};
 use crate::history::{Archive, BLOCK_SLOTS, SavedStream, Stream};
 use crate::restore::restore;
@@ -17,7 +17,7 @@ use crate::restore::restore;
 #[derive(Serialize, Deserialize)]
 pub struct Outline {
     pub time: Time,
-    pub groups: Vec<(Arc<TenureState>, Vec<Head>, Cards)>,
+    pub groups: Vec<(Arc<TenureState>, Vec<Head>, HomeRows)>,
     pub directory: Directory,
     pub offers: OrdMap<GroupId, (u32, u64)>,
     pub mandates: Mandates,
@@ -29,7 +29,7 @@ impl Outline {
             (
                 group.tenure.clone(),
                 group.streams.values().map(|stream| stream.head().head()).collect(),
-                group.homes.cards.clone(),
+                group.homes.rows.clone(),
             )
         };
         let groups = view.groups.values().map(group).collect();
@@ -45,9 +45,9 @@ impl Outline {
     /// The view, given its accounts and each of its streams in order.
     pub fn filled(self, accounts: Arc<Accounts>, streams: Vec<Stream>) -> View {
         let mut streams = streams.into_iter().map(Arc::new);
-        let group = |(tenure, heads, cards): (Arc<TenureState>, Vec<Head>, Cards)| {
+        let group = |(tenure, heads, homes): (Arc<TenureState>, Vec<Head>, HomeRows)| {
             let streams = heads.iter().map(|head| head.stream).zip(&mut streams).collect();
-            (tenure.id, Arc::new(Group::with_streams(tenure, streams).with_cards(cards)))
+            (tenure.id, Arc::new(Group::with_streams(tenure, streams).with_homes(homes)))
         };
         let groups = self.groups.into_iter().map(group).collect();
         View {

@@ -1,14 +1,17 @@
 //! Puts entries in order. The fold judges each within its stream; this adds the rules that span
 //! streams.
 
+mod homes;
+
 use std::hint::black_box;
 use std::sync::Arc;
 
 use guildhall_protocol::{
-    Addressed, Class, Closing, Content, Entry, FORMAT_1, Facts, Hash, Header, Invite, MerkleMap,
-    PublicKey, Record, Refusal, Role, Salt, StreamId, Tag, Time, hash,
+    Addressed, Class, Closing, Contact, Content, Entry, FORMAT_1, Facts, Hash, Header, Invite,
+    MerkleMap, PublicKey, Record, Refusal, Role, Salt, StreamId, Tag, Time, hash,
 };
 
+use self::homes::NamedHomes;
 use super::finality::{Finality, Sender};
 use super::format::{Rule, Rules};
 use super::group::RosterChange;
@@ -65,16 +68,19 @@ impl View {
     pub(super) fn write(
         &mut self,
         id: TenureId,
-        writes: Vec<Write>,
+        (writes, contact): (Vec<Write>, Option<Contact>),
         salt: Salt,
         changes: &mut Changes,
     ) -> Option<Outcome> {
+        // Text that comes after its tenure was erased is in the log all the same.
+        self.erasures += u64::from(!self.groups.contains_key(&id));
         let tells_homes = self.rules().has(Rule::HomesAreTold);
         let mut sequencer =
             self.sequencer(id, salt, changes).filter(|it| it.group.tenure.takes_writes())?;
         if sequencer.group.is_too_soon(&writes, sequencer.time) {
             return None;
         }
+        let homes = NamedHomes::of(&sequencer, &writes, contact)?;
         let records = sequencer.group.tenure.chain.records().len();
         let joins = Joins::of(sequencer.group, &writes, sequencer.time);
         let mut writes = writes.into_iter();
@@ -86,6 +92,7 @@ impl View {
         if sequencer.rules.has(Rule::LinksSpentTogether) {
             joins.spend(sequencer.group, &written, sequencer.time);
         }
+        homes.commit(&mut sequencer);
         if sequencer.group.tenure.chain.records().len() > records {
             let chain = sequencer.group.tenure.chain.clone();
             if tells_homes {
@@ -249,6 +256,7 @@ impl Sequencer<'_> {
         while self.group.streams.get(&stream).is_some_and(|it| it.state().settings.format < wanted)
         {
             self.author(stream, Content::Upgrade, None)?;
+            self.after_upgrade(stream);
         }
         Ok(())
     }

@@ -48,6 +48,7 @@ impl View {
                 Phase::Frozen(now)
             }
             (SourceStep::FreezeUntil(time), Phase::Copying(now)) if now.accepted.is_some() => {
+                self.commit_former_cards(id, changes)?;
                 Arc::make_mut(&mut self.group_mut(id)?.tenure).release_by = time;
                 Phase::Frozen(now)
             }

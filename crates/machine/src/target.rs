@@ -396,9 +396,13 @@ impl Group {
         let old_roster = stream.tip().is_group_wide().then(|| stream.state().roster.clone());
         let was_open = stream.tip().tenure() != tenure.id.number;
         let (mut roster, mut number, mut seals_fit) = (Vec::new(), stream.tip().tenure(), true);
+        let mut homes = Vec::new();
         stream
             .import(&tenure.chain, (slots, links), cited, now, |entry| {
                 roster.extend(RosterChange::of(entry));
+                if let Content::Home { home, contacts } = &entry.content {
+                    homes.push((number, *home, contacts.clone()));
+                }
                 if let Content::Seal { server, .. } = entry.content {
                     number = number.saturating_add(1);
                     seals_fit &= tenure.server_of(number) == Some(server);
@@ -408,7 +412,7 @@ impl Group {
         *erasures += u64::from(stream.has_purges());
         self.sealed += usize::from(was_open && stream.tip().tenure() == tenure.id.number);
         if let Some(old) = old_roster {
-            self.homes.follow(&old, &stream.state().roster);
+            self.homes.follow((&old, &stream.state().roster), homes);
         }
         for change in &roster {
             self.index(run.stream, *change);

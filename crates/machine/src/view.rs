@@ -41,7 +41,7 @@ pub struct Changes {
     pub offered: Vec<(TenureId, PublicKey)>,
     /// Tenures that changed phase or went away.
     pub phases: BTreeSet<TenureId>,
-    /// Tenures that have begun, or have taken a home's card.
+    /// Tenures that have begun, or have news of a home.
     pub homes: BTreeSet<TenureId>,
     /// The whole view was replaced, so changes were missed.
     pub reset: bool,

@@ -136,14 +136,19 @@ pub struct Card {
 tagged!(Charter => Charter, Order => Order, Succession => Succession, OwnerChange => OwnerChange,
     Record => Record, Card => Card);
 
-impl Signed<Card> {
-    /// Whether the card is within its limits and signed by the server that it names.
-    pub fn is_valid(&self) -> bool {
-        let Card { hint, name, web, .. } = &self.value;
+impl Card {
+    pub(crate) fn within_limits(&self) -> bool {
+        let Self { hint, name, web, .. } = self;
         hint.within_limits()
             && name.len() <= LABEL_BYTES_MAX
             && web.as_ref().is_none_or(|url| url.len() <= ADDRESS_BYTES_MAX)
-            && self.claim(hint.server).holds()
+    }
+}
+
+impl Signed<Card> {
+    /// Whether the card is within its limits and signed by the server that it names.
+    pub fn is_valid(&self) -> bool {
+        self.value.within_limits() && self.claim(self.value.hint.server).holds()
     }
 }
 

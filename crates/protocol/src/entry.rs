@@ -6,9 +6,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::hash_parts;
+use crate::limits::HOME_CONTACTS_MAX;
 use crate::{
-    Claim, Closing, CommitId, FORMAT_VERSION, GroupId, Hash, InviteTerms, OwnerChange, Policy,
-    Profile, PublicKey, Role, SecretKey, Setting, Signature, Signed, StreamId, Tag, Time, hash,
+    Claim, Closing, CommitId, Contact, FORMAT_VERSION, GroupId, Hash, InviteTerms, OwnerChange,
+    Policy, Profile, PublicKey, Role, SecretKey, Setting, Signature, Signed, StreamId, Tag, Time,
+    bounded, hash,
 };
 
 /// Random bytes that make an entry unique, and its hash unguessable once it is purged.
@@ -75,6 +77,13 @@ pub enum Content {
     Decline,
     /// By the authority: the circle is empty for good, and will be erased.
     Close(Closing),
+    /// By the authority: all that is known of where `home`, which a member names, can be called.
+    /// Group-wide stream only.
+    Home {
+        home: PublicKey,
+        #[serde(deserialize_with = "bounded::list::<HOME_CONTACTS_MAX, _, _>")]
+        contacts: Vec<Contact>,
+    },
 }
 
 /// The part of an entry's kind that its commit id shows even after a purge.
@@ -118,7 +127,18 @@ impl Content {
                 | Self::HandoffAborted { .. }
                 | Self::Upgrade
                 | Self::Close(_)
+                | Self::Home { .. }
         )
+    }
+
+    /// The home that this content gives its author.
+    pub fn named_home(&self) -> Option<PublicKey> {
+        match self {
+            Self::Create { profile, .. }
+            | Self::Join { profile, .. }
+            | Self::SetProfile(profile) => profile.home,
+            _ => None,
+        }
     }
 
     /// The earlier position whose [`crate::Facts`] the fold needs to judge this content.
@@ -300,7 +320,11 @@ impl Entry {
             Content::PassOwnership { record: Some(record), .. } => Some(record.claim(self.author)),
             _ => None,
         };
-        std::iter::once(self.author_claim(hashes)).chain(inner)
+        let cards = match &self.content {
+            Content::Home { contacts, .. } => contacts.iter().filter_map(Contact::claim).collect(),
+            _ => Vec::new(),
+        };
+        std::iter::once(self.author_claim(hashes)).chain(inner).chain(cards)
     }
 
     /// Makes `salt` that of an [undated](Self::is_undated) join.

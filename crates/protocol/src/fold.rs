@@ -239,6 +239,11 @@ impl State {
                 [place.position, tip.size()] == [position; 2] && previous == tip.previous()
             }
             Content::Upgrade => true,
+            Content::Home { home, ref contacts } => {
+                tip.is_group_wide()
+                    && !contacts.is_empty()
+                    && contacts.iter().all(|it| it.hint().server == home && it.within_limits())
+            }
             Content::Close(closing) => {
                 self.roster.is_empty()
                     && self.settings.closed.is_none()

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use crate::fold::require;
 use crate::limits::*;
-use crate::{Content, Entry, FORMAT_1, FORMAT_2, FORMAT_VERSION, Refusal, Setting, Time};
+use crate::{Content, Entry, FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_VERSION, Refusal, Setting, Time};
 
 impl Content {
     /// Checks the limits that do not depend on any state.
@@ -18,6 +18,7 @@ impl Content {
             Self::Upgrade | Self::Offer { .. } | Self::Accept | Self::Decline | Self::Close(_) => {
                 FORMAT_2..=FORMAT_VERSION
             }
+            Self::Home { .. } => FORMAT_3..=FORMAT_VERSION,
             Self::Add { .. } => FORMAT_1..=FORMAT_1,
             _ => FORMAT_1..=FORMAT_VERSION,
         }

@@ -10,6 +10,7 @@ pub mod bounded;
 mod branches;
 mod chain;
 mod codec;
+mod contact;
 mod decoder;
 mod effects;
 mod entry;
@@ -53,6 +54,7 @@ pub use chain::{
 pub use codec::{
     DecodeError, FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_VERSION, Tag, Tagged, decode, encode, hash,
 };
+pub use contact::Contact;
 pub use entry::{Addressed, Class, Content, Entry, EntryHashes, Positions, Salt};
 pub use evidence::{Evidence, EvidenceError, Finding};
 pub use excerpt::HeadPath;

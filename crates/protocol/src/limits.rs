@@ -36,6 +36,8 @@ pub const HINTS_MAX: usize = 8;
 pub const HANDED_RECORDS_MAX: usize = 32;
 /// Joins by which an authority shows a home that its users are in a group.
 pub const INTRODUCED_JOINS_MAX: usize = 16;
+/// Places at which a group knows one home.
+pub const HOME_CONTACTS_MAX: usize = 4;
 /// Members' homes that an authority names for a link.
 pub const LINK_HOMES_MAX: usize = 3;
 /// How long a target keeps an owner's mandate for the source's offer.

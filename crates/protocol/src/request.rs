@@ -113,6 +113,8 @@ pub struct Submit {
     pub record: Option<Hash>,
     pub nonce: Nonce,
     pub entries: Vec<Addressed>,
+    /// As [`Open::home`].
+    pub home: Option<Hint>,
 }
 
 /// A request that is good for one tenure, one route and a short time.
@@ -173,6 +175,9 @@ pub struct Open {
     pub wants: Vec<Want>,
     /// Whether and how the response goes on.
     pub tail: Option<TailMode>,
+    /// Where the home that an entry names can be called, unless that home carries the request and
+    /// so adds its card. A group takes no home without either.
+    pub home: Option<Hint>,
 }
 
 /// What a reader wants of one stream beside its head and state.
@@ -324,6 +329,16 @@ impl Request {
             }
             _ => None,
         }
+    }
+
+    /// Whether an entry in it names `home`.
+    pub fn names_home(&self, home: PublicKey) -> bool {
+        let entries = match (self.submit(), self.ask().map(|ask| &ask.value.operation)) {
+            (Some(submit), _) => &submit.entries,
+            (_, Some(Operation::Open(open))) => &open.joins,
+            _ => return false,
+        };
+        entries.iter().any(|it| it.entry.content.named_home() == Some(home))
     }
 
     /// The group whose authority must answer it, if that is so.

@@ -48,8 +48,8 @@ pub enum PeerRequest {
     /// By a handoff's source, once the target has accepted: is there room for this much more, on
     /// disk and in memory?
     Fits { tenure: TenureId, attempt: u64, bytes: u64, footprint: u64 },
-    /// By a handoff's source: where the homes in the roster can be called.
-    Cards { tenure: TenureId, attempt: u64, cards: Vec<Arc<Signed<Card>>> },
+    /// By a home: where it can be called, in case the roster names it.
+    Card { tenure: TenureId, card: Signed<Card> },
     /// By a handoff's source, once the target has accepted: a part of any request above.
     Fragment { tenure: TenureId, attempt: u64, fragment: Fragment },
     /// By a handoff's source, to time the link: does this replica lead the copy's log?
@@ -113,8 +113,6 @@ pub enum ReplicaRequest {
     Reaches { tenure: TenureId, attempt: u64 },
     /// Take the attempt's steps in the leader's place.
     StandIn { tenure: TenureId, attempt: u64 },
-    /// This home knows the group: have that keep its card, if its trunk is at this replica.
-    KeepCard { tenure: TenureId, home: PublicKey },
     /// How much did the groups hold when the server first had shares of memory?
     Inherited,
     /// A fragment that `source` has sent to the asker, for this replica to put with the others.

@@ -6,11 +6,9 @@ use std::sync::Arc;
 
 use guildhall_host::Disk;
 use guildhall_machine::history::{Archive, Reach, Reader, Stream};
-use guildhall_machine::{
-    Changes, Group, HomeCard, Known, Outcome, Phase, TenureId, TenureState, View,
-};
+use guildhall_machine::{Changes, Group, Kept, Known, Outcome, Phase, TenureId, TenureState, View};
 use guildhall_protocol::{
-    Card, Chain, Entry, Header, PublicKey, Refusal, SecretKey, Signed, StreamId, Tip,
+    Card, Chain, Contact, Entry, Header, PublicKey, Refusal, SecretKey, Signed, StreamId, Tip,
 };
 use guildhall_store::{PackStore, StoreError};
 use parking_lot::Mutex;
@@ -112,9 +110,12 @@ impl Seed {
                 streams.into_iter().map(|stream| (stream.tip().stream(), Arc::new(stream)));
             let mut group = Group::with_streams(tenure, streams.collect());
             for card in cards.lock().drain(..) {
-                group.homes.keep(HomeCard { card: Arc::new(card), is_told: true });
+                let kept = Kept { contact: Contact::Card(card), is_told: true };
+                group.homes.keep(kept, group.id().number);
             }
-            view.groups.insert(group.id(), Arc::new(group));
+            let id = group.id();
+            view.groups.insert(id, Arc::new(group));
+            view.commit_seeded_homes(id);
         }
         for (log, (view, archive)) in (0..).zip(views.iter().zip(&self.archives)) {
             let (directory, replicas) =

@@ -44,6 +44,8 @@ pub enum Up {
         request: Bytes,
         held: Option<Held>,
         opening: Option<u64>,
+        /// The home's, if an entry names it. The trunk's replica has it from the opening instead.
+        card: Option<Box<Signed<Card>>>,
     },
     /// One batch from `from`, for a reader who is behind what the home still holds.
     Backfill { group: GroupId, tenure: u32, stream: StreamId, user: PublicKey, from: u64 },

@@ -3,14 +3,10 @@
 import { type Decision, errandLimit } from "../routing/step.js";
 import { LIMITS } from "../rules/limits.js";
 import type { Attestation, Frame } from "../wire/frames.js";
-import { SOURCE_LIMIT_MS } from "./directory.js";
 import { failureOf, incompatibility } from "./errors.js";
 import { type CallOptions, type Errand, type Link, runErrand } from "./link.js";
 import type { GroupRouter } from "./router.js";
 import { never, sleep } from "./timing.js";
-
-/** Between two calls to a home that is down. */
-const INTRODUCTION_PAUSE_MS = 1000;
 
 const isRefused = (errors: readonly Error[]) => ["Lied", "Declined"].includes(`${failureOf(errors)}`);
 
@@ -50,24 +46,6 @@ export class Errands {
       this.router.tell({ type: "Challenged" });
     }
     return frame.kind === "Chain";
-  }
-
-  /** Returns whether another try could help. */
-  async introduceHome(limitMs = Math.min(SOURCE_LIMIT_MS, this.router.user.timeLimitMs)): Promise<boolean> {
-    const { home } = this.router.user;
-    if (!home) return false;
-    const isInterim = (frame: Frame, address: string) => this.heed(frame, address);
-    const ask: Errand = (options) => this.time(home, { ...options, isInterim }, limitMs);
-    const { outcome, errors } = await runErrand(ask, limitMs, never());
-    return outcome === "Waiting" || (outcome !== "Answered" && !isRefused(errors));
-  }
-
-  /** After a join that went around the home, which may only have been restarting. */
-  async introduceHomeWhenBack(): Promise<void> {
-    const deadline = performance.now() + Math.min(SOURCE_LIMIT_MS, this.router.user.timeLimitMs);
-    const leftMs = () => Math.max(Math.ceil(deadline - performance.now()), 0);
-    while ((await this.introduceHome(leftMs())) && leftMs() > INTRODUCTION_PAUSE_MS)
-      await sleep(INTRODUCTION_PAUSE_MS, never());
   }
 
   /** A server may leave an idle tail without a frame for long, so `replica` is asked once it has. */

@@ -157,8 +157,6 @@ export class Group {
         );
       });
     const session = await this.follow(view, joins);
-    // A group learns where a home is only from a request through it.
-    if (session.snapshot.streams[0]?.member.profile.home === user.home?.server) requester.introduceBypassedHome();
     // The user may leave by another device. If this fails, a leave by this one tries again.
     const entered = session.snapshot.streams.map(({ state }) => state.head.stream);
     await this.settleJoins(entered).catch(() => {});
@@ -222,8 +220,6 @@ export class Group {
     const signed = mustSettle ? this.settleJoins([stream]).then(sign, signIfFull) : sign();
     const [result = "Misplaced"] = await this.commit(signed, leaving, sent);
     if (typeof result === "string") throw errorForEntry(sent[0] as Addressed, result);
-    // The entry may have gone direct, and the former home is told of no more handoffs.
-    if (content.kind === "SetProfile" && content.value.home === user.home?.server) await requester.introduceHome();
     return result;
   }
 

@@ -36,7 +36,7 @@ export function newest(count: number): Window {
   return { kind: "Before", end: 2n ** 64n - 1n, count };
 }
 
-export type Opening = Omit<Extract<Operation, { kind: "Open" }>, "kind" | "wants"> & {
+export type Opening = Omit<Extract<Operation, { kind: "Open" }>, "kind" | "wants" | "home"> & {
   /** Streams that the user may be in, beyond those whose head is held. */
   readonly expected: readonly Hash[];
   windowOf(stream: Hash): Window;
@@ -145,7 +145,7 @@ export class GroupReader {
   private snapshotOf({ expected, windowOf, joins, tail }: Opening, terms: Terms): Promise<Won<Reply<Snapshot>>> {
     const streams = [...new Set([...this.heads.keys(), ...expected])];
     const wants = streams.map((stream) => this.want(stream, windowOf(stream)));
-    return this.snapshot({ kind: "Open", joins, wants, tail }, terms);
+    return this.snapshot({ kind: "Open", joins, wants, tail, home: null }, terms);
   }
 
   /**

@@ -2,6 +2,7 @@
 
 import { check } from "../lie.js";
 import type { Lane } from "../net/transport.js";
+import { namedHome } from "../rules/entry.js";
 import { hash } from "../rules/hashes.js";
 import { randomHex } from "../rules/keys.js";
 import { LIMITS } from "../rules/limits.js";
@@ -10,6 +11,7 @@ import { holdsOffers } from "../verify/offers.js";
 import { type Answer, verifyReceipts, verifyVerdict } from "../verify/statement.js";
 import type { Addressed } from "../wire/entries.js";
 import type { Frame, Refusal } from "../wire/frames.js";
+import type { Hint } from "../wire/records.js";
 import type { Ask, Operation, Relayed } from "../wire/requests.js";
 import type { Key } from "../wire/state.js";
 import type { Directory, User } from "./directory.js";
@@ -123,7 +125,7 @@ export class Requester {
   async submit(all: readonly Addressed[], terms: Terms, relayed = all.length) {
     const { value, hangUp } = await this.exchange("live", terms, (via) => {
       const entries = this.directory.isRelay(via) ? all.slice(0, relayed) : all;
-      const submit = { ...this.address(via), nonce: randomHex(16), entries };
+      const submit = { ...this.address(via), nonce: randomHex(16), entries, home: this.homeToBring(entries, via) };
       return {
         request: { kind: "Submit", value: submit },
         verify: (chain, frame) => verifyReceipts(chain, submit, frame),
@@ -132,16 +134,6 @@ export class Requester {
     hangUp();
     this.ledger.receive(value.answer.statement);
     return value.answer.results;
-  }
-
-  /** Has the home pass one request on. If the roster names it, the group then tells it of every handoff. */
-  async introduceHome(): Promise<void> {
-    await this.router.errands.introduceHome();
-  }
-
-  /** The same in the background, if requests are going around the home. */
-  introduceBypassedHome(): void {
-    if (!this.router.isAtHome) void this.router.errands.introduceHomeWhenBack();
   }
 
   askTime(via: Key | null, timeLeftMs: number): ReturnType<Attempt<unknown>> {
@@ -155,17 +147,24 @@ export class Requester {
 
   /** An ask that has already expired. Its refusal is the cheapest signed time there is. */
   private timeQuestion(via: Key | null): Question<Answer> {
-    const { ask, request } = this.sign({ kind: "Open", joins: [], wants: [], tail: null }, via, 0);
+    const { ask, request } = this.sign({ kind: "Open", joins: [], wants: [], tail: null, home: null }, via, 0);
     return { request, verify: (chain, frame) => verifyVerdict(chain, ask, frame) };
   }
 
-  private sign(operation: Operation, via: Key | null, expires: number): { ask: Ask; request: Relayed } {
+  private sign(asked: Operation, via: Key | null, expires: number): { ask: Ask; request: Relayed } {
     const { key } = this.user;
+    const operation = asked.kind === "Open" ? { ...asked, home: this.homeToBring(asked.joins, via) } : asked;
     // Only the home gets the secret, so an authority cannot send the ask there as the user.
     const secret = randomHex(16);
     const nonce = hash.nonce(secret).slice(0, 32);
     const ask = { ...this.address(via), nonce, user: key.public, via, expires, operation };
     return { ask, request: { kind: "Ask", ask: key.signed(hash.ask, ask), secret } };
+  }
+
+  /** The home's addresses, if one of `entries` names it and it does not carry them itself. */
+  private homeToBring(entries: readonly Addressed[], via: Key | null): Hint | null {
+    const { homeHint } = this.user;
+    return !via && entries.some(({ entry }) => namedHome(entry.content) === homeHint?.server) ? homeHint : null;
   }
 
   /** A direct request names its tenure's record, so that the server which gets it cannot use it anywhere else. */

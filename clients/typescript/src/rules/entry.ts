@@ -46,7 +46,13 @@ export function classOf({ kind }: Content): Class {
 }
 
 export function isByAuthority({ kind }: Content): boolean {
-  return ["Removal", "Expire", "Seal", "HandoffAborted", "Upgrade", "Close"].includes(kind);
+  return ["Removal", "Expire", "Seal", "HandoffAborted", "Upgrade", "Close", "Home"].includes(kind);
+}
+
+/** The home that this content gives its author. */
+export function namedHome(content: Content): Key | null {
+  if (content.kind === "SetProfile") return content.value.home;
+  return content.kind === "Create" || content.kind === "Join" ? content.profile.home : null;
 }
 
 /** Whom the entry takes out of its stream. */

@@ -1,7 +1,7 @@
 // The formats of what a stream holds.
 
 import { bool, bytes, choice, type Infer, list, option, string, struct, u8, u32, u64, variants } from "./bcs.js";
-import { OwnerChange } from "./records.js";
+import { Contact, OwnerChange } from "./records.js";
 import {
   Closing,
   Hash,
@@ -53,6 +53,7 @@ export const Content = variants({
   Accept: {},
   Decline: {},
   Close: { value: Closing },
+  Home: { home: Key, contacts: list(Contact, 4) },
 });
 export type Content = Infer<typeof Content>;
 

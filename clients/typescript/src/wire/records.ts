@@ -41,5 +41,7 @@ export type Hint = Infer<typeof Hint>;
 export const Card = struct({ hint: Hint, serial: u64, name: string, web: option(string) });
 export type Card = Infer<typeof Card>;
 
+export const Contact = variants({ Card: { value: signed(Card) }, Hint: { value: Hint } });
+
 export const ChainPart = struct({ skipped: u32, records: list(ChainRecord), card: option(signed(Card)) });
 export type ChainPart = Infer<typeof ChainPart>;

@@ -19,7 +19,14 @@ export type Lookup = Infer<typeof Lookup>;
 
 export const Registration = struct({ user: Key, home: Key, handle: string });
 
-export const Submit = struct({ group: Hash, tenure: u32, record: option(Hash), nonce: Salt, entries: list(Addressed) });
+export const Submit = struct({
+  group: Hash,
+  tenure: u32,
+  record: option(Hash),
+  nonce: Salt,
+  entries: list(Addressed),
+  home: option(Hint),
+});
 export type Submit = Infer<typeof Submit>;
 
 export const Window = variants({ From: { start: u64, count: u32 }, Before: { end: u64, count: u32 } });
@@ -35,7 +42,7 @@ export const MapName = choice("Roster", "Bans", "Invites");
 export type MapName = Infer<typeof MapName>;
 
 export const Operation = variants({
-  Open: { joins: list(Addressed), wants: list(Want), tail: option(TailMode) },
+  Open: { joins: list(Addressed), wants: list(Want), tail: option(TailMode), home: option(Hint) },
   Read: { value: Want },
   List: { stream: Hash, map: MapName, from: Hash, rows: u32 },
   HandOff: { order: signed(Order), target: Hint, attempt: option(u64) },

@@ -6,7 +6,6 @@ mod descent;
 mod fate;
 mod foretelling;
 mod fragments;
-mod heirs;
 mod import;
 mod mandate;
 #[cfg(test)]
@@ -22,7 +21,6 @@ mod source;
 mod stand_in;
 mod superseded;
 mod target;
-mod tell;
 mod window;
 mod witnesses;
 
@@ -41,10 +39,7 @@ pub use fragments::{fragment, gatherer, pass_fragment};
 pub use order::{fate, order};
 pub use shares::send as send_share;
 pub use stand_in::{reaches, stand_in};
-pub use target::{
-    cards, copy, fits, is_from, misdated, offer, ping, refusals, settled, take_checked,
-};
-pub use tell::tell_homes;
+pub use target::{copy, fits, is_from, misdated, offer, ping, refusals, settled, take_checked};
 pub use witnesses::inquire;
 
 /// On the leader, keeps one task running for each handoff that the log is part of, and each stopped tenure.

@@ -42,9 +42,6 @@ const NOTICE_REQUESTS_MAX: usize = 3;
 /// Roughly what one takes on the wire.
 const SEAL_BYTES: usize = 300;
 
-/// Cards in one request, which is then at most about 700 KiB.
-pub(super) const CARDS_AT_ONCE: usize = 256;
-
 struct Driver {
     local: LocalTenure,
     number: u64,
@@ -63,7 +60,6 @@ struct Driver {
     is_announced: bool,
     /// A try after the release has failed, perhaps because it flooded the link.
     has_failed_since_release: bool,
-    has_sent_late_cards: bool,
 }
 
 pub async fn drive(local: LocalTenure, number: u64, attempt: Attempt, courier: Arc<Courier>) {
@@ -80,7 +76,6 @@ pub async fn drive(local: LocalTenure, number: u64, attempt: Attempt, courier: A
         largest_pass: (0, Duration::ZERO),
         is_announced: false,
         has_failed_since_release: false,
-        has_sent_late_cards: false,
     };
     tokio::select! {
         biased;
@@ -179,7 +174,6 @@ impl Driver {
                 if !self.local.is_safe_further_on().await {
                     return Err(again("the group is not known to be safe with its last authority"));
                 }
-                self.local.leave_cards_to_heir(self.number).await;
                 self.propose(SourceStep::Erase).await?;
             }
             (Phase::Released { activated: true, .. }, _) => {
@@ -189,9 +183,6 @@ impl Driver {
                     // Its word that it had activated does not end the repeats. Only this does.
                     if let Some(mut sender) = self.offer(&group).await? {
                         self.activate(group, &mut sender).await?;
-                    } else if !std::mem::replace(&mut self.has_sent_late_cards, true) {
-                        // A replica there may be down for longer than this server lasts.
-                        self.send_cards(&group).await?;
                     }
                     return Err(again("not all of the target's replicas have the group"));
                 }
@@ -199,8 +190,6 @@ impl Driver {
                 if !is_renewal && !self.local.ends_at(target, next).await {
                     return Err(again("the target has not shown that it still has the group"));
                 }
-                // Again, for the homes that came during the last pass.
-                self.send_cards(&group).await?;
                 self.propose(SourceStep::Erase).await?;
             }
             (_, sender @ None) => *sender = self.offer(&group).await?,
@@ -369,8 +358,7 @@ impl Driver {
             self.announce();
             self.is_announced = true;
         }
-        let ((), is_close) =
-            tokio::try_join!(biased; self.send_cards(&group), self.follow(sender))?;
+        let is_close = self.follow(sender).await?;
         if is_close || has_levelled(bytes) && sender.unconfirmed_bytes() <= 2 * bytes {
             self.trace("freezing");
             self.propose(SourceStep::FreezeUntil(release_by)).await?;
@@ -457,15 +445,6 @@ impl Driver {
         // A fellow's view may have been ahead of this replica's.
         self.local.shard().log.confirm().await.map_err(again)?;
         Ok((bytes + shares.iter().map(|share| share.bytes).sum::<usize>(), true))
-    }
-
-    /// The target keeps those that its own copy of the roster names.
-    async fn send_cards(&self, group: &Group) -> Result<(), Failure> {
-        let (tenure, attempt) = (self.local.id.next(), self.number);
-        for cards in self.local.cards_to_pass_on(group).chunks(CARDS_AT_ONCE) {
-            self.call(PeerRequest::Cards { tenure, attempt, cards: cards.to_vec() }).await?;
-        }
-        Ok(())
     }
 
     fn notice(&self) -> Duration {

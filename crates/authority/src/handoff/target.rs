@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use guildhall_copy::{CHUNK_BYTES, Part, weight};
 use guildhall_machine::{
-    Command, Flaw, Group, Hashed, HomeStep, Incoming, Known, MISDATED_MAX, Misdated, NextStep,
-    Outcome, Refused, TargetStep, TenureId, View, footprint,
+    Command, Flaw, Group, Hashed, Incoming, Known, MISDATED_MAX, Misdated, NextStep, Outcome,
+    Refused, TargetStep, TenureId, View, footprint,
 };
 use guildhall_protocol::{
-    Card, Chain, ChainError, ClockFault, Hint, Order, Problem, PublicKey, Record, SecretKey,
-    Signed, Succession,
+    Chain, ChainError, ClockFault, Hint, Order, Problem, PublicKey, Record, SecretKey, Signed,
+    Succession,
 };
 use guildhall_replica::peer::{FOREIGN_LEAD_S_MAX, PeerFrame, ReplicaRequest, all_replicas_say};
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, HeldRequest, Load, Ticket, bad_request};
@@ -19,7 +19,6 @@ use super::fate::heed_homes;
 use super::import::{Import, book_memory, incoming, lack_of_memory};
 use super::mandate::{await_mandate, check_admission};
 use super::remainder;
-use super::source::CARDS_AT_ONCE;
 use super::witnesses::WITNESS_WAIT;
 use crate::{Authority, LocalTenure};
 
@@ -243,45 +242,6 @@ pub(super) fn gone(local: &LocalTenure) -> Answer<PeerFrame> {
         true => Ok(PeerFrame::No),
         false => Err(local.replica().space.refuse().into()),
     }
-}
-
-/// Keeps the cards of the roster's homes. `No` alike for a tenure that is not here, a caller who
-/// has had no earlier one, and a lack of room.
-pub async fn cards(
-    local: &LocalTenure,
-    caller: PublicKey,
-    attempt: u64,
-    mut cards: Vec<Arc<Signed<Card>>>,
-) -> Answer<PeerFrame> {
-    let _ticket = local.replica().admission.admit(vec![Load::Errands])?;
-    if cards.len() > CARDS_AT_ONCE {
-        return Err(bad_request("too many cards"));
-    }
-    let (shard, id) = (local.shard(), local.id);
-    let is_from_caller = |group: &Arc<Group>| {
-        let mut before_source = group.tenure.chain.tenures().iter().rev().skip(2);
-        is_from(group, caller, attempt)
-            || !group.tenure.is_copy() && before_source.any(|it| it.server == caller)
-    };
-    let group = shard.confirmed_view().await?.groups.get(&id).cloned().filter(is_from_caller);
-    let Some(group) = group.filter(|_| local.replica().space.has_room(Floor::Additions)) else {
-        return Ok(PeerFrame::No);
-    };
-    let Ok(_memory) = local.replica().memory.book(footprint::of_cards(cards.len())).await else {
-        return Ok(PeerFrame::No);
-    };
-    let verify = move || {
-        cards.retain(|card| card.is_valid() && group.homes.wants(&card.value));
-        // An earlier authority only fills gaps, so its old cards can push out no present one.
-        if !is_from(&group, caller, attempt) {
-            cards.retain(|card| group.homes.lacks(&card.value.hint.server));
-        }
-        cards
-    };
-    // Also with none left, so that a former authority learns nothing of the roster.
-    let step = HomeStep::Keep(local.replica().host.threads.bulk(verify).await);
-    shard.propose(&Command::Homes { tenure: id, step }).await?;
-    Ok(PeerFrame::Yes)
 }
 
 /// Whether the tenure has been activated on all three replicas.

@@ -22,7 +22,7 @@ fn paging_gives_each_readable_position_once_and_ends_while_writes_go_on() {
         let world = Federation::new(Policy::SinceJoin).await;
         world.post(300).await;
         let (_user, session) = world.member(true).await;
-        let (group, floor) = (session.group(), head(&session, world.stream));
+        let (group, floor) = (session.group(), session.snapshot().streams()[0].member().floor);
         let mut targets = [&world.second, &world.first].into_iter().cycle();
         for direction in [Direction::Forwards, Direction::Backwards] {
             for page_slots in [1, 2, u32::MAX] {
@@ -96,10 +96,10 @@ fn an_audit_replays_joins_purges_and_seals_to_the_signed_state() {
             group.audit(world.stream, 4, |progress| reports.push(progress.commits)).await.unwrap();
         assert_eq!((audit.head.id, audit.state.roster.len()), (last.id(), 2));
         assert_eq!(reports, [2048, 4096, last.position() + 1]);
-        // A join holds two signatures, and a withheld slot none.
+        // A join and a home's card hold two signatures each, and a withheld slot none.
         assert_eq!(
             (audit.progress.withheld, audit.progress.signatures),
-            (201, last.position() + 2 - 201)
+            (201, last.position() + 3 - 201)
         );
     });
 }

@@ -19,7 +19,8 @@ fn a_healthy_home_is_the_only_server_called() {
         let user = world.resident().await;
         let mut session = user.client.join(&world.link, &View::default()).await.unwrap();
         let screen = positions(&catch_up(&mut session).await, world.stream);
-        assert_eq!(screen, span(last - 48..=last + 1));
+        // The join, and the card of its home.
+        assert_eq!(screen, span(last - 47..=last + 2));
         assert_eq!(session.group().chain().unwrap().current().server, world.second.server);
         assert_eq!(session.group().counts().round_trips, 1);
         assert_eq!(

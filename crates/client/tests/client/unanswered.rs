@@ -51,8 +51,14 @@ async fn abandon_join(world: &Federation, user: &User) -> Vec<Addressed> {
     user.net.sent_to(&world.home).iter().find_map(joins).unwrap()
 }
 
+/// What becomes of `kept` once the home passes it on, with its addresses.
 async fn outcome(world: &Federation, kept: Vec<Addressed>) -> Option<Refusal> {
-    world.owner.submit(kept).await.unwrap().results()[0].as_ref().err().copied()
+    let options = Options { home: Some(world.home.clone()), direct: true, ..Options::default() };
+    let relay = world.user_with(options);
+    relay.client.invited(&world.link).submit(kept).await.unwrap().results()[0]
+        .as_ref()
+        .err()
+        .copied()
 }
 
 #[test]

@@ -275,6 +275,5 @@ async fn tell_group(
         }
         Err(error) => return Err(error.into()),
     }
-    // Until then, no home is told when the group moves.
-    Ok(group.introduce_home().await?)
+    Ok(())
 }

@@ -164,7 +164,7 @@ async fn start(
     let server = server.at("open", &config.directory(index))?;
     listeners.push(Task::spawn(guildhall_net::serve(public, identity, options, server.clone())));
     if let Some(listener) = browsers {
-        let files = web::files(hint.server, &config.name.0);
+        let files = web::files(&hint, &config.name.0);
         let options = WebOptions { certificate, files, limits, connections };
         let serving = guildhall_net::serve_web(listener, options, server.clone());
         listeners.push(Task::spawn(serving.cannot("serve the web")?));

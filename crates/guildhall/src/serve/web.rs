@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use guildhall_net::StaticFile;
-use guildhall_protocol::PublicKey;
+use guildhall_protocol::Hint;
 use serde_json::json;
 
 /// Path, content type and contents. To add a file, add a row.
@@ -16,11 +16,13 @@ const FILES: &[(&str, &str, &[u8])] = &[
 ];
 
 /// The page, and `/v1/server`: a browser has no pinned key from which to learn who its home is.
-pub fn files(server: PublicKey, name: &str) -> BTreeMap<String, StaticFile> {
+pub fn files(Hint { server, addresses }: &Hint, name: &str) -> BTreeMap<String, StaticFile> {
     let file = |&(path, content_type, body): &(&str, _, _)| {
         (path.to_owned(), StaticFile { content_type, body: Bytes::from_static(body) })
     };
-    let body = json!({ "server": server.to_string(), "name": name }).to_string().into();
+    let body = json!({ "server": server.to_string(), "addresses": addresses, "name": name })
+        .to_string()
+        .into();
     let about = ("/v1/server".to_owned(), StaticFile { content_type: "application/json", body });
     FILES.iter().map(file).chain([about]).collect()
 }

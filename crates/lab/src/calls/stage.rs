@@ -65,12 +65,14 @@ impl Stage {
         let streams = (0..).zip(starting.stream_ids.iter().flatten()).take(3);
         let invites = streams.map(|(number, id)| (*id, keys.invite(number).clone())).collect();
         let hints = vec![hint(&plan, &keys, addresses, plan.group(0).tenures[tenure as usize])];
+        let homes = BTreeSet::from_iter(plan.members(0).iter().map(|it| plan.federation.home(*it)));
         Ok(Self {
             binary: binary.into(),
             directory: directory.into(),
             link: InviteLink { group, tenure, hints, invites, last: None },
             members: plan.members(0).iter().map(|user| keys.public(*user)).collect(),
-            length: starting.streams[0].length,
+            // The seeded history ends with each home's card.
+            length: starting.streams[0].length + homes.len() as u64,
             receipts: BTreeMap::new(),
             plan,
             keys,

@@ -86,7 +86,7 @@ impl Observer<'_> {
         let window = Window::newest(world.plan.scenario.clients.first_screen_commits);
         let streams = &streams[..streams.len().min(4 * STREAMS_MAX)];
         let wants = streams.iter().map(|&stream| Want { stream, known: None, window }).collect();
-        let open = Open { joins: Vec::new(), wants, tail: Some(TailMode::Full) };
+        let open = Open { joins: Vec::new(), wants, tail: Some(TailMode::Full), home: None };
         self.ask("a snapshot and an idle tail", Operation::Open(open)).await;
         for (index, &stream) in streams.iter().enumerate() {
             let oldest = Window::From { start: 0, count: PAGE_SLOTS };
@@ -183,6 +183,7 @@ impl Observer<'_> {
                     record: None,
                     nonce: rand::random(),
                     entries,
+                    home: None,
                 });
             }
         })

@@ -169,7 +169,7 @@ impl Setup<'_> {
             seed.learn(chain.clone(), Some(cards[authority].clone()));
             if authority == server {
                 let homes = plan.members(group).iter().map(|user| plan.federation.home(*user));
-                let homes = homes.filter(|home| *home != server).unique().sorted();
+                let homes = homes.unique().sorted();
                 let group = seed.group(chain.clone(), keys.tenure(group, tenure));
                 homes.for_each(|home| group.keep_card(cards[home].clone()));
                 let numbers =

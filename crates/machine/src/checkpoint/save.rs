@@ -93,7 +93,7 @@ impl Saver<'_> {
     fn group(&mut self, old: Option<&Arc<Group>>, new: &Group) -> Result<(), StoreError> {
         let empty = OrdMap::new();
         let mut is_changed = old.is_none_or(|old| {
-            !Arc::ptr_eq(&old.tenure, &new.tenure) || !old.homes.cards.ptr_eq(&new.homes.cards)
+            !Arc::ptr_eq(&old.tenure, &new.tenure) || !old.homes.rows.ptr_eq(&new.homes.rows)
         });
         for (_, old, stream) in diff(old.map_or(&empty, |old| &old.streams), &new.streams) {
             is_changed |= old.is_none() || stream.is_none();
@@ -161,7 +161,7 @@ fn tenure_changes(old: Option<&Arc<Group>>, new: &Group) -> Vec<u8> {
     encode(&(
         Vec::from_iter(listed.map(|(id, _, new)| (id, new.map(drop)))),
         rows(refusals.rows(), new.tenure.refusals.rows()),
-        rows(old.map_or(&OrdMap::new(), |old| &old.homes.cards), &new.homes.cards),
+        rows(old.map_or(&OrdMap::new(), |old| &old.homes.rows), &new.homes.rows),
     ))
 }
 

@@ -1,4 +1,5 @@
 //! What earlier releases stored otherwise than this one, and how each type becomes today's.
 
+pub mod cards;
 pub mod format1;
 pub mod format2;

@@ -85,7 +85,9 @@ fn requests_are_limited() {
         (group.main(), |request: Request| Request::from_bytes(&request.to_bytes()).is_ok());
     let join = Addressed { stream, entry: group.entry(&key("ada"), stream, group.joining("ada")) };
     let open = |user, joins, wants| {
-        taken(Request::Ask(group.ask(user, Operation::Open(Open { joins, wants, tail: None }))))
+        taken(Request::Ask(
+            group.ask(user, Operation::Open(Open { joins, wants, tail: None, home: None })),
+        ))
     };
     let want = |index: usize| Want {
         stream: StreamId(hash(Tag::Circle, &index).0),
@@ -99,7 +101,14 @@ fn requests_are_limited() {
     let (group, user) = (group.group(), id("ada"));
     limit(ENTRIES_MAX, |count| {
         let entries = vec![join.clone(); count];
-        taken(Request::Submit(Submit { group, tenure: 0, record: None, nonce: [0; 16], entries }))
+        taken(Request::Submit(Submit {
+            group,
+            tenure: 0,
+            record: None,
+            nonce: [0; 16],
+            entries,
+            home: None,
+        }))
     });
     let lookup = |hints| {
         let lookup = Lookup { user, home: user, group, known: 0, tenure: 0, last: None, hints };

@@ -94,7 +94,7 @@ impl Memory {
 
     /// Lets in one more home's card.
     pub async fn book_card(&self, group: &Group) -> Result<MemoryBooking<'_>, Problem> {
-        // Its member has been let in as lasting growth, and must not be left without it.
+        // Its members have been let in as lasting growth, and must not be left without it.
         self.book_for(Claim::Group(group.id(), Growth::Passing), footprint::of_cards(1)).await
     }
 

@@ -124,7 +124,6 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
         ReplicaRequest::Share { .. }
         | ReplicaRequest::Reaches { .. }
         | ReplicaRequest::StandIn { .. }
-        | ReplicaRequest::KeepCard { .. }
         | ReplicaRequest::Fragment { .. }
         | ReplicaRequest::Checked { .. }
         | ReplicaRequest::Cut { .. }

@@ -1,61 +1,11 @@
 //! A server that has handed a group on, and goes on signing for it.
 
-use std::sync::Arc;
-
 use futures::{StreamExt, stream};
-use guildhall_host::{Handler, Incoming, Response, Route};
 use guildhall_protocol::{Frame, Handoff, Policy, Record};
-use guildhall_server::Server;
-use guildhall_server::peers::{PeerFrame, PeerRequest};
+use guildhall_server::peers::PeerFrame;
 
 use crate::harness::*;
 use crate::stage::*;
-
-/// A target that never gets the homes' cards.
-struct NoCards(Arc<Server>);
-
-impl Handler for NoCards {
-    fn handle(self: Arc<Self>, request: Incoming) -> Response {
-        match (request.route, PeerRequest::from_bytes(&request.body)) {
-            (Route::Server, Ok(PeerRequest::Cards { .. })) => {
-                stream::iter([PeerFrame::Yes.to_bytes()]).boxed()
-            }
-            _ => self.0.clone().handle(request),
-        }
-    }
-}
-
-#[test]
-#[should_panic(expected = "K6: a home relayed a receipt of tenure 0 after the handoff")]
-fn a_small_home_hears_of_a_handoff_although_the_source_keeps_its_card_from_the_target() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let mut large = Vec::new();
-        for name in ["one", "two", "three"] {
-            large.push(scene.home(name).await);
-            for _ in 0..2 {
-                scene.join(&scene.resident(&large[large.len() - 1]).await).await;
-            }
-        }
-        let (small, second) = (scene.home("small").await, scene.site("second").await);
-        let user = scene.resident(&small).await;
-        scene.join(&user).await;
-        for at in second.replicas() {
-            second.node(at).serve(Arc::new(NoCards(second.server(at))));
-        }
-        sleep(seconds(120)).await;
-        let before = scene.first.back_up();
-        scene.owner.hand_off(&second.hint()).await.unwrap();
-        // The source goes on as if it had not, and listens to nobody who knows better.
-        large.iter().for_each(|home| part(&scene, &scene.first, home));
-        scene.first.restore(&before).await;
-        sleep(seconds(120)).await;
-
-        let Ok(receipt) = user.group.send_text(scene.stream, "saved").await else { return };
-        let tenure = receipt.header().tenure;
-        assert!(tenure == 1, "K6: a home relayed a receipt of tenure {tenure} after the handoff");
-    });
-}
 
 /// The owner stopped waiting, orders the next handoff from another device, and no member has a home.
 #[test]

@@ -20,7 +20,6 @@ mod lagging_replicas;
 mod leaving;
 mod leftovers;
 mod missed_handoffs;
-mod moved_homes;
 mod slow_phones;
 mod snapshots;
 #[allow(dead_code)]

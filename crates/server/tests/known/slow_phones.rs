@@ -12,6 +12,9 @@ fn time_to_join(is_overtaken: bool) -> Duration {
         let scene = Scene::new(Policy::Full).await;
         let (home, second) = (scene.site("home").await, scene.site("second").await);
         let user = scene.resident(&home).await;
+        // So that the home's card takes no message's place in the first screen.
+        scene.join(&scene.resident(&home).await).await;
+        sleep(seconds(120)).await;
         scene.repeat(scene.stream, &"x".repeat(600), 50).await;
         let phone = Uplink { bits_per_s: Some(150_000), ..Uplink::default() };
         scene.world.set_uplink(&[user.node.address()], phone);

@@ -64,6 +64,7 @@ fn large_requests_that_wait_are_capped_and_hold_up_no_small_one() {
             request: large,
             held: None,
             opening: None,
+            card: None,
         });
         // With no quorum, a request for a group that this replica does not hold waits.
         let mut unknown = scene.wire(None);

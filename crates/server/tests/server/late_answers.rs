@@ -111,6 +111,7 @@ fn a_sibling_that_lags_shows_neither_a_former_authority_nor_a_rival_what_the_hom
                 request,
                 held: None,
                 opening: None,
+                card: None,
             };
             let via =
                 ViaReplica { authority: site.key(), card: None, class: Class::Join(user.id), up };

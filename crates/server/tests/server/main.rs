@@ -49,6 +49,7 @@ mod many_circles;
 mod many_homes;
 mod memory;
 mod missed_handoffs;
+mod moved_homes;
 mod moves;
 mod open_tails;
 mod ordering;

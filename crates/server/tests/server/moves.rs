@@ -1,10 +1,8 @@
 //! Servers change their addresses and members their homes, and nobody loses the way to a group.
 
 use guildhall_client::{Group, Options};
-use guildhall_host::Route;
-use guildhall_protocol::{Content, Policy, Profile, Window, encode_versioned};
+use guildhall_protocol::{Card, Content, Frame, Policy, Problem, Profile, Window};
 use guildhall_server::{Allow, Config};
-use guildhall_trunk::Up;
 
 use crate::harness::*;
 
@@ -318,13 +316,18 @@ fn a_home_is_told_of_a_handoff_whichever_replica_took_its_request() {
             let (home, member) = (scene.home("home").await, scene.member().await);
             // The trunk opens, for someone whom the roster does not name.
             assert!(scene.resident(&home).await.group.snapshot().await.is_err());
-            let wire = scene.wire(Some(home.key()));
+            let mut wire = scene.wire(Some(home.key()));
+            wire.is_server = true;
             let moved = Content::SetProfile(Profile { name: "ada".into(), home: Some(home.key()) });
-            let request =
-                wire.submit(vec![wire.entry(&member.key, scene.stream, moved)]).to_bytes();
-            let (record, held, opening) = (None, None, None);
-            let up = Up::Pass { tenure: 0, record, time_left_ms: 5000, request, held, opening };
-            wire.raw((&scene.first, replica), Route::Trunk, encode_versioned(&up)).await;
+            let request = wire.submit(vec![wire.entry(&member.key, scene.stream, moved)]);
+            // Only the trunk's replica has the card. A home brings it to any other.
+            if wire.call((&scene.first, replica), &request).await
+                == Frame::Problem(Problem::Unavailable)
+            {
+                let card = Card { hint: home.hint(), serial: 1, name: "home".into(), web: None };
+                wire.card = Some(key_of("home").sign(card));
+                wire.call((&scene.first, replica), &request).await;
+            }
             sleep(seconds(60)).await;
 
             let _second = retire(&scene).await;

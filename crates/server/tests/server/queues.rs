@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 
 use futures::future::join_all;
 use guildhall_protocol::{
-    Content, Frame, Open, Operation, Policy, Profile, Request, Token, Verdict,
+    Card, Content, Frame, Open, Operation, Policy, Profile, Request, Token, Verdict,
 };
 
 use crate::harness::*;
@@ -39,6 +39,8 @@ fn home(scene: &Scene, name: &str) -> Wire {
     let key = key_of(name).public();
     let mut wire = scene.wire(Some(key));
     (wire.via, wire.is_server) = (Some(key), true);
+    let card = Card { hint: config(name, 1).hint(), serial: 1, name: name.into(), web: None };
+    wire.card = Some(key_of(name).sign(card));
     wire
 }
 

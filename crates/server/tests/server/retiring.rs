@@ -179,7 +179,7 @@ fn a_link_names_the_three_largest_homes_in_the_roster_that_the_authority_could_c
 }
 
 #[test]
-fn a_card_is_taken_only_from_its_own_server_or_the_source_and_only_for_the_roster() {
+fn a_card_is_taken_only_from_its_own_server_and_only_for_the_roster() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let (home, outsider) = (scene.home("home").await, scene.home("outsider").await);
@@ -193,22 +193,20 @@ fn a_card_is_taken_only_from_its_own_server_or_the_source_and_only_for_the_roste
         let elsewhere = Config { key: key_of("home"), ..config("elsewhere", 1) }.hint();
 
         let wire = scene.wire(Some(outsider.key()));
-        for card in [card("home", elsewhere.clone()), card("home", outsider.hint())] {
-            let open = Up::Open { trunk: 1, card: Some(Box::new(card)), seen: Vec::new() };
-            let answer = wire.raw((&second, 0), Route::Trunk, encode_versioned(&open)).await;
-            assert!(matches!(Frame::problem(&answer), Some(Problem::BadRequest(_))));
-        }
+        let is_bad = |answer: &[u8]| matches!(Frame::problem(answer), Some(Problem::BadRequest(_)));
+        let anothers = Some(Box::new(card("home", elsewhere.clone())));
+        let open = Up::Open { trunk: 1, card: anothers, seen: Vec::new() };
+        assert!(is_bad(&wire.raw((&second, 0), Route::Trunk, encode_versioned(&open)).await));
         let tenure = TenureId { group: scene.owner.id(), number: 1 };
-        for (caller, card, expected) in [
-            (outsider.key(), card("home", elsewhere.clone()), PeerFrame::No),
-            (scene.first.key(), card("first", elsewhere), PeerFrame::Yes),
-            (scene.first.key(), card("outsider", outsider.hint()), PeerFrame::Yes),
-        ] {
-            let request = PeerRequest::Cards { tenure, attempt: 1, cards: vec![Arc::new(card)] };
-            let wire = scene.wire(Some(caller));
-            let answer = wire.raw((&second, 0), Route::Server, request.to_bytes()).await;
-            assert_eq!(answer, expected.to_bytes());
-        }
+        let announce = async |caller, card| {
+            let request = PeerRequest::Card { tenure, card };
+            scene.wire(Some(caller)).raw((&second, 0), Route::Server, request.to_bytes()).await
+        };
+        assert!(is_bad(&announce(outsider.key(), card("home", elsewhere.clone())).await));
+        assert!(is_bad(&announce(scene.first.key(), card("home", elsewhere.clone())).await));
+        assert!(is_bad(&announce(home.key(), card("first", elsewhere)).await));
+        let unwanted = announce(outsider.key(), card("outsider", outsider.hint())).await;
+        assert_eq!(unwanted, PeerFrame::Yes.to_bytes());
         assert_eq!(new_link(&scene).await.hints, [second.hint(), home.hint()]);
     });
 }

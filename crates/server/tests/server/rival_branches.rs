@@ -321,18 +321,7 @@ fn nobody_moves_an_authority_off_the_branch_that_it_serves() {
 }
 
 #[test]
-fn a_source_gains_nothing_by_keeping_the_homes_cards_from_the_target() {
-    struct NoCards(Arc<guildhall_server::Server>);
-    impl Handler for NoCards {
-        fn handle(self: Arc<Self>, request: Incoming) -> Response {
-            match (request.route, PeerRequest::from_bytes(&request.body)) {
-                (Route::Server, Ok(PeerRequest::Cards { .. })) => {
-                    stream::iter([PeerFrame::Yes.to_bytes()]).boxed()
-                }
-                _ => self.0.clone().handle(request),
-            }
-        }
-    }
+fn a_source_gains_nothing_if_the_target_cannot_tell_the_homes() {
     // The source names the home when it is asked, or it did so for an earlier invite.
     for names_homes in [true, false] {
         run(async {
@@ -340,9 +329,10 @@ fn a_source_gains_nothing_by_keeping_the_homes_cards_from_the_target() {
             let (home, second) = (scene.home("home").await, scene.site("second").await);
             let user = scene.resident(&home).await;
             scene.join(&user).await;
-            for at in second.replicas() {
-                second.node(at).serve(Arc::new(NoCards(second.server(at))));
-            }
+            home.alter(|called, response| match called.request() {
+                Some(Request::Tell { .. }) => stream::empty().boxed(),
+                _ => response,
+            });
             sleep(seconds(120)).await;
             if !names_homes {
                 new_link(&scene).await;

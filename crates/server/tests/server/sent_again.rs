@@ -89,7 +89,7 @@ fn a_write_whose_first_answer_was_lost_is_not_answered_busy() {
             let request = match is_join {
                 true => wire.ask(
                     &newcomer.key,
-                    Operation::Open(Open { joins, wants: Vec::new(), tail: None }),
+                    Operation::Open(Open { joins, wants: Vec::new(), tail: None, home: None }),
                 ),
                 false => wire.submit(vec![wire.entry(&member.key, scene.stream, text("saved"))]),
             };

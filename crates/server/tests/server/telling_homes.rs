@@ -8,7 +8,7 @@ use guildhall_protocol::{
     Card, Content, Entry, Frame, GroupId, Hint, Policy, Problem, Profile, Request, encode_versioned,
 };
 use guildhall_server::Config;
-use guildhall_server::peers::{PeerFrame, PeerRequest};
+use guildhall_server::peers::PeerRequest;
 use guildhall_testhost::{Uplink, World};
 use guildhall_trunk::Up;
 
@@ -253,8 +253,8 @@ async fn latecomer(scene: &Scene, home: &Site, (target, meter): (&Site, Meter)) 
     deafen_to_owners(home);
     let member = scene.resident(home).await;
     let join = async {
-        let is_cards = |it: &Called| matches!(it.peer_request(), Some(PeerRequest::Cards { .. }));
-        while meter.calls(is_cards).is_empty() {
+        let is_due = |it: &Called| matches!(it.peer_request(), Some(PeerRequest::Misdated { .. }));
+        while meter.calls(is_due).is_empty() {
             sleep(ms(1)).await;
         }
         let session = member.group.join(&scene.link, &BRIEF).await.unwrap();
@@ -340,18 +340,16 @@ fn a_home_that_was_restarting_at_the_join_is_told() {
 }
 
 #[test]
-#[should_panic(expected = "K202: the home was not told")]
 fn a_home_that_was_down_until_the_joiner_had_gone_is_told() {
     run(async {
-        assert!(is_told_after_a_join(seconds(60), false).await, "K202: the home was not told");
+        assert!(is_told_after_a_join(seconds(60), false).await);
     });
 }
 
 #[test]
-#[should_panic(expected = "K202: the home was not told")]
 fn a_home_that_the_joiner_chose_to_leave_out_is_told() {
     run(async {
-        assert!(is_told_after_a_join(Duration::ZERO, true).await, "K202: the home was not told");
+        assert!(is_told_after_a_join(Duration::ZERO, true).await);
     });
 }
 
@@ -408,11 +406,10 @@ fn a_card_is_kept_although_two_replicas_are_parted_at_the_join() {
 }
 
 #[test]
-#[should_panic(expected = "K214: a group that moved during the cut lacks the card")]
 fn a_card_is_kept_although_the_group_moves_while_two_replicas_are_parted() {
     for replica in 0..3 {
         let are_kept = run(are_cards_kept_despite_a_cut(replica, seconds(15), true));
-        assert!(are_kept, "K214: a group that moved during the cut lacks the card");
+        assert!(are_kept);
     }
 }
 
@@ -457,11 +454,8 @@ fn a_card_is_kept_although_the_authority_ends_as_it_answers_the_join() {
 }
 
 #[test]
-#[should_panic(expected = "K213: the group lacks the card")]
 fn a_card_is_kept_although_an_authority_with_very_slow_disks_ends_as_it_answers() {
-    run(async {
-        assert!(is_card_kept_despite_a_crash(ms(700)).await, "K213: the group lacks the card")
-    });
+    run(async { assert!(is_card_kept_despite_a_crash(ms(700)).await) });
 }
 
 async fn is_in_links(scene: &Scene, home: &Site) -> bool {
@@ -497,24 +491,46 @@ fn a_late_card_follows_a_carried_handoff_once_the_servers_talk_again() {
 }
 
 #[test]
-#[should_panic(expected = "K204: the group lacks the card")]
 fn a_late_card_is_kept_although_the_target_has_no_room_until_the_source_has_erased() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
-        let (early, home) = (scene.home("early").await, scene.home("home").await);
-        visitor(&scene, &early, scene.resident(&early).await).await;
-        let (second, meter) = (scene.site("second").await, Meter::default());
+        let (home, second) = (scene.home("home").await, scene.site("second").await);
+        let meter = Meter::default();
         let counter = meter.clone();
+        // It takes no card by itself, as if it were full.
         second.alter(move |called, response| match called.peer_request() {
-            Some(PeerRequest::Cards { .. }) => {
-                counter.count(called, stream::iter([PeerFrame::No.to_bytes()]).boxed())
+            Some(PeerRequest::Card { .. }) => {
+                stream::iter([Frame::Problem(Problem::Full).to_bytes()]).boxed()
             }
-            _ => response,
+            _ => counter.count(called, response),
         });
         latecomer(&scene, &home, (&second, meter)).await;
         sleep(seconds(60)).await;
-        second.alter(|_, response| response);
-        sleep(seconds(60)).await;
-        assert!(is_in_links(&scene, &home).await, "K204: the group lacks the card");
+        assert!(is_in_links(&scene, &home).await);
+    });
+}
+
+#[test]
+fn a_small_home_hears_of_a_handoff_although_the_source_goes_on_as_if_there_were_none() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let mut large = Vec::new();
+        for name in ["one", "two", "three"] {
+            large.push(scene.home(name).await);
+            for _ in 0..2 {
+                scene.join(&scene.resident(&large[large.len() - 1]).await).await;
+            }
+        }
+        let (small, second) = (scene.home("small").await, scene.site("second").await);
+        let user = scene.resident(&small).await;
+        scene.join(&user).await;
+        sleep(seconds(120)).await;
+        let before = scene.first.back_up();
+        scene.owner.hand_off(&second.hint()).await.unwrap();
+        // The source listens to nobody who knows better.
+        large.iter().for_each(|home| part(&scene, &scene.first, home));
+        scene.first.restore(&before).await;
+        sleep(seconds(120)).await;
+        assert_eq!(user.group.send_text(scene.stream, "saved").await.unwrap().header().tenure, 1);
     });
 }

@@ -55,7 +55,7 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         PeerRequest::Offer { order, .. } => Some(order.value.group),
         PeerRequest::Copy { tenure, .. }
         | PeerRequest::Refusals { tenure, .. }
-        | PeerRequest::Cards { tenure, .. }
+        | PeerRequest::Card { tenure, .. }
         | PeerRequest::Fragment { tenure, .. }
         | PeerRequest::Ping { tenure, .. }
         | PeerRequest::Settled { tenure }

@@ -148,6 +148,7 @@ impl Errands {
             record: None,
             nonce: [0; _],
             entries: vec![entry],
+            home: None,
         };
         let call =
             self.call_to(tenure.server, Route::Client, Request::Submit(submit).to_bytes())?;

@@ -18,8 +18,12 @@ fn snapshots(cases: &mut Cases) {
     let screen = |stream| Want { stream, known: None, window: Window::newest(50) };
     let entry = group.wide().slots[FLOOR as usize].entry().unwrap().clone();
     let joins = vec![Addressed { stream: main, entry }];
-    let join =
-        Operation::Open(Open { joins, wants: vec![screen(main), screen(circle)], tail: None });
+    let join = Operation::Open(Open {
+        joins,
+        wants: vec![screen(main), screen(circle)],
+        tail: None,
+        home: None,
+    });
     cases.honest("join: with first screens", group.exchange("ada", join.clone()));
     cases.honest("join: after a handoff", handed_off().exchange("ada", join));
     cases.honest("open: at the seal of a second handoff", twice_handed_off().open(None));

@@ -179,6 +179,7 @@ impl Authority {
             record: None,
             nonce: [2; 16],
             entries,
+            home: None,
         };
         let judge = |Addressed { entry, .. }: &Addressed| {
             self.commit(stream, entry.clone()).map_or_else(Verdict::Refused, Verdict::Committed)

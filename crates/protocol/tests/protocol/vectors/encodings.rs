@@ -154,6 +154,10 @@ fn contents(group: &Authority) -> Vec<Content> {
         Content::Accept,
         Content::Decline,
         Content::Close(Closing { user, time: group.time }),
+        Content::Home {
+            home: hint().server,
+            contacts: vec![Contact::Hint(hint()), Contact::Card(key("server 0").sign(card()))],
+        },
     ];
     written.into_iter().map(|entry| entry.content.clone()).chain(others).collect()
 }

@@ -7,9 +7,9 @@ use futures::StreamExt;
 use guildhall_host::{Call, Frames, Host, Lane, NetError, Reply, Route};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
-    Addressed, Ask, Chain, Content, Entry, Frame, GroupId, Hash, Hint, MapName, Open, Operation,
-    Order, Problem, PublicKey, Refusal, Relayed, Request, SecretKey, Signed, StreamId, Submit,
-    TailMode, Time, Verdict, Want, Window, decode, encode_versioned,
+    Addressed, Ask, Card, Chain, Content, Entry, Frame, GroupId, Hash, Hint, MapName, Open,
+    Operation, Order, Problem, PublicKey, Refusal, Relayed, Request, SecretKey, Signed, StreamId,
+    Submit, TailMode, Time, Verdict, Want, Window, decode, encode_versioned,
 };
 use guildhall_server::peers::{NextStep, PeerRequest, TenureId};
 use guildhall_trunk::{Change, Down, Held, HeldStream, Up};
@@ -30,6 +30,8 @@ pub struct Wire {
     pub via: Option<PublicKey>,
     /// Whether it sends asks as a home does, without their secret.
     pub is_server: bool,
+    /// What it passes requests on with, as a home.
+    pub card: Option<Signed<Card>>,
     /// Whose chain says which record began `tenure`.
     pub reader: Option<guildhall_client::Group>,
     salts: AtomicU64,
@@ -45,7 +47,7 @@ pub fn whole_screen(stream: StreamId) -> Want {
 }
 
 pub fn open(wants: Vec<Want>, tail: Option<TailMode>) -> Operation {
-    Operation::Open(Open { joins: Vec::new(), wants, tail })
+    Operation::Open(Open { joins: Vec::new(), wants, tail, home: None })
 }
 
 /// Every way to read `stream` that does not go on as a tail.
@@ -60,7 +62,16 @@ pub fn every_read(stream: StreamId) -> Vec<Operation> {
 
 impl Wire {
     pub fn new(host: Host, group: GroupId) -> Self {
-        Self { host, group, tenure: 0, via: None, is_server: false, reader: None, salts: 0.into() }
+        Self {
+            host,
+            group,
+            tenure: 0,
+            via: None,
+            is_server: false,
+            card: None,
+            reader: None,
+            salts: 0.into(),
+        }
     }
 
     pub fn now(&self) -> Time {
@@ -92,6 +103,7 @@ impl Wire {
             record: None,
             nonce: [0; 16],
             entries,
+            home: None,
         };
         match self.via.filter(|_| !self.is_server) {
             Some(home) => {
@@ -159,6 +171,7 @@ impl Wire {
             request,
             held,
             opening: None,
+            card: None,
         })
     }
 
@@ -235,6 +248,7 @@ impl Wire {
                     request: request.to_bytes(),
                     held: None,
                     opening: None,
+                    card: self.card.clone().map(Box::new),
                 };
                 self.raw(at, Route::Trunk, encode_versioned(&up)).await
             }

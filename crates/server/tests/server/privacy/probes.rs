@@ -151,8 +151,12 @@ impl Twin {
         for circle in self.unseen() {
             let sign = |content| wire.entry(&user, circle, content);
             let entries: Vec<_> = attempts(wire, &user, circle).into_iter().map(sign).collect();
-            let join =
-                Open { joins: entries[..2].to_vec(), wants: vec![whole(circle)], tail: None };
+            let join = Open {
+                joins: entries[..2].to_vec(),
+                wants: vec![whole(circle)],
+                tail: None,
+                home: None,
+            };
             let asks = every_read(circle).into_iter().chain([Operation::Open(join)]);
             let requests = asks.map(|ask| wire.ask(&user, ask)).chain([wire.submit(entries)]);
             let mut answer = Vec::new();

@@ -7,8 +7,8 @@ use futures::StreamExt;
 use guildhall_host::{Handler, Reply};
 use guildhall_protocol::limits::IDLE_STATUS_PERIOD;
 use guildhall_protocol::{
-    Addressed, Content, Entry, Frame, InviteTerms, Policy, Profile, Role, SecretKey, Setting,
-    StreamId, Verdict, decode, encode,
+    Addressed, Content, Entry, Frame, InviteTerms, Policy, Profile, Request, Role, SecretKey,
+    Setting, StreamId, Verdict, decode, encode,
 };
 use guildhall_server::Server;
 use guildhall_testhost::{START_UNIX_SECONDS, World};
@@ -161,13 +161,20 @@ impl Twin {
         let [outsider, moderator, removed, owner, _] = OBSERVERS.map(key_of);
         self.scene.settle_at(&outsider, &self.home).await.group.time().await.unwrap();
         let (wire, stream) = (&self.wire, self.scene.stream);
-        let at_home = Profile { name: String::new(), home: Some(self.home.key()) };
-        let mut entries = vec![self.join(&outsider, at_home)];
         for user in [key_of("neighbour"), insider(LODGER)] {
             self.scene.settle_at(&user, &self.mixed_home).await.group.time().await.unwrap();
-            let profile = Profile { name: String::new(), home: Some(self.mixed_home.key()) };
-            entries.push(self.join(&user, profile));
         }
+        let lodgers = [key_of("neighbour"), insider(LODGER)].map(|user| (user, &self.mixed_home));
+        for (user, home) in [(outsider.clone(), &self.home)].into_iter().chain(lodgers) {
+            let profile = Profile { name: String::new(), home: Some(home.key()) };
+            let Request::Submit(mut submit) = wire.submit(vec![self.join(&user, profile)]) else {
+                unreachable!("it names no home to go through")
+            };
+            submit.home = Some(home.hint());
+            let frame = wire.call((self.authority(), 0), &Request::Submit(submit)).await;
+            assert!(matches!(verdicts(&frame), [Verdict::Committed(_)]), "{frame:?}");
+        }
+        let mut entries = Vec::new();
         let others = (0..LODGER).map(insider).chain([moderator.clone(), removed.clone()]);
         entries.extend(others.map(|user| self.join(&user, Profile::default())));
         let promotion = Content::SetRole { user: moderator.public(), role: Role::Moderator };

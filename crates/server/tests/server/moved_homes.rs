@@ -35,7 +35,7 @@ async fn assert_is_told(scene: &Scene, home: &Site) {
     let Frame::Chain(chain) = scene.wire(None).call((home, 0), &request).await else {
         panic!("the home does not know the group");
     };
-    assert!(chain.records.len() == 2, "K158: the moved home has not heard of the handoff");
+    assert!(chain.records.len() == 2, "the moved home has not heard of the handoff");
 }
 
 #[test]
@@ -49,7 +49,6 @@ fn a_home_that_moves_beside_a_healthy_authority_is_told() {
 }
 
 #[test]
-#[should_panic(expected = "K158: the moved home has not heard of the handoff")]
 fn a_home_that_moves_across_a_handoff_is_told() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
@@ -60,7 +59,6 @@ fn a_home_that_moves_across_a_handoff_is_told() {
 }
 
 #[test]
-#[should_panic(expected = "K158: the moved home has not heard of the handoff")]
 fn a_home_that_moves_while_the_authority_is_down_is_told() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
@@ -75,7 +73,6 @@ fn a_home_that_moves_while_the_authority_is_down_is_told() {
 }
 
 #[test]
-#[should_panic(expected = "K158: the moved home has not heard of the handoff")]
 fn a_home_that_moves_while_the_authority_is_full_is_told() {
     run(async {
         let scene = scene_on_disks_of(32).await;

@@ -1,0 +1,100 @@
+//! Finds the debts in a log's view.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use guildhall_machine::{Directory, Group, Known, TenureId, View, diff};
+use guildhall_protocol::{GroupId, Hint};
+use guildhall_replica::Replica;
+
+use super::queues::Queues;
+use super::{Debt, Kind};
+
+/// Groups of one log that a home is reminded of at a time. Further ones take turns.
+const REMINDERS_AT_ONCE: usize = 16;
+
+/// Owes the chain to each of the group's homes that has not filed it.
+pub fn chains(group: &Group, queues: &mut Queues<Debt>) {
+    for kept in group.homes.contacts().filter(|kept| !kept.is_told && group.tenure.governs()) {
+        queues.owe(kept.hint().clone(), Debt { tenure: group.id(), kind: Kind::Chain });
+    }
+}
+
+/// Owes homes the chains of groups that have moved once more. One that is put back from a backup
+/// has forgotten them, and cannot know whom to ask.
+pub fn reminders(view: &View, round: usize, queues: &mut Queues<Debt>) {
+    let mut told = BTreeMap::<&Hint, Vec<TenureId>>::new();
+    for group in view.groups.values().filter(|it| it.tenure.governs() && it.id().number > 0) {
+        for kept in group.homes.contacts().filter(|kept| kept.is_told) {
+            told.entry(kept.hint()).or_default().push(group.id());
+        }
+    }
+    for (hint, tenures) in told {
+        let turns = tenures.iter().cycle().skip(round * REMINDERS_AT_ONCE % tenures.len());
+        for &tenure in turns.take(REMINDERS_AT_ONCE) {
+            queues.owe(hint.clone(), Debt { tenure, kind: Kind::Chain });
+        }
+    }
+}
+
+impl Debt {
+    /// Whether it is a chain that `home` has not filed.
+    pub(super) fn is_untold(&self, view: &View, home: &Hint) -> bool {
+        let group = view.groups.get(&self.tenure).filter(|group| group.tenure.governs());
+        self.kind == Kind::Chain
+            && group.and_then(|it| it.homes.contact_at(home)).is_some_and(|kept| !kept.is_told)
+    }
+}
+
+/// The groups in the directory that have not acknowledged this server's card. A home cannot tell
+/// which of them name it, nor whether its addresses have changed since they last heard. So a new
+/// leader owes it to all of them, and then to each that it comes to know.
+#[derive(Default)]
+pub struct Unannounced {
+    groups: BTreeSet<GroupId>,
+    /// What has been looked through, for the card with that serial.
+    seen: (Directory, Option<u64>),
+}
+
+impl Unannounced {
+    /// Adds the groups that are new since the last look.
+    pub fn look(&mut self, replica: &Replica, directory: &Directory) {
+        let (seen, serial) = &mut self.seen;
+        if serial.take_if(|serial| *serial != replica.card().value.serial).is_some() {
+            *seen = Directory::default();
+        }
+        let new = diff(seen, directory).filter(|(_, old, _)| old.is_none());
+        self.groups.extend(new.map(|(group, ..)| *group));
+        *seen = directory.clone();
+    }
+
+    /// Owes the card to each one's present authority.
+    pub fn sweep(&mut self, replica: &Replica, queues: &mut Queues<Debt>) {
+        self.seen.1.get_or_insert_with(|| replica.card().value.serial);
+        for known in self.groups.iter().filter_map(|group| replica.known(*group)) {
+            if let Some(authority) = authority_of(replica, &known) {
+                queues.owe(authority, Debt { tenure: known.tenure(), kind: Kind::Card });
+            }
+        }
+    }
+
+    /// Notes that `debt` is settled with `creditor`. A card stays owed if the group has gone elsewhere.
+    pub fn settle(&mut self, replica: &Replica, debt: Debt, creditor: &Hint) {
+        if debt.kind == Kind::Card && is_governed_at(replica, debt.tenure, creditor) {
+            self.groups.remove(&debt.tenure.group);
+        }
+    }
+}
+
+/// Where the group's authority can be called.
+pub fn authority_of(replica: &Replica, known: &Known) -> Option<Hint> {
+    match known.chain.current().server == replica.config.key.public() {
+        true => Some(replica.config.hint()),
+        false => known.hint().cloned(),
+    }
+}
+
+/// Whether `tenure` is the last that is known here, and its server is at `hint`.
+pub fn is_governed_at(replica: &Replica, tenure: TenureId, hint: &Hint) -> bool {
+    let known = replica.known(tenure.group).filter(|known| known.tenure() == tenure);
+    known.is_some_and(|known| authority_of(replica, &known).as_ref() == Some(hint))
+}

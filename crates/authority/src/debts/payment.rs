@@ -1,0 +1,89 @@
+//! The one call that pays each kind of debt.
+
+use std::sync::Arc;
+
+use guildhall_flow::CALL_LIMIT;
+use guildhall_host::{Lane, Route};
+use guildhall_link::Link;
+use guildhall_machine::{Command, HomeStep};
+use guildhall_protocol::{Frame, Hint, Problem};
+use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
+use tokio::time::timeout;
+
+use super::queues::Payment;
+use super::{Debt, Kind, owed};
+use crate::showing::Shown;
+use crate::{Authority, LocalTenure};
+
+impl Debt {
+    /// `link` leads to `creditor`.
+    pub(super) async fn pay(
+        self,
+        authority: &Arc<Authority>,
+        creditor: &Hint,
+        link: &Link,
+    ) -> Payment {
+        let local = authority.tenure(self.tenure);
+        let payment = match self.kind {
+            Kind::Chain => tell_chain(&local, creditor, link).await,
+            Kind::Card => announce_card(&local, creditor, link).await,
+        };
+        payment.unwrap_or(Payment::Failed)
+    }
+}
+
+async fn tell_chain(local: &LocalTenure, home: &Hint, link: &Link) -> Option<Payment> {
+    let owed = || {
+        let group = local.glance()?.group;
+        let is_told = group.homes.contact_at(home)?.is_told;
+        group.tenure.governs().then(|| (group.tenure.chain.clone(), is_told))
+    };
+    let Some((chain, _)) = owed() else { return Some(Payment::Settled) };
+    let is_own = home.server == local.replica().config.key.public();
+    if !is_own && local.show_chain(&chain, link).await? != Shown::Filed {
+        return Some(Payment::Refused);
+    }
+    // The owner may have changed during the call.
+    if owed().is_some_and(|(now, is_told)| !is_told && now.last() == chain.last()) {
+        let step = HomeStep::Called { hint: home.clone(), has_chain: true };
+        local.shard().propose(&Command::Homes { tenure: local.id, step }).await.ok()?;
+    }
+    Some(Payment::Settled)
+}
+
+async fn announce_card(local: &LocalTenure, authority: &Hint, link: &Link) -> Option<Payment> {
+    let (replica, tenure) = (local.replica(), local.id);
+    let has_moved = || !owed::is_governed_at(replica, tenure, authority);
+    if has_moved() {
+        return Some(Payment::Settled);
+    }
+    let request = PeerRequest::Card { tenure, card: replica.card() };
+    Some(match local.authority.call_peer(link, request).await? {
+        Heard::Peer(PeerFrame::Yes) => Payment::Settled,
+        Heard::Client(Frame::Problem(Problem::Busy { .. } | Problem::Unavailable)) => return None,
+        Heard::Client(Frame::Chain(part)) => {
+            replica.learn(tenure.group, &part);
+            if has_moved() { Payment::Settled } else { Payment::Refused }
+        }
+        _ => Payment::Refused,
+    })
+}
+
+impl Authority {
+    /// Asks the server at `link`, which may be this one. `None` if it does not answer.
+    pub(crate) async fn call_peer(
+        self: &Arc<Self>,
+        link: &Link,
+        request: PeerRequest,
+    ) -> Option<Heard> {
+        let own = self.replica.config.key.public();
+        let frame = if link.server() == own {
+            let answer = Box::pin(self.clone().answer_whole(own, request)).await;
+            answer.map_or_else(|reply| reply.0, |frame| frame.to_bytes())
+        } else {
+            let call = link.errand(Route::Server, Lane::History, request.to_bytes());
+            timeout(CALL_LIMIT, call).await.ok()?.ok()?.0
+        };
+        Heard::from_prefixed(&frame)
+    }
+}
