@@ -178,7 +178,8 @@ impl Links {
             return Err(NetError::Oversized(body.len()));
         }
         let is_server = self.dialler.options.identity.is_some();
-        let is_brief = is_server && lane == Lane::History && matches!(route, Route::Client | Route::Server);
+        let is_brief =
+            is_server && lane == Lane::History && matches!(route, Route::Client | Route::Server);
         let target = Target { server, address, lane, is_replica: route.is_internal(), is_brief };
         let is_pooled = matches!(route, Route::Trunk | Route::Server);
         let (began, mut retried) = (Instant::now(), false);
