@@ -7,6 +7,7 @@
 //! | `visit`, `names` | Which group, circle or member an argument means |
 //! | `output`, `commits`, `people`, `failure` | What is printed, and the exit code |
 //! | [`config`], `serve` | A server's file, and the process that runs one replica |
+//! | `legacy` | The upgrade of a replica's files from before 0.4.0 |
 //! | [`local`], `demo` | Whole servers as child processes, and a tour of them |
 
 mod account;
@@ -17,6 +18,7 @@ mod demo;
 pub mod failure;
 mod files;
 mod joins;
+mod legacy;
 pub mod local;
 mod names;
 mod output;

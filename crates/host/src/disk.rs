@@ -31,10 +31,6 @@ pub trait Disk: Send + Sync + 'static {
     fn sync_dir(&self, path: &Path) -> io::Result<()>;
     /// The file system that holds `path`, or would once that was created.
     fn space(&self, path: &Path) -> io::Result<FreeSpace>;
-    /// When a directory was made, since the Unix epoch, if the system says.
-    fn born(&self, _directory: &Path) -> io::Result<Option<Duration>> {
-        Ok(None)
-    }
     /// How many files the process may keep open only to save opening them again.
     fn cached_files_max(&self) -> usize {
         usize::MAX
@@ -96,8 +92,6 @@ pub trait File: Send + Sync + 'static {
 pub struct FileStat {
     /// Whether it has more than one name.
     pub is_linked: bool,
-    /// When its contents last changed, since the Unix epoch. A copy may bear its original's time.
-    pub modified: Option<Duration>,
 }
 
 /// Tells a file from its copies. It outlasts a rename, a power cut and a move of the disk to another
@@ -164,10 +158,6 @@ impl Disk for SystemDisk {
         Ok(FreeSpace::of(fs::metadata(path)?.dev(), &rustix::fs::statvfs(path)?))
     }
 
-    fn born(&self, directory: &Path) -> io::Result<Option<Duration>> {
-        Ok(fs::File::open(directory)?.id()?.born)
-    }
-
     fn cached_files_max(&self) -> usize {
         OpenFiles::of_process().cached()
     }
@@ -221,9 +211,7 @@ impl File for fs::File {
     }
 
     fn stat(&self) -> io::Result<FileStat> {
-        let metadata = self.metadata()?;
-        let modified = metadata.modified()?.duration_since(UNIX_EPOCH).ok();
-        Ok(FileStat { is_linked: metadata.nlink() > 1, modified })
+        Ok(FileStat { is_linked: self.metadata()?.nlink() > 1 })
     }
 }
 

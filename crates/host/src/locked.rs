@@ -8,7 +8,6 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use rustix::fs::{AtFlags, Dir, Mode, OFlags};
 use rustix::io::Errno;
@@ -127,10 +126,6 @@ impl Disk for LockedDisk {
     fn space(&self, path: &Path) -> io::Result<FreeSpace> {
         let (directory, _) = self.find(path)?;
         Ok(FreeSpace::of(directory.metadata()?.dev(), &rustix::fs::fstatvfs(directory)?))
-    }
-
-    fn born(&self, directory: &Path) -> io::Result<Option<Duration>> {
-        Ok(self.open_as(directory, OFlags::DIRECTORY)?.id()?.born)
     }
 
     fn cached_files_max(&self) -> usize {

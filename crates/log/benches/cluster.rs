@@ -91,7 +91,9 @@ fn start(directory: &std::path::Path) -> Vec<Replica> {
                 let directory = directory.join(format!("{replica}-{number}"));
                 let (server, addresses) = (identity.key(), addresses.clone());
                 let config = Config { number, logs: 3, server, replica, addresses, directory };
-                logs.push(Log::open(host.clone(), config, Sink::default()).await.unwrap());
+                let log = Log::open(host.clone(), config, Sink::default()).await.unwrap();
+                log.settle(guildhall_log::Doubt::New);
+                logs.push(log);
             }
             let logs = Arc::new(Logs(logs));
             tokio::spawn(serve(listener, identity, ServeOptions::new(host.threads), logs.clone()));

@@ -127,17 +127,28 @@ async fn standing(replica: &Replica, peer: usize) -> Option<Standing> {
 
 pub fn own_standing(replica: &Replica) -> Standing {
     // The stage is read first, since the stamp comes before the opening.
-    let (stage, awaited) = {
+    let (stage, awaited, has_found_loss) = {
         let gate = &replica.state.lock().gate;
-        (gate.stage(), gate.awaited())
+        (gate.stage(), gate.awaited(), gate.has_found_loss())
     };
     // The term is read last, so that it is no older than the last entry.
     let Progress { last, is_own, is_copy, watermark, .. } = replica.wal.progress();
     let lineage = replica.wal.lineage();
     let (history, offer) = (lineage.history, lineage.best_offer());
     let term = replica.wal.ballot().term;
-    let loss_term = replica.wal.opened_loss_term;
-    Standing { loss_term, last, is_own, is_copy, watermark, stage, awaited, history, offer, term }
+    let is_recording_loss = has_found_loss && replica.losses.unrecorded().is_some();
+    Standing {
+        is_recording_loss,
+        last,
+        is_own,
+        is_copy,
+        watermark,
+        stage,
+        awaited,
+        history,
+        offer,
+        term,
+    }
 }
 
 async fn append(replica: &Replica, leader: usize, append: Append) -> Option<Answer> {

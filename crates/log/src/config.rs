@@ -68,6 +68,17 @@ pub enum OpenError {
         /// The version found.
         version: u32,
     },
+    /// A release before 0.4.0 wrote the files.
+    #[error(
+        "{} has files from before 0.4.0, which were left as they are. Stop every replica, and run \
+         `guildhall upgrade` in place of `guildhall serve` for each. If the other two are upgraded \
+         already and serve, move this one's directories aside, and start it empty",
+        directory.display()
+    )]
+    Older {
+        /// The log's directory.
+        directory: PathBuf,
+    },
     /// The files were made for another key or log number.
     #[error("{} belongs to another server or log; check the configuration", directory.display())]
     Foreign {

@@ -11,7 +11,9 @@ use crate::history::History;
 /// Names an entry. Of two logs, the one whose last position is less is behind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
+    /// That of the leader which made it.
     pub term: u64,
+    /// Counted from 0.
     pub index: u64,
 }
 
@@ -119,15 +121,6 @@ impl Mark {
     }
 
     pub fn decode(bytes: &[u8]) -> Option<(Self, Option<History>)> {
-        let mark = match bytes.split_first()? {
-            (&Self::VERSION, mark) => return bcs::from_bytes(mark).ok(),
-            (2, mark) => bcs::from_bytes(mark).ok()?,
-            (1, mark) => {
-                let (position, time) = bcs::from_bytes(mark).ok()?;
-                Self { position, time, loss_term: 0 }
-            }
-            _ => return None,
-        };
-        Some((mark, Some(History::default())))
+        bcs::from_bytes(bytes.strip_prefix(&[Self::VERSION])?).ok()
     }
 }

@@ -15,13 +15,9 @@
 //! follower's match index when that rejects an entry. `follower_commit` adds a seventh: a replica
 //! that answers its leader's question no longer commits by what that leader reported.
 //!
-//! That is enough while two replicas have data of their own. So each stamps its directory, before
-//! the first entry or else once it has caught up, and the gate counts the stamps: see `loss`.
-//! A copy bears the stamp too, but may be of any age, so it counts only on the operator's word.
-//! So does a disk that its peers know to have gone back: see `watermarks`.
-//! All of this is among replicas of one history: see `history`.
+//! That is enough while two replicas have their original files, of one history. `verdict` says whether they do.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -31,11 +27,12 @@ use crate::watermarks::{Watermark, Watermarks};
 
 /// A replica's answer to a starting peer. All that it describes is synced.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[doc(hidden)]
 pub struct Standing {
     pub term: u64,
     pub last: Option<Position>,
-    /// The latest loss that its files held at its start, or 0.
-    pub loss_term: u64,
+    /// It has passed its gate by a loss, which the log has yet to record.
+    pub is_recording_loss: bool,
     /// Its data is whole and its own: not empty, still being filled, or a copy of another's.
     pub is_own: bool,
     /// Its files were copied or have gone back, and have not caught up since.
@@ -55,45 +52,12 @@ impl Standing {
         self.is_own && !self.is_copy
     }
 
-    /// Whether this data of an earlier release has had a leader or a loss that the original `other`
-    /// knows nothing of. A leader needs a vote, and no second original is made until a loss is
-    /// committed, so one of two originals knows each. But an old disk may pass for one of those.
-    fn outran(&self, other: &Self) -> bool {
-        let has_later_leader = self.last.is_some_and(|last| last.term > other.term);
-        self.history.is_some_and(History::is_common)
-            && other.is_original()
-            && (has_later_leader || self.loss_term > other.loss_term)
-    }
-
     /// Whether these two hold every commit between them, although `other` is being refilled. What
     /// was committed before that passed its gate is in this original, and it has lost nothing since.
-    fn covers(&self, other: &Self) -> bool {
+    pub(crate) fn covers(&self, other: &Self) -> bool {
         let has_awaited = other.awaited.is_some() && self.last >= other.awaited;
         self.is_original() && !other.is_original() && has_awaited
     }
-}
-
-/// What the three standings say of the log as a whole.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Finding {
-    Sound,
-    /// They hold more than one history.
-    Apart,
-    /// They have the name of all earlier data, but this replica has run without the other two.
-    /// Either it is a stranger, or one of them has gone back. Only the operator knows which.
-    RanApart(usize),
-    /// This replica is empty, and the others hold this history.
-    Joinable(History),
-    /// All three are empty.
-    Unnamed,
-    /// Nobody has an entry, and none may be made until all three have stamped their directories.
-    New,
-    /// A peer that has passed its gate is catching up from the other, and will then count.
-    Refilling,
-    /// These replicas, two or three, have no data of their own.
-    Loss(Vec<usize>),
-    /// There is no loss only if copies are counted. These replicas, two or three, have no originals.
-    Copies(Vec<usize>),
 }
 
 #[derive(Debug)]
@@ -144,38 +108,9 @@ impl Gate {
         self.answers.values().try_fold(own_term, |term, answer| Some(term.max((*answer)?.term)))
     }
 
-    /// What both peers' answers and the standing of this `replica` add up to.
-    pub fn finding(&self, replica: usize, own: Standing) -> Finding {
-        let mut all: BTreeMap<_, _> =
-            self.answers.iter().filter_map(|(peer, answer)| Some((*peer, (*answer)?))).collect();
-        all.insert(replica, own);
-        let mut histories = BTreeSet::from_iter(all.values().filter_map(|it| it.history));
-        match histories.pop_first() {
-            None => return Finding::Unnamed,
-            Some(_) if !histories.is_empty() => return Finding::Apart,
-            Some(history) if own.history.is_none() => return Finding::Joinable(history),
-            Some(_) => {}
-        }
-        let has_run_apart = |one: &Standing| all.values().filter(|it| one.outran(it)).count() == 2;
-        if let Some((replica, _)) = all.iter().find(|(_, one)| has_run_apart(one)) {
-            return Finding::RanApart(*replica);
-        }
-        let is_new = all.values().all(|standing| standing.last.is_none());
-        let is_refilling = all.values().any(|it| it.stage == Stage::Behind && !it.is_original())
-            && all.values().any(|it| it.stage == Stage::Open && it.is_original());
-        let is_covered = all.values().any(|one| all.values().any(|other| one.covers(other)));
-        all.retain(|_, standing| !standing.is_original());
-        let doubted = Vec::from_iter(all.keys().copied());
-        all.retain(|_, standing| !standing.is_own);
-        match (all.len(), doubted.len()) {
-            (1.., _) if is_new => Finding::New,
-            // The refill has no other source, so this replica cannot wait for it.
-            (_, 2..) if is_covered && own.is_original() => Finding::Sound,
-            (_, 2..) if is_refilling || is_covered => Finding::Refilling,
-            (2.., _) => Finding::Loss(all.into_keys().collect()),
-            (_, 2..) => Finding::Copies(doubted),
-            _ => Finding::Sound,
-        }
+    /// The answers that have come, by peer.
+    pub fn answers(&self) -> BTreeMap<usize, Standing> {
+        self.answers.iter().filter_map(|(peer, answer)| Some((*peer, (*answer)?))).collect()
     }
 
     /// Whether a starting peer may have answered before it had heard that its disk has gone back.
@@ -199,6 +134,10 @@ impl Gate {
 
     pub fn note_loss(&mut self) {
         self.has_found_loss = true;
+    }
+
+    pub fn has_found_loss(&self) -> bool {
+        self.has_found_loss && self.stage != Stage::Asking
     }
 
     /// The spent vote is durable.
@@ -238,22 +177,6 @@ mod tests {
 
     fn own(term: u64, last: Option<Position>) -> Standing {
         Standing { term, last, is_own: true, ..Standing::default() }
-    }
-
-    #[test]
-    fn earlier_data_has_run_apart_if_neither_original_knows_its_leader() {
-        let find = |third: Standing| {
-            let earlier = |it| Standing { history: Some(History::default()), ..it };
-            let mut gate = Gate::new(7, [1, 2].into_iter());
-            gate.hear(1, 7, earlier(own(5, at(5, 9))));
-            gate.hear(2, 7, earlier(third));
-            gate.finding(0, earlier(own(4, at(4, 20))))
-        };
-        assert_eq!(find(own(4, at(4, 20))), Finding::RanApart(1));
-        assert_eq!(find(own(5, at(4, 8))), Finding::Sound);
-        // The voter's disk has been replaced.
-        assert_eq!(find(Standing { is_copy: true, ..own(4, at(4, 8)) }), Finding::Sound);
-        assert_eq!(find(Standing::default()), Finding::Sound);
     }
 
     #[test]

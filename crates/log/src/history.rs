@@ -2,8 +2,8 @@
 //!
 //! Raft takes entries at equal positions for equal, so logs that began apart, or that parted at a
 //! restore, must never meet. A log gets a random name before its first entry, and a new one whenever
-//! it goes on from data that may be old. Seeds and the data of earlier releases all have one name,
-//! which a log leaves before it adds anything. Every message bears the name, and only a replica that
+//! it goes on from data that may be old. Data that was laid out offline, by a seed or an upgrade,
+//! has a provisional name, which a log leaves before it adds anything. Every message bears the name, and only a replica that
 //! has none takes another's.
 //!
 //! A new name needs all three replicas, so that none is left behind under the old one. Each first
@@ -18,19 +18,24 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-/// Names one history of a log. The default is that of seeds, and of data from before there were names.
+/// Names one history of a log. The default is that of data from before there were names.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct History {
     /// Drawn when the log is new, and kept for good.
     pub root: u64,
-    /// Drawn again at each restore, and on leaving the default.
+    /// Drawn again at each restore, and on leaving a provisional name, where it is 0.
     pub branch: u64,
 }
 
 impl History {
-    /// Whether logs that have nothing to do with each other may bear this name.
-    pub(crate) fn is_common(self) -> bool {
-        self == Self::default()
+    /// A name for data that is laid out offline. The same `origin` must mean the same history.
+    pub fn provisional(origin: u64) -> Self {
+        Self { root: origin.max(1), branch: 0 }
+    }
+
+    /// Whether the same data may have been laid out elsewhere too, as for a trial.
+    pub fn is_provisional(self) -> bool {
+        self.branch == 0
     }
 }
 

@@ -5,6 +5,7 @@
 //! | Job | Modules |
 //! |---|---|
 //! | The start rule | `gate` decides, `start` carries it out |
+//! | Whether to serve, refill, hold or refuse | `verdict` |
 //! | Keeping two histories apart | `history`, `strangers` |
 //! | Fewer than two replicas with data of their own | `loss` |
 //! | A disk that has gone back | `watermarks` |
@@ -18,6 +19,7 @@
 //! | Agreed time | `time`, `clocks`, `pace`, `time_saver` |
 //! | Messages between replicas | `wire`, `answers`, `votes`, `echoes` |
 //! | openraft's view of all that | `raft` |
+//! | Files from before 0.4.0 | [`legacy`] |
 
 mod answers;
 mod applier;
@@ -32,6 +34,7 @@ mod follower_commit;
 mod gate;
 mod history;
 mod leader_watch;
+pub mod legacy;
 mod log;
 mod loss;
 mod machine;
@@ -52,6 +55,7 @@ mod time;
 mod time_saver;
 mod timing;
 mod trims;
+mod verdict;
 mod votes;
 mod wal;
 mod watermarks;
@@ -59,6 +63,7 @@ mod wire;
 
 pub use config::{Config, OpenError};
 pub use guildhall_flow::Unavailable;
+pub use gate::Standing;
 pub use history::History;
 pub use log::Log;
 pub use machine::Machine;
@@ -66,4 +71,5 @@ pub use proposals::COMMAND_BYTES_MAX;
 pub use status::{FollowerStatus, Phase, Role, Status};
 pub use strangers::Difference;
 pub use time::FOREIGN_LEAD_S_MAX;
-pub use wal::{Logged, inspect, lay_out, read_beyond, seed, set_aside, was_being_filled};
+pub use verdict::{Doubt, may_refill};
+pub use wal::{inspect, lay_out, seed, set_aside};

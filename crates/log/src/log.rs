@@ -16,12 +16,13 @@ use guildhall_flow::Unavailable;
 
 use crate::applier::Applier;
 use crate::entry::Mark;
-use crate::gate::Stage;
+use crate::gate::{Stage, Standing};
 use crate::history::History;
 use crate::orders::Order;
 use crate::proposals::Proposals;
 use crate::reads::{READERS_MAX, Reader};
 use crate::replica::{Replica, Service};
+use crate::verdict::Doubt;
 use crate::wal::{Opened, Wal};
 use crate::wire::{Letter, Request, Unreadable};
 use crate::{
@@ -154,10 +155,15 @@ impl<M: Machine> Log<M> {
         self.now().saturating_add(time::FOREIGN_LEAD_S_MAX)
     }
 
-    /// Whether this replica's files are whole and no copy, so that a damaged peer can rely on them.
+    /// Whether this replica's files are whole and no copy.
     pub fn is_whole(&self) -> bool {
         let held = self.0.replica.wal.progress();
         held.is_original() && !held.damaged
+    }
+
+    /// What a peer that cannot open its files needs for [`may_refill`](crate::may_refill).
+    pub fn standing(&self) -> Standing {
+        answers::own_standing(&self.0.replica)
     }
 
     /// Waits until this replica has met both peers in another history than `known`, and returns that.
@@ -179,10 +185,12 @@ impl<M: Machine> Log<M> {
         self.0.replica.wal.progress().history
     }
 
-    /// Takes the operator's word that the copies on which the replicas are starting lack nothing.
-    pub fn confirm_copies(&self) {
+    /// Takes the operator's yes to `doubt`, for the start that is under way.
+    pub fn settle(&self, doubt: Doubt) {
         let mut state = self.0.replica.state.lock();
-        state.are_copies_confirmed = state.gate.stage() == Stage::Asking;
+        if state.gate.stage() == Stage::Asking {
+            state.settled.insert(doubt);
+        }
     }
 
     /// Waits until this replica has stopped by itself, and says why. Its process should then end.
@@ -288,6 +296,7 @@ fn read_mark(
         Some(&version) if version > Mark::VERSION => {
             OpenError::NewerFormat { path: directory, version: version.into() }
         }
+        Some(1 | 2) => OpenError::Older { directory },
         _ => OpenError::Damaged { directory, damage: "the checkpoint's mark is unreadable".into() },
     })
 }

@@ -103,7 +103,7 @@ async fn fetch(
     source: usize,
     earlier: &mut Option<Bytes>,
 ) -> io::Result<(Mark, Staged)> {
-    // After a failure the next round asks for all of it, which an earlier release also understands.
+    // After a failure the next round asks for all of it.
     let (mark, manifest) = manifest(replica, source, earlier.take()).await?;
     *earlier = Some(manifest.clone());
     if count_through(mark.position) <= *replica.applied.borrow() {

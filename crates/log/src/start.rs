@@ -1,5 +1,6 @@
 //! Carries out the start rule, and runs Raft behind it.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,10 +10,11 @@ use guildhall_flow::{RETRY_MAX, TIMEOUT_MIN, WAIT_LIMIT, backoff_limit};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::entry::{Ballot, Mark, Position};
-use crate::gate::{Finding, Gate, Stage, Standing};
+use crate::gate::{Gate, Stage, Standing};
 use crate::history::{History, Offer};
 use crate::orders::Order;
 use crate::replica::{Raft, Replica};
+use crate::verdict::{Evidence, Refusal, Step, Verdict, judge};
 use crate::wire::{Answer, Request};
 use crate::{answers, raft, timing};
 
@@ -61,11 +63,11 @@ pub async fn run(replica: Arc<Replica>) {
 
 /// Returns whether it found a loss.
 async fn pass_gate(replica: &Replica) -> bool {
-    let (mut finding, mut has_renewed) = (Finding::Sound, false);
+    let (mut last, mut has_renewed) = (Verdict::Serve, false);
     let is_loss = loop {
-        let suffices = |standing: Standing| match finding {
-            Finding::New => standing.is_own || standing.last.is_some(),
-            Finding::Refilling => standing.stage != Stage::Behind,
+        let suffices = |standing: Standing| match last {
+            Verdict::Prepare(Step::Stamp) => standing.is_own || standing.last.is_some(),
+            Verdict::Refuse(Refusal::Refilling) => standing.stage != Stage::Behind,
             _ => true,
         };
         let was_called = *replica.is_called.borrow();
@@ -75,26 +77,18 @@ async fn pass_gate(replica: &Replica) -> bool {
             until_called(replica).await;
             continue;
         }
-        let (from, found) = (replica.wal.progress().history, find(replica));
-        replica.note_apart(if let Finding::RanApart(it) = found { Some(it) } else { None });
-        match &found {
-            // Not before it is sound, or a start on the wrong disks would part the right ones.
-            Finding::Sound if from.is_some_and(History::is_common) => {
-                rename(replica, from).await;
-            }
+        let (from, answers) = (replica.wal.progress().history, replica.state.lock().gate.answers());
+        let verdict = verdict(replica, answers, false);
+        match &verdict {
             // Both peers note this before they answer again, so the files that these replace can
             // never pass for the latest.
-            Finding::Sound if !has_renewed && !replica.wal.progress().is_original() => {
+            Verdict::Refill if !has_renewed => {
                 replica.wal.renew();
                 has_renewed = true;
             }
-            Finding::Sound => break false,
-            Finding::Apart | Finding::RanApart(_) => sleep(RETRY_MAX).await,
-            Finding::Joinable(history) => replica.join(*history),
-            Finding::Unnamed => _ = rename(replica, None).await,
-            Finding::New => replica.wal.claim().await,
+            Verdict::Serve | Verdict::Refill => break false,
             // Asked twice, because one answer may be from before a refill and one from after.
-            Finding::Loss(replicas) if found == finding && rename(replica, from).await => {
+            Verdict::Hold(replicas) if verdict == last && rename(replica, from).await => {
                 let log = replica.config.number;
                 tracing::error!(
                     log,
@@ -103,14 +97,13 @@ async fn pass_gate(replica: &Replica) -> bool {
                 );
                 break true;
             }
-            Finding::Loss(_) | Finding::Refilling => {}
-            // If the operator is wrong, the true files may turn up, and must not meet these.
-            Finding::Copies(_) if replica.state.lock().are_copies_confirmed => {
-                rename(replica, from).await;
-            }
-            Finding::Copies(_) => sleep(RETRY_MAX).await,
+            Verdict::Hold(_) | Verdict::Refuse(Refusal::Refilling) => {}
+            Verdict::Refuse(_) => sleep(RETRY_MAX).await,
+            Verdict::Prepare(Step::Join(history)) => replica.join(*history),
+            Verdict::Prepare(Step::Name) => _ = rename(replica, from).await,
+            Verdict::Prepare(Step::Stamp) => replica.wal.claim().await,
         }
-        finding = found;
+        last = verdict;
     };
     replica.time.lock().heard_both();
     let term = replica.state.lock().gate.term_to_adopt(replica.wal.ballot().term);
@@ -125,7 +118,6 @@ async fn pass_gate(replica: &Replica) -> bool {
         let state = &mut *replica.state.lock();
         state.gate.adopted();
         state.backlog_end = state.gate.best().max(replica.wal.progress().last);
-        (state.copies, state.are_copies_confirmed) = (Vec::new(), false);
     }
     replica.review_strangers();
     is_loss
@@ -147,17 +139,20 @@ async fn until_called(replica: &Replica) {
     }
 }
 
-/// What the answers add up to. Copies that keep the gate shut are noted for the operator.
-fn find(replica: &Replica) -> Finding {
+/// Gathers the evidence. A doubt that keeps the gate shut is noted for the operator.
+fn verdict(replica: &Replica, peers: BTreeMap<usize, Standing>, is_damaged: bool) -> Verdict {
     let (own, state) = (answers::own_standing(replica), &mut *replica.state.lock());
-    let found = state.gate.finding(replica.config.replica, own);
-    let copies = if let Finding::Copies(copies) = &found { copies.clone() } else { Vec::new() };
-    if copies != state.copies && !copies.is_empty() {
-        let log = replica.config.number;
-        tracing::warn!(log, ?copies, "these may be on old copies; see `guildhall status`");
+    let (log, replica, settled) = (replica.config.number, replica.config.replica, &state.settled);
+    let verdict = judge(Evidence { own, is_damaged, replica, peers, settled });
+    let doubt = match verdict.clone() {
+        Verdict::Refuse(Refusal::Doubt(doubt, replicas)) => Some((doubt, replicas)),
+        _ => None,
+    };
+    if let Some((doubt, replicas)) = doubt.as_ref().filter(|_| doubt != state.doubt) {
+        tracing::warn!(log, ?doubt, ?replicas, "waiting for the operator; see `guildhall status`");
     }
-    state.copies = copies;
-    found
+    state.doubt = doubt;
+    verdict
 }
 
 /// Tries once to agree with both peers on a name to go on to `from` that. Returns whether it has gone.
@@ -190,10 +185,9 @@ async fn until_two_are_whole(replica: &Replica) {
     loop {
         ask_both(replica, None, |standing| standing.is_original()).await;
         // The first answer may be from long before the second.
-        let are_whole = |now: Vec<Standing>| {
-            now.iter().all(|it| it.is_original() && it.history == now[0].history)
-        };
-        if find(replica) != Finding::Apart && standings_now(replica).await.is_some_and(are_whole) {
+        if let Some(now) = standings_now(replica).await
+            && verdict(replica, replica.config.peers().zip(now).collect(), true) == Verdict::Refill
+        {
             return;
         }
         sleep(RETRY_MAX).await;
@@ -287,6 +281,7 @@ async fn catch_up(replica: &Replica, is_loss: bool) {
             tracing::info!(log = replica.config.number, "caught up");
             replica.losses.until_recorded().await;
             replica.wal.claim().await;
+            replica.state.lock().settled.clear();
             if is_loss {
                 set_time_after_loss(replica).await;
             }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::gate::Stage;
 use crate::replica::Replica;
 use crate::strangers::Difference;
+use crate::verdict::Doubt;
 
 /// One replica's view of its log. Indexes count entries, so 0 means none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +80,13 @@ pub enum Phase {
         /// The replicas that are empty or on a copy.
         replicas: Vec<usize>,
     },
+    /// It takes no part, because every disk is empty, and nobody has said that the server is new.
+    NotBegun,
+    /// It takes no part, because two disks are empty, and nobody has said that theirs are lost.
+    Empty {
+        /// Those replicas.
+        replicas: Vec<usize>,
+    },
     /// It lacks entries that a peer has, and serves nobody.
     CatchingUp,
     /// It has caught up.
@@ -125,8 +133,11 @@ impl fmt::Display for Phase {
                 waiting(waiting_for)
             ),
             Self::Copies { replicas } => {
-                let replicas = Vec::from_iter(replicas.iter().map(usize::to_string)).join(", ");
-                write!(formatter, "shut: replicas {replicas} lack their original files")
+                write!(formatter, "shut: replicas {} lack their original files", listed(replicas))
+            }
+            Self::NotBegun => write!(formatter, "shut: every disk is empty"),
+            Self::Empty { replicas } => {
+                write!(formatter, "shut: replicas {} have no data of their own", listed(replicas))
             }
             Self::Uncalled => write!(
                 formatter,
@@ -138,6 +149,22 @@ impl fmt::Display for Phase {
             Self::Stopped => write!(formatter, "stopped"),
         }
     }
+}
+
+impl Phase {
+    /// What it waits for the operator to settle, if anything.
+    pub fn doubt(&self) -> Option<Doubt> {
+        match self {
+            Self::Copies { .. } => Some(Doubt::Copies),
+            Self::NotBegun => Some(Doubt::New),
+            Self::Empty { .. } => Some(Doubt::Loss),
+            _ => None,
+        }
+    }
+}
+
+fn listed(replicas: &[usize]) -> String {
+    Vec::from_iter(replicas.iter().map(usize::to_string)).join(", ")
 }
 
 fn waiting(peers: &[usize]) -> String {
@@ -167,9 +194,11 @@ pub fn status(replica: &Replica) -> Status {
             Phase::Damaged { damage, waiting_for: state.gate.waiting_for() }
         }
         (Some(error), _) => Phase::DiskTrouble { error },
-        (None, Stage::Asking) if !state.copies.is_empty() => {
-            Phase::Copies { replicas: state.copies.clone() }
-        }
+        (None, Stage::Asking) if let Some((doubt, replicas)) = state.doubt.clone() => match doubt {
+            Doubt::Copies => Phase::Copies { replicas },
+            Doubt::New => Phase::NotBegun,
+            Doubt::Loss => Phase::Empty { replicas },
+        },
         (None, Stage::Asking)
             if state.gate.waiting_for().is_empty() && !*replica.is_called.borrow() =>
         {

@@ -39,12 +39,6 @@ pub enum Difference {
         /// This replica's.
         ours: u8,
     },
-    /// Under an earlier release, one replica's data has run without the other two's. It may be a
-    /// stranger, or the only one with every commit.
-    RanApart {
-        /// That one.
-        replica: usize,
-    },
     /// The replicas hold more than one history.
     Histories(
         /// Each replica's, if it has one and has been heard.
@@ -61,12 +55,6 @@ impl fmt::Display for Difference {
             Self::Logs { replica, theirs, ours } => {
                 write!(formatter, "replica {replica} has {theirs} logs, and this one {ours}")
             }
-            Self::RanApart { replica } => {
-                write!(
-                    formatter,
-                    "replica {replica} has had a leader or a restore that the other two know nothing of"
-                )
-            }
             Self::Histories(histories) => {
                 let held = (0..).zip(histories).filter_map(|(replica, history)| {
                     Some(format!("replica {replica} holds history {}", history.as_ref()?))
@@ -81,8 +69,6 @@ impl fmt::Display for Difference {
 #[derive(Default)]
 pub struct Strangers {
     heard: [Heard; 3],
-    /// The replica that the gate last found to have run apart.
-    pub apart: Option<usize>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -113,7 +99,6 @@ impl Strangers {
                 Heard::From(sender) => histories[replica] = sender.history,
             }
         }
-        differences.extend(self.apart.map(|replica| Difference::RanApart { replica }));
         histories[replica] = own.history;
         if histories.iter().flatten().min() != histories.iter().flatten().max() {
             let names = histories.map(|history| history.map(|it| it.to_string()));

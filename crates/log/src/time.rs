@@ -63,12 +63,6 @@ impl SavedTime {
     pub fn reach(&mut self, time: u32) {
         self.time = self.time.max(time);
     }
-
-    /// Whether a replica that was running at `wall` would have saved a later time by then.
-    pub fn is_stale_at(&self, wall: Duration) -> bool {
-        let next_save = Duration::from_secs(u64::from(self.time) + u64::from(SAVE_PAUSE_S));
-        self.doubts.since.is_none() && wall > next_save + LEAP_MAX
-    }
 }
 
 /// What every message says about time.

@@ -15,6 +15,7 @@
 //! | [`upkeep`] | Retention, erasure, repair and comparison |
 //! | [`seed`] | Builds a replica's data offline |
 //! | [`backup`], `cuts` | Writes, checks and restores a server's backup |
+//! | [`legacy`] | Upgrades files from before 0.4.0 |
 
 #![allow(missing_docs, reason = "a part of guildhall-server, which may change in any release")]
 
@@ -33,6 +34,7 @@ mod fixture;
 mod fragment;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
+pub mod legacy;
 mod memory;
 mod open;
 pub mod peer;

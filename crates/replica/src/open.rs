@@ -1,6 +1,5 @@
 //! Opens a log and its store from disk.
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,16 +7,16 @@ use std::time::Duration;
 use futures::future::join_all;
 use guildhall_flow::UPKEEP_PERIOD;
 use guildhall_host::{Host, erase_set_aside};
-use guildhall_log::{History, Log, was_being_filled};
+use guildhall_log::{History, Log, may_refill};
 use guildhall_machine::View;
 use guildhall_machine::history::Archive;
-use guildhall_store::{PackStore, Space, StoreError};
+use guildhall_store::{PackStore, StoreError};
 use guildhall_tail::Fanout;
 
 use crate::Config;
 use crate::disk::{Calls, Contents, Pair, Stamp, Volumes};
-use crate::driver::{Machine, log_makes};
-use crate::peer::{PeerFrame, ReplicaRequest, all_replicas_say, ask_replica};
+use crate::driver::Machine;
+use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
 use crate::shard::Shard;
 use crate::shard_state::ShardState;
 
@@ -25,8 +24,6 @@ use crate::shard_state::ShardState;
 const PEER_WAIT_S: u32 = 60;
 /// A file that the disk has not given in so many tries, a second apart, counts as damaged.
 const READS_MAX: u32 = 5;
-/// How many spaces of unlisted packs the peers are asked about.
-const SPACES_MAX: usize = 1024;
 const LAST_RESORT: &str = "If this is the only replica that does not start, and it cannot be \
     mended, move its directories aside, keep them, and start it empty. Never do that to a second \
     one: the server would lose its groups";
@@ -54,46 +51,16 @@ pub enum OpenError {
         .0.display()
     )]
     Foreign(PathBuf),
-    /// The store is damaged, or the sealed directory, which an earlier release wrote, is another's.
+    /// A release before 0.4.0 wrote the sealed directory, and not the data directory.
     #[error(
-        "{damage}, and {} does not say whose it is. It was left as it is: check the data and \
-         sealed directories in the configuration. {LAST_RESORT}",
-        directory.display()
+        "{} is from before 0.4.0, and the data directory is not. It was left as it is: check both \
+         in the configuration, and that they are mounted. To start this replica empty, move both aside",
+        .0.display()
     )]
-    Unstamped {
-        /// What was found.
-        damage: StoreError,
-        /// The sealed directory.
-        directory: PathBuf,
-    },
-    /// The sealed directory, which an earlier release wrote, has only packs that no replica knows.
-    #[error(
-        "{} holds only packs that the data directory does not list, and does not say whose they \
-         are. It was left as it is: check the data and sealed directories in the configuration, and \
-         start the other two replicas. If this replica last ran on these very directories, move \
-         those packs away, keep them, and start it again",
-        directory.display()
-    )]
-    Unlisted {
-        /// The sealed directory.
-        directory: PathBuf,
-        /// Some of those that the packs have blocks of.
-        spaces: Vec<Space>,
-    },
-    /// The sealed directory, which an earlier release wrote, has history that the log never had.
-    #[error(
-        "{} holds newer history than the data directory. Both were left as they are: start on the \
-         data directory that this replica last ran on. If that is lost, start the other two \
-         replicas on theirs, which refills this one. Only if all three are lost, move away and keep \
-         the packs there that are numbered {} or higher, and restore the whole server",
-        directory.display(), first_number
-    )]
-    Outdated {
-        /// The sealed directory.
-        directory: PathBuf,
-        /// The data directory knows no pack with this number or a higher one.
-        first_number: u64,
-    },
+    Unstamped(PathBuf),
+    /// An upgrade has replaced only some of the directories.
+    #[error("an upgrade was cut short. Run `guildhall upgrade` again for every replica")]
+    HalfUpgraded,
     /// A directory's file system does not say how much room it has.
     #[error("cannot measure the free space: {0}")]
     Space(#[source] std::io::Error),
@@ -129,23 +96,24 @@ impl Config {
 pub struct Survey {
     settings: guildhall_log::Config,
     history: Option<History>,
-    /// A separate sealed directory with packs and no stamp.
-    unstamped: Option<PathBuf>,
 }
 
 /// Finds out whose every directory is, and changes nothing. Opening a store would.
 pub async fn survey(host: &Host, config: &Arc<Config>) -> Result<Vec<Survey>, OpenError> {
     let (shared, config) = (host.clone(), config.clone());
-    let all = move || (0..config.logs).map(|log| survey_log(&shared, &config, log)).collect();
+    let all = move || match crate::legacy::is_half_swapped(&*shared.disk, &config) {
+        true => Err(OpenError::HalfUpgraded),
+        false => (0..config.logs).map(|log| survey_log(&shared, &config, log)).collect(),
+    };
     host.threads.blocking(all).await
 }
 
 fn survey_log(host: &Host, config: &Config, number: u8) -> Result<Survey, OpenError> {
     let settings = config.log_settings(number);
-    let (mut history, mut unstamped) = (guildhall_log::inspect(host, &settings)?, None);
+    let mut history = guildhall_log::inspect(host, &settings)?;
     let (directories, mut stamped) = (config.store_directories(number), None);
     for directory in &directories {
-        let Contents { stamps, has_packs } =
+        let Contents { stamps, has_packs, is_marked } =
             Contents::of(&*host.disk, directory).map_err(StoreError::Io)?;
         for stamp in &stamps {
             // The stamp follows the log, so a crash can leave it on an earlier branch.
@@ -156,11 +124,11 @@ fn survey_log(host: &Host, config: &Config, number: u8) -> Result<Survey, OpenEr
             }
         }
         stamped = stamped.or(stamps.first().map(|stamp| stamp.history));
-        if has_packs && stamps.is_empty() && *directory != directories[0] {
-            unstamped = Some(directory.clone());
+        if has_packs && !is_marked && *directory != directories[0] {
+            return Err(OpenError::Unstamped(directory.clone()));
         }
     }
-    Ok(Survey { settings, history: history.or(stamped), unstamped })
+    Ok(Survey { settings, history: history.or(stamped) })
 }
 
 /// Ties a store's directories together, and keeps the stamps on them in step with its log.
@@ -191,7 +159,7 @@ type Loaded = (Archive, View, Option<Vec<u8>>);
 /// Blocks.
 fn load(
     (host, config): (&Host, &Config),
-    Survey { settings, unstamped, .. }: &Survey,
+    Survey { settings, .. }: &Survey,
     volumes: Arc<Volumes>,
     set_aside: bool,
 ) -> Result<Loaded, OpenError> {
@@ -204,48 +172,35 @@ fn load(
     }
     let store = PackStore::open_as_it_is(disk.clone(), current, sealed, volumes.store_limits())?;
     pair.check(&store)?;
-    let (in_doubt, first_number) = (store.keys_in_doubt()?, store.next_listed_number());
-    let may_be_foreign =
-        unstamped.is_some() && !store.has_sealed_packs().map_err(StoreError::Io)?;
     let mut archive = Archive::new(Arc::new(store));
     archive.volumes = Some(volumes);
     let (view, mark) = guildhall_machine::load(&archive)?;
-    let spaces = BTreeSet::from_iter(in_doubt.iter().map(|key| key.space));
-    // A refill stores what a peer has. The log has none of that.
-    let may_be_refill = pair.has_same_marks().map_err(StoreError::Io)?;
-    if log_makes((host, settings), (view.clone(), mark.as_deref()), in_doubt)?
-        || may_be_refill && was_being_filled(host, settings, mark.as_deref())?
-    {
-        return Ok((archive, view, mark));
-    }
-    let (directory, spaces) = (sealed.clone(), spaces.into_iter().take(SPACES_MAX).collect());
-    Err(match may_be_foreign {
-        true => OpenError::Unlisted { directory, spaces },
-        false => OpenError::Outdated { directory, first_number },
-    })
-}
-
-/// What a failure to open says of the files.
-#[derive(PartialEq)]
-enum Harm {
-    /// They are damaged.
-    Certain,
-    /// The disk may give them if it is asked again.
-    Suspected,
+    Ok((archive, view, mark))
 }
 
 impl OpenError {
-    fn harm(&self) -> Option<Harm> {
+    /// Whether the files are damaged, for all that this failure shows.
+    pub(crate) fn is_damage(&self) -> bool {
         match self {
-            Self::Store(StoreError::Damaged(_)) | Self::Outdated { .. } | Self::Unlisted { .. } => {
-                Some(Harm::Certain)
-            }
-            Self::Store(StoreError::DamagedValue(_) | StoreError::Unreadable { .. }) => {
-                Some(Harm::Suspected)
-            }
-            Self::Log(error) if error.is_device_error() => Some(Harm::Suspected),
-            _ => None,
+            Self::Store(
+                StoreError::Damaged(_)
+                | StoreError::DamagedValue(_)
+                | StoreError::Unreadable { .. },
+            ) => true,
+            Self::Log(error) => error.is_device_error(),
+            _ => false,
         }
+    }
+}
+
+/// Asks both peers, and has the log's own rule judge their answers.
+async fn may_be_refilled(host: &Host, config: &Config, survey: &Survey) -> bool {
+    let request = ReplicaRequest::Standing { log: survey.settings.number };
+    match join_all(config.peers().map(|it| ask_replica(host, config, it, &request))).await[..] {
+        [Some(PeerFrame::Standing(one)), Some(PeerFrame::Standing(other))] => {
+            may_refill(survey.history, [one, other])
+        }
+        _ => false,
     }
 }
 
@@ -253,40 +208,31 @@ impl OpenError {
 /// whole. A mistake that looks like damage, such as a disk left unmounted, may have struck all three.
 async fn open_or_set_aside<T, F: Future<Output = Result<T, OpenError>>>(
     (host, config): (&Host, &Config),
-    Survey { settings, history, unstamped }: &Survey,
+    survey: &Survey,
     report: &impl Fn(String),
     open: impl Fn(bool) -> F,
 ) -> Result<T, OpenError> {
-    let (log, mut failures) = (settings.number, 0);
+    let (log, mut failures) = (survey.settings.number, 0);
     loop {
-        let (error, harm) = match open(false).await.map_err(|error| (error.harm(), error)) {
-            Err((Some(harm), error)) => (error, harm),
-            opened => return opened.map_err(|(_, error)| error),
+        let error = match open(false).await {
+            Err(error) if error.is_damage() => error,
+            opened => return opened,
         };
         failures += 1;
         if failures == 1 {
             tracing::warn!(log, %error, "the files will be refilled once both other replicas are whole");
             report(format!("log {log}: {error}; shut until both other replicas are whole"));
         }
-        if harm == Harm::Certain || failures >= READS_MAX {
-            let is_over = failures >= PEER_WAIT_S || !config.can_govern();
-            let are_ours = match (error, unstamped.clone()) {
-                (OpenError::Store(damage), Some(directory)) => {
-                    return Err(OpenError::Unstamped { damage, directory });
-                }
-                (OpenError::Store(damage), None) if is_over => {
-                    return Err(OpenError::Damaged(damage));
-                }
-                (error, _) if is_over => return Err(error),
-                (OpenError::Unlisted { spaces, .. }, _) => {
-                    let request = ReplicaRequest::UsesAny { log, spaces };
-                    let asked = config.peers().map(|it| ask_replica(host, config, it, &request));
-                    join_all(asked).await.iter().any(|it| matches!(it, Some(PeerFrame::Yes)))
-                }
-                _ => true,
-            };
-            let intact = ReplicaRequest::Intact { log, history: *history };
-            if are_ours && all_replicas_say(host, config, &intact).await {
+        // The disk may give the others' files if it is asked again.
+        if matches!(error, OpenError::Store(StoreError::Damaged(_))) || failures >= READS_MAX {
+            if failures >= PEER_WAIT_S || !config.can_govern() {
+                return Err(if let OpenError::Store(damage) = error {
+                    OpenError::Damaged(damage)
+                } else {
+                    error
+                });
+            }
+            if may_be_refilled(host, config, survey).await {
                 return open(true).await;
             }
         }

@@ -12,14 +12,13 @@ use guildhall_copy::{Found, Part, Wanted};
 use guildhall_flow::CALL_LIMIT;
 use guildhall_host::{Call, Frames, Host, Lane, NetError, Reply, Route};
 pub use guildhall_log::FOREIGN_LEAD_S_MAX;
-use guildhall_log::History;
+use guildhall_log::Standing;
 use guildhall_machine::{Foretold, Hashed, Misdated, NextStep, Refused, Run, TenureId};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
     Card, ClockFault, DecodeError, Frame, Hash, Head, Hint, Order, PublicKey, Record, Signature,
     Signed, StreamId, Succession, Time, decode_message, decode_versioned, encode_versioned,
 };
-use guildhall_store::Space;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -86,9 +85,8 @@ pub enum ReplicaRequest {
     Block { tenure: TenureId, stream: StreamId, index: u64 },
     /// Has this replica activated the tenure?
     Holds { tenure: TenureId },
-    /// Are this replica's logs and stores whole, and its own? And is that the history of that log, if
-    /// the asker knows its own?
-    Intact { log: u8, history: Option<History> },
+    /// Where does this replica stand in that log? `No` unless all its logs are whole, and its own.
+    Standing { log: u8 },
     /// The latest digests of the state of one log.
     Digests { log: u8 },
     /// Tell the homes that follow the tenure which server is about to take the group.
@@ -117,8 +115,6 @@ pub enum ReplicaRequest {
     Inherited,
     /// A fragment that `source` has sent to the asker, for this replica to put with the others.
     Fragment { source: PublicKey, tenure: TenureId, attempt: u64, fragment: Fragment },
-    /// Does that log have a stream whose blocks go in one of these spaces? No other server has.
-    UsesAny { log: u8, spaces: Vec<Space> },
     /// By a backup: a cut of one of so many logs, as a difference from an earlier one.
     Cut { log: u8, logs: u8, since: Option<u64> },
 }
@@ -163,6 +159,7 @@ pub enum PeerFrame {
     Cut(Cut),
     /// The next bytes of a cut's update.
     Update(Bytes),
+    Standing(Standing),
 }
 
 #[doc(hidden)]

@@ -7,6 +7,7 @@
 //! | `dispatch`, `status_frames` | Where a call goes, and what its caller hears meanwhile |
 //! | [`seed`] | Builds a replica's data offline |
 //! | [`backup`] | Writes, checks and restores a server's backup |
+//! | [`legacy`] | Upgrades files from before 0.4.0 |
 
 mod dispatch;
 mod operate;
@@ -15,13 +16,14 @@ mod standing;
 mod status;
 mod status_frames;
 
+pub use guildhall_log::Doubt;
 #[cfg(feature = "planted")]
 pub use guildhall_machine::planted;
 #[cfg(feature = "fuzzing")]
 #[doc(hidden)]
 pub use guildhall_replica::fuzzing;
 pub use guildhall_replica::{
-    Allow, Build, Config, DiskStatus, Mismatches, OpenError, Unfit, backup, seed,
+    Allow, Build, Config, DiskStatus, Mismatches, OpenError, Unfit, backup, legacy, seed,
 };
 pub use operate::ConfirmTimeError;
 pub use server::Server;

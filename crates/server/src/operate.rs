@@ -1,6 +1,6 @@
 //! What an operator can ask of a running replica.
 
-use guildhall_log::Phase;
+use guildhall_log::Doubt;
 use guildhall_machine::Command;
 use guildhall_protocol::Time;
 
@@ -29,13 +29,20 @@ impl Server {
         futures::future::try_join_all(ticks).await.map(drop).or(Err(ConfirmTimeError::Unsaved))
     }
 
-    /// Takes the operator's word that the copies on which the replicas are starting lack nothing.
-    /// Returns whether a log was waiting for that.
-    pub fn confirm_copies(&self) -> bool {
-        let logs = || self.replica.shards.iter().map(|shard| &shard.log);
-        let is_awaited = logs().any(|log| matches!(log.status().phase, Phase::Copies { .. }));
-        logs().filter(|_| is_awaited).for_each(|log| log.confirm_copies());
-        is_awaited
+    /// Takes the operator's yes to `doubt`, for the start that is under way.
+    pub fn settle(&self, doubt: Doubt) {
+        self.replica.shards.iter().for_each(|shard| shard.log.settle(doubt));
+    }
+
+    /// Whether a log keeps shut for that.
+    pub fn awaits(&self, doubt: Doubt) -> bool {
+        self.replica.shards.iter().any(|shard| shard.log.status().phase.doubt() == Some(doubt))
+    }
+
+    /// Waits until every log has met its fellows, and has a history.
+    pub async fn until_begun(&self) {
+        futures::future::join_all(self.replica.shards.iter().map(|it| it.log.history_after(None)))
+            .await;
     }
 
     /// Waits until a log has stopped by itself, and says why. The process should then end.

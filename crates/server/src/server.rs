@@ -8,6 +8,7 @@ use futures::future::{BoxFuture, join_all};
 use guildhall_authority::Authority;
 use guildhall_home::{Home, LocalAuthority};
 use guildhall_host::Host;
+use guildhall_log::Doubt;
 use guildhall_machine::TenureId;
 use guildhall_protocol::{Ask, Signed, Submit};
 use guildhall_replica::{Answer, Config, OpenError, Replica, upkeep};
@@ -37,11 +38,16 @@ impl LocalAuthority for Local {
 
 impl Server {
     /// Opens the replica's data. It answers clients once it has met its peers and caught up.
+    ///
+    /// The caller vouches that an empty directory is new or lost, and not just a volume that is away.
     pub async fn open(host: Host, config: Config) -> Result<Arc<Self>, OpenError> {
-        Self::open_reporting(host, config, |_| ()).await
+        let server = Self::open_reporting(host, config, |_| ()).await?;
+        [Doubt::New, Doubt::Loss].into_iter().for_each(|doubt| server.settle(doubt));
+        Ok(server)
     }
 
-    /// As [`Self::open`]. If damage makes the opening wait, `report` is told in words.
+    /// As [`Self::open`], but every [`Doubt`] waits for [`Self::settle`].
+    /// If damage makes the opening wait, `report` is told in words.
     pub async fn open_reporting(
         host: Host,
         config: Config,

@@ -108,17 +108,12 @@ impl Files {
         }
     }
 
-    /// The packs in a separate sealed directory: those that `manifest` lists, and the others.
-    pub fn sealed_packs(&self, manifest: &Manifest) -> io::Result<(Vec<PackId>, Vec<PackId>)> {
-        let [_, directory] = &self.directories[..] else { return Ok(<_>::default()) };
+    /// The packs in a separate sealed directory that `manifest` does not list.
+    pub fn sealed_strays(&self, manifest: &Manifest) -> io::Result<Vec<PackId>> {
+        let [_, directory] = &self.directories[..] else { return Ok(Vec::new()) };
         let names = self.disk.list(directory)?;
         let packs = names.iter().filter_map(|name| PackId::from_file_name(name));
-        Ok(packs.partition(|id| manifest.packs.contains_key(id)))
-    }
-
-    /// Whether a separate sealed directory says which manifest last added to it.
-    pub fn has_note(&self) -> bool {
-        self.listed.lock().is_some()
+        Ok(packs.filter(|id| !manifest.packs.contains_key(id)).collect())
     }
 
     /// Notes in a separate sealed directory that a durable manifest has reached `next_number`.
@@ -135,6 +130,8 @@ impl Files {
         if renamed.transpose()?.flatten().is_none() {
             if_found(self.disk.remove(&path(next_number)))?;
             self.disk.create(&path(next_number))?;
+            // Packs without it would pass for an earlier release's.
+            self.disk.sync_dir(directory)?;
         }
         *listed = Some(next_number);
         Ok(())
@@ -233,17 +230,24 @@ impl Files {
     }
 
     pub fn set_aside(&self) -> io::Result<()> {
-        let is_ours = |name: &str| {
-            [MANIFEST, MANIFEST_DRAFT].contains(&name)
-                || name.starts_with(LISTED)
-                || PackId::from_file_name(name).is_some()
-        };
-        self.directories.iter().try_for_each(|directory| set_aside(&*self.disk, directory, is_ours))
+        self.directories.iter().try_for_each(|directory| set_aside(&*self.disk, directory, is_part))
     }
 
     fn path(&self, name: &str) -> PathBuf {
         self.directories[0].join(name)
     }
+}
+
+/// Whether a file of that name is one of a store's. None is written again, so hard links clone them.
+pub fn is_part(name: &str) -> bool {
+    [MANIFEST, MANIFEST_DRAFT].contains(&name)
+        || is_note(name)
+        || PackId::from_file_name(name).is_some()
+}
+
+/// Whether a file of that name says which manifest last added to a sealed directory.
+pub fn is_note(name: &str) -> bool {
+    name.starts_with(LISTED)
 }
 
 fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {

@@ -115,33 +115,18 @@ impl PackStore {
 
     /// Whether a separate sealed directory has packs that the first write or erasure would remove.
     pub fn has_sealed_strays(&self) -> io::Result<bool> {
-        Ok(!self.files.sealed_packs(self.ledger.lock().manifest())?.1.is_empty())
+        Ok(!self.files.sealed_strays(self.ledger.lock().manifest())?.is_empty())
     }
 
-    /// Whether a separate sealed directory has any of this store's packs.
-    pub fn has_sealed_packs(&self) -> io::Result<bool> {
-        Ok(!self.files.sealed_packs(self.ledger.lock().manifest())?.0.is_empty())
-    }
-
-    /// Above the number of every pack that the manifest has listed.
-    pub fn next_listed_number(&self) -> u64 {
-        self.ledger.lock().manifest().next_number
-    }
-
-    /// The keys that this store lacks, and that later packs hold in a sealed directory of an earlier
-    /// release. Nothing there says whether their write was cut short, or a later manifest lists them.
-    pub fn keys_in_doubt(&self) -> Result<BTreeSet<Key>, StoreError> {
+    /// The keys that this store lacks, and that packs from after its manifest hold in a separate
+    /// sealed directory. Before 0.4.0 nothing there said whether a later manifest lists them.
+    pub fn later_keys(&self) -> Result<BTreeSet<Key>, StoreError> {
         let (ledger, mut keys) = (self.ledger.lock(), BTreeSet::new());
-        let (listed, strays) = self.files.sealed_packs(ledger.manifest())?;
-        for id in strays {
-            // With none listed, they may be another store's, whose numbers say nothing.
-            let may_be_later = listed.is_empty() || id.number() >= ledger.manifest().next_number;
-            if !self.files.has_note() && may_be_later {
-                let read = || self.files.open_pack(id)?.map(|it| pack::read_keys(&*it)).transpose();
-                let read =
-                    read().map_err(|error| StoreError::Io(error).in_file(&id.file_name()))?;
-                keys.extend(read.into_iter().flatten());
-            }
+        let strays = self.files.sealed_strays(ledger.manifest())?;
+        for id in strays.into_iter().filter(|id| id.number() >= ledger.manifest().next_number) {
+            let read = || self.files.open_pack(id)?.map(|it| pack::read_keys(&*it)).transpose();
+            let read = read().map_err(|error| StoreError::Io(error).in_file(&id.file_name()))?;
+            keys.extend(read.into_iter().flatten());
         }
         keys.retain(|key| self.index.read().get(*key).is_none());
         Ok(keys)

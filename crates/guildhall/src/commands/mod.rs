@@ -28,6 +28,7 @@ use serde_json::json;
 use crate::account::Account;
 use crate::demo::Demo;
 use crate::failure::Outcome;
+use crate::legacy::Upgrade;
 use crate::output::{self, Output};
 use crate::process;
 use crate::serve::Serve;
@@ -74,11 +75,13 @@ enum Command {
     /// Check proof that an authority signed two histories
     #[command(subcommand)]
     Evidence(audit::EvidenceCommand),
-    /// Set a server up, or confirm its time or its copied files
+    /// Set a server up, or confirm its time or the state of its disks
     #[command(subcommand)]
     Server(server::ServerCommand),
     /// Run one replica of a server, until SIGTERM
     Serve(Serve),
+    /// Rewrite a stopped replica's files from before 0.4.0, after comparing them with the other two's
+    Upgrade(Upgrade),
     /// Show replicas' leaders, lag, handoffs and limits. Fails unless all of them serve
     Status(status::StatusCommand),
     /// Copy a running server into a directory, keep that up to date, or check it
@@ -134,6 +137,7 @@ impl Arguments {
             Command::Demo(_)
                 | Command::Serve(_)
                 | Command::Backup(_)
+                | Command::Upgrade(_)
                 | Command::User(
                     History(_) | Audit(_) | Members(members::MemberCommand::Roster { .. })
                 )
@@ -154,6 +158,7 @@ impl Arguments {
                 process::end_soon(move || std::process::exit(code));
                 outcome
             }
+            Command::Upgrade(upgrade) => upgrade.run(output).await,
             Command::Status(status) => status.run(output),
             Command::Backup(backup) => backup.run(output, self.timeout).await,
             Command::Restore(restore) => restore.run(output).await,

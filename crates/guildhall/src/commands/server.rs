@@ -1,10 +1,11 @@
-//! `server init`, `server show`, `server confirm-time` and `server confirm-copies`.
+//! `server init`, `server show`, and the commands that give a running server the operator's word.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use guildhall_host::{Clock, SystemClock};
 use guildhall_protocol::Time;
+use guildhall_server::Doubt;
 use serde_json::json;
 
 use super::status::{chosen_replicas, operator_port};
@@ -28,6 +29,10 @@ pub enum ServerCommand {
     ConfirmTime(ConfirmTime),
     /// Have a server start on copied directories. Only if each has all that its replica last held
     ConfirmCopies(Recipient),
+    /// Have empty disks begin a new server. Only if it has never run
+    Begin(Recipient),
+    /// Have a server go on from its one disk, and hold its groups. Only if the other two are lost
+    ConfirmLoss(Recipient),
 }
 
 #[derive(clap::Args)]
@@ -95,9 +100,9 @@ impl ServerCommand {
             Self::ConfirmTime(ConfirmTime { time, recipient }) => {
                 recipient.tell(Matter::Time, time, output)
             }
-            Self::ConfirmCopies(recipient) => {
-                recipient.tell(Matter::Copies, SystemClock.wall().as_secs() as Time, output)
-            }
+            Self::ConfirmCopies(recipient) => recipient.settle(Doubt::Copies, output),
+            Self::Begin(recipient) => recipient.settle(Doubt::New, output),
+            Self::ConfirmLoss(recipient) => recipient.settle(Doubt::Loss, output),
             Self::Show { config } => {
                 let config = Config::load(&config)?;
                 let hint = config.hint(files::read_key(&config.key_file())?.public());
@@ -108,6 +113,10 @@ impl ServerCommand {
 }
 
 impl Recipient {
+    fn settle(self, doubt: Doubt, output: Output) -> Outcome {
+        self.tell(Matter::Disks(doubt), SystemClock.wall().as_secs() as Time, output)
+    }
+
     fn tell(self, matter: Matter, time: Time, output: Output) -> Outcome {
         let (done, refused, next) = match matter {
             Matter::Time => (
@@ -115,11 +124,18 @@ impl Recipient {
                 "the time was not confirmed",
                 "compare the time with `guildhall status`, on a replica's host",
             ),
-            Matter::Copies => (
-                "goes on from the copies",
-                "the copies were not confirmed",
-                "start all three replicas, and see `guildhall status`, on a replica's host",
-            ),
+            Matter::Disks(doubt) => {
+                let (done, refused) = match doubt {
+                    Doubt::Copies => ("goes on from the copies", "the copies were not confirmed"),
+                    Doubt::New => ("begins a new server", "no server was begun"),
+                    Doubt::Loss => ("goes on from one disk", "the loss was not confirmed"),
+                };
+                (
+                    done,
+                    refused,
+                    "start all three replicas, and see `guildhall status`, on a replica's host",
+                )
+            }
         };
         let config = Config::load(&self.config)?;
         let (key, mut reasons) = (files::read_key(&config.key_file())?, Vec::new());

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use guildhall_log::{Difference, Phase};
+use guildhall_log::{Difference, Doubt, Phase};
 use guildhall_server::{DiskStatus, FullGroup, GroupStatus, Mismatches, Status, Unfit, Unreached};
 use serde_json::json;
 
@@ -52,7 +52,7 @@ impl StatusCommand {
         };
         let mut logs = answers.iter().flatten().flat_map(|status| &status.logs);
         let is_advised =
-            logs.any(|log| !log.differences.is_empty() || describe_copies(log).is_some());
+            logs.any(|log| !log.differences.is_empty() || describe_doubt(log).is_some());
         let is_sick = answers.iter().flatten().any(|status| status.serving && !status.is_well());
         let has_full = answers.iter().flatten().any(|status| !status.full_groups.is_empty());
         let step = next_step(&answers);
@@ -154,7 +154,7 @@ fn describe(status: &Status) -> Vec<String> {
     lines.extend(disk_fault.map(|fault| format!("  UNFIT: {fault}")));
     lines.extend(status.logs.iter().map(describe_log));
     lines.extend(describe_differences(&status.logs));
-    lines.extend(status.logs.iter().find_map(describe_copies));
+    lines.extend(status.logs.iter().find_map(describe_doubt));
     lines.extend(status.version_mismatches.iter().map(|(peer, seen)| {
         let Mismatches { calls, version, server } = seen;
         let key = server.map_or(String::new(), |server| format!(", key {}", short(server)));
@@ -213,13 +213,6 @@ fn describe_differences(logs: &[guildhall_log::Status]) -> Vec<String> {
             Difference::Logs { .. } => {
                 "  Set `logs` to what the server was made with, and restart the replica that had it wrong."
             }
-            Difference::RanApart { .. } => {
-                "  The replica that is named may be the only one with every commit, so go by what was done to the \
-                 disks. If one replica was put back to a backup or snapshot and did not serve on it before the \
-                 upgrade, empty that one. If instead one has a disk from a trial of a backup, empty that one. To \
-                 empty a replica, stop it, move its data and sealed directories aside, keep them, and start it. \
-                 Unless exactly one replica fits, empty none: see \"Replicas that differ\" in the manual."
-            }
             Difference::Histories(_) => {
                 "  Histories never mix, and the one that two replicas hold may be the wrong one. Check that \
                  every volume is mounted. Stop each replica that holds an unwanted history, move its data and \
@@ -232,14 +225,24 @@ fn describe_differences(logs: &[guildhall_log::Status]) -> Vec<String> {
     lines
 }
 
-fn describe_copies(log: &guildhall_log::Status) -> Option<String> {
-    matches!(log.phase, Phase::Copies { .. }).then(|| {
-        "  COPIES NOT CONFIRMED: a copy or an earlier state of a disk may lack later commits. If the latest \
-         files exist, start on those. If each copy has all that its replica held when it last served, as after \
-         a move, run `guildhall server confirm-copies`. Otherwise keep the newest directory and move the other \
-         two aside, which holds the groups."
-            .into()
-    })
+fn describe_doubt(log: &guildhall_log::Status) -> Option<String> {
+    let advice = match log.phase.doubt()? {
+        Doubt::Copies => {
+            "  COPIES NOT CONFIRMED: a copy or an earlier state of a disk may lack later commits. If the latest \
+             files exist, start on those. If each copy has all that its replica held when it last served, as after \
+             a move, run `guildhall server confirm-copies`. Otherwise keep the newest directory and move the other \
+             two aside, which holds the groups."
+        }
+        Doubt::New => {
+            "  EVERY DISK IS EMPTY: if this server has run before, mount its volumes and restart it. If it is new, \
+             run `guildhall server begin`."
+        }
+        Doubt::Loss => {
+            "  TWO DISKS ARE EMPTY: if their volumes exist, mount them and restart those replicas. If both are lost, \
+             run `guildhall server confirm-loss`, which holds the groups."
+        }
+    };
+    Some(advice.into())
 }
 
 fn describe_leap(log: &guildhall_log::Status) -> Option<String> {
@@ -289,17 +292,8 @@ mod tests {
     }
 
     #[test]
-    fn a_replica_that_ran_apart_may_be_the_only_whole_one() {
-        let starting = Phase::Starting { waiting_for: Vec::new() };
-        let lines = describe_differences(&[log(starting, &[Difference::RanApart { replica: 1 }])]);
-        for case in ["put back to a backup", "trial of a backup", "empty none"] {
-            assert!(lines[1].contains(case), "{case}");
-        }
-    }
-
-    #[test]
     fn copies_that_have_served_since_a_move_may_be_confirmed() {
-        let advice = describe_copies(&log(Phase::Copies { replicas: vec![1, 2] }, &[])).unwrap();
+        let advice = describe_doubt(&log(Phase::Copies { replicas: vec![1, 2] }, &[])).unwrap();
         assert!(advice.contains("when it last served"));
     }
 }

@@ -58,6 +58,8 @@ impl Draft {
                 .next("choose another directory; a server's key is never overwritten"));
         }
         let hint = config.hint(files::create_key(&config.key_file())?.public());
+        let note = "While this file is here, empty disks begin a new server. The first start removes it.\n";
+        files::replace(&config.first_start_file(), note.as_bytes())?;
         files::create(&path, text.as_bytes())?;
         Ok((config, hint))
     }

@@ -196,6 +196,11 @@ impl Config {
         self.base.join(&self.key_file.0)
     }
 
+    /// Says that the server has never started, for as long as it exists.
+    pub fn first_start_file(&self) -> PathBuf {
+        self.base.join("server.new")
+    }
+
     /// Where a replica keeps its files.
     pub fn directory(&self, replica: usize) -> PathBuf {
         self.own_part(self.data_directory.as_ref(), replica)

@@ -1,5 +1,6 @@
 //! `guildhall serve`: runs one replica.
 
+mod first_start;
 pub mod operator;
 mod own_calls;
 mod places;
@@ -162,6 +163,7 @@ async fn start(
     let report = |damage| _ = opening.damage.set(damage);
     let server = Server::open_reporting(host, server_config(config, index, key), report).await;
     let server = server.at("open", &config.directory(index))?;
+    listeners.extend(first_start::begin_if_meant(config, &server));
     listeners.push(Task::spawn(guildhall_net::serve(public, identity, options, server.clone())));
     if let Some(listener) = browsers {
         let files = web::files(&hint, &config.name.0);
@@ -191,13 +193,13 @@ fn limits(config: &Config) -> Outcome<Limits> {
     Ok(limits.within_memory(guildhall_host::system_memory_bytes()))
 }
 
-fn listen(address: SocketAddr) -> Outcome<TcpListener> {
+pub fn listen(address: SocketAddr) -> Outcome<TcpListener> {
     guildhall_net::listen(address).cannot(format_args!("listen on {address}")).map_err(|failure| {
         failure.next("check that this host has that address, and that no other program uses it")
     })
 }
 
-fn host(config: &Config, replica: usize, identity: Identity) -> Outcome<Host> {
+pub fn host(config: &Config, replica: usize, identity: Identity) -> Outcome<Host> {
     let public = config.hint(PublicKey(identity.key()));
     let replicas = Vec::from_iter(config.replicas.iter().map(|it| it.address.0.to_string().into()));
     let options = NetOptions {

@@ -12,7 +12,7 @@ use axum::{Json, Router};
 use guildhall_host::{Clock, SystemClock};
 use guildhall_log::Role;
 use guildhall_protocol::{Claim, Hash, SecretKey, Signature, Tag, Time, hash};
-use guildhall_server::{Build, Server, Status};
+use guildhall_server::{Build, Doubt, Server, Status};
 use metrics::gauge;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use serde::{Deserialize, Serialize};
@@ -22,8 +22,8 @@ use super::places::Places;
 use crate::failure::{OrFail, Outcome};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
-/// How far a word on copies may be dated from this host's clock, so that none can be kept for later.
-const COPIES_CONFIRMED_WITHIN: Duration = Duration::from_secs(60);
+/// How far a word on disks may be dated from this host's clock, so that none can be kept for later.
+const SETTLED_WITHIN: Duration = Duration::from_secs(60);
 /// Samples wait in memory until upkeep or a scrape folds them into their histograms.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
 const LATENCY_BUCKETS_S: [f64; 14] =
@@ -44,22 +44,26 @@ type Opened = Arc<Opening>;
 pub enum Matter {
     /// That it is about the confirmation's time.
     Time,
-    /// That the copies on which the replicas are starting, at that time, lack nothing.
-    Copies,
+    /// What the disks leave in doubt, on which the replicas are starting at that time.
+    Disks(Doubt),
 }
 
 impl Matter {
     fn path(self) -> &'static str {
         match self {
             Self::Time => "/confirm-time",
-            Self::Copies => "/confirm-copies",
+            Self::Disks(Doubt::Copies) => "/confirm-copies",
+            Self::Disks(Doubt::New) => "/begin",
+            Self::Disks(Doubt::Loss) => "/confirm-loss",
         }
     }
 
     fn digest(self, time: Time) -> Hash {
         let words = match self {
             Self::Time => "confirm time",
-            Self::Copies => "confirm copies",
+            Self::Disks(Doubt::Copies) => "confirm copies",
+            Self::Disks(Doubt::New) => "begin",
+            Self::Disks(Doubt::Loss) => "confirm loss",
         };
         hash(Tag::Server, &(words, time))
     }
@@ -110,7 +114,9 @@ pub fn serve(listener: TcpListener, opening: Opened) -> Outcome<impl Future<Outp
         .route("/status", get(status))
         .route("/metrics", get(scrape))
         .route(Matter::Time.path(), post(confirm_time))
-        .route(Matter::Copies.path(), post(confirm_copies))
+        .merge(settling(Doubt::Copies))
+        .merge(settling(Doubt::New))
+        .merge(settling(Doubt::Loss))
         .layer(map_response(async |answer: axum::response::Response| {
             ([(header::CONNECTION, "close")], answer)
         }))
@@ -178,20 +184,27 @@ async fn confirm_time(
     Ok(())
 }
 
-async fn confirm_copies(
-    State(opening): State<Opened>,
-    Json(confirmation): Json<Confirmation>,
+fn settling(doubt: Doubt) -> Router<Opened> {
+    let take = move |State(opening), Json(confirmation)| settle(opening, doubt, confirmation);
+    Router::new().route(Matter::Disks(doubt).path(), post(take))
+}
+
+async fn settle(
+    opening: Opened,
+    doubt: Doubt,
+    confirmation: Confirmation,
 ) -> Result<(), (StatusCode, String)> {
     let server = opening.opened()?;
-    let signed_at = Duration::from_secs(confirmation.check(server, Matter::Copies)?.into());
-    if SystemClock.wall().abs_diff(signed_at) > COPIES_CONFIRMED_WITHIN {
+    let signed_at = Duration::from_secs(confirmation.check(server, Matter::Disks(doubt))?.into());
+    if SystemClock.wall().abs_diff(signed_at) > SETTLED_WITHIN {
         let why = "that was not signed within a minute of this host's clock\n";
         return Err((StatusCode::FORBIDDEN, why.into()));
     }
-    if !server.confirm_copies() {
+    if !server.awaits(doubt) {
         return Err((StatusCode::CONFLICT, "it is not waiting for that\n".into()));
     }
-    tracing::info!("the operator has confirmed the copies");
+    server.settle(doubt);
+    tracing::info!(?doubt, "the operator has given the word");
     Ok(())
 }
 

@@ -33,10 +33,15 @@ pub fn start(server: &mut LocalServer) {
 
 /// As [`start`], on copies of the directories, of which the operator says that they lack nothing.
 pub fn start_on_copies(server: &mut LocalServer) {
+    start_on_word(server, "confirm-copies");
+}
+
+/// As [`start`], for a server that waits for `guildhall server WORD`.
+pub fn start_on_word(server: &mut LocalServer, word: &str) {
     server.start_all().unwrap();
     let mut confirm = Command::new(PROGRAM);
-    confirm.args(["server", "confirm-copies", "--config"]).arg(server.config_file());
-    eventually("the copies are confirmed", || confirm.output().unwrap().status.success());
+    confirm.args(["server", word, "--config"]).arg(server.config_file());
+    eventually(word, || confirm.output().unwrap().status.success());
     start(server);
 }
 
@@ -240,6 +245,15 @@ pub fn assert_consecutive(lines: &[Value]) {
         positions.len() > 1 && positions.windows(2).all(|pair| pair[0] + 1 == pair[1]),
         "{positions:?}"
     );
+}
+
+/// Every file under `directory`.
+pub fn files(directory: &Path) -> std::collections::BTreeMap<PathBuf, Vec<u8>> {
+    let read = |path: PathBuf| match path.is_dir() {
+        true => files(&path),
+        false => [(path.clone(), std::fs::read(path).unwrap())].into(),
+    };
+    std::fs::read_dir(directory).unwrap().flat_map(|entry| read(entry.unwrap().path())).collect()
 }
 
 /// Copies a directory tree to a new place.

@@ -26,3 +26,4 @@ mod serving;
 mod shown;
 mod slips;
 mod unanswered;
+mod upgrades;

@@ -3,13 +3,11 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use guildhall::local::LocalServer;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::fixture::{PROGRAM, User, World, eventually, start, start_on_copies, stop_all};
-use crate::released::servers;
+use crate::fixture::{User, World, eventually, start, stop_all};
 
 fn data(server: &LocalServer) -> PathBuf {
     server.config.directory(0).parent().unwrap().to_owned()
@@ -141,98 +139,4 @@ fn two_volumes_that_come_back_after_their_replicas_were_refilled_serve_no_old_hi
     fs::rename(aside("latest", 0), server.config.directory(0)).unwrap();
     start(&mut server);
     assert_eq!(ada.messages("Guild"), ["saved"]);
-}
-
-/// The authority of `Guild`, as `tar` unpacks what a release wrote.
-fn unpacked(world: &World, format: &str) -> LocalServer {
-    servers::unpack(format, world.path());
-    servers::adopt(PROGRAM.as_ref(), world.path(), "frost")
-}
-
-/// Makes each of its indexes a new file, with the bytes that `edit` leaves.
-fn rewrite_indexes(server: &LocalServer, edit: impl Fn(&mut [u8])) {
-    for path in indexes(&data(server)) {
-        let mut bytes = fs::read(&path).unwrap();
-        edit(&mut bytes);
-        fs::remove_file(&path).and_then(|()| fs::write(&path, bytes)).unwrap();
-    }
-}
-
-/// The same server, as if 0.3.0 had written its indexes a moment ago.
-fn just_stopped(world: &World) -> LocalServer {
-    let (server, now) = (unpacked(world, "2b"), SystemTime::now().duration_since(UNIX_EPOCH));
-    let now = now.unwrap().as_secs() as u32;
-    rewrite_indexes(&server, |index| {
-        // It ends with the saved time, two bytes that say that it has no doubts, a checksum and a byte.
-        let end = index.len() - 5;
-        index[end - 6..end - 2].copy_from_slice(&now.to_le_bytes());
-        let checksum = crc32fast::hash(&index[24..end]);
-        index[end..end + 4].copy_from_slice(&checksum.to_le_bytes());
-    });
-    server
-}
-
-#[test]
-fn three_backups_from_before_the_upgrade_are_served_only_on_the_operators_word() {
-    for (format, keeps_times) in [("1", true), ("1", false), ("2b", true), ("2b", false)] {
-        let world = World::new();
-        let (mut frost, ada) = (unpacked(&world, format), world.user("ada"));
-        if !keeps_times {
-            rewrite_indexes(&frost, |_| {});
-        }
-        assert!(waits_for_a_word(&mut frost, &ada), "format {format}");
-        start_on_copies(&mut frost);
-        ada.ok(&format!("--direct group show Guild --server {}", frost.hint));
-        ada.ok("--direct send Guild onwards");
-    }
-}
-
-#[test]
-#[should_panic(expected = "K207: the upgrade waits for confirm-copies")]
-fn files_that_the_first_release_has_served_on_since_a_move_need_no_word() {
-    let world = World::new();
-    let mut frost = unpacked(&world, "1");
-    // The files' times, as that release leaves them in a log that takes no write.
-    rewrite_indexes(&frost, |_| {});
-    let mut touch = Command::new("find");
-    touch.arg(data(&frost)).args(["-name", "*.wal", "-exec", "touch", "{}", "+"]);
-    assert!(touch.status().unwrap().success());
-    let waits = waits_for_a_word(&mut frost, &world.user("ada"));
-    assert!(!waits, "K207: the upgrade waits for confirm-copies");
-}
-
-#[test]
-fn an_upgrade_in_place_needs_no_word_and_keeps_out_a_disk_from_a_trial_of_the_same_data() {
-    let worlds = [World::new(), World::new()];
-    let [mut real, mut trial] = worlds.each_ref().map(|world| {
-        let (mut frost, ada) = (just_stopped(world), world.user("ada"));
-        assert!(!waits_for_a_word(&mut frost, &ada));
-        ada.ok(&format!("--direct group show Guild --server {}", frost.hint));
-        ada.ok(&format!("--direct send Guild {}", frost.hint));
-        frost
-    });
-    stop_all(&mut trial, Signal::TERM);
-    real.stop(2, Signal::TERM).unwrap();
-    fs::remove_dir_all(real.config.directory(2)).unwrap();
-    fs::rename(trial.config.directory(2), real.config.directory(2)).unwrap();
-    let ada = worlds[0].user("ada");
-    assert!(is_shut(&mut real, &ada, "DIFFERS"));
-    ada.ok("--direct send Guild onwards");
-}
-
-#[test]
-fn a_replica_that_is_not_let_in_leaves_the_first_releases_indexes_as_they_were() {
-    let world = World::new();
-    servers::unpack("1", world.path());
-    let mut frost = servers::adopt(PROGRAM.as_ref(), world.path(), "frost");
-    let paths = indexes(&frost.config.directory(0));
-    // That makes them copies, which wait for any length of time.
-    paths.iter().for_each(|it| fs::File::open(it).unwrap().set_modified(UNIX_EPOCH).unwrap());
-    let read = || Vec::from_iter(paths.iter().map(|path| fs::read(path).unwrap()));
-    let before = read();
-    frost.start(0).unwrap();
-    let status = format!("status --config {}", frost.config_file().display());
-    eventually("it waits", || world.user("ada").run(&status, b"").1.contains("waiting for"));
-    frost.stop(0, Signal::TERM).unwrap();
-    assert!(!before.is_empty() && read() == before);
 }

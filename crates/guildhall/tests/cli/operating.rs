@@ -175,7 +175,7 @@ fn a_server_with_one_remaining_disk_holds_its_groups() {
     for lost in [0, 2] {
         fs::remove_dir_all(server.config.directory(lost)).unwrap();
     }
-    start(&mut server);
+    crate::fixture::start_on_word(&mut server, "confirm-loss");
     assert_held(&ada, &server);
 }
 

@@ -1,27 +1,19 @@
 //! An operator's slips with directories and the config, which cost nothing once they are undone.
 
-use std::collections::BTreeMap;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use guildhall::failure::Kind;
 use guildhall::local::LocalServer;
 use rustix::process::Signal;
 
 use crate::fixture::{
-    User, World, copy_tree, edit_config, eventually, start, start_on_copies, stop_all,
+    User, World, copy_tree, edit_config, eventually, files, start, start_on_copies, start_on_word,
+    stop_all,
 };
 
 fn data(server: &LocalServer) -> PathBuf {
     server.config.directory(0).parent().unwrap().to_owned()
-}
-
-fn files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
-    let read = |path: PathBuf| match path.is_dir() {
-        true => files(&path),
-        false => [(path.clone(), fs::read(path).unwrap())].into(),
-    };
-    fs::read_dir(directory).unwrap().flat_map(|entry| read(entry.unwrap().path())).collect()
 }
 
 fn until_status_says(user: &User, server: &LocalServer, words: &[&str]) {
@@ -32,15 +24,57 @@ fn until_status_says(user: &User, server: &LocalServer, words: &[&str]) {
     });
 }
 
-/// A server with a message, which has lost power and come up with its volume not mounted.
+/// A server with a message, which has lost power and come up with its volume not mounted. Its
+/// operator has then mistaken it for a new one.
 fn unmounted(world: &World) -> (LocalServer, User, PathBuf) {
     let mut server = world.server("ember", 3);
     let ((ada, _), volume) = (world.guild(&server), world.path().join("volume"));
     ada.ok("send Guild kept");
     stop_all(&mut server, Signal::KILL);
     fs::rename(data(&server), &volume).unwrap();
-    start(&mut server);
+    start_on_word(&mut server, "begin");
     (server, ada, volume)
+}
+
+#[test]
+fn a_group_is_not_handed_to_a_server_that_has_started_without_its_volumes() {
+    for (count, advice) in [(3, "guildhall server begin"), (2, "guildhall server confirm-loss")] {
+        let world = World::new();
+        let (source, mut target) = (world.server("ember", 3), world.server("frost", 3));
+        let (ada, _) = world.guild(&source);
+        eventually("the word is spent", || !target.config.first_start_file().exists());
+        stop_all(&mut target, Signal::KILL);
+        let volume = |replica| world.path().join(format!("volume-{replica}"));
+        (0..count).for_each(|it| fs::rename(target.config.directory(it), volume(it)).unwrap());
+        target.start_all().unwrap();
+        until_status_says(&ada, &target, &[advice]);
+        assert_ne!(ada.run(&format!("--timeout 2s handoff Guild {}", target.hint), b"").0, 0);
+        let found = format!("--timeout 2s group create Lost --as ada --server {}", target.hint);
+        assert_ne!(ada.run(&found, b"").0, 0);
+
+        stop_all(&mut target, Signal::TERM);
+        for replica in 0..count {
+            fs::remove_dir_all(target.config.directory(replica)).unwrap();
+            fs::rename(volume(replica), target.config.directory(replica)).unwrap();
+        }
+        start(&mut target);
+        ada.ok("send Guild served");
+    }
+}
+
+#[test]
+fn a_config_that_was_copied_to_its_hosts_begins_on_the_operators_word() {
+    for replicas in [1, 3] {
+        let world = World::new();
+        let (mut server, ada) = (world.stopped_server("ember", replicas), world.user("ada"));
+        fs::remove_file(server.config.first_start_file()).unwrap();
+        server.start_all().unwrap();
+        until_status_says(&ada, &server, &["EVERY DISK IS EMPTY"]);
+        let config = server.config_file().display().to_string();
+        ada.fails(&format!("server confirm-loss --config {config}"), Kind::Refused, "not waiting");
+        start_on_word(&mut server, "begin");
+        ada.fails(&format!("server begin --config {config}"), Kind::Refused, "not waiting");
+    }
 }
 
 #[test]

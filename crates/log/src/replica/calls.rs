@@ -66,28 +66,16 @@ impl Replica {
             return Err(letter.body);
         }
         self.time.lock().hear(letter.from.into(), letter.clock);
-        // The common name does not show that the loss is this history's.
-        if !sender.history.is_some_and(History::is_common) {
-            self.losses.find(letter.loss_term);
-        }
+        self.losses.find(letter.loss_term);
         self.wal.hear(letter.watermarks);
         Ok(letter.body)
     }
 
     /// Notes what `peer` is. There is no `sender` in a letter of another release.
     pub fn hear_of(&self, peer: u8, sender: Option<Sender>) {
-        if self.strangers.lock().hear(peer.into(), sender) {
-            self.report_differences();
+        if !self.strangers.lock().hear(peer.into(), sender) {
+            return;
         }
-    }
-
-    pub fn note_apart(&self, replica: Option<usize>) {
-        if std::mem::replace(&mut self.strangers.lock().apart, replica) != replica {
-            self.report_differences();
-        }
-    }
-
-    fn report_differences(&self) {
         self.review_strangers();
         for difference in self.differences() {
             let log = self.config.number;

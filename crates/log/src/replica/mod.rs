@@ -130,8 +130,8 @@ impl Replica {
             elections: 0,
             checkpoint_error: None,
             damage_found: None,
-            copies: Vec::new(),
-            are_copies_confirmed: false,
+            doubt: None,
+            settled: <_>::default(),
         };
         Self {
             time: Mutex::new(AgreedTime::new(config.is_alone(), mark.time, time)),

@@ -1,6 +1,6 @@
 //! What a replica knows of its role, its leader and its followers.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -10,6 +10,7 @@ use crate::delays::Delays;
 use crate::entry::{Ballot, Position};
 use crate::gate::{Gate, Stage};
 use crate::timing;
+use crate::verdict::Doubt;
 
 pub struct State {
     pub gate: Gate,
@@ -55,10 +56,10 @@ pub struct State {
     pub elections: u64,
     pub checkpoint_error: Option<String>,
     pub damage_found: Option<String>,
-    /// The replicas whose files are not originals, while that keeps the gate shut.
-    pub copies: Vec<usize>,
-    /// The operator has said that they lack nothing. It counts for one passing of the gate.
-    pub are_copies_confirmed: bool,
+    /// What keeps the gate shut for lack of the operator's word, and the replicas that raise it.
+    pub doubt: Option<(Doubt, Vec<usize>)>,
+    /// What the operator has said yes to. It counts until this replica has caught up.
+    pub settled: BTreeSet<Doubt>,
 }
 
 impl State {

@@ -10,7 +10,7 @@ use super::format::{self, INDEX_NAME, Index, Original, Owner, Record};
 use super::segment::{Copied, Place, Segment};
 use super::tally::{self, Tally};
 use crate::Config;
-use crate::entry::{Ballot, Mark, Position, count_through};
+use crate::entry::{Ballot, Position, count_through};
 use crate::history::Lineage;
 use crate::time::SavedTime;
 use crate::watermarks::Watermarks;
@@ -32,8 +32,6 @@ pub struct Files {
     pub generation: u32,
     pub watermarks: Watermarks,
     pub time: Option<SavedTime>,
-    /// The latest time and loss in the checkpoint and the entries that the start found.
-    pub reached: Mark,
     pub ballot: Ballot,
     pub trimmed: Option<Position>,
     /// Oldest first. Records go to the last.
@@ -76,7 +74,6 @@ impl Files {
             generation: 0,
             watermarks: Watermarks::default(),
             time: None,
-            reached: Mark::default(),
             ballot: Ballot::spent(0),
             trimmed: None,
             segments: Vec::new(),
@@ -110,7 +107,7 @@ impl Files {
             last.cut()?;
             last.file.sync()?;
         }
-        // An index of format 1 stays until the first change, since this start may be taken back.
+        // A seed's index stays until the first change, since this start may be taken back.
         if self.index == IndexState::Unwritten && self.stamp.is_none() {
             self.pin()?;
         }

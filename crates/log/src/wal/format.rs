@@ -13,10 +13,9 @@
 //! of a write that was cut short. The salt is random, so no command can hold a mark.
 //!
 //! In a segment each body's checksum continues from the one before, so a stale page cannot pass
-//! for the next record. Format 1 has no salt and no marks, and each of its checksums starts at 0.
+//! for the next record.
 //!
-//! Each segment repeats the name of the history, so that it outlasts a damaged index. Formats 1 and 2
-//! name none, and their index does not say which file it was written as.
+//! Each segment repeats the name of the history, so that it outlasts a damaged index.
 
 use guildhall_host::{FileId, ServerKey};
 use serde::de::DeserializeOwned;
@@ -73,7 +72,7 @@ pub struct Index {
 /// How to tell the files that a replica wrote from a copy of them, which may be old.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Original {
-    /// They are a seed, or of an earlier format.
+    /// They are a seed, which is made to be copied.
     Unknown,
     /// Each index is a new file, and so is each copy of one. A tool that copies only what differs may
     /// leave the index in place, and put back a shorter last segment.
@@ -83,21 +82,11 @@ pub enum Original {
 }
 
 /// What precedes a segment's records.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct SegmentStart {
-    /// Absent in format 1.
-    pub salt: Option<u64>,
+    pub salt: u64,
     pub history: Option<History>,
-    /// Segments of earlier formats are read, but never appended to.
-    pub is_current_format: bool,
 }
-
-/// The fields of an [`Index`] that format 1 has.
-type IndexFormat1 = (Owner, Ballot, Option<Position>, Vec<(u64, u64)>);
-/// Those that format 2 has.
-type IndexFormat2 = (IndexFormat1, Option<u8>, Option<SavedTime>);
-/// Those that format 3 must have.
-type IndexStart = (IndexFormat2, Lineage, Original);
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Owner {
@@ -133,16 +122,7 @@ pub fn index_file(index: &Index) -> Vec<u8> {
 }
 
 pub fn read_index(file: &[u8]) -> Option<Index> {
-    let (version, rest) = (version(file)?, &file[HEADER_BYTES..]);
-    let unnamed = |old| Index::of((old, Lineage::of(History::default()), Original::Unknown));
-    let mut index = match version {
-        1 => unnamed((read_frame(rest, 0)?.body, None, None)),
-        2 => unnamed(read_frame(rest, 0)?.body),
-        _ => match read_frame(rest, 0) {
-            Some(frame) => frame.body,
-            None => Index::of(read_frame(rest, 0)?.body),
-        },
-    };
+    let mut index: Index = version(file).and_then(|_| read_frame(&file[HEADER_BYTES..], 0))?.body;
     if file.ends_with(REPLACED) {
         index.original = Original::Elsewhere;
     }
@@ -150,43 +130,26 @@ pub fn read_index(file: &[u8]) -> Option<Index> {
 }
 
 impl Index {
-    fn of((old, lineage, original): IndexStart) -> Self {
-        let ((owner, ballot, trimmed, segments), stamp, time) = old;
-        Self {
-            owner,
-            ballot,
-            trimmed,
-            segments,
-            stamp,
-            time,
-            lineage,
-            original,
-            tally: None,
-            generation: 0,
-            watermarks: Watermarks::default(),
-        }
+    /// Whether it holds data from before 0.4.0 that no later release has compared with its fellows'.
+    pub fn is_older(&self) -> bool {
+        self.lineage.history == Some(History::default())
     }
+}
+
+/// Whether only an upgrade reads files of that version.
+pub fn is_older(version: u32) -> bool {
+    version < 3
 }
 
 pub fn empty_segment(salt: u64, history: Option<History>) -> Vec<u8> {
     let mut bytes = header();
-    push_frame(&mut bytes, 0, &(salt, history));
+    push_frame(&mut bytes, 0, &SegmentStart { salt, history });
     bytes
 }
 
 pub fn read_segment_start(file: &[u8]) -> Option<Frame<SegmentStart>> {
-    let (version, rest) = (version(file)?, &file[HEADER_BYTES..]);
-    let unnamed = Some(History::default());
-    let (salt, history, size, checksum) = match version {
-        1 => (None, unnamed, 0, 0),
-        2 => read_frame(rest, 0).map(|it| (Some(it.body), unnamed, it.size, it.checksum))?,
-        _ => {
-            let Frame { body: (salt, history), size, checksum } = read_frame(rest, 0)?;
-            (Some(salt), history, size, checksum)
-        }
-    };
-    let body = SegmentStart { salt, history, is_current_format: version == VERSION };
-    Some(Frame { body, size: HEADER_BYTES + size, checksum })
+    let frame: Frame<_> = version(file).and_then(|_| read_frame(&file[HEADER_BYTES..], 0))?;
+    Some(Frame { size: HEADER_BYTES + frame.size, ..frame })
 }
 
 /// Says that all before `offset`, where it stands, was synced.

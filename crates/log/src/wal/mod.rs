@@ -6,7 +6,7 @@
 
 mod copies;
 mod files;
-mod format;
+pub(crate) mod format;
 mod recover;
 mod seed;
 mod segment;
@@ -29,13 +29,13 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep};
 
-use self::files::Files;
+pub(crate) use self::files::Files;
 use self::format::Record;
 use self::recover::{Recovered, recover};
 pub use self::seed::{lay_out, seed};
 use self::segment::Place;
 use self::slots::{Slot, Slots};
-pub use self::unopened::{Logged, inspect, read_beyond, set_aside, was_being_filled};
+pub use self::unopened::{inspect, set_aside};
 use self::write_times::WriteTimes;
 use crate::entry::{Ballot, Entry, Mark, Position, count_through};
 use crate::history::{History, Lineage, Offer};
@@ -45,8 +45,6 @@ use crate::watermarks::{Watermark, Watermarks};
 use crate::{Config, OpenError};
 
 pub struct Wal {
-    /// The latest loss in the checkpoint and the entries that the start found, or 0.
-    pub opened_loss_term: u64,
     threads: Arc<dyn Threads>,
     state: Mutex<State>,
     progress: watch::Sender<Progress>,
@@ -153,7 +151,6 @@ impl Wal {
             watermarks: files.watermarks,
         };
         let wal = Arc::new(Self {
-            opened_loss_term: files.reached.loss_term,
             threads: host.threads.clone(),
             state: Mutex::new(state),
             progress: watch::Sender::default(),
@@ -308,8 +305,8 @@ impl Wal {
                     state.renew();
                 }
                 // Whatever they were copied from, these are the first files of this history. But a
-                // log leaves the common name unasked, which vouches for nothing.
-                state.is_copy &= state.lineage.history.is_some_and(History::is_common);
+                // log leaves a provisional name unasked, which vouches for nothing.
+                state.is_copy &= state.lineage.history.is_some_and(History::is_provisional);
                 state.lineage = lineage;
                 state.save_lineage();
             }

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use guildhall_host::File;
 
 use super::files::{Files, IndexState};
-use super::format::{self, HEADER_BYTES, INDEX_NAME, Index, Record, SEGMENT_START_BYTES_MAX};
+use super::format::{
+    self, HEADER_BYTES, INDEX_NAME, Index, Owner, Record, SEGMENT_START_BYTES_MAX,
+};
 use super::segment::Segment;
 use super::slots::{Slot, Slots};
 use crate::OpenError;
@@ -29,7 +31,6 @@ pub fn recover(
     checkpoint_history: Option<History>,
 ) -> Result<Recovered, OpenError> {
     let (is_alone, checkpoint) = (files.owner.replicas == 1, mark.position);
-    files.reached = mark;
     let found = files.read_all().and_then(|slots| match slots.meets(checkpoint) {
         true => Ok(slots),
         // A peer's state was saved, and the entries that it replaces had not gone yet.
@@ -76,7 +77,7 @@ impl Files {
         };
         let numbers = names.iter().filter_map(|name| format::segment_number(name));
         self.next_number = numbers.max().map_or(0, |highest| highest.saturating_add(1));
-        // A newer release's files are refused even if damage would end the reading before them.
+        // Another release's files are refused even if damage would end the reading before them.
         let (mut holds_records, mut unread) = (false, None);
         for name in names.iter().filter(|name| format::segment_number(name).is_some()) {
             let head = match self.read_file(name, SEGMENT_START_BYTES_MAX) {
@@ -101,7 +102,7 @@ impl Files {
         }
     }
 
-    /// Whether one has been read, of any format.
+    /// Whether one has been read, be it a seed's.
     fn has_index(&self) -> bool {
         self.index == IndexState::Current || self.stamp.is_some()
     }
@@ -134,23 +135,28 @@ impl Files {
         Ok(slots)
     }
 
+    pub fn check_owner(&self, found: Owner) -> Result<(), OpenError> {
+        let (directory, first, now) = (self.directory.clone(), found.replicas, self.owner.replicas);
+        match found.admits(self.owner) {
+            false => Err(OpenError::Foreign { directory }),
+            true if first != now => Err(OpenError::Resized { directory, first, now }),
+            true => Ok(()),
+        }
+    }
+
     fn read_index(&mut self) -> Result<Index, OpenError> {
         let (_, bytes) = self.read_file(INDEX_NAME, usize::MAX)?;
         let index = format::read_index(&bytes)
             .ok_or_else(|| self.damaged(format!("{INDEX_NAME} fails its checksum")))?;
-        if !index.owner.admits(self.owner) {
-            return Err(OpenError::Foreign { directory: self.directory.clone() });
+        self.check_owner(index.owner)?;
+        if index.is_older() {
+            return Err(OpenError::Older { directory: self.directory.clone() });
         }
-        let (first, now) = (index.owner.replicas, self.owner.replicas);
-        if first != now {
-            return Err(OpenError::Resized { directory: self.directory.clone(), first, now });
-        }
-        // Format 1 and a seed name no replica, so they belong to the first that opens them.
-        (self.stamp, self.index) =
-            match format::version(&bytes) == Some(1) || index.owner.log.is_none() {
-                true => (Some(self.replica), IndexState::Unwritten),
-                false => (index.stamp, IndexState::Current),
-            };
+        // A seed names no replica, so it belongs to the first that opens it.
+        (self.stamp, self.index) = match index.owner.log {
+            None => (Some(self.replica), IndexState::Unwritten),
+            Some(_) => (index.stamp, IndexState::Current),
+        };
         self.lineage = index.lineage.clone();
         Ok(index)
     }
@@ -167,7 +173,6 @@ impl Files {
             self.read_file(&name, if is_last { usize::MAX } else { synced_size as usize })?;
         let start = format::read_segment_start(&bytes)
             .ok_or_else(|| self.damaged(format!("{name} has no valid header")))?;
-        let is_current_format = start.body.is_current_format;
         let mut segment = Segment::new(number, file, start);
         while let Some((record, place)) = segment.read_next(&bytes) {
             match record {
@@ -175,15 +180,9 @@ impl Files {
                 Record::Truncate(index) => drop(entries.split_off(&index)),
                 Record::Watermarks(watermarks) => self.watermarks.merge(watermarks),
                 Record::Entry(entry) => {
-                    // A log may stop before its first save. Data of 0.1.0 has had none at all.
-                    let is_dated = self.time.is_some() || is_current_format;
-                    if let Some(content) = entry.content.as_ref().filter(|_| is_dated) {
-                        self.time.get_or_insert_default().reach(content.time);
-                    }
+                    // A log may stop before its first save.
                     if let Some(content) = &entry.content {
-                        let Mark { time, loss_term, .. } = &mut self.reached;
-                        *time = content.time.max(*time);
-                        *loss_term = content.batch.loss_term().unwrap_or(0).max(*loss_term);
+                        self.time.get_or_insert_default().reach(content.time);
                     }
                     entries.insert(entry.position.index, Slot::on_disk(&entry, place));
                 }
@@ -228,6 +227,9 @@ impl Files {
             Ok((file, bytes)) => match format::version(&bytes) {
                 Some(version) if version > format::VERSION => {
                     Err(OpenError::NewerFormat { path, version })
+                }
+                Some(version) if format::is_older(version) => {
+                    Err(OpenError::Older { directory: self.directory.clone() })
                 }
                 _ => Ok((file, bytes)),
             },

@@ -23,7 +23,7 @@ pub fn seed(disk: &dyn Disk, directory: &Path, replicas: usize, time: u32) -> io
 pub fn lay_out(disk: &dyn Disk, config: &Config, time: u32, origin: u64) -> io::Result<Vec<u8>> {
     write(disk, &config.directory, config.addresses.len(), time, |index| {
         index.owner.log = Some((config.server, config.number));
-        index.lineage = Lineage::of(History { root: origin.max(1), branch: 0 });
+        index.lineage = Lineage::of(History::provisional(origin));
     })
 }
 
@@ -45,7 +45,7 @@ fn write(
         segments: Vec::new(),
         stamp: None,
         time: None,
-        lineage: Lineage::of(History::default()),
+        lineage: Lineage::of(History::provisional(1)),
         original: Original::Unknown,
         tally: None,
         generation: 0,

@@ -65,7 +65,7 @@ impl Segment {
 
     /// Whether records of `history` may be appended.
     pub fn takes(&self, history: Option<History>) -> bool {
-        self.start.is_current_format && self.start.history == history
+        self.start.history == history
     }
 
     /// Moves the end past the next record in `bytes`, the whole file. `None` if none is valid.
@@ -86,7 +86,7 @@ impl Segment {
 
     fn is_marked_at(&self, bytes: &[u8], offset: usize) -> bool {
         let found = bytes.get(offset..).and_then(<[u8]>::first_chunk);
-        self.start.salt.is_some_and(|salt| found == Some(&format::sync_mark(salt, offset as u64)))
+        found == Some(&format::sync_mark(self.start.salt, offset as u64))
     }
 
     /// Writes `records` with one sync, and says where each went.
@@ -96,8 +96,7 @@ impl Segment {
         let mut next = self.with_tail()?;
         let places = records.iter().map(|record| next.push(&mut buffer, record)).collect();
         self.write(&buffer, next)?;
-        let salt = self.start.salt.expect("format 1 is not appended to");
-        let mark = format::sync_mark(salt, self.size);
+        let mark = format::sync_mark(self.start.salt, self.size);
         // The sync mark may fail: the records are already safe, and the next mark covers them too.
         self.tail = if self.file.append(&mark).is_ok() { Tail::SyncMark } else { Tail::Unknown };
         Ok(places)
@@ -166,7 +165,7 @@ impl Segment {
             previous_checksum: self.checksum,
         };
         self.size += size as u64;
-        self.checksum = if self.start.salt.is_some() { checksum } else { 0 };
+        self.checksum = checksum;
         self.has_records = true;
         if let Some(Record::Entry(entry)) = record {
             self.lowest_index = self.lowest_index.min(entry.position.index);

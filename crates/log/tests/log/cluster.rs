@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use guildhall_host::{Handler, Incoming, Random, Response, Task};
-use guildhall_log::{Config, Log, OpenError, Status, Unavailable};
+use guildhall_log::{Config, Doubt, Log, OpenError, Status, Unavailable};
 use guildhall_testhost::{Node, World};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -45,6 +45,8 @@ pub struct Cluster {
     pub world: World,
     pub number: u8,
     /// How many logs each replica believes its server to have.
+    /// Whether the operator says at each start that empty disks are meant.
+    pub is_attended: Mutex<bool>,
     pub logs: Mutex<[u8; 3]>,
     pub addresses: Mutex<Vec<Arc<str>>>,
     pub checkpoint_every: Mutex<Option<usize>>,
@@ -81,6 +83,7 @@ impl Cluster {
         Arc::new(Self {
             world,
             number,
+            is_attended: Mutex::new(true),
             logs: Mutex::new([3; 3]),
             addresses: Mutex::new((0..replicas).map(|index| format!("r{index}").into()).collect()),
             checkpoint_every: Mutex::default(),
@@ -139,6 +142,9 @@ impl Cluster {
             directory,
         };
         let process = Process { log: Log::open(host, config, ledger).await?, window };
+        if *self.is_attended.lock() {
+            [Doubt::New, Doubt::Loss].into_iter().for_each(|doubt| process.log.settle(doubt));
+        }
         self.node(replica).serve(Arc::new(process.clone()));
         self.processes.lock()[replica] = Some(process);
         Ok(())

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use guildhall_log::{Difference, OpenError, Phase, Unavailable};
+use guildhall_log::{Difference, Doubt, OpenError, Phase, Unavailable};
 use guildhall_testhost::{Image, run};
 use tokio::time::sleep;
 
@@ -72,6 +72,54 @@ fn real_disks_that_return_one_by_one_after_an_empty_start_lose_nothing() {
 }
 
 #[test]
+fn empty_disks_serve_nobody_unasked_and_the_real_ones_then_lose_nothing() {
+    for (seed, count) in (0..4).flat_map(|seed| [(seed, 2), (seed, 3)]) {
+        run(async {
+            let cluster = used(seed).await;
+            *cluster.is_attended.lock() = false;
+            let disks = Vec::from_iter((0..count).map(|replica| take(&cluster, replica)));
+            for _ in 0..2 {
+                cluster.start_all().await;
+                sleep(seconds(20)).await;
+                let shut = if count == 3 {
+                    Phase::NotBegun
+                } else {
+                    Phase::Empty { replicas: vec![0, 1] }
+                };
+                assert!(cluster.replicas().all(|it| cluster.status(it).phase == shut));
+            }
+            for (replica, disk) in disks.iter().enumerate() {
+                start_on(&cluster, replica, disk).await;
+            }
+            cluster.check().await;
+        });
+    }
+}
+
+#[test]
+fn one_replicas_word_on_empty_disks_is_enough_and_counts_once() {
+    for seed in 0..12 {
+        run(async {
+            let (cluster, told) = (Cluster::new(seed, 3, 0), seed as usize % 3);
+            *cluster.is_attended.lock() = false;
+            cluster.start_all().await;
+            cluster.log(told).settle(Doubt::New);
+            cluster.check().await;
+            for _ in 0..2 {
+                for replica in [0, 1] {
+                    start_on(&cluster, replica, &Image::default()).await;
+                }
+                sleep(seconds(20)).await;
+                assert_eq!(cluster.status(0).phase.doubt(), Some(Doubt::Loss));
+                cluster.log(told % 2).settle(Doubt::Loss);
+                cluster.record.lock().expects_loss = true;
+                cluster.check().await;
+            }
+        });
+    }
+}
+
+#[test]
 fn a_backup_beside_two_logs_that_began_empty_is_served_only_as_a_loss() {
     for seed in 0..8 {
         run(async {
@@ -124,7 +172,7 @@ fn a_disk_from_the_other_side_of_a_restore_changes_nothing() {
     }
 }
 
-/// A log that has not run yet, on data with the name that all earlier releases' has.
+/// A log that has not run yet, on data with a provisional name.
 fn upgraded(seed: u64) -> Arc<Cluster> {
     let cluster = Cluster::new(seed, 3, 0);
     for replica in cluster.replicas() {
@@ -165,91 +213,6 @@ fn two_logs_that_go_on_from_the_same_earlier_data_never_meet() {
             cluster.check().await;
         });
     }
-}
-
-#[test]
-fn a_disk_from_an_earlier_releases_trial_of_a_backup_is_kept_out_of_the_first_start() {
-    run(async {
-        let cluster = upgraded(0);
-        cluster.node(0).disk().wipe();
-        let disk = cluster.node(0).disk().mount();
-        let mut mark = guildhall_log::seed(&*disk, "/log".as_ref(), 3, 500).unwrap();
-        // A mark ends with the term of its last loss, and 17 bytes that name its history.
-        mark.last_chunk_mut::<25>().unwrap()[0] = 1;
-        ledger::save(&*disk, &mark, &[(901, 400)]).unwrap();
-        // A seed is stamped at its first opening.
-        cluster.start_all().await;
-        sleep(seconds(1)).await;
-        assert_kept_out(&cluster, 0, &image(&cluster, 0)).await;
-        assert_eq!(cluster.status(1).differences, [Difference::RanApart { replica: 0 }]);
-        start_on(&cluster, 0, &Image::default()).await;
-        cluster.check().await;
-    });
-}
-
-/// Replica 0 was down while the others elected a leader, and replica 2 was then put back to a backup.
-#[test]
-#[should_panic(expected = "K205: the log stays shut beside its only whole replica")]
-fn an_upgrade_with_one_replica_behind_and_one_put_back_goes_on_from_the_third() {
-    run(async {
-        let cluster = upgraded(0);
-        cluster.node(1).disk().wipe();
-        let disk = cluster.node(1).disk().mount();
-        let mut mark = guildhall_log::seed(&*disk, "/log".as_ref(), 3, 500).unwrap();
-        // The term and index of the mark.
-        (mark[2], mark[10]) = (2, 5);
-        ledger::save(&*disk, &mark, &[(900, 400), (901, 450)]).unwrap();
-        let mut whole = image(&cluster, 1);
-        let index = whole.files.get_mut(std::path::Path::new("/log/wal.index")).unwrap();
-        // The term of the ballot, and the term and index of the last entry.
-        (index[26], index[37], index[45]) = (2, 2, 5);
-        let end = index.len() - 5;
-        let checksum = crc32fast::hash(&index[24..end]);
-        index[end..end + 4].copy_from_slice(&checksum.to_le_bytes());
-        cluster.node(1).disk().restore(&whole);
-
-        cluster.start_all().await;
-        sleep(seconds(20)).await;
-        let is_blamed = cluster.status(0).differences == [Difference::RanApart { replica: 1 }];
-        let is_shut = is_blamed && cluster.replicas().all(|it| !cluster.status(it).available);
-        assert!(!is_shut, "K205: the log stays shut beside its only whole replica");
-        assert!(cluster.replicas().all(|it| cluster.lines(it).len() == 2));
-    });
-}
-
-/// A seed's index is read as one of format 1 is.
-#[test]
-fn checkpoints_that_an_earlier_release_saved_beyond_its_logs_are_no_damage() {
-    run(async {
-        let cluster = upgraded(0);
-        for replica in cluster.replicas() {
-            cluster.node(replica).disk().wipe();
-            let disk = cluster.node(replica).disk().mount();
-            let mut mark = guildhall_log::seed(&*disk, "/log".as_ref(), 3, 500).unwrap();
-            // A mark's index is followed by 29 bytes.
-            mark.last_chunk_mut::<37>().unwrap()[0] = 5;
-            ledger::save(&*disk, &mark, &[(901, 400)]).unwrap();
-        }
-        cluster.start_all().await;
-        until("all serve", || cluster.replicas().all(|it| cluster.status(it).available)).await;
-        assert!(cluster.replicas().all(|it| cluster.lines(it).len() == 1));
-    });
-}
-
-/// It has had no leader and no loss that the others lack.
-#[test]
-#[should_panic(expected = "K1: other data is let in at the first start")]
-fn a_disk_of_other_earlier_data_is_kept_out_of_the_first_start() {
-    run(async {
-        let cluster = upgraded(0);
-        cluster.node(0).disk().wipe();
-        let disk = cluster.node(0).disk().mount();
-        let mark = guildhall_log::seed(&*disk, "/log".as_ref(), 3, 500).unwrap();
-        ledger::save(&*disk, &mark, &[(901, 400)]).unwrap();
-        cluster.start_all().await;
-        sleep(seconds(5)).await;
-        assert!(!cluster.status(0).available, "K1: other data is let in at the first start");
-    });
 }
 
 #[test]
@@ -452,13 +415,13 @@ fn disks_that_are_copied_one_at_a_time_need_no_word_and_all_at_once_need_one() {
             }
             // A word that nobody waits for is not kept.
             let told = seed as usize % 3;
-            cluster.log(told).confirm_copies();
+            cluster.log(told).settle(Doubt::Copies);
             let originals = [0, 1, 2].map(|replica| take(&cluster, replica));
             for (replica, original) in originals.iter().enumerate() {
                 start_on(&cluster, replica, &original.clone().copied()).await;
             }
             assert_shut_on_copies(&cluster, &[0, 1, 2]).await;
-            cluster.log(told).confirm_copies();
+            cluster.log(told).settle(Doubt::Copies);
             until("service", || cluster.replicas().all(|it| cluster.status(it).available)).await;
             cluster.replicas().for_each(|replica| cluster.node(replica).power_loss());
             cluster.start_all().await;
@@ -488,7 +451,7 @@ fn a_damaged_log_is_not_given_up_on_the_word_of_copies() {
 
             start_on(&cluster, 0, &if is_mended { original } else { Image::default() }).await;
             assert_shut_on_copies(&cluster, if is_mended { &[1, 2] } else { &[0, 1, 2] }).await;
-            cluster.log(1).confirm_copies();
+            cluster.log(1).settle(Doubt::Copies);
             cluster.check().await;
         });
     }

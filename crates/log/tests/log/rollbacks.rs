@@ -99,7 +99,7 @@ fn files_that_are_overwritten_in_place_with_a_snapshot_are_copies() {
                 cluster.start_all().await;
                 assert_shut_on_copies(&cluster, &[0, 1, 2]).await;
             }
-            cluster.log(0).confirm_copies();
+            cluster.log(0).settle(guildhall_log::Doubt::Copies);
             cluster.record.lock().forget_after(5);
             cluster.check().await;
             restart_on(&cluster, &[]).await;
@@ -121,7 +121,7 @@ fn snapshots_need_no_word_one_at_a_time_and_are_served_together_on_one() {
             }
             restart_on(&cluster, &[one, other].map(|it| (it, snapshots[it].clone()))).await;
             assert_shut_on_copies(&cluster, &[one.min(other), one.max(other)]).await;
-            cluster.log(seed as usize / 4).confirm_copies();
+            cluster.log(seed as usize / 4).settle(guildhall_log::Doubt::Copies);
             cluster.check().await;
             restart_on(&cluster, &[(third, Image::default())]).await;
             cluster.check().await;

@@ -40,11 +40,6 @@ impl Pair<'_> {
         Ok(())
     }
 
-    /// Also true of an earlier release's directories, which have none.
-    pub fn has_same_marks(&self) -> io::Result<bool> {
-        Ok(self.marks(0)? == self.marks(1)?)
-    }
-
     /// For a store that has been set aside, so that the next gets a mark of its own.
     pub fn part(&self) -> io::Result<()> {
         [1, 0].into_iter().try_for_each(|index| self.keep_only(index, None))

@@ -22,6 +22,8 @@ pub struct Contents {
     pub stamps: Vec<Stamp>,
     /// In use or set aside.
     pub has_packs: bool,
+    /// A release since 0.4.0 has stamped it, or has written a sealed pack there.
+    pub is_marked: bool,
 }
 
 impl Stamp {
@@ -62,8 +64,10 @@ impl Contents {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
             listed => listed?,
         };
+        let stamps = Vec::from_iter(names.iter().filter_map(|name| Stamp::from_name(name)));
         Ok(Self {
-            stamps: names.iter().filter_map(|name| Stamp::from_name(name)).collect(),
+            is_marked: !stamps.is_empty() || names.iter().any(|it| guildhall_store::is_note(it)),
+            stamps,
             has_packs: names.iter().any(|name| name.contains(".pack")),
         })
     }

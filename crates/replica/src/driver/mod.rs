@@ -2,7 +2,6 @@
 
 mod catch_up;
 mod deferred;
-mod rehearsal;
 #[cfg(test)]
 mod tests;
 
@@ -21,7 +20,6 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use self::deferred::Deferred;
-pub use self::rehearsal::log_makes;
 use crate::shard_state::ShardState;
 
 /// A checkpoint is due after about this much log, or four times the last one's states, if more.
@@ -98,7 +96,7 @@ impl Machine {
     }
 }
 
-fn apply_loss(view: &mut View, revision: u64, changes: &mut Changes) {
+pub fn apply_loss(view: &mut View, revision: u64, changes: &mut Changes) {
     view.hold(changes);
     // Earlier releases kept them, and their logs must replay as they ran.
     if revision > 0 {
@@ -203,6 +201,8 @@ impl guildhall_log::Machine for Machine {
     fn manifest(&self) -> Box<dyn FnOnce() -> Bytes + Send> {
         let (mut view, mut deferred) = (self.view.clone(), self.deferred.clone());
         let state = self.state.clone();
+        // The fellow will ask for those runs, and a checkpoint publishes them.
+        state.checkpoints.is_asked_for.fetch_or(!deferred.is_empty(), Ordering::Relaxed);
         Box::new(move || {
             deferred.apply(None, &mut view, &mut Changes::default());
             encode(&state.manifest_of(&view)).into()

@@ -93,6 +93,7 @@ fn a_copy_is_whole_for_its_next_run_for_a_checkpoint_and_for_a_fellow() {
 
         let (mut machine, id) = restarted_target();
         let manifest = machine.manifest();
+        assert!(machine.wants_checkpoint());
         machine.checkpoint(Vec::new()).await.unwrap();
         assert_eq!((copied_slots(&machine, id), machine.view.time), (2 * BLOCK_SLOTS, NOW + 1));
         assert_eq!(manifest(), machine.manifest()());

@@ -6,7 +6,6 @@ mod repair;
 mod retention;
 mod sweep;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -72,21 +71,10 @@ async fn tidy(state: Arc<ShardState>) {
 
 pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answer<PeerFrame> {
     let (tenure, id, wanted, view, is_for_backup) = match request {
-        ReplicaRequest::Intact { log, history } => {
-            let shard = replica.shards.get(usize::from(log)).ok_or(PeerFrame::No)?;
-            let is_whole = replica.shards.iter().all(|shard| shard.log.is_whole())
-                && (history.is_none() || history == shard.log.history());
-            return Ok(if is_whole { PeerFrame::Yes } else { PeerFrame::No });
-        }
-        ReplicaRequest::UsesAny { log, spaces } => {
-            let view = replica.shards.get(usize::from(log)).ok_or(PeerFrame::No)?.view();
-            let search = move || {
-                let spaces = BTreeSet::from_iter(spaces);
-                let mut streams = view.groups.values().flat_map(|group| group.streams.values());
-                streams.any(|stream| spaces.contains(&stream.space))
-            };
-            let is_used = replica.host.threads.bulk(search).await;
-            return Ok(if is_used { PeerFrame::Yes } else { PeerFrame::No });
+        ReplicaRequest::Standing { log } => {
+            let is_whole = replica.shards.iter().all(|shard| shard.log.is_whole());
+            let shard = replica.shards.get(usize::from(log)).filter(|_| is_whole);
+            return Ok(shard.map_or(PeerFrame::No, |it| PeerFrame::Standing(it.log.standing())));
         }
         ReplicaRequest::Fit { waited_periods } => {
             return Ok(if replica.is_fit(waited_periods) { PeerFrame::Yes } else { PeerFrame::No });

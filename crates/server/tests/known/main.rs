@@ -10,7 +10,6 @@ mod harness;
 
 mod disk_shares;
 mod double_faults;
-mod empty_starts;
 mod floods;
 mod former_authorities;
 mod full_servers;

@@ -1,4 +1,4 @@
-//! A start on the wrong data directory removes no history from a sealed one that 0.3.0 wrote.
+//! A start removes from the sealed directory only what a write that was cut short has left there.
 
 use std::path::{Path, PathBuf};
 
@@ -25,13 +25,18 @@ async fn seal(scene: &Scene, text: &str) -> [Vec<Image>; 2] {
     [before, scene.first.back_up()]
 }
 
-/// `early` with the sealed packs of `late` too, and without the marks that earlier releases lacked.
+/// `early` with the sealed packs of `late` too.
 fn mix(mut early: Vec<Image>, late: &[Image]) -> Vec<Image> {
     for (image, late) in early.iter_mut().zip(late) {
-        image.files.extend(late.files.clone().into_iter().filter(|(path, _)| is_sealed(path)));
-        image.files.retain(|path, bytes| !(is_sealed(path) && bytes.is_empty()));
+        let packs = late.contents().filter(|(path, _)| is_sealed(path));
+        image.files.extend(packs.map(|(path, bytes)| (path.clone(), bytes.clone())));
     }
     early
+}
+
+/// As releases before 0.4.0 left a sealed directory.
+fn unmark(image: &mut Image) {
+    image.files.retain(|path, bytes| !(is_sealed(path) && bytes.is_empty()));
 }
 
 #[test]
@@ -40,23 +45,19 @@ fn older_data_that_passes_for_the_latest_leaves_an_earlier_releases_sealed_direc
         let scene = Scene::new(Policy::Full).await;
         let site = &scene.first;
         let ([_, early], [_, late]) = (seal(&scene, "earlier").await, seal(&scene, "NEWER").await);
-        let (mixed, expected) =
-            (mix(early, &late), ids(&history(&scene.owner, scene.stream).await));
+        let mut mixed = mix(early, &late);
+        mixed.iter_mut().for_each(unmark);
         site.crash_all();
         site.replicas().for_each(|replica| site.node(replica).disk().restore(&mixed[replica]));
         let started = join_all(site.replicas().map(|replica| site.try_start(replica))).await;
         sleep(seconds(60)).await;
         assert!(site.back_up() == mixed, "files have changed");
-        assert!(started.iter().all(|it| matches!(it, Err(OpenError::Outdated { .. }))));
-
-        // One such replica may have been stopped in a refill.
-        site.restore(&[mixed[0].clone(), late[1].clone(), late[2].clone()]).await;
-        assert_eq!(ids(&history(&scene.through(site, 0), scene.stream).await), expected);
+        assert!(started.iter().all(|it| matches!(it, Err(OpenError::Unstamped(_)))));
     });
 }
 
 #[test]
-fn packs_of_a_checkpoint_that_was_cut_short_on_all_three_stop_no_upgrade_and_are_removed() {
+fn packs_of_a_checkpoint_that_was_cut_short_on_all_three_stop_no_start_and_are_removed() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let (site, _) = (&scene.first, seal(&scene, "earlier").await);
@@ -70,7 +71,7 @@ fn packs_of_a_checkpoint_that_was_cut_short_on_all_three_stop_no_upgrade_and_are
 }
 
 #[test]
-fn a_logs_first_sealed_write_that_was_cut_short_on_all_three_stops_no_upgrade() {
+fn a_logs_first_sealed_write_that_was_cut_short_on_all_three_stops_no_start() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let (site, secret) = (&scene.first, scene.say("SECRET").await);
@@ -82,7 +83,7 @@ fn a_logs_first_sealed_write_that_was_cut_short_on_all_three_stops_no_upgrade() 
 }
 
 #[test]
-fn a_first_sealed_write_that_was_cut_short_in_catching_up_stops_no_upgrade() {
+fn a_first_sealed_write_that_was_cut_short_in_catching_up_stops_no_start() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let site = &scene.first;
@@ -96,7 +97,7 @@ fn a_first_sealed_write_that_was_cut_short_in_catching_up_stops_no_upgrade() {
 }
 
 #[test]
-fn two_refills_that_were_cut_short_in_a_restore_stop_no_upgrade() {
+fn two_refills_that_were_cut_short_in_a_restore_stop_no_start() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let (site, [_, whole]) = (&scene.first, seal(&scene, "RESTORED").await);
@@ -123,7 +124,7 @@ fn two_refills_that_were_cut_short_in_a_restore_stop_no_upgrade() {
             let packs = whole[0].contents().filter(|(path, _)| is_sealed(path));
             let files = &mut cut_short[replica].files;
             files.extend(packs.map(|(path, bytes)| (path.clone(), bytes.clone())));
-            files.retain(|path, _| !path.to_string_lossy().contains("listed-"));
+            files.insert("/sealed/store-0/listed-0".into(), Vec::new());
         }
         site.restore(&cut_short).await;
         let holders = site.files_with(b"RESTORED");
@@ -137,31 +138,11 @@ fn another_servers_packs_are_not_given_up_although_both_fellows_are_whole() {
         let scene = Scene::new(Policy::Full).await;
         let ([_, theirs], site) = (seal(&scene, "theirs").await, scene.site("other").await);
         site.crash(0);
-        let mixed = mix(site.back_up(), &theirs).remove(0);
+        let mut mixed = mix(site.back_up(), &theirs).remove(0);
+        unmark(&mut mixed);
         site.node(0).disk().restore(&mixed);
         assert!(site.try_start(0).await.is_err());
         assert!(site.back_up()[0] == mixed, "files have changed");
-    });
-}
-
-#[test]
-#[should_panic(expected = "K179: the start waits for the operator")]
-fn packs_that_outlasted_a_logs_only_group_stop_no_upgrade() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let (site, [_, before]) = (&scene.first, seal(&scene, "LEAVING").await);
-        let target = scene.site("second").await;
-        scene.owner.hand_off(&target.hint()).await.unwrap();
-        within(seconds(120), "erasure", || site.files_with(b"LEAVING").is_empty()).await;
-        site.crash(0);
-        let mut image = mix(site.back_up(), &before).remove(0);
-        site.node(0).disk().restore(&image);
-        let Err(error) = site.try_start(0).await else { return };
-        assert!(error.to_string().contains("move those packs away"), "{error}");
-        image.files.retain(|path, _| !is_sealed(path));
-        site.node(0).disk().restore(&image);
-        site.start_all().await;
-        panic!("K179: the start waits for the operator");
     });
 }
 

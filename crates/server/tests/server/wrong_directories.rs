@@ -36,8 +36,17 @@ fn with(images: &[Image], directory: &str, others: &[Image]) -> Vec<Image> {
     images.iter().zip(others).map(mix).collect()
 }
 
-/// As the releases before the stamps left them.
+/// As they are before their first start has stamped them.
 fn unstamped(mut images: Vec<Image>) -> Vec<Image> {
+    let is_note = |path: &Path| path.to_string_lossy().contains("listed-");
+    images
+        .iter_mut()
+        .for_each(|it| it.files.retain(|path, bytes| !bytes.is_empty() || is_note(path)));
+    images
+}
+
+/// As the releases before the stamps left them.
+fn unmarked(mut images: Vec<Image>) -> Vec<Image> {
     images.iter_mut().for_each(|image| image.files.retain(|_, bytes| !bytes.is_empty()));
     images
 }
@@ -62,8 +71,8 @@ fn another_servers_data_or_sealed_directory_is_refused() {
         assert!(matches!(error, OpenError::Log(guildhall_log::OpenError::Foreign { .. })));
         let error = refusal(&other, &with(&theirs, "/sealed", &ours)).await;
         assert!(matches!(error, OpenError::Foreign(path) if path == Path::new("/sealed/store-0")));
-        let error = refusal(&other, &with(&theirs, "/sealed", &unstamped(ours.clone()))).await;
-        assert!(matches!(error, OpenError::Unlisted { .. }), "{error}");
+        let error = refusal(&other, &with(&theirs, "/sealed", &unmarked(ours.clone()))).await;
+        assert!(matches!(error, OpenError::Unstamped(_)), "{error}");
 
         // Its own directories need no stamp, and get one.
         site.restore(&unstamped(ours)).await;
@@ -289,18 +298,17 @@ fn an_older_copy_does_not_sweep_a_sealed_directory_that_an_earlier_release_wrote
         seal_more(&scene).await;
         let early = site.back_up();
         seal_more(&scene).await;
-        let (late, expected) = (site.back_up(), ids(&history(&scene.owner, scene.stream).await));
+        let late = site.back_up();
         site.crash_all();
-        let mut mixed = unstamped(with(&early, "/sealed", &late));
+        let mut mixed = unmarked(with(&early, "/sealed", &late));
         for (replica, image) in mixed.iter_mut().enumerate() {
             let packs = early[replica].contents().filter(|(path, _)| path.starts_with("/sealed"));
             image.files.extend(packs.map(|(path, bytes)| (path.clone(), bytes.clone())));
             site.node(replica).disk().restore(&image.clone().copied());
-            assert!(matches!(site.try_start(replica).await, Err(OpenError::Outdated { .. })));
+            assert!(matches!(site.try_start(replica).await, Err(OpenError::Unstamped(_))));
         }
         sleep(seconds(60)).await;
-        site.restore(&with(&late, "/sealed", &site.back_up())).await;
-        assert_eq!(ids(&history(&scene.owner, scene.stream).await), expected);
+        assert!(site.back_up().iter().zip(&mixed).all(|(now, then)| now.files == then.files));
     });
 }
 

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
 use guildhall::config::{Config, FILE_NAME};
@@ -14,10 +14,14 @@ const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
 const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Unpacks the fixture into `directory`, and returns once ember, frost and hearth serve their old
-/// data on free ports. The files are copies, so that takes the operator's word.
+/// data on free ports. That takes an upgrade or, since 0.4.0, the operator's word on the copies.
 pub fn start(program: &Path, format: &str, directory: &Path) -> [LocalServer; 3] {
     unpack(format, directory);
     let mut servers = ["ember", "frost", "hearth"].map(|name| adopt(program, directory, name));
+    let is_older = format < "3";
+    for output in servers.iter().filter(|_| is_older).flat_map(|it| upgrade(program, it, &[])) {
+        assert!(output.status.success(), "{output:?}");
+    }
     servers.iter_mut().for_each(|server| server.start_all().unwrap());
     let began = Instant::now();
     for server in &mut servers {
@@ -25,11 +29,25 @@ pub fn start(program: &Path, format: &str, directory: &Path) -> [LocalServer; 3]
         confirm.args(["server", "confirm-copies", "--config"]).arg(server.config_file());
         while !server.is_ready().unwrap() {
             assert!(began.elapsed() < PATIENCE, "the fixture's servers never served");
-            confirm.output().unwrap();
+            if !is_older {
+                confirm.output().unwrap();
+            }
             std::thread::sleep(Duration::from_millis(20));
         }
     }
     servers
+}
+
+/// Runs `guildhall upgrade` for every replica at once.
+pub fn upgrade(program: &Path, server: &LocalServer, options: &[&str]) -> Vec<Output> {
+    let spawn = |replica: usize| {
+        let mut command = Command::new(program);
+        command.args(["upgrade", "--replica", &replica.to_string(), "--config"]);
+        command.arg(server.config_file()).args(options).env("TOKIO_WORKER_THREADS", "2");
+        command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+    };
+    let children = Vec::from_iter((0..server.config.replicas.len()).map(spawn));
+    children.into_iter().map(|child| child.wait_with_output().unwrap()).collect()
 }
 
 pub fn unpack(format: &str, directory: &Path) {
@@ -53,6 +71,7 @@ pub fn adopt(program: &Path, directory: &Path, name: &str) -> LocalServer {
     for file in ["server.key", "data"] {
         fs::rename(old.join(file), new.join(file)).unwrap();
     }
+    fs::remove_file(server.config.first_start_file()).unwrap();
     server.hint.server = read_key(&new.join("server.key")).public();
     server
 }
