@@ -1,5 +1,7 @@
 # K1: two histories mixed
 
+**Fixed.** What remained concerned the first start on files from before 0.4.0. [An upgrade now compares their content](an-offline-upgrade.md), and the gate's guess is gone. The rest is the earlier record.
+
 **Found by** the testers of the operator's procedures, of the log, of disks and of volumes, all models.
 
 **How it showed.** Three hosts booted once with the volume not mounted. A rolling restart then erased all three real disks, with

@@ -1,6 +1,8 @@
 # K114: a group is handed to a server that has started without its volumes
 
-**Open, with a way out.** A lead of the second tester of the record, a model. I reproduced it on real processes, with three volumes missing and with two.
+**Fixed.** Two or three empty disks now [wait for the operator's word](one-verdict.md#empty-disks). The rest is the earlier record.
+
+A lead of the second tester of the record, a model. I reproduced it on real processes, with three volumes missing and with two.
 
 **How it shows.** The server starts on empty mount points, accepts a handoff, and gives receipts. Within 25 s no file of the source has the group's text. Once the volumes are back, the server
 does not know the group. Its only copy is in the directories that the volumes cover, or that the manual said to move aside. The same holds for groups that were founded there meanwhile, and for accounts.

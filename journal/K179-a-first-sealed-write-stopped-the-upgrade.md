@@ -1,6 +1,8 @@
 # K179: a first sealed write that was cut short stopped the upgrade
 
-**Partly open.** Found by the tester of the disks' third fixes, a model, on real processes, with a control that passed.
+**Fixed.** [The upgrade](an-offline-upgrade.md) removes no pack, so it need not know whose an unlisted one is. The start's three ways to account for them are gone. The rest is the earlier record.
+
+Found by the tester of the disks' third fixes, a model, on real processes, with a control that passed.
 
 **How it showed.** An earlier release with a `sealed_directory` was stopped while a store wrote its first pack there, in a checkpoint or a refill. Under 0.4.0 that replica exited, so the server stayed shut. It could strike all three.
 

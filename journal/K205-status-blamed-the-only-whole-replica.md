@@ -1,5 +1,7 @@
 # K205: `status` blamed the only whole replica
 
+**Fixed.** [The upgrade](an-offline-upgrade.md) goes on from the whole replica, since the other two are its prefixes. It still stops if the one that was behind also has a command that the whole one lacks, which is just what a real disk beside a stranger shows. The rest is the earlier record.
+
 **Found by** the tester of the operator's procedures, a model. [K1's fix](K1-two-histories-mixed.md#other-data-at-the-first-start) caused it.
 
 **How it showed.** Under 0.3.0, replica 0 was down while the others elected a leader and took writes. Replica 2 was then put back to a backup, and waited for replica 0.

@@ -1,5 +1,7 @@
 # K207: the advice for moved data of 0.1.0 held every group
 
+**Fixed.** [The upgrade](an-offline-upgrade.md) reads no file's age, and writes files that need no `confirm-copies`. The rest is the earlier record.
+
 **Found by** the tester of the operator's procedures, a model.
 
 **How it showed.** Two replicas' files were moved under 0.1.0, which served on. At the upgrade, each log with no write since said `COPIES NOT CONFIRMED`. The advice was to confirm only if
