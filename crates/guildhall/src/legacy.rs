@@ -133,7 +133,10 @@ impl Upgrade {
         let own = config.choose_replica(self.replica)?;
         let key = files::read_key(&config.key_file())?;
         let identity = Identity::new(key.seed());
-        let disk = serve::lock([config.directory(own), config.sealed_directory(own)], "stop every replica first")?;
+        let disk = serve::lock(
+            [config.directory(own), config.sealed_directory(own)],
+            "stop every replica first",
+        )?;
         let listener = serve::listen(config.replicas[own].listener())?;
         let host = Host { disk, ..serve::host(&config, own, identity.clone())? };
         let (settings, board) = (serve::server_config(&config, own, key), Arc::<Board>::default());

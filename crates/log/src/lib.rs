@@ -62,8 +62,8 @@ mod watermarks;
 mod wire;
 
 pub use config::{Config, OpenError};
-pub use guildhall_flow::Unavailable;
 pub use gate::Standing;
+pub use guildhall_flow::Unavailable;
 pub use history::History;
 pub use log::Log;
 pub use machine::Machine;

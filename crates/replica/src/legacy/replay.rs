@@ -44,7 +44,8 @@ impl Replay {
         let mut later_blocks = store.later_keys()?;
         let archive = Archive::new(Arc::new(store));
         let (saved, mark) = guildhall_machine::load(&archive)?;
-        let Some(old) = OldLog::read(host, &staging.config.log_settings(log), mark.as_deref())? else {
+        let Some(old) = OldLog::read(host, &staging.config.log_settings(log), mark.as_deref())?
+        else {
             return Ok(None);
         };
 
