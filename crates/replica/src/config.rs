@@ -65,6 +65,9 @@ impl Config {
     pub const LOGS_MAX: u8 = 16;
     /// An empty file in the data directory, from before a restore's first write until after its last.
     pub(crate) const RESTORING: &str = "restoring";
+    /// Holds the new directories of an upgrade, and this file while they are being swapped in.
+    pub(crate) const UPGRADING: &str = "upgrading";
+    pub(crate) const UPGRADE_READY: &str = "ready";
 
     /// The server's key and public addresses.
     pub fn hint(&self) -> Hint {
@@ -94,6 +97,12 @@ impl Config {
     /// Whether the directories hold only a part of a backup. Blocks.
     pub(crate) fn has_unfinished_restore(&self, disk: &dyn Disk) -> bool {
         disk.list(&self.directory).is_ok_and(|names| names.iter().any(|it| it == Self::RESTORING))
+    }
+
+    /// Whether an upgrade has replaced only some of the directories. Blocks.
+    pub(crate) fn has_unfinished_upgrade(&self, disk: &dyn Disk) -> bool {
+        let names = disk.list(&self.directory.join(Self::UPGRADING));
+        names.is_ok_and(|names| names.iter().any(|it| it == Self::UPGRADE_READY))
     }
 
     pub(crate) fn log_settings(&self, number: u8) -> guildhall_log::Config {

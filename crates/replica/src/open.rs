@@ -101,7 +101,7 @@ pub struct Survey {
 /// Finds out whose every directory is, and changes nothing. Opening a store would.
 pub async fn survey(host: &Host, config: &Arc<Config>) -> Result<Vec<Survey>, OpenError> {
     let (shared, config) = (host.clone(), config.clone());
-    let all = move || match crate::legacy::is_half_swapped(&*shared.disk, &config) {
+    let all = move || match config.has_unfinished_upgrade(&*shared.disk) {
         true => Err(OpenError::HalfUpgraded),
         false => (0..config.logs).map(|log| survey_log(&shared, &config, log)).collect(),
     };

@@ -7,14 +7,14 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use guildhall_host::{Disk, Host};
+use guildhall_host::Host;
 use guildhall_store::StoreError;
 
 use crate::disk::Contents;
 use crate::{Config, OpenError};
 
-const STAGED: &str = "upgrading";
-const READY: &str = "ready";
+const STAGED: &str = Config::UPGRADING;
+const READY: &str = Config::UPGRADE_READY;
 /// With a number, if an earlier upgrade has left one.
 const KEPT: &str = "before-upgrade";
 
@@ -24,10 +24,6 @@ pub struct Staging {
     pub config: Config,
     /// The same replica, in the new directories.
     pub staged: Config,
-}
-
-pub fn is_half_swapped(disk: &dyn Disk, config: &Config) -> bool {
-    disk.list(&config.directory.join(STAGED)).is_ok_and(|names| names.iter().any(|it| it == READY))
 }
 
 fn if_found<T: Default>(result: io::Result<T>) -> io::Result<T> {
@@ -43,7 +39,7 @@ impl Staging {
         let sealed_directory = config.sealed_directory.as_ref().map(|it| it.join(STAGED));
         let staging =
             Self { host, staged: Config { directory, sealed_directory, ..config.clone() }, config };
-        if is_half_swapped(&*staging.host.disk, &staging.config) {
+        if staging.config.has_unfinished_upgrade(&*staging.host.disk) {
             staging.finish_swap()?;
         }
         staging.remove().map(|()| staging)
@@ -137,7 +133,7 @@ impl Staging {
 
 impl Drop for Staging {
     fn drop(&mut self) {
-        if !is_half_swapped(&*self.host.disk, &self.config)
+        if !self.config.has_unfinished_upgrade(&*self.host.disk)
             && let Err(error) = self.remove()
         {
             tracing::warn!(%error, "cannot remove the staged directories");

@@ -31,7 +31,6 @@ use serde::{Deserialize, Serialize};
 pub use self::choice::Conflict;
 use self::choice::{Disk, Lack, best, choose};
 use self::directories::Staging;
-pub(crate) use self::directories::is_half_swapped;
 use self::facts::Facts;
 use self::replay::Replay;
 use crate::{Config, OpenError};
