@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { parseLink } from "guildhall";
-import { decode } from "../../clients/typescript/src/wire/bcs.js";
+import { decodeMessage } from "../../clients/typescript/src/wire/bcs.js";
 import { Request } from "../../clients/typescript/src/wire/requests.js";
 import { cluster, interceptWrites, join, messages, newcomer, say, sees } from "./stage.js";
 
@@ -223,7 +223,7 @@ test("the page opens its tail again when it comes back online or into view", asy
   ]) {
     await sees(page, "#check-tail.passed");
     const opened = page.waitForRequest((sent) => {
-      const request = decode(Request, sent.postDataBuffer()?.subarray(1) ?? assert.fail());
+      const request = decodeMessage(Request, sent.postDataBuffer()?.subarray(1) ?? assert.fail());
       const ask = request.kind === "ViaHome" && request.request.kind === "Ask" && request.request.ask.value;
       return ask && ask.operation.kind === "Open" && ask.operation.tail !== null;
     });

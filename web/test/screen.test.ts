@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
-import { decode } from "../../clients/typescript/src/wire/bcs.js";
+import { decodeMessage } from "../../clients/typescript/src/wire/bcs.js";
 import { Request } from "../../clients/typescript/src/wire/requests.js";
 import { cluster, enterCircle, join, member, newcomer, sees } from "./stage.js";
 
@@ -63,7 +63,7 @@ test("members and offers that could not be listed at first come by themselves", 
   const failed = new Set<string>();
   let isFailing = true;
   await page.route("**/v1/client", (route) => {
-    const request = decode(Request, route.request().postDataBuffer()?.subarray(1) ?? assert.fail());
+    const request = decodeMessage(Request, route.request().postDataBuffer()?.subarray(1) ?? assert.fail());
     const relayed = request.kind === "ViaHome" && request.request.kind === "Ask" ? request.request.ask : null;
     const kind = (request.kind === "Ask" ? request.value : relayed)?.value.operation.kind ?? "";
     if (!isFailing || !["List", "Offers"].includes(kind)) return route.continue();

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, before, type TestContext } from "node:test";
 import type { Browser, Page, Route } from "playwright-core";
-import { decode } from "../../clients/typescript/src/wire/bcs.js";
+import { decodeMessage } from "../../clients/typescript/src/wire/bcs.js";
 import { Request } from "../../clients/typescript/src/wire/requests.js";
 import { type Cluster, startCluster } from "../../clients/typescript/test/cluster.js";
 import { launch } from "./browser.js";
@@ -60,7 +60,7 @@ export async function messages(place: string): Promise<string[]> {
 /** Holds each `Submit` back until `handle` lets it go on, whether it goes through the home or direct. */
 export function interceptWrites(page: Page, handle: (route: Route) => Promise<void>) {
   return page.route("**/v1/client", (route) => {
-    const request = decode(Request, route.request().postDataBuffer()?.subarray(1) ?? assert.fail());
+    const request = decodeMessage(Request, route.request().postDataBuffer()?.subarray(1) ?? assert.fail());
     return (request.kind === "ViaHome" ? request.request : request).kind === "Submit"
       ? handle(route)
       : route.continue();

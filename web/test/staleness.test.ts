@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { readSaved, writeSaved } from "../../clients/typescript/src/client/saved.js";
-import { decode, encode } from "../../clients/typescript/src/wire/bcs.js";
+import { decodeMessage, encode } from "../../clients/typescript/src/wire/bcs.js";
 import { Frame } from "../../clients/typescript/src/wire/frames.js";
 import { Request } from "../../clients/typescript/src/wire/requests.js";
 import { cluster, enterCircle, holdTails, member, messages, sees } from "./stage.js";
@@ -94,7 +94,8 @@ test("an open page registers again at a home that has lost its account", async (
   await page.route("**/v1/client", (route) => {
     // As if the authority had no web address.
     if (new URL(route.request().url()).origin !== new URL(cluster.web).origin) return route.abort();
-    isLost &&= decode(Request, route.request().postDataBuffer()?.subarray(1) ?? assert.fail()).kind !== "Register";
+    isLost &&=
+      decodeMessage(Request, route.request().postDataBuffer()?.subarray(1) ?? assert.fail()).kind !== "Register";
     return isLost ? route.fulfill({ body }) : route.continue();
   });
   await page.evaluate(`dispatchEvent(new Event("online"))`);

@@ -21,7 +21,7 @@ import {
   verifyEvidence,
 } from "../src/index.js";
 import { Chain } from "../src/verify/chain.js";
-import { decode, encode } from "../src/wire/bcs.js";
+import { decodeMessage, encode } from "../src/wire/bcs.js";
 import { Frame } from "../src/wire/frames.js";
 import type { ChainRecord } from "../src/wire/records.js";
 import { Request } from "../src/wire/requests.js";
@@ -73,7 +73,7 @@ function scene(rival: Branch, options?: Partial<Options>) {
   const transport: Transport = {
     addresses: ({ addresses }) => addresses ?? [],
     async *call({ server, body }) {
-      const request = decode(Request, body.subarray(1));
+      const request = decodeMessage(Request, body.subarray(1));
       sent.push(request);
       const bytes = encode(Frame, answer(server === target.public ? truth : rival, server, request));
       yield Uint8Array.of(...new Uint8Array(Uint32Array.of(bytes.length).buffer), ...bytes);

@@ -5,7 +5,7 @@ import { once } from "node:events";
 import { after, before, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { type Call, Client, OutcomeUnknown, type Receipt, SecretKey, Withheld } from "../src/index.js";
-import { decode } from "../src/wire/bcs.js";
+import { decodeMessage } from "../src/wire/bcs.js";
 import { Request } from "../src/wire/requests.js";
 import { type Cluster, frozen, startCluster } from "./cluster.js";
 import { IDLE, pinned, resident } from "./resident.js";
@@ -176,7 +176,7 @@ test("a session says at once that it is out of reach when its only server has st
 test("a member with no home who only reads asks for new addresses", limit, async ({ signal }) => {
   const kinds: string[] = [];
   const call = (call: Call) => {
-    kinds.push(decode(Request, call.body.subarray(1)).kind);
+    kinds.push(decodeMessage(Request, call.body.subarray(1)).kind);
     return pinned.call(call);
   };
   const client = new Client({ key: new SecretKey(), transport: { addresses: pinned.addresses, call } });

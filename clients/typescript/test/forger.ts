@@ -7,7 +7,7 @@ import { settingsAfter } from "../src/rules/settings.js";
 import { append, headOf, type Tip } from "../src/rules/tip.js";
 import { cover, Tree } from "../src/rules/tree.js";
 import { windowRange } from "../src/verify/snapshot.js";
-import { decode, encode } from "../src/wire/bcs.js";
+import { decodeMessage, encode } from "../src/wire/bcs.js";
 import { type Header, type Opening, Slot } from "../src/wire/entries.js";
 import type { Frame, Span, StreamSnapshot, Verdict } from "../src/wire/frames.js";
 import { type Ask, Request, type Want } from "../src/wire/requests.js";
@@ -145,7 +145,7 @@ export class Forger {
     const transport: Transport = {
       addresses: ({ addresses }) => addresses?.slice(0, 1) ?? [],
       async *call({ body, signal }) {
-        for (const frame of answer(decode(Request, body.subarray(1)))) yield framed(frame);
+        for (const frame of answer(decodeMessage(Request, body.subarray(1)))) yield framed(frame);
         if (!signal.aborted) await new Promise((resolve) => signal.addEventListener("abort", resolve));
       },
     };

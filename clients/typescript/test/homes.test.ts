@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { type Call, Client, parseHint, SecretKey, Withheld } from "../src/index.js";
-import { decode } from "../src/wire/bcs.js";
+import { decodeMessage } from "../src/wire/bcs.js";
 import { Request } from "../src/wire/requests.js";
 import { type Cluster, startCluster } from "./cluster.js";
 import { IDLE, pinned, resident, WAITING } from "./resident.js";
@@ -201,7 +201,7 @@ test("a join that was given up does not undo a leave", limit, async ({ signal })
   const link = await cluster.found("Abandoned");
   const [kept, giveUp] = [[] as Call[], new AbortController()];
   async function* call(call: Call) {
-    const request = decode(Request, call.body.subarray(1));
+    const request = decodeMessage(Request, call.body.subarray(1));
     const operation = request.kind === "Ask" && request.value.value.operation;
     if (kept.length === 0 && operation && operation.kind === "Open" && operation.joins.length > 0) {
       kept.push(call);

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { type Call, Client, parseLink, SecretKey } from "../src/index.js";
-import { decode } from "../src/wire/bcs.js";
+import { decodeMessage } from "../src/wire/bcs.js";
 import { Request } from "../src/wire/requests.js";
 import { type Cluster, startCluster } from "./cluster.js";
 import { pinned, resident } from "./resident.js";
@@ -23,7 +23,7 @@ test("a write does not overtake a leave after a join that got no answer", { time
   const link = await cluster.found("Overtaken");
   let giveUp: AbortController | undefined;
   async function* call(call: Call) {
-    const request = decode(Request, call.body.subarray(1));
+    const request = decodeMessage(Request, call.body.subarray(1));
     const operation = request.kind === "Ask" && request.value.value.operation;
     if (giveUp && operation && operation.kind === "Open" && operation.joins.length > 0) giveUp.abort();
     else yield* pinned.call(call);
@@ -50,7 +50,7 @@ test("a join that one device gave up does not undo another's leave", { timeout: 
     new AbortController(),
   ];
   async function* call(call: Call) {
-    const request = decode(Request, call.body.subarray(1));
+    const request = decodeMessage(Request, call.body.subarray(1));
     const operation = request.kind === "Ask" && request.value.value.operation;
     if (operation && operation.kind === "Open" && operation.joins.length > 0) {
       kept.push(call);
@@ -73,7 +73,7 @@ test("a member with no way but a home can leave a full server just after a join 
 }, async ({ signal }) => {
   let isFull = false;
   const user = await resident(cluster, "Packed", signal, { isConfined: true }, async function* (frames, { body }) {
-    const request = decode(Request, body.subarray(1));
+    const request = decodeMessage(Request, body.subarray(1));
     const inner = request.kind === "ViaHome" ? request.request : null;
     const operation = inner?.kind === "Ask" ? inner.ask.value.operation : null;
     const entries = inner?.kind === "Submit" ? inner.value.entries : operation?.kind === "Open" ? operation.joins : [];

@@ -28,7 +28,7 @@ import {
   WebTransport,
 } from "../src/index.js";
 import { PinnedTransport } from "../src/net/pinned.js";
-import { decode } from "../src/wire/bcs.js";
+import { decodeMessage } from "../src/wire/bcs.js";
 import { Request } from "../src/wire/requests.js";
 import { type Cluster, startCluster } from "./cluster.js";
 
@@ -254,7 +254,7 @@ test("a fast clock's first joins are void before they are signed anew", limit, a
   const transport: Transport = {
     addresses: (server) => pinned.addresses(server),
     call(call) {
-      const request = decode(Request, call.body.subarray(1));
+      const request = decodeMessage(Request, call.body.subarray(1));
       const operation = request.kind === "Ask" ? request.value.value.operation : null;
       if (operation?.kind === "Open") sent.push(...operation.joins);
       return pinned.call(call);

@@ -5,7 +5,7 @@ import { after, before, test } from "node:test";
 import { readSaved } from "../src/client/saved.js";
 import { Client, type Group, type Options, SecretKey, type Transport, Unreachable } from "../src/index.js";
 import { PinnedTransport } from "../src/net/pinned.js";
-import { decode } from "../src/wire/bcs.js";
+import { decodeMessage } from "../src/wire/bcs.js";
 import { Request } from "../src/wire/requests.js";
 import { type Cluster, startCluster } from "./cluster.js";
 import { sleep } from "./scene.js";
@@ -82,7 +82,7 @@ test("a write that has waited for the link is signed anew before it leaves", lim
   const [steady, deadlines] = [performance.now.bind(performance), [] as number[]];
   let waitedMs = 0;
   const transport = over(async function* (call) {
-    const request = decode(Request, call.body.subarray(1));
+    const request = decodeMessage(Request, call.body.subarray(1));
     if (request.kind === "Submit") deadlines.push(...request.value.entries.map(({ entry }) => entry.deadline));
     yield* pinned.call(call);
   });

@@ -5,7 +5,7 @@ import { setTimeout } from "node:timers/promises";
 import { type Call, Client, type Event, type Options, parseHint, SecretKey } from "../src/index.js";
 import { PinnedTransport } from "../src/net/pinned.js";
 import { type Frames, framesOf } from "../src/net/transport.js";
-import { decode, encode } from "../src/wire/bcs.js";
+import { decodeMessage, encode } from "../src/wire/bcs.js";
 import { Frame } from "../src/wire/frames.js";
 import { Request } from "../src/wire/requests.js";
 import type { Cluster } from "./cluster.js";
@@ -30,7 +30,7 @@ export async function resident(
   /** Each request, as "home Open" or "direct Chain". */
   const requests: string[] = [];
   async function* call(call: Call) {
-    const request = decode(Request, call.body.subarray(1));
+    const request = decodeMessage(Request, call.body.subarray(1));
     const inner = request.kind === "ViaHome" ? request.request : request;
     const ask = inner.kind === "Ask" ? ("ask" in inner ? inner.ask : inner.value).value : null;
     requests.push(`${call.server === home.server ? "home" : "direct"} ${ask?.operation.kind ?? inner.kind}`);

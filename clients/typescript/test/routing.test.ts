@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { type Mock, test } from "node:test";
 import { backoffMs } from "../src/client/timing.js";
 import { Client, Declined, Full, Incompatible, Lie, SecretKey, type Transport, Unreachable } from "../src/index.js";
-import { decode } from "../src/wire/bcs.js";
+import { decodeMessage } from "../src/wire/bcs.js";
 import type { Frame } from "../src/wire/frames.js";
 import { Request } from "../src/wire/requests.js";
 import { knownBug } from "./known.js";
@@ -230,7 +230,7 @@ function reusedAtHome(transport: Transport, connected: ReadonlySet<string>): rea
   const { call } = transport;
   const reused: boolean[] = [];
   transport.call = (it) => {
-    if (decode(Request, it.body.subarray(1)).kind === "ViaHome") reused.push(connected.has(it.address));
+    if (decodeMessage(Request, it.body.subarray(1)).kind === "ViaHome") reused.push(connected.has(it.address));
     return call(it);
   };
   return reused;

@@ -3,7 +3,7 @@
 import type { TestContext } from "node:test";
 import { Client, hash, type Options, SecretKey, type Transport } from "../src/index.js";
 import { authorHash, entryHash, signEntry } from "../src/rules/entry.js";
-import { decode, encode } from "../src/wire/bcs.js";
+import { decodeMessage, encode } from "../src/wire/bcs.js";
 import { Frame, type Verdict } from "../src/wire/frames.js";
 import type { ChainPart, ChainRecord } from "../src/wire/records.js";
 import { Request } from "../src/wire/requests.js";
@@ -112,7 +112,7 @@ export async function scene(
     addresses: ({ addresses }) => addresses ?? [],
     disconnect: (_, address) => [...open].some((it) => it.address === address) || connected.delete(address),
     async *call({ address, body, signal }) {
-      const call = { address, atMs: Date.now(), request: decode(Request, body.subarray(1)) };
+      const call = { address, atMs: Date.now(), request: decodeMessage(Request, body.subarray(1)) };
       const wantsChain = ["Chain", "Lookup"].includes(call.request.kind);
       (wantsChain ? located : asked).push(call);
       connected.add(address);

@@ -22,7 +22,7 @@ function at(position: bigint, tenure = 0): Held {
 }
 
 /** An authority whose one stream ends at `head`, and which refuses every read. */
-function authority(head: Held, isSourceUp = () => true) {
+function authority(head: Held) {
   const statement = { value: { heads: [head], tenure: head.tenure, verdicts: [] } };
   const streams = [{ state: { head, tip: { tree: Tree.EMPTY } }, member: { floor: 0n }, page: [] }];
   const ask = async ({ kind }: Operation) => {
@@ -31,8 +31,7 @@ function authority(head: Held, isSourceUp = () => true) {
   };
   const requester = { ask, ledger: new Ledger() } as unknown as Requester;
   const reader = new GroupReader(requester);
-  const directory = { askSecondSource: async () => isSourceUp() };
-  const parts = { requester, reader, directory, user: { spotCheckAfterMs: 60_000 } } as unknown as GroupParts;
+  const parts = { requester, reader, user: { spotCheckAfterMs: 60_000 } } as unknown as GroupParts;
   const checks = new SpotChecks(parts, () => {});
   /** Makes a check of a tail that stands at `tip`, and lets its grace run out. */
   const check = async (tip: Held | null) => {
@@ -70,12 +69,4 @@ test("a receipt is not given up because its check is refused", async () => {
   receipts.add(at(3n));
   await assert.rejects(reader.probe(signal), new Refused("NoAccess"));
   assert.deepEqual(receipts.all(), [at(3n)]);
-});
-
-test("a second source is asked until it answers", async () => {
-  let number = 0;
-  const asked: number[] = [];
-  const { check } = authority(at(5n), () => asked.push(number) > 3);
-  for (number = 1; number <= 50; number++) await check(at(5n));
-  assert.deepEqual(asked, [1, 2, 4, 8, 48]);
 });

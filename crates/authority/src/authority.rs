@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use guildhall_flow::Turns;
 use guildhall_machine::TenureId;
-use guildhall_protocol::{GroupId, Hint, PublicKey};
+use guildhall_protocol::{GroupId, PublicKey};
 use guildhall_replica::{Load, Replica};
 use guildhall_tail::RateLimit;
 use parking_lot::Mutex;
@@ -15,6 +15,7 @@ use tokio::sync::OnceCell;
 use crate::assemblies::Assemblies;
 use crate::openings::Openings;
 use crate::proposed::Proposed;
+use crate::vouches::Vouches;
 
 /// Parts of the large writes that one replica has in one log at once: 4 MiB.
 const LOG_PLACES: usize = 512;
@@ -30,6 +31,7 @@ pub struct Authority {
     pub(crate) openings: Openings,
     pub(crate) assemblies: Assemblies,
     pub(crate) proposed: Proposed,
+    pub(crate) vouches: Vouches,
     /// One for each log.
     pub(crate) inquiries: Vec<Inquiry>,
     /// The same.
@@ -55,6 +57,7 @@ impl Authority {
             openings,
             assemblies,
             proposed,
+            vouches: Vouches::default(),
         })
     }
 }
@@ -77,8 +80,8 @@ pub struct Queues {
 #[derive(Default)]
 pub struct Inquiry {
     pub has_ended: AtomicBool,
-    /// For each tenure, the witnesses that have not answered.
-    pub asked: Mutex<BTreeMap<TenureId, Arc<OnceCell<Vec<Hint>>>>>,
+    /// Each tenure's one round of questions.
+    pub asked: Mutex<BTreeMap<TenureId, Arc<OnceCell<()>>>>,
 }
 
 impl Inquiry {

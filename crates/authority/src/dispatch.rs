@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use guildhall_machine::TenureId;
-use guildhall_protocol::{Ask, Contact, Operation, PublicKey, Signed, Submit, decode_weighed};
+use guildhall_protocol::{
+    Ask, Contact, Frame, Operation, PublicKey, Signed, Submit, Wanted, decode_weighed,
+};
 use guildhall_replica::peer::{Fragment, PeerFrame, PeerRequest, ReplicaRequest};
-use guildhall_replica::{Answer, Shard, backup, bad_request, one, upkeep};
+use guildhall_replica::{Answer, Reply, Shard, backup, bad_request, one, upkeep};
 use guildhall_trunk::Held;
 
 use crate::trunks::watch_quorum;
@@ -19,21 +21,25 @@ impl Authority {
         self.replica.spawn(handoff::inquire(self.clone(), shard.clone()));
         self.replica.spawn(crate::debts::pay(self.clone(), shard.clone()));
         self.replica.spawn(watch_quorum(shard.clone()));
+        if shard.log.status().number == 0 {
+            self.replica.spawn(crate::polling::poll_witnesses(self.clone()));
+        }
     }
 
     /// Commits entries that came on no trunk.
-    pub async fn submit(self: Arc<Self>, id: TenureId, submit: Submit) -> Answer {
+    pub async fn submit(self: Arc<Self>, id: TenureId, submit: Submit, wanted: Wanted) -> Answer {
         let local = self
             .tenure(id)
             .begun_by(submit.record)
+            .stapling(wanted)
             .bringing(submit.home.clone().map(Contact::Hint));
         local.reached_by(submit.entries.len()).submit(submit, None).await
     }
 
     /// Answers a user who has called without a home.
-    pub async fn ask_direct(self: Arc<Self>, ask: Signed<Ask>) -> Answer {
+    pub async fn ask_direct(self: Arc<Self>, ask: Signed<Ask>, wanted: Wanted) -> Answer {
         let id = TenureId { group: ask.value.group, number: ask.value.tenure };
-        let local = self.tenure(id).begun_by(ask.value.record);
+        let local = self.tenure(id).begun_by(ask.value.record).stapling(wanted);
         local.redirect()?;
         if ask.value.via.is_some() {
             return Err(bad_request("an ask that names a home is taken only from it"));
@@ -49,8 +55,8 @@ impl Authority {
     }
 
     /// Answers an ask that names this server as its home.
-    pub async fn ask(self: Arc<Self>, id: TenureId, ask: Signed<Ask>) -> Answer {
-        self.tenure(id).reached_by(1).answer(ask, None, None).await
+    pub async fn ask(self: Arc<Self>, id: TenureId, ask: Signed<Ask>, wanted: Wanted) -> Answer {
+        self.tenure(id).stapling(wanted).reached_by(1).answer(ask, None, None).await
     }
 
     /// Answers a fellow replica, with the replica's own answer unless it is about a copy.
@@ -74,6 +80,7 @@ impl Authority {
             ReplicaRequest::Checked { tenure, attempt, runs } => {
                 handoff::take_checked(&self.tenure(tenure), attempt, runs).await?
             }
+            ReplicaRequest::Vouch { vouch, leaves } => self.take_vouch(vouch, leaves),
             ReplicaRequest::HasInquired { log } => {
                 let has_ended =
                     self.inquiries.get(usize::from(log)).is_some_and(|it| it.has_ended());
@@ -176,11 +183,16 @@ impl LocalTenure {
         home: Option<PublicKey>,
         held: Option<Held>,
     ) -> Answer {
-        match ask.value.operation {
+        let local = self.clone();
+        let answer = match ask.value.operation {
             Operation::Open(_) => self.open(ask, home, held).await,
             Operation::Heads | Operation::Homes => Box::pin(self.summary(ask, home)).await,
-            Operation::HandOff { .. } => Box::pin(handoff::order(self, ask, home)).await,
+            Operation::HandOff { .. } => return Box::pin(handoff::order(self, ask, home)).await,
             _ => self.replica().clone().host.threads.history(self.read(ask, home, held)).await,
-        }
+        };
+        // A refusal is believed no sooner than any other answer.
+        answer.map_err(|Reply(it)| {
+            Reply(if Frame::is_verdicts(&it) { local.stapled(it) } else { it })
+        })
     }
 }

@@ -15,15 +15,18 @@ mod local_tenure;
 mod openings;
 #[cfg(feature = "planted")]
 mod planted;
+mod polling;
 mod proposed;
 mod publish;
 mod queues;
 mod showing;
 mod snapshot;
+mod stapling;
 mod submit;
 mod trunks;
 #[cfg(test)]
 mod upgrade_tests;
+mod vouches;
 
 use access::{Cut, Grant};
 pub use authority::Authority;

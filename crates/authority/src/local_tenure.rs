@@ -8,7 +8,7 @@ use guildhall_flow::WAIT_LIMIT;
 use guildhall_machine::{Command, Outcome, Phase, TenureId, TenureState, Write, Written};
 use guildhall_protocol::{
     Ask, Chain, Contact, Content, Frame, HandoffOutcome, Hash, Head, Problem, Refusal, Signed,
-    Statement, Verdict,
+    Statement, Verdict, Wanted,
 };
 use guildhall_replica::{Answer, Replica, Reply, Shard, bad_request};
 
@@ -26,11 +26,13 @@ pub struct LocalTenure {
     record: Option<Hash>,
     /// What the request brings of its user's home. Unverified.
     pub contact: Option<Arc<Contact>>,
+    /// What the caller wants stapled to the answer, if anything.
+    pub(crate) wanted: Option<Arc<Wanted>>,
 }
 
 impl Authority {
     pub(crate) fn tenure(self: &Arc<Self>, id: TenureId) -> LocalTenure {
-        LocalTenure { authority: self.clone(), id, record: None, contact: None }
+        LocalTenure { authority: self.clone(), id, record: None, contact: None, wanted: None }
     }
 }
 
@@ -52,6 +54,10 @@ impl LocalTenure {
 
     pub fn bringing(self, contact: Option<impl Into<Arc<Contact>>>) -> Self {
         Self { contact: contact.map(Into::into), ..self }
+    }
+
+    pub fn stapling(self, wanted: Wanted) -> Self {
+        Self { wanted: (wanted != Wanted::default()).then(|| Arc::new(wanted)), ..self }
     }
 
     fn is_meant_by_caller(&self, chain: &Chain) -> bool {

@@ -27,10 +27,15 @@ impl Authority {
     /// Calls a server that a group's member has named. `None` if it does not answer, or can take no
     /// call just now.
     ///
-    /// The clients' route refuses private addresses, as for any hint. The calls begin at a switch,
-    /// when joins are waiting, so their handshakes go to the threads that give way.
-    pub(crate) async fn call_home(&self, link: &Link, request: &Request) -> Option<Frame> {
-        let call = link.errand(Route::Client, Lane::History, request.to_bytes());
+    /// The clients' route refuses private addresses, as for any hint. On the history lane the
+    /// handshake gives way to joins, and the connection closes after the answer.
+    pub(crate) async fn call_home(
+        &self,
+        link: &Link,
+        lane: Lane,
+        request: &Request,
+    ) -> Option<Frame> {
+        let call = link.errand(Route::Client, lane, request.to_bytes());
         let (frame, _) = timeout(CALL_LIMIT, call).await.ok()?.ok()?;
         self.replica.versions.check_answer(link.server(), &frame).ok()?;
         match Heard::from_prefixed(&frame)? {
@@ -47,11 +52,11 @@ impl LocalTenure {
     pub(crate) async fn show_chain(&self, chain: &Chain, link: &Link) -> Option<Shown> {
         let (group, told) = (self.id.group, chain.part(0, Some(self.replica().card())));
         let tell = |joins| Request::Tell { group, chain: told.clone(), joins };
-        let mut answer = self.authority.call_home(link, &tell(Vec::new())).await?;
+        let mut answer = self.authority.call_home(link, Lane::History, &tell(Vec::new())).await?;
         if answer == Frame::Problem(Problem::UnknownGroup)
             && let Some(joins) = self.joins_from(link.server()).await.filter(|it| !it.is_empty())
         {
-            answer = self.authority.call_home(link, &tell(joins)).await?;
+            answer = self.authority.call_home(link, Lane::History, &tell(joins)).await?;
         }
         let Frame::Chain(filed) = answer else { return Some(Shown::Refused) };
         let Some(ours) = chain.records().get(filed.skipped as usize..) else {

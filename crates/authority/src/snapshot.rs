@@ -122,7 +122,8 @@ impl LocalTenure {
             trunks.add_sent(home, tenure, held);
         }
         let frame = frame(statement, (streams, &settings), held.as_ref(), &Blanks::new());
-        let snapshot = one(admission.hold_snapshot(group, reader, frame).map_err(no_room)?);
+        let snapshot =
+            one(admission.hold_snapshot(group, reader, self.stapled(frame)).map_err(no_room)?);
         metrics::counter!("guildhall_snapshots_total").increment(1);
         if let Some(trunk) = relay.zip(held.and_then(|held| held.trunk))
             && open.tail.is_some()
@@ -155,7 +156,8 @@ impl LocalTenure {
             return Err(cut.verdict(claim.digest, Verdict::Homes { homes, last }));
         }
         let heads = cut.grants(user).iter().map(Grant::head).collect();
-        Ok(one(Frame::Verdicts(cut.sign(Some(claim.digest), heads, Vec::new())).to_bytes()))
+        let statement = cut.sign(Some(claim.digest), heads, Vec::new());
+        Ok(one(self.stapled(Frame::Verdicts(statement).to_bytes())))
     }
 
     /// A page or a listing. Runs on the history lane's threads, and may block there.
@@ -227,7 +229,7 @@ impl LocalTenure {
             _ => return Err(bad_request("not a read")),
         };
         metrics::counter!("guildhall_pages_total").increment(1);
-        let frame = admission.count_page(frame);
+        let frame = admission.count_page(self.stapled(frame));
         if !has_room {
             // The transport takes a short page whole, so it outlasts its response.
             return Ok(one(share.attach(frame)));

@@ -61,7 +61,8 @@ impl LocalTenure {
             };
             written.iter().zip(&streams).map(verdict).collect()
         });
-        Ok(one(Frame::Verdicts(cut.sign(Some(digest), Vec::new(), verdicts.await?)).to_bytes()))
+        let statement = cut.sign(Some(digest), Vec::new(), verdicts.await?);
+        Ok(one(self.stapled(Frame::Verdicts(statement).to_bytes())))
     }
 
     /// A stream that is at its limit refuses only its own members, on their own fresh signature.

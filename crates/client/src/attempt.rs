@@ -7,7 +7,7 @@ use guildhall_host::{Lane, Route};
 use guildhall_link::{CallError, Hedge, Link, Observer, Reply, decode_frame};
 use guildhall_protocol::limits::HANDED_RECORDS_MAX;
 use guildhall_protocol::verify::{Lie, Verifier};
-use guildhall_protocol::{Frame, Refusal, Request, Status};
+use guildhall_protocol::{Frame, Refusal, Request, Staples, Status, Wanted, decode_with_additions};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -96,8 +96,9 @@ impl<'a> Attempt<'a> {
         if is_direct && group.location().is_none_or(|now| !Arc::ptr_eq(&now.1, &link)) {
             return Err(Setback::Again);
         }
-        let body = self.encode(request, deadline)?;
         let routing = question.lock().routing();
+        let wanted = self.request.map(|_| group.wanted(self.way, routing)).unwrap_or_default();
+        let body = self.encode(request, wanted, deadline)?;
         let is_history = matches!(routing, Routing::History | Routing::Gap);
         let lane = if is_history { Lane::History } else { Lane::Live };
         let hedge = match self.request {
@@ -122,12 +123,13 @@ impl<'a> Attempt<'a> {
             had_arrived || !called.as_ref().is_err_and(CallError::is_unsent);
         let (bytes, reply) = called.map_err(Fault::from)?;
         link.close(Some(reply.replica));
-        let frame = group.decode(&bytes)?;
+        let (frame, staples) = group.decode_stapled(&bytes)?;
         if let Frame::Chain(part) = &frame {
             group.learn(part, &link)?;
         }
         // A redirect is no answer, and shows a later tenure by itself.
         if self.request.is_some() && frame.statement().is_some() {
+            group.take_staples(&link, self.way, routing, staples);
             group.corroborate(self.way, routing, deadline).await;
         }
         if is_direct && self.request.is_some() {
@@ -152,10 +154,12 @@ impl<'a> Attempt<'a> {
         Ok((answer, link, reply))
     }
 
-    /// Begins what the answer will wait for, which takes a chain.
+    /// A client that takes no vouches need not wait for the answer to know whom it must ask.
     fn ask_sources(&self) {
         let routing = self.signs.lock().routing;
-        routing.map(|routing| self.group.ask_sources(self.way, routing));
+        if let Some(routing) = routing.filter(|_| !self.group.client().options().vouches) {
+            self.group.ask_sources(self.way, routing);
+        }
     }
 
     fn tell(&self, news: News) {
@@ -164,7 +168,12 @@ impl<'a> Attempt<'a> {
     }
 
     /// Tells a home how long the user will wait, and hands it the chain if it may lack that.
-    fn encode(&self, mut request: Request, deadline: Option<Instant>) -> Result<Bytes, Setback> {
+    fn encode(
+        &self,
+        mut request: Request,
+        mut wanted: Wanted,
+        deadline: Option<Instant>,
+    ) -> Result<Bytes, Setback> {
         if let Request::ViaHome { time_left_ms, chain: handed, .. } = &mut request {
             let left = deadline.map(|at| at.saturating_duration_since(Instant::now()).as_millis());
             *time_left_ms = left.and_then(|left| left.try_into().ok()).unwrap_or(u32::MAX);
@@ -176,10 +185,11 @@ impl<'a> Attempt<'a> {
             *handed = chain.map(|chain| chain.part(0, knowledge.directory.card.clone()));
         }
         loop {
-            let body = request.to_bytes();
+            let body = wanted.added_to(request.to_bytes());
             match &mut request {
                 _ if body.len() <= Route::Client.request_bytes_max() => return Ok(body),
                 Request::ViaHome { chain: chain @ Some(_), .. } => *chain = None,
+                _ if wanted != Wanted::default() => wanted = Wanted::default(),
                 _ => return Err(Setback::Final(Refusal::TooLarge.into())),
             }
         }
@@ -237,10 +247,14 @@ impl Observer for Attempt<'_> {
 impl Group {
     /// The frame that answered a call, unless it is a problem.
     pub(crate) fn decode(&self, bytes: &[u8]) -> Result<Frame, Fault> {
+        self.decode_stapled(bytes).map(|(frame, _)| frame)
+    }
+
+    fn decode_stapled(&self, bytes: &[u8]) -> Result<(Frame, Staples), Fault> {
         self.knowledge().counts.received_bytes += bytes.len() as u64;
-        match decode_frame(bytes).map_err(Lie::from)? {
-            Frame::Problem(problem) => Err(problem.into()),
-            frame => Ok(frame),
+        match decode_with_additions(bytes.get(4..).unwrap_or_default()).map_err(Lie::from)? {
+            (Frame::Problem(problem), _) => Err(problem.into()),
+            (frame, additions) => Ok((frame, Staples::among(additions))),
         }
     }
 

@@ -50,6 +50,10 @@ pub struct Options {
     pub outage_limit: Duration,
     /// An open tail gets a spot check after this long, and at random up to as long again.
     pub spot_check_after: Duration,
+    /// Take a hint's vouch of the last 10 s, which comes with the answer, in place of asking it. Off,
+    /// a former authority can fool a newcomer for about one second after a handoff and not for ten,
+    /// and a join waits for a handshake with each hint (`journal/stapled-vouches.md`).
+    pub vouches: bool,
     /// Where joins are kept until they have a verdict. The default is in memory. An application that
     /// may join, end, and then join and leave within two minutes gives one that outlasts it.
     pub joins: Arc<dyn JoinLog>,
@@ -65,6 +69,7 @@ impl Default for Options {
             time_limit: Duration::from_secs(20),
             outage_limit: Duration::from_secs(2),
             spot_check_after: Duration::from_secs(60),
+            vouches: true,
             joins: Arc::new(InMemory::default()),
         }
     }

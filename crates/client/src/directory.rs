@@ -6,7 +6,6 @@ use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
     Card, Chain, ChainError, ChainPart, GroupId, Hash, Hint, Request, Signed,
 };
-use tokio::time::Instant;
 
 use crate::error::Fault;
 use crate::{Client, Link};
@@ -25,8 +24,6 @@ pub(crate) struct Directory {
     has_changed_branch: bool,
     /// Always the last tenure's server's.
     pub card: Option<Signed<Card>>,
-    /// When a server last showed or was asked for its card.
-    pub card_seen: Option<Instant>,
     /// The newest first.
     pub hints: Vec<Hint>,
     /// The way to the last tenure's server, and whether it has answered there.
@@ -50,7 +47,6 @@ impl Directory {
             wanted: None,
             has_changed_branch: false,
             card,
-            card_seen: None,
             hints,
             authority: None,
         }
@@ -178,9 +174,6 @@ impl Directory {
             self.add_hint(former.value.hint);
         }
         self.authority.take_if(|(link, _)| link.server() != server);
-        if source.is_some_and(|source| source.server() == server) {
-            self.card_seen = Some(Instant::now());
-        }
         if let Some(card) = card
             && card.value.hint.server == server
             && self.card.as_ref().is_none_or(|ours| ours.value.serial < card.value.serial)

@@ -161,7 +161,7 @@ impl Group {
         });
         let learned = part.and_then(|part| self.learn(&part, source).map(|()| part));
         let is_silent = matches!(learned, Err(Fault::Silent));
-        self.knowledge().sources.note(source, began, is_silent);
+        self.knowledge().sources.note(source, began, learned.as_ref().map(drop));
         // The next round goes on with the handshakes that this one began. A crowd that dialled
         // anew would keep a busy server silent. But a dead handshake looks like one that waits, so
         // the replica that is asked first gets a new one.

@@ -59,7 +59,9 @@ impl<'a> Exchange<'a> {
         let (group, limit) = (self.group, Some(self.group.client().options().time_limit));
         let routing = question.routing();
         let (kind, limit) = match routing {
-            Routing::Live | Routing::Routine | Routing::History => (Kind::Plain, limit),
+            Routing::Live | Routing::Routine | Routing::Check { .. } | Routing::History => {
+                (Kind::Plain, limit)
+            }
             // A probe cannot tell a home that holds a page from one that waits its turn at a busy
             // authority, and a crowd that goes direct fetches what its homes would share.
             Routing::Gap => (Kind::Gap, limit.map(|limit| limit.saturating_add(limit / 2))),
@@ -102,12 +104,6 @@ impl<'a> Exchange<'a> {
                 Ok((answer, link, reply)) => {
                     group.knowledge().reports = Reports::default();
                     ticket.tell(way, News::Answered);
-                    // A crowd that comes back asks later, in `Session`.
-                    let is_own =
-                        matches!(routing, Routing::Live | Routing::Routine | Routing::History);
-                    if way == Way::Direct && is_own {
-                        group.check_card(&link);
-                    }
                     return Ok((answer, Connection::new(reply, link, way, ticket)));
                 }
                 Err(Setback::Final(error)) => return Err(error),

@@ -11,8 +11,12 @@ use crate::{Error, Fault, Group};
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Routing {
     Live,
-    /// Live, and for the library's own sake: a spot check, or the time.
+    /// Live, and for the library's own sake, such as for the time.
     Routine,
+    /// A session's spot check.
+    Check {
+        is_first: bool,
+    },
     /// Live, and in place of a tail that has ended.
     Reopen,
     History,

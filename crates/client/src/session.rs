@@ -3,13 +3,11 @@
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::RemoteHandle;
-use guildhall_host::Task;
 use guildhall_protocol::verify::{Commit, Follower, VerifiedSnapshot, VerifiedStream};
 use guildhall_protocol::{Entry, Head, Refusal, StreamId, TailMode, Window};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use crate::delivery::Delivery;
 use crate::gaps::Gaps;
@@ -48,14 +46,10 @@ pub struct Session {
     /// Runs by itself, so that cancelling [`Session::next`] loses no progress, and no server is
     /// blamed for the time in which the application did not read.
     opening: Option<RemoteHandle<Result<Opened, Error>>>,
-    /// Fetches the authority's card, which may be why a direct tail ended.
-    relocating: Option<Task>,
     /// The last tenure announced.
     tenure: u32,
     /// Since when nobody has been reading the tail.
     unread_since: Instant,
-    /// Whether the last tail that ended was direct.
-    was_direct: bool,
     spot_checks: SpotChecks,
     /// Whether the tail's server last said that it cannot reach the authority.
     is_upstream_down: bool,
@@ -74,7 +68,7 @@ impl Session {
         let Opened { snapshot, pages, connection } = opened;
         let (snapshot, now) = (Arc::new(snapshot), Instant::now());
         let mut session = Self {
-            spot_checks: SpotChecks::new(&group),
+            spot_checks: SpotChecks::new(&group, connection.way),
             is_upstream_down: false,
             is_reachable: true,
             is_outdated: false,
@@ -87,9 +81,7 @@ impl Session {
             delivery,
             gaps: Gaps::default(),
             opening: None,
-            relocating: None,
             unread_since: now,
-            was_direct: false,
         };
         session.absorb(pages, screens);
         session
@@ -181,6 +173,8 @@ impl Session {
                     Ok(News::Chain) => self.announce_tenures(u32::MAX),
                     Ok(News::Offers) => self.delivery.tell(Event::Offers),
                     Ok(News::Status(status)) => self.set_upstream_down(status.is_down()),
+                    // A former authority may keep a tail open and quiet for as long as it likes.
+                    Ok(News::Checked) if self.is_tail_outdated() => self.ended(End::Renew)?,
                     Ok(News::Checked) => {
                         if let Some(shown) = self.spot_checks.owed() {
                             self.delivery.look(shown.time, shown.heads.iter().map(|it| it.stream));
@@ -210,11 +204,14 @@ impl Session {
         self.delivery.look(self.snapshot.statement().value.time, streams);
     }
 
+    /// Whether the tail is direct, and a later tenure than its own has answered a spot check.
+    fn is_tail_outdated(&self) -> bool {
+        let own = self.snapshot.statement().value.tenure;
+        self.tail.as_ref().is_some_and(|tail| tail.connection.way == Way::Direct)
+            && self.spot_checks.owed().is_some_and(|shown| shown.tenure > own)
+    }
+
     fn take_opened(&mut self, Opened { snapshot, pages, connection }: Opened) {
-        let is_direct = self.was_direct && connection.way == Way::Direct;
-        if is_direct && snapshot.statement().value.tenure == self.tenure {
-            self.relocating = Some(Task::spawn(relocate(self.group.clone())));
-        }
         self.tail = self.mode.map(|mode| Tail::new(connection, &snapshot, mode));
         (self.snapshot, self.is_outdated) = (Arc::new(snapshot), false);
         self.unread_since = Instant::now();
@@ -342,12 +339,10 @@ impl Session {
             End::Renew => None,
         };
         let server = connection.link.server();
-        self.was_direct = connection.way == Way::Direct;
+        let was_direct = connection.way == Way::Direct;
         connection.end(&self.group, fault.as_ref());
         match fault {
-            Some(fault @ Fault::Lied(_)) if self.was_direct => {
-                Err(Incident { server, fault }.into())
-            }
+            Some(fault @ Fault::Lied(_)) if was_direct => Err(Incident { server, fault }.into()),
             _ => Ok(()),
         }
     }
@@ -370,10 +365,4 @@ async fn until(moment: Option<Instant>) {
         Some(moment) => sleep_until(moment).await,
         None => std::future::pending().await,
     }
-}
-
-/// Keeps up with replicas that move one by one. It waits, to stay out of a rush of reconnects.
-async fn relocate(group: Group) {
-    sleep(Duration::from_millis(1000 + group.client().random().below(4000))).await;
-    let _ = group.locate().await;
 }

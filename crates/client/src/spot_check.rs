@@ -13,7 +13,7 @@ use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use crate::query::Query;
 use crate::question::Routing;
-use crate::second_source::SecondSource;
+use crate::router::{TERM_ALONE, Way};
 use crate::tail::{End, Tail};
 use crate::{Error, Group};
 
@@ -38,7 +38,8 @@ pub(crate) struct SpotChecks {
     /// When the tail was last compared with the reader's receipts, and those that it lacked.
     lacked: (Instant, Vec<Head>),
     is_answered: bool,
-    second_source: SecondSource,
+    /// When every word that the first snapshot rested on has lapsed, until a check since then is answered.
+    lapse: Option<Instant>,
 }
 
 /// What the authority said, and what it had signed for the reader before it was asked.
@@ -48,10 +49,11 @@ struct Shown {
 }
 
 impl Shown {
-    async fn ask(group: Group, before: Vec<Head>) -> Result<Self, Error> {
-        let mut query = Query::new(Operation::Heads, Routing::Routine, |verifier, ask, signed| {
-            verifier.heads(ask, signed).map(|_| signed.value.clone())
-        });
+    async fn ask(group: Group, before: Vec<Head>, is_first: bool) -> Result<Self, Error> {
+        let mut query =
+            Query::new(Operation::Heads, Routing::Check { is_first }, |verifier, ask, signed| {
+                verifier.heads(ask, signed).map(|_| signed.value.clone())
+            });
         let (mut statement, disputed) = (group.exchange(&mut query).await?, group.disputed());
         statement.heads.retain(|head| !disputed.contains(&head.stream));
         Ok(Self { statement, before })
@@ -66,10 +68,17 @@ impl Shown {
 }
 
 impl SpotChecks {
-    pub fn new(group: &Group) -> Self {
-        let (is_hastened, under_way, owed, second_source) = Default::default();
-        let (planned, lacked) = (Self::plan(group), (Instant::now(), Vec::new()));
-        Self { planned, is_hastened, under_way, owed, lacked, is_answered: true, second_source }
+    /// The session's snapshot came by `way`. If it rested on vouches and no home would tell of a
+    /// handoff, the first check is made once every vouch from before it has lapsed.
+    pub fn new(group: &Group, way: Way) -> Self {
+        let (is_hastened, under_way, owed) = Default::default();
+        let (mut planned, lacked) = (Self::plan(group), (Instant::now(), Vec::new()));
+        let (term, knowledge) = (Duration::from_millis(TERM_ALONE), group.knowledge());
+        if knowledge.sources.has_taken_vouch && !knowledge.is_relayed(group.client(), way) {
+            planned.1 = planned.1.min(term);
+        }
+        let lapse = Some(planned.0 + term);
+        Self { planned, is_hastened, under_way, owed, lacked, is_answered: true, lapse }
     }
 
     /// Whether the authority has answered since a check last went unanswered. Without that,
@@ -120,10 +129,10 @@ impl SpotChecks {
     }
 
     fn begin(&mut self, group: &Group) {
-        self.second_source.ask_if_due(group);
         (self.planned, self.is_hastened) = (Self::plan(group), false);
         let before = group.knowledge().heads.all().map(|it| it.head).collect();
-        let (check, outcome) = Shown::ask(group.clone(), before).remote_handle();
+        let (check, outcome) =
+            Shown::ask(group.clone(), before, self.lapse.is_some()).remote_handle();
         tokio::spawn(check);
         self.under_way.truncate(1);
         self.under_way.push((Instant::now(), outcome));
@@ -149,12 +158,14 @@ impl SpotChecks {
                 return Ok(());
             }
         };
+        let began = self.under_way[index].0;
         self.under_way.drain(..=index);
         match outcome {
             // A new snapshot will make the most of it.
             Ok(shown) if shown.goes_back() => return Err(End::Renew),
             Ok(shown) => {
                 self.is_answered = true;
+                self.lapse.take_if(|lapse| *lapse <= began);
                 // What an earlier check showed stays due when it was.
                 self.owed.get_or_insert((shown.statement, Instant::now() + GRACE));
             }

@@ -33,6 +33,14 @@ impl Moment {
         Self { steady: Instant::now(), wall: clock.wall() }
     }
 
+    /// `None` if the steady clock does not go back so far.
+    pub fn ago(clock: &dyn Clock, age: Duration) -> Option<Self> {
+        Some(Self {
+            steady: Instant::now().checked_sub(age)?,
+            wall: clock.wall().checked_sub(age)?,
+        })
+    }
+
     /// By the clock that has moved more.
     pub fn elapsed(&self, clock: &dyn Clock) -> Duration {
         self.steady.elapsed().max(clock.wall().abs_diff(self.wall))

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::sync::Arc;
 
-use futures::FutureExt;
 use guildhall_client::{
     CallError, Client, Environment, Fault, Group, GroupState, Options, Silence,
 };
@@ -171,11 +170,7 @@ impl Account {
         let client = self.client(None)?;
         let group = self.open(&client, id, || client.group(id, &[]))?;
         hints.iter().for_each(|hint| group.add_hint(hint.clone()));
-        // Not awaited, so that a silent source delays no command.
-        tokio::spawn(group.clone().ask_second_source());
-        // A snapshot names no addresses. Without this, a member whose last known replica keeps
-        // answering would not hear that the others have moved.
-        let (snapshot, _) = tokio::try_join!(group.snapshot(), group.locate().map(Ok))?;
+        let snapshot = group.snapshot().await?;
         self.opened.last_mut().into_iter().for_each(|it| it.is_located = true);
         self.saw(&snapshot);
         Ok(Visit { group, snapshot, stream: id.stream() })

@@ -7,7 +7,7 @@ use futures::channel::oneshot;
 use futures::future::{BoxFuture, Shared};
 use guildhall_flow::Quotas;
 use guildhall_machine::TenureId;
-use guildhall_protocol::{Ask, Hash, PublicKey, Signed, Submit};
+use guildhall_protocol::{Ask, Hash, PublicKey, Signed, Submit, Wanted};
 use guildhall_replica::{Answer, Replica};
 use parking_lot::Mutex;
 
@@ -16,9 +16,9 @@ use crate::upstreams::Upstreams;
 /// The authority in the home's own process, to which it needs no trunk.
 pub trait LocalAuthority: Send + Sync + 'static {
     /// Has the tenure `id` answer an ask that names this home.
-    fn ask(&self, id: TenureId, ask: Signed<Ask>) -> BoxFuture<'static, Answer>;
+    fn ask(&self, id: TenureId, ask: Signed<Ask>, wanted: Wanted) -> BoxFuture<'static, Answer>;
     /// Has the tenure `id` commit entries.
-    fn submit(&self, id: TenureId, submit: Submit) -> BoxFuture<'static, Answer>;
+    fn submit(&self, id: TenureId, submit: Submit, wanted: Wanted) -> BoxFuture<'static, Answer>;
 }
 
 /// Ends when a hint has answered, and is cancelled when it has had its time.

@@ -26,6 +26,7 @@ mod scout;
 mod siblings;
 mod upstream;
 mod upstreams;
+mod vouching;
 mod way;
 
 pub use home::{Home, LocalAuthority};

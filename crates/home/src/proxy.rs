@@ -8,7 +8,7 @@ use guildhall_host::Response;
 use guildhall_link::decode_frame;
 use guildhall_machine::Known;
 use guildhall_protocol::{
-    Frame, Lookup, Operation, Problem, PublicKey, Relayed, Request, Signed, Submit,
+    Frame, Lookup, Operation, Problem, PublicKey, Relayed, Request, Signed, Submit, Wanted,
 };
 use guildhall_replica::{Answer, Load, Reader, Reply, Ticket, one, parts_of_text};
 use guildhall_tail::Tail;
@@ -39,7 +39,7 @@ impl Home {
     pub async fn carry(
         self: Arc<Self>,
         lookup: Signed<Lookup>,
-        request: Relayed,
+        request: (Relayed, Wanted),
         deadline: Instant,
         ahead: impl Fn(Frame) + Sync,
     ) -> Answer {
@@ -55,7 +55,7 @@ impl Home {
     async fn carry_on(
         self: Arc<Self>,
         lookup: Signed<Lookup>,
-        request: Relayed,
+        (request, wanted): (Relayed, Wanted),
         (deadline, ahead): (Instant, impl Fn(Frame) + Sync),
         has_moved: &mut bool,
     ) -> Answer {
@@ -91,8 +91,8 @@ impl Home {
             let id = known.tenure();
             let answer = if known.chain.current().server == self.replica.config.key.public() {
                 match request.clone() {
-                    Carried::Ask(ask) => self.local.ask(id, ask.into_ask()).await,
-                    Carried::Submit(submit) => self.local.submit(id, submit).await,
+                    Carried::Ask(ask) => self.local.ask(id, ask.into_ask(), wanted.clone()).await,
+                    Carried::Submit(submit) => self.local.submit(id, submit, wanted.clone()).await,
                 }
             } else {
                 let user = match user {
@@ -104,7 +104,7 @@ impl Home {
                     self.upstreams.to(known.card.as_ref().ok_or(Problem::UnknownGroup)?);
                 tokio::select! {
                     biased;
-                    answer = self.forward(&known, &upstream, (user, deadline), &request) => answer,
+                    answer = self.forward(&known, &upstream, (user, deadline), (&request, &wanted)) => answer,
                     never = self.tell_of_outage(&upstream, &ahead) => match never {},
                     () = self.until_moved(&lookup, id, &upstream) => Err(Problem::UnknownGroup.into()),
                 }
@@ -165,13 +165,13 @@ impl Home {
         known: &Arc<Known>,
         upstream: &Upstream,
         (user, deadline): (PublicKey, Instant),
-        request: &Carried,
+        (request, wanted): (&Carried, &Wanted),
     ) -> Answer {
         let pass = async |class, request: Request| {
             let time_left_ms = deadline.duration_since(Instant::now()).as_millis() as u32;
             let is_named = request.names_home(self.replica.config.key.public());
             let card = is_named.then(|| Box::new(self.replica.card()));
-            let (tenure, request) = (known.tenure().number, request.to_bytes());
+            let (tenure, request) = (known.tenure().number, wanted.added_to(request.to_bytes()));
             let record = Some(known.chain.current().record);
             let up =
                 Up::Pass { tenure, record, time_left_ms, request, held: None, opening: None, card };

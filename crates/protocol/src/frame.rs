@@ -12,10 +12,11 @@ use crate::limits::{
 use crate::{
     ChainPart, CommitId, Entry, GroupId, Hash, Header, Hint, Invite, MapProof, Member, Nonce,
     Opening, Parcel, PublicKey, Refusal, Roots, Settings, Signed, Slot, Slots, StreamId, Tag, Time,
-    bounded, hash,
+    Vouch, bounded, hash,
 };
 
 const CHAIN_TAG: u8 = 0;
+const VERDICTS_TAG: u8 = 1;
 const SNAPSHOT_TAG: u8 = 2;
 const PROBLEM_TAG: u8 = 7;
 const STATUS_TAG: u8 = 8;
@@ -58,6 +59,8 @@ pub enum Frame {
     Attested(Signed<Attestation>),
     /// An answer to [`crate::Request::Deliver`], to be taken to the other server.
     Parcel(Parcel),
+    /// The answer to [`crate::Request::Vouch`]. It has no leaves if the caller has them.
+    Vouch { vouch: Signed<Vouch>, leaves: Option<Vec<Hash>> },
 }
 
 impl Frame {
@@ -79,6 +82,11 @@ impl Frame {
     /// Whether a frame with its prefix is a [`Frame::Chain`], without decoding it.
     pub fn is_chain(prefixed: &[u8]) -> bool {
         prefixed.get(4) == Some(&CHAIN_TAG)
+    }
+
+    /// Whether a frame with its prefix is a [`Frame::Verdicts`], without decoding it.
+    pub fn is_verdicts(prefixed: &[u8]) -> bool {
+        prefixed.get(4) == Some(&VERDICTS_TAG)
     }
 
     /// Whether a frame with its prefix is a [`Frame::Status`], without decoding it.

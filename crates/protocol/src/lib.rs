@@ -43,6 +43,7 @@ mod state;
 mod tip;
 pub mod tree;
 pub mod verify;
+mod vouch;
 mod warrant;
 
 pub use amendment::{Amendment, Provision, Provisions, STANDING_CHARTER_VERSION};
@@ -74,7 +75,8 @@ pub use mandate::{Mandate, Terms};
 pub use map::ROWS_WALKED;
 pub use map::{MapProof, MapProofError, MapValue, MerkleMap, Token};
 pub use message::{
-    Mismatch, WIRE_VERSION, decode_message, decode_versioned, decode_weighed, encode_versioned,
+    Additions, Mismatch, WIRE_VERSION, decode_message, decode_versioned, decode_weighed,
+    decode_with_additions, encode_versioned,
 };
 pub use owed::Owed;
 pub use parcel::{Delivery, Parcel};
@@ -89,4 +91,5 @@ pub use settings::{Closing, Policy, Setting, Settings};
 pub use slot::{Authorship, Header, Slot, Slots};
 pub use state::{RootChange, Roots, State};
 pub use tip::{LinkFault, Opening, Tip};
+pub use vouch::{Staple, Staples, Vouch, VouchTree, Wanted};
 pub use warrant::{Due, Right, Source, Warrants};

@@ -40,6 +40,14 @@ pub const INTRODUCED_JOINS_MAX: usize = 16;
 pub const HOME_CONTACTS_MAX: usize = 4;
 /// Members' homes that an authority names for a link.
 pub const LINK_HOMES_MAX: usize = 3;
+/// Hints whose vouches a request can want: all that a client keeps.
+pub const WANTED_VOUCHES_MAX: usize = 16;
+/// Servers whose groups one vouch is asked for.
+pub const VOUCHED_SERVERS_MAX: usize = 16;
+/// Groups in one vouch. The readers of further ones ask that witness themselves.
+pub const VOUCHED_GROUPS_MAX: usize = 16_000;
+/// Hashes from a group up to its vouch's root.
+pub const VOUCH_PATH_MAX: usize = 14;
 /// How long a target keeps an owner's mandate for the source's offer.
 pub const MANDATE_S: u32 = 300;
 /// Heads in a mandate.

@@ -78,11 +78,17 @@ where
 
 /// As [`decode_versioned`]. Also returns its weight: its size, or its lists' memory if that is more.
 pub fn decode_weighed<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, usize), DecodeError> {
+    decode_request(bytes).map(|(request, weight, _)| (request, weight))
+}
+
+pub(crate) fn decode_request<'a, T: Deserialize<'a>>(
+    bytes: &'a [u8],
+) -> Result<(T, usize, Additions<'a>), DecodeError> {
     let (&version, message) =
         bytes.split_first().ok_or_else(|| DecodeError::Malformed("no bytes".into()))?;
     Mismatch::check(version).map_err(DecodeError::Wire)?;
-    let (request, memory) = decode_within(message, REQUEST_GROWTH_MAX)?;
-    Ok((request, memory.max(bytes.len())))
+    let (request, memory, additions) = decode_within(message, REQUEST_GROWTH_MAX)?;
+    Ok((request, memory.max(bytes.len()), additions))
 }
 
 /// Decodes a frame without its length, or a request without its version, ignoring any additions.
@@ -90,18 +96,58 @@ pub fn decode_message<'a, T>(bytes: &'a [u8]) -> Result<T, DecodeError>
 where
     T: Serialize + Deserialize<'a>,
 {
-    decode_within(bytes, FRAME_GROWTH_MAX).map(|(frame, _)| frame)
+    decode_with_additions(bytes).map(|(frame, _)| frame)
+}
+
+/// As [`decode_message`], with what follows the value.
+pub fn decode_with_additions<'a, T: Deserialize<'a>>(
+    bytes: &'a [u8],
+) -> Result<(T, Additions<'a>), DecodeError> {
+    decode_within(bytes, FRAME_GROWTH_MAX).map(|(frame, _, additions)| (frame, additions))
+}
+
+/// The well-formed additions after a request or a frame.
+#[derive(Clone, Copy)]
+pub struct Additions<'a>(pub(crate) &'a [u8]);
+
+impl<'a> Additions<'a> {
+    pub(crate) fn encode<T: Serialize>(number: u8, value: &T) -> Vec<u8> {
+        encode(&(number, encode(value)))
+    }
+
+    /// The addition `number`, if it is there and is a `T`.
+    pub(crate) fn get<T: Deserialize<'a>>(mut self, number: u8) -> Option<T> {
+        loop {
+            let ((found, added), after) = decode_prefix::<(u8, &[u8])>(self.0, &mut 0).ok()?;
+            if found == number {
+                return decode_within(added, REQUEST_GROWTH_MAX).ok().map(|(value, ..)| value);
+            }
+            self.0 = after;
+        }
+    }
+
+    /// A frame with its prefix that had none, with these.
+    pub fn added_to(self, frame: Bytes) -> Bytes {
+        if self.0.is_empty() {
+            return frame;
+        }
+        let mut frame = Vec::from(frame);
+        frame.extend(self.0);
+        let size = (frame.len() - 4) as u32;
+        frame[..4].copy_from_slice(&size.to_le_bytes());
+        frame.into()
+    }
 }
 
 /// The value, and the memory that its lists take.
 fn decode_within<'a, T: Deserialize<'a>>(
     bytes: &'a [u8],
     (times, more): (usize, usize),
-) -> Result<(T, usize), DecodeError> {
+) -> Result<(T, usize, Additions<'a>), DecodeError> {
     let most = bytes.len().saturating_mul(times).saturating_add(more);
     let mut room = most;
     match decode_prefix(bytes, &mut room)? {
-        (value, rest) if are_additions(rest) => Ok((value, most - room)),
+        (value, rest) if are_additions(rest) => Ok((value, most - room, Additions(rest))),
         _ => Err(DecodeError::Malformed(bcs::Error::RemainingInput.to_string())),
     }
 }

@@ -7,10 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::tagged;
 use crate::limits::*;
+use crate::message::decode_request;
 use crate::{
     Addressed, Attestation, ChainPart, Charter, Content, DecodeError, Delivery, Endorsement, Entry,
     GroupId, Hash, Hint, Mandate, Order, Positions, PublicKey, Refusal, SecretKey, Signed,
-    Statement, StreamId, Tag, Time, decode_weighed, encode_versioned, hash,
+    Statement, StreamId, Tag, Time, Wanted, encode_versioned, hash,
 };
 
 /// Random bytes that tie an answer to one request.
@@ -61,6 +62,9 @@ pub enum Request {
     /// To a home or a witness: file this chain, and answer with what is filed. For one that does not
     /// know the group, `joins` are entries of the group-wide stream by which its users came in.
     Tell { group: GroupId, chain: ChainPart, joins: Vec<Entry> },
+    /// To a witness: sign the last record that you know of each group that `servers` govern. The
+    /// caller has the leaves under `root`.
+    Vouch { servers: Vec<PublicKey>, root: Hash },
 }
 
 /// What a home carries. Its tenure is the least that may answer.
@@ -353,15 +357,15 @@ impl Request {
 
     /// Decodes a body, and checks the limits on its counts and shapes.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
-        Self::weighed(bytes).map(|(request, _)| request)
+        Self::weighed(bytes).map(|(request, ..)| request)
     }
 
-    /// As [`Self::from_bytes`], with its [weight](decode_weighed).
-    pub fn weighed(bytes: &[u8]) -> Result<(Self, usize), DecodeError> {
-        let (request, weight): (Self, _) = decode_weighed(bytes)?;
+    /// As [`Self::from_bytes`], with its [weight](crate::decode_weighed) and what it wants stapled.
+    pub fn weighed(bytes: &[u8]) -> Result<(Self, usize, Wanted), DecodeError> {
+        let (request, weight, additions) = decode_request::<Self>(bytes)?;
         match request.broken_rule() {
             Some(rule) => Err(DecodeError::Malformed(rule)),
-            None => Ok((request, weight)),
+            None => Ok((request, weight, Wanted::among(additions))),
         }
     }
 
@@ -395,6 +399,7 @@ impl Request {
                     .or_else(|| broken_hint(&terms.homes))
             }
             Self::Tell { joins, .. } => over(joins.len(), INTRODUCED_JOINS_MAX, "joins"),
+            Self::Vouch { servers, .. } => over(servers.len(), VOUCHED_SERVERS_MAX, "servers"),
             _ => self.ask()?.value.broken_rule(),
         }
     }

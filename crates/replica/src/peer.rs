@@ -17,7 +17,7 @@ use guildhall_machine::{Foretold, Hashed, Misdated, NextStep, Refused, Run, Tenu
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
     Card, ClockFault, DecodeError, Frame, Hash, Head, Hint, Order, PublicKey, Record, Signature,
-    Signed, StreamId, Succession, Time, decode_message, decode_versioned, encode_versioned,
+    Signed, StreamId, Succession, Time, Vouch, decode_message, decode_versioned, encode_versioned,
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -117,6 +117,8 @@ pub enum ReplicaRequest {
     Fragment { source: PublicKey, tenure: TenureId, attempt: u64, fragment: Fragment },
     /// By a backup: a cut of one of so many logs, as a difference from an earlier one.
     Cut { log: u8, logs: u8, since: Option<u64> },
+    /// Keep this vouch. `No` says that the replica lacks its leaves.
+    Vouch { vouch: Signed<Vouch>, leaves: Option<Vec<Hash>> },
 }
 
 /// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.

@@ -10,7 +10,8 @@ use guildhall_home::SiblingRequest;
 use guildhall_host::{Handler, Incoming, Response, Route, ServerKey};
 use guildhall_machine::TenureId;
 use guildhall_protocol::{
-    Attestation, DecodeError, Frame, Problem, PublicKey, Request, decode_versioned, decode_weighed,
+    Attestation, DecodeError, Frame, Problem, PublicKey, Request, Wanted, decode_versioned,
+    decode_weighed,
 };
 use guildhall_replica::{Answer, Load, Reply, bad_request, one, respond};
 use guildhall_trunk::Up;
@@ -44,9 +45,10 @@ impl Handler for Server {
                 one(Reply::from(Problem::Unavailable).0)
             }
             (Route::Client, _) => match Request::weighed(&body) {
-                Ok((request, weight)) => {
+                Ok((request, weight, wanted)) => {
                     let (group, (send, ahead)) = (request.awaited_group(), unbounded_channel());
-                    let answer = self.clone().holding(weight, |it| it.client(request, send));
+                    let answer =
+                        self.clone().holding(weight, |it| it.client(request, wanted, send));
                     match group {
                         Some(group) => self.with_status(group, ahead, answer),
                         None => respond(answer),
@@ -83,13 +85,18 @@ impl Server {
         answer(self).await
     }
 
-    async fn client(self: Arc<Self>, request: Request, ahead: UnboundedSender<Bytes>) -> Answer {
+    async fn client(
+        self: Arc<Self>,
+        request: Request,
+        wanted: Wanted,
+        ahead: UnboundedSender<Bytes>,
+    ) -> Answer {
         let frame = match request {
             Request::Submit(submit) => {
                 let id = TenureId { group: submit.group, number: submit.tenure };
-                return self.authority.clone().submit(id, submit).await;
+                return self.authority.clone().submit(id, submit, wanted).await;
             }
-            Request::Ask(ask) => return self.authority.clone().ask_direct(ask).await,
+            Request::Ask(ask) => return self.authority.clone().ask_direct(ask, wanted).await,
             Request::ViaHome { lookup, request, time_left_ms, chain } => {
                 let time_left = Duration::from_millis(time_left_ms.into());
                 let deadline = Instant::now() + time_left;
@@ -99,7 +106,9 @@ impl Server {
                     }
                     self.home
                         .clone()
-                        .carry(lookup, request, deadline, |it| drop(ahead.send(it.to_bytes())))
+                        .carry(lookup, (request, wanted), deadline, |it| {
+                            drop(ahead.send(it.to_bytes()))
+                        })
                         .await
                 });
                 return in_time(Some(time_left), carry).await;
@@ -121,6 +130,7 @@ impl Server {
             Request::Witness { group, chain, statement } => {
                 Box::pin(self.authority.witness(group, chain, statement)).await?
             }
+            Request::Vouch { servers, root } => Box::pin(self.home.vouch(servers, root)).await?,
             Request::Tell { group, chain, joins } => {
                 Box::pin(self.home.take_genesis(group, &chain, joins)).await?;
                 Box::pin(self.authority.witness(group, chain.clone(), None)).await?;

@@ -10,7 +10,7 @@ use guildhall_home::{Home, LocalAuthority};
 use guildhall_host::Host;
 use guildhall_log::Doubt;
 use guildhall_machine::TenureId;
-use guildhall_protocol::{Ask, Signed, Submit};
+use guildhall_protocol::{Ask, Signed, Submit, Wanted};
 use guildhall_replica::{Answer, Config, OpenError, Replica, upkeep};
 
 /// How long requests that are under way get to finish at a shutdown.
@@ -27,12 +27,12 @@ pub struct Server {
 struct Local(Arc<Authority>);
 
 impl LocalAuthority for Local {
-    fn ask(&self, id: TenureId, ask: Signed<Ask>) -> BoxFuture<'static, Answer> {
-        Box::pin(self.0.clone().ask(id, ask))
+    fn ask(&self, id: TenureId, ask: Signed<Ask>, wanted: Wanted) -> BoxFuture<'static, Answer> {
+        Box::pin(self.0.clone().ask(id, ask, wanted))
     }
 
-    fn submit(&self, id: TenureId, submit: Submit) -> BoxFuture<'static, Answer> {
-        Box::pin(self.0.clone().submit(id, submit))
+    fn submit(&self, id: TenureId, submit: Submit, wanted: Wanted) -> BoxFuture<'static, Answer> {
+        Box::pin(self.0.clone().submit(id, submit, wanted))
     }
 }
 

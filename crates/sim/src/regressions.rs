@@ -9,7 +9,7 @@ use futures::future::{join, join_all};
 use guildhall_client::{Event, Group, View};
 use guildhall_host::{Call, Lane, Route};
 use guildhall_protocol::{
-    Charter, Content, Frame, Policy, Profile, RECORD_VERSION, Request, decode,
+    Charter, Content, Frame, Policy, Profile, RECORD_VERSION, Request, decode_message,
 };
 use guildhall_server::peers::{NextStep, PeerRequest};
 use guildhall_testhost::Uplink;
@@ -229,7 +229,7 @@ fn a_charter_sent_to_all_replicas_at_once_founds_one_group() {
             let (server, address, body) = (hint.server.0, address.as_str().into(), body.clone());
             let call = Call { server, address, lane: Lane::Live, route: Route::Client, body };
             let frame = host.net.call(call).await.unwrap().next().await.unwrap().unwrap();
-            let Ok(Frame::Chain(part)) = decode(&frame[4..]) else { panic!("not a chain") };
+            let Ok(Frame::Chain(part)) = decode_message(&frame[4..]) else { panic!("not a chain") };
             part.records
         };
         let chains = futures::future::join_all(hint.addresses.iter().map(found)).await;

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use guildhall_protocol::{
-    Card, ChainPart, Frame, GroupId, Hash, Nonce, PublicKey, Signed, Statement, Status, StreamId,
-    decode_message,
+    Additions, Card, ChainPart, Frame, GroupId, Hash, Nonce, PublicKey, Signed, Statement, Status,
+    StreamId, decode_with_additions,
 };
 use serde::{Deserialize, Serialize};
 
@@ -145,6 +145,11 @@ impl Down {
 
     /// Decodes a frame with its prefix. `None` if it is of another kind, or malformed.
     pub fn from_prefixed(frame: &[u8]) -> Option<Self> {
-        decode_message(frame.get(4..)?.strip_prefix(&[DOWN_TAG])?).ok()
+        Self::with_additions(frame).map(|(down, _)| down)
+    }
+
+    /// The same, with what follows it.
+    pub fn with_additions(frame: &[u8]) -> Option<(Self, Additions<'_>)> {
+        decode_with_additions(frame.get(4..)?.strip_prefix(&[DOWN_TAG])?).ok()
     }
 }

@@ -27,13 +27,26 @@ export interface Options {
   readonly timeLimitMs?: number;
   /** A session makes a spot check after this and up to as long again. The default is 60 s. */
   readonly spotCheckAfterMs?: number;
+  /**
+   * Take a hint's vouch of the last 10 s, which comes with the answer, in place of asking it. That is the default. Off, a
+   * former authority can fool a newcomer for about one second after a handoff, and a join waits for each hint's handshake.
+   */
+  readonly vouches?: boolean;
 }
 
 /** One user. It trusts their key and each group's id, and hands over only what it has verified. */
 export class Client {
   private readonly user: User;
 
-  constructor({ key, transport, home, name = "", timeLimitMs = 20_000, spotCheckAfterMs = 60_000 }: Options) {
+  constructor({
+    key,
+    transport,
+    home,
+    name = "",
+    timeLimitMs = 20_000,
+    spotCheckAfterMs = 60_000,
+    vouches = true,
+  }: Options) {
     if (!fits(name, LIMITS.labelBytes)) throw new RangeError(`a name has at most ${LIMITS.labelBytes} bytes`);
     if (!(spotCheckAfterMs > 0)) throw new RangeError("spotCheckAfterMs must be more than 0");
     const homeLink = home ? new Link(transport, home.server, transport.addresses(home)) : null;
@@ -51,6 +64,7 @@ export class Client {
       dispatcher,
       timeLimitMs,
       spotCheckAfterMs,
+      vouches,
     };
   }
 

@@ -33,11 +33,10 @@ export interface User {
   readonly dispatcher: Dispatcher;
   readonly timeLimitMs: number;
   readonly spotCheckAfterMs: number;
+  readonly vouches: boolean;
 }
 
 export const SOURCE_LIMIT_MS = 5000;
-/** How long a card is taken to be the latest: less than it takes to move one replica. */
-const CARD_FRESH_MS = 2000;
 
 export class Directory {
   /** The hints that answers have waited for in vain. */
@@ -56,8 +55,6 @@ export class Directory {
   isKnownAtHome = false;
   /** Told whenever the chain, the card or the hints may have changed. */
   changed = () => {};
-  /** When the authority last showed or was asked for its card. */
-  private cardSeenAt = -Infinity;
   /** The last lookup, with its hash, since every request through the home carries one. */
   private signedLookup: { readonly digest: Hash; readonly lookup: Signed<Lookup> } | null = null;
 
@@ -163,19 +160,6 @@ export class Directory {
     return [...this.hints.slice(0, LIMITS.hints - 1), homeHint];
   }
 
-  /**
-   * Asks whether the card still holds, since no direct answer names addresses: whenever a direct tail `hasEnded`, and
-   * otherwise now and then. A home elsewhere tells its users, and they come in crowds when it fails.
-   */
-  checkCard(hasEnded: boolean): void {
-    const { authority, card, user } = this;
-    if (!authority || !card) return;
-    const isTold = user.home !== null && user.home.server !== authority.server;
-    if (!hasEnded && (isTold || performance.now() < this.cardSeenAt + CARD_FRESH_MS)) return;
-    this.cardSeenAt = performance.now();
-    void this.askOnce(authority);
-  }
-
   private sources(): Server[] {
     const card = this.card?.value;
     return card ? [{ ...card.hint, web: card.web }, ...this.hints] : [...this.hints];
@@ -210,17 +194,6 @@ export class Directory {
     throw errorFor(errors);
   }
 
-  /**
-   * The server that answers the user may be a former authority, which would never tell of its successor. So this asks
-   * one other than that and the home, if any is known. Gives whether it had a true chain.
-   */
-  async askSecondSource(): Promise<boolean> {
-    const answering = [this.user.home?.server, this.chain?.current.server];
-    const links = this.sourceLinks().filter(({ server }) => !answering.includes(server));
-    const link = links[Math.floor(Math.random() * links.length)];
-    return link !== undefined && (await this.askOnce(link)).length === 0;
-  }
-
   sourceLinks(): Link[] {
     const links = this.sources().map((source) => this.user.links.to(source.server, [source]));
     return links.filter(({ addresses }) => addresses.length > 0);
@@ -234,7 +207,7 @@ export class Directory {
         : { kind: "Chain", group: this.group, ...this.held };
     const frame = unlessProblem((await link.call(request, options)).first);
     check(frame.kind === "Chain", "Shape");
-    if (this.learn(frame.value, link.server).current.server === link.server) this.cardSeenAt = performance.now();
+    this.learn(frame.value, link.server);
     if (!this.usable) throw new Behind();
   }
 

@@ -109,10 +109,11 @@ export class Errands {
       ...directory.sourceLinks().filter((it) => it.addresses.join() !== inUse),
       ...(user.home ? [user.home] : []),
     ];
-    const link = sources[index];
+    const [link, began] = [sources[index], performance.now()];
     const { outcome, errors } = link
       ? await runErrand((options) => directory.ask(link, options), limitMs, signal, link)
       : await Promise.resolve({ outcome: "Failed" as const, errors: [] });
+    if (link && outcome === "Answered") router.corroboration.heard(link, performance.now() - began);
     if (link !== user.home && !(link?.server === router.authority?.server && router.isDirect)) link?.disconnect();
     if (signal.aborted) return;
     this.sourceErrors = [...(index > 0 ? this.sourceErrors : []), ...errors];

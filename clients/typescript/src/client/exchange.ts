@@ -1,6 +1,7 @@
 // One request, and then its tail. It makes the calls that the router decides on, and tells it what came of them.
 
 import type { Lane } from "../net/transport.js";
+import type { Purpose } from "../routing/sources.js";
 import type { Failure, Kind, News, Way } from "../routing/step.js";
 import type { Frame } from "../wire/frames.js";
 import type { Request } from "../wire/requests.js";
@@ -23,8 +24,8 @@ export interface Terms {
   readonly limitMs?: number;
   /** It is history that a session reads by itself, as a whole crowd does after an outage. */
   readonly isGap?: boolean;
-  /** It is made for the library's own sake, as a spot check is. */
-  readonly isRoutine?: boolean;
+  /** Given if it is made for the library's own sake, as a spot check is. */
+  readonly purpose?: Purpose;
   /** Told when the server is silent, or the home cannot reach the authority. */
   troubled?(): void;
   /** Told of the bytes that arrive for it. */
@@ -95,17 +96,18 @@ export class Exchange<T> {
     const { router, request, terms } = this;
     const sent = terms.attempt(way === "Home" ? link.server : null, router.timeLeftMs(request));
     if (this.errors[way].length === 0) this.errors[way] = [new CallFailed(link.addresses.join(), "no answer")];
-    const isRoutine = terms.isRoutine || terms.lane === "history" || terms.kind === "Reopen";
-    router.corroboration.ask(way, isRoutine);
+    const purpose = terms.purpose ?? (terms.lane === "history" || terms.kind === "Reopen" ? "Upkeep" : "Live");
+    router.corroboration.askAhead(way, purpose);
     let connection: Connection;
     try {
       connection = await link.call(sent.request, {
         lane: terms.lane,
+        wanted: router.corroboration.wanted(way, purpose),
         signal,
         isInterim: (frame, address) => {
           const isChain = this.heed(way, frame, address);
           // Without a chain it was not known whom to ask.
-          if (isChain) router.corroboration.ask(way, isRoutine);
+          if (isChain) router.corroboration.askAhead(way, purpose);
           return isChain;
         },
         heard: (bytes) => {
@@ -122,9 +124,10 @@ export class Exchange<T> {
       return this.fail(way, error.errors);
     }
     const { first, address } = connection;
+    if (first.staples) await router.corroboration.takeStaples(link, way, purpose, first.staples);
     // Neither is an answer, and a redirect shows a later tenure by itself.
     if (first.kind !== "Problem" && first.kind !== "Chain")
-      await router.corroboration.wait(way, isRoutine, router.timeLeftMs(request), signal);
+      await router.corroboration.wait(way, purpose, router.timeLeftMs(request), signal);
     if (way === "Direct") await router.errands.homeHasSpoken;
     signal.throwIfAborted();
     // Another replica may know the group already.
@@ -164,7 +167,7 @@ export class Exchange<T> {
         const test = (signal: AbortSignal) => {
           fellSilent();
           link.avoid(address);
-          return router.exchange("live", { signal, isRoutine: true }, router.askTime).then(
+          return router.exchange("live", { signal, purpose: "Upkeep" }, router.askTime).then(
             ({ hangUp }) => hangUp(),
             () => {},
           );

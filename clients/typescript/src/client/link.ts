@@ -4,10 +4,11 @@ import { concatBytes } from "@noble/hashes/utils.js";
 import { type Call, type Lane, type Server, type Transport, TransportClosed } from "../net/transport.js";
 import type { Outcome } from "../routing/step.js";
 import { LIMITS } from "../rules/limits.js";
-import { encode } from "../wire/bcs.js";
+import { bytes, encode, pair, u8 } from "../wire/bcs.js";
 import type { Frame } from "../wire/frames.js";
 import { Request } from "../wire/requests.js";
 import { type Key, WIRE_VERSION } from "../wire/state.js";
+import { STAPLES_ADDITION, Wanted } from "../wire/vouches.js";
 import { CallFailed, errorOf, isDeclined, Unreachable } from "./errors.js";
 import { type Connection, type Listener, Path, ReplicaCall, SILENCE_MS } from "./replica-call.js";
 import { backoffMs, race, untilLate } from "./timing.js";
@@ -22,6 +23,8 @@ export interface CallOptions extends Listener {
   readonly isErrand?: boolean;
   /** Asks the next replica as soon as one is late, even in a crowd. */
   readonly isUrgent?: boolean;
+  /** What to have stapled to the answer. */
+  readonly wanted?: Wanted | null;
   /** No replica has given a sign of life for longer than a failover takes. The call goes on. */
   silent?(): void;
 }
@@ -87,7 +90,8 @@ export class Link {
    * caller sets the time limit.
    */
   async call(request: Request, options: CallOptions): Promise<Connection> {
-    const body = concatBytes(Uint8Array.of(WIRE_VERSION), encode(Request, request));
+    const added = options.wanted ? [encode(pair(u8, bytes), [STAPLES_ADDITION, encode(Wanted, options.wanted)])] : [];
+    const body = concatBytes(Uint8Array.of(WIRE_VERSION), encode(Request, request), ...added);
     const running = new Set<ReplicaCall>();
     const watch = async (signal: AbortSignal): Promise<never> => {
       for (let since = performance.now() + uploadMs(body); ; since = performance.now()) {

@@ -1,6 +1,6 @@
 // One call to one replica, and what is known of that replica's path.
 
-import { type Call, framesOf, type Lane, type Transport } from "../net/transport.js";
+import { type Call, framesOf, type Lane, type Stapled, type Transport } from "../net/transport.js";
 import { LIMITS } from "../rules/limits.js";
 import type { Frame } from "../wire/frames.js";
 import { CallFailed, errorOf } from "./errors.js";
@@ -16,7 +16,7 @@ type Task = (signal: AbortSignal) => Promise<unknown>;
 /** One replica's reply, from its first frame that is no interim one. It stays open until the call's signal ends it. */
 export interface Connection {
   readonly address: string;
-  readonly first: Frame;
+  readonly first: Stapled;
   /**
    * The next frame, which was promised within `periodMs`, or null at the end. If the replica falls silent, or
    * `pings` find it so, this runs `test`, and throws if that ends before another byte has come.

@@ -71,6 +71,11 @@ export class Requester {
     return this.user.timeLimitMs;
   }
 
+  /** Whether answers have rested on vouches, with no home to tell of a handoff. */
+  get restsOnVouches(): boolean {
+    return this.router.corroboration.hasTakenVouch && !this.router.isRelayed;
+  }
+
   deadline(): number {
     return this.time.guess() + LIFETIME_S;
   }
@@ -182,7 +187,6 @@ export class Requester {
       this.attempt(prepare(via), via, timeLeftMs),
     );
     this.directory.isKnownAtHome ||= won.isViaHome;
-    if (!won.isViaHome && !terms.isGap) this.directory.checkCard(terms.kind === "Reopen");
     const { answer, chain } = won.value;
     try {
       this.ledger.record(chain, answer.statement);

@@ -2,6 +2,7 @@
 //
 // A tail's frames are signed for everyone, so they cannot show that a relay is holding some back.
 
+import { TERM_MS } from "../routing/sources.js";
 import { LIMITS } from "../rules/limits.js";
 import type { StreamState } from "../verify/snapshot.js";
 import { verifyHeads } from "../verify/statement.js";
@@ -15,8 +16,6 @@ import type { GroupParts } from "./session.js";
 const GRACE_MS = 10_000;
 /** How long a tail has to bring a commit that its reader has a receipt for, before a check asks why it has not. */
 const RECEIPT_GRACE_MS = 2000;
-/** Checks from one answer of a second source to the next question. */
-const CHECKS_PER_SECOND_SOURCE = 40;
 
 /** What the authority said, with what it had signed for the reader before it was asked. Or why it said nothing. */
 type Outcome = { readonly shown: Statement; readonly before: readonly Head[] } | { readonly error: unknown };
@@ -41,8 +40,8 @@ export class SpotChecks {
   private newestReceipt: Head | null = null;
   /** The streams of the open tail that ended with the reader's removal, each with its position. */
   private readonly removals = new Map<Hash, bigint>();
-  /** A second source is asked at the first check, and after one more, two, four and so on until one has answered. */
-  private secondSource = { checksLeft: 0, nextWait: 1 };
+  /** When every word that the first snapshot rested on has lapsed, and whether a check since then has been answered. */
+  private lapse: { readonly at: number; isChecked: boolean } | null = null;
 
   constructor(
     private readonly parts: GroupParts,
@@ -64,6 +63,10 @@ export class SpotChecks {
 
   /** A new snapshot has overtaken all that was shown. */
   settle(): void {
+    if (!this.lapse) {
+      this.lapse = { at: performance.now() + TERM_MS.alone, isChecked: false };
+      if (this.parts.requester.restsOnVouches) this.dueAt = Math.min(this.dueAt, this.lapse.at);
+    }
     this.removals.clear();
     [this.owed, this.isAnswered] = [null, true];
     this.outcomes = this.outcomes.filter((outcome) => "error" in outcome && outcome.error instanceof Forked);
@@ -143,11 +146,12 @@ export class SpotChecks {
     // Each is given a moment before another joins it.
     const dueAt = this.nextDue();
     this.dueAt = Math.max(dueAt, performance.now() + LIMITS.statusPeriodMs);
-    if (--this.secondSource.checksLeft <= 0) void this.askSecondSource();
+    const purpose = this.lapse?.isChecked ? "Check" : "FirstCheck";
     const before = [...reader.heads.values(), ...requester.ledger.receipts.all()];
-    const outcome = await requester.ask({ kind: "Heads" }, verifyHeads, { signal, isRoutine: true }).then(
+    const outcome = await requester.ask({ kind: "Heads" }, verifyHeads, { signal, purpose }).then(
       ({ value, hangUp }): Outcome => {
         hangUp();
+        if (this.lapse) this.lapse.isChecked ||= this.lapse.at <= check.began;
         const shown = value.answer.statement.value;
         const heads = shown.heads.filter(({ stream }) => !requester.ledger.disputed.has(stream));
         return { shown: { ...shown, heads }, before };
@@ -159,14 +163,6 @@ export class SpotChecks {
     for (const { own } of this.underWay.splice(0, this.underWay.indexOf(check) + 1)) own.abort();
     if (this.underWay.length === 0) this.dueAt = Math.min(this.dueAt, dueAt);
     this.wake();
-  }
-
-  private async askSecondSource(): Promise<void> {
-    const { nextWait } = this.secondSource;
-    this.secondSource.checksLeft = Infinity;
-    this.secondSource = (await this.parts.directory.askSecondSource())
-      ? { checksLeft: CHECKS_PER_SECOND_SOURCE, nextWait: 1 }
-      : { checksLeft: nextWait, nextWait: Math.min(nextWait * 2, CHECKS_PER_SECOND_SOURCE / 2) };
   }
 
   private nextDue(): number {

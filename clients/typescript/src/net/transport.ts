@@ -1,8 +1,9 @@
 import { check } from "../lie.js";
 import { LIMITS } from "../rules/limits.js";
-import { decodeMessage, Reader } from "../wire/bcs.js";
+import { decode, decodeWithAdditions, Reader } from "../wire/bcs.js";
 import { Frame } from "../wire/frames.js";
 import type { Key } from "../wire/state.js";
+import { STAPLES_ADDITION, Staples } from "../wire/vouches.js";
 
 export const CALL_PATH = "/v1/client";
 
@@ -41,7 +42,19 @@ export interface Transport {
   forgetConnections?(): void;
 }
 
-export type Frames = AsyncGenerator<Frame, void>;
+export type Stapled = Frame & { readonly staples?: Staples };
+export type Frames = AsyncGenerator<Stapled, void>;
+
+/** Anyone on the way could as well have dropped staples that do not decode. */
+function decodeStapled(bytes: Uint8Array): Stapled {
+  const { value, additions } = decodeWithAdditions(Frame, bytes);
+  const added = additions.get(STAPLES_ADDITION);
+  try {
+    return added ? { ...value, staples: decode(Staples, added) } : value;
+  } catch {
+    return value;
+  }
+}
 
 /** `flowed` is told of each chunk. */
 export async function* framesOf(body: AsyncIterable<Uint8Array>, flowed?: (bytes: number) => void): Frames {
@@ -60,7 +73,7 @@ export async function* framesOf(body: AsyncIterable<Uint8Array>, flowed?: (bytes
         length = reader.number(4);
         check(length <= LIMITS.frameBytes, "Malformed");
       } else {
-        yield decodeMessage(Frame, reader.take(length));
+        yield decodeStapled(reader.take(length));
         length = null;
       }
     }

@@ -16,6 +16,7 @@ import {
 } from "../wire/records.js";
 import { Ask, Lookup, Registration, Submit } from "../wire/requests.js";
 import { Hash, Key, Roots, Salt, Settings, Signature, signed, ZERO } from "../wire/state.js";
+import { Vouch } from "../wire/vouches.js";
 import { native } from "./native.js";
 
 /** Shared, because making a buffer costs more than hashing it. No codec hashes while it writes. */
@@ -75,6 +76,9 @@ export const hash = {
     81,
     struct({ group: Hash, tenure: u32, time: u32, request: option(Hash), root: Hash, verdicts: list(Verdict) }),
   ),
+  vouch: tagged(50, Vouch),
+  vouchLeaf: tagged(51, Hash),
+  vouchNode: tagged(52, twoHashes),
   lossOrder: tagged(60, LossOrder),
   loss: tagged(61, Loss),
   amendment: tagged(62, Amendment),

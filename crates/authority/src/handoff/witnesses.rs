@@ -2,10 +2,10 @@
 //!
 //! Disks that were rolled back beneath the file system look like a power cut. If a handoff was lost
 //! with them, its target and the members' homes have the longer chain. Each is given a short time
-//! to show it, and none is waited for, since a dead home must not stop a group. The silent ones are
-//! asked again in the background, until they answer.
+//! to show it, and none is waited for, since a dead home must not stop a group. A silent one is
+//! heard later, when its vouch lacks the group.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -15,25 +15,45 @@ use futures::{StreamExt, stream};
 use guildhall_host::{Lane, Route};
 use guildhall_link::Link;
 use guildhall_machine::{Group, Phase, TenureState};
-use guildhall_protocol::{ChainPart, Frame, Hint, Problem, Request};
+use guildhall_protocol::limits::LINK_HOMES_MAX;
+use guildhall_protocol::{ChainPart, Frame, Hint, Problem, Request, Time};
 use guildhall_replica::Shard;
 use guildhall_replica::peer::{Heard, ReplicaRequest, all_replicas_say};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::{Authority, LocalTenure};
 
 /// How long a group's first answer waits for them, or a target's promise.
 pub(super) const WITNESS_WAIT: Duration = Duration::from_secs(2);
-/// The homes that are asked about one group: those with the most members.
-const HOMES_ASKED: usize = 4;
-/// The longest wait before a silent witness is asked again.
-const ASK_PAUSE_MAX: Duration = Duration::from_secs(60);
+/// The homes with the most members that are a group's witnesses: those in a link, and the next.
+const HOMES_ASKED: usize = LINK_HOMES_MAX + 1;
+/// A group's witnesses in all.
+const WITNESSES_MAX: usize = 8;
+/// The invites whose makers' homes are looked at, since a group may have any number.
+const INVITES_READ: usize = 64;
 /// Groups of one log that are asked about at once, beside those that a request waits for.
 const GROUPS_AT_ONCE: usize = 32;
 
 /// The homes that are asked what has become of `group`.
 pub(super) fn homes(group: &Group) -> impl Iterator<Item = &Hint> {
     group.homes.largest().take(HOMES_ASKED).flat_map(|home| group.homes.hints_of(home))
+}
+
+/// The servers whose vouches a group's readers are likely to want: those that its links name, and
+/// its standby. Only the chain and the group-wide stream count, so they show no circle.
+pub fn witnesses_of(group: &Group, now: Time) -> impl Iterator<Item = &Hint> {
+    let inviters = group.group_wide().into_iter().flat_map(move |stream| {
+        let state = stream.state();
+        state.invites.iter().take(INVITES_READ).filter_map(move |(key, _)| {
+            let origin = state.live_invite(key, now)?.origin.filter(|it| !it.is_offer)?;
+            state.roster.get(&origin.maker)?.profile.home
+        })
+    });
+    let standby = group.tenure.chain.provisions().standby;
+    let mut seen = BTreeSet::new();
+    let servers = group.homes.largest().take(HOMES_ASKED).chain(standby).chain(inviters);
+    let servers = servers.filter(move |server| seen.insert(*server)).take(WITNESSES_MAX);
+    servers.flat_map(|server| group.homes.hints_of(server))
 }
 
 /// Asks about each of the log's groups, unless both fellows have run since they did so.
@@ -48,33 +68,7 @@ pub async fn inquire(authority: Arc<Authority>, shard: Shard) {
     }
     let inquiry = &authority.inquiries[usize::from(log)];
     inquiry.has_ended.store(true, Ordering::Release);
-    let asked = std::mem::take(&mut *inquiry.asked.lock());
-    let mut silent = BTreeMap::<_, Vec<_>>::new();
-    for (id, hints) in asked {
-        for hint in hints.get().into_iter().flatten() {
-            let witness = (hint.server, hint.addresses.clone());
-            silent.entry(witness).or_default().push(authority.tenure(id));
-        }
-    }
-    let ask = |((server, addresses), tenures)| ask_until_heard(Hint { server, addresses }, tenures);
-    join_all(silent.into_iter().map(ask)).await;
-}
-
-/// Asks while this replica leads, about one tenure at a time. So a witness that is gone costs the same
-/// for any number of them.
-async fn ask_until_heard(witness: Hint, tenures: Vec<LocalTenure>) {
-    let mut pause = WITNESS_WAIT;
-    sleep(pause).await;
-    for local in tenures {
-        while local.shard().log.leads().wait_for(|leads| *leads).await.is_ok()
-            && local.may_be_behind()
-            && local.later_chain().is_none()
-            && local.ask_for_chain(&witness).await.is_none()
-        {
-            pause = ASK_PAUSE_MAX.min(2 * pause);
-            sleep(pause).await;
-        }
-    }
+    inquiry.asked.lock().clear();
 }
 
 impl LocalTenure {
@@ -88,15 +82,7 @@ impl LocalTenure {
         let Some(cut) = self.glance().filter(|_| self.may_be_behind()) else { return };
         let ask = async || {
             let target = cut.group.tenure.outgoing().map(|attempt| &attempt.target);
-            let ask =
-                |hint| async move { self.ask_for_chain(hint).await.is_none().then_some(hint) };
-            Vec::from_iter(
-                join_all(homes(&cut.group).chain(target).map(ask))
-                    .await
-                    .into_iter()
-                    .flatten()
-                    .cloned(),
-            )
+            join_all(homes(&cut.group).chain(target).map(|hint| self.ask_for_chain(hint))).await;
         };
         let asked = inquiry.asked.lock().entry(self.id).or_default().clone();
         // Every request passes here, and should not carry the room for what so few of them do.

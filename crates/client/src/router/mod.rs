@@ -6,6 +6,7 @@
 mod events;
 mod request;
 mod route;
+mod sources;
 mod step;
 #[cfg(test)]
 mod tests;
@@ -15,6 +16,7 @@ use std::collections::BTreeMap;
 pub(crate) use events::{Decision, Event, Failure, Id, Kind, Ms, News, Outcome, Way};
 use request::Request;
 use route::{Cause, Detour, Errand, Route};
+pub(crate) use sources::{Due, Occasion, Purpose, Source, Standing, TERM_ALONE, age_of_vouch};
 use step::*;
 
 /// One client's routing, for all its groups.

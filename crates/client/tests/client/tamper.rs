@@ -10,7 +10,7 @@ use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use guildhall_host::{Call, Frames, Net, NetError, Reply};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
-use guildhall_protocol::{Frame, Hint, PublicKey, Request, decode};
+use guildhall_protocol::{Frame, Hint, PublicKey, Request, decode_with_additions};
 use parking_lot::Mutex;
 
 /// The frames to send in place of one.
@@ -142,13 +142,18 @@ impl Net for Tamper {
             let swallowing = swallowed.clone();
             let frames = frames.flat_map(move |frame| {
                 let rewrite = rewrites.lock().get(&server).cloned();
-                let frames = match (frame, rewrite) {
-                    (Ok(frame), Some(rewrite)) => rewrite.lock()(&request, decode(&frame).unwrap()),
-                    (Ok(frame), None) => vec![decode(&frame).unwrap()],
-                    (Err(error), _) => return stream::iter(vec![Err(error)]),
+                let bytes = match frame {
+                    Ok(bytes) => bytes,
+                    Err(error) => return stream::iter(vec![Err(error)]),
+                };
+                let (frame, additions) = decode_with_additions(&bytes).unwrap();
+                let frames = match rewrite {
+                    Some(rewrite) => rewrite.lock()(&request, frame),
+                    None => vec![frame],
                 };
                 *swallowing.lock() = frames.is_empty();
-                stream::iter(frames.iter().map(|frame| Ok(frame.to_bytes())).collect::<Vec<_>>())
+                let send = |frame: &Frame| Ok(additions.added_to(frame.to_bytes()));
+                stream::iter(frames.iter().map(send).collect::<Vec<_>>())
             });
             // A reply whose last frame was swallowed stays open and says nothing.
             let end = stream::once(async move {

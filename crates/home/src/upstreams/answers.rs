@@ -153,7 +153,9 @@ impl Upstreams {
         let held =
             Held { trunk: passing.upstream.trunk(), streams: kept.iter().map(held).collect() };
         let answer = passing.send(turn, held).await?;
-        let Some(Down::Thin(thin)) = Down::from_prefixed(&answer) else { return Ok(Some(answer)) };
+        let Some((Down::Thin(thin), additions)) = Down::with_additions(&answer) else {
+            return Ok(Some(answer));
+        };
         count_answer(open, u64::from(!passing.is_repeated), answer.len() as u64);
         let Some((statement, streams)) = fill(*thin, tenure, kept, &guards).await else {
             return Ok(None);
@@ -171,7 +173,7 @@ impl Upstreams {
         if open.tail.is_some() {
             self.hold(unfollowed, TAIL_EXPECTED_FOR);
         }
-        Ok(Some(Frame::Snapshot { statement, streams }.to_bytes()))
+        Ok(Some(additions.added_to(Frame::Snapshot { statement, streams }.to_bytes())))
     }
 }
 

@@ -101,7 +101,7 @@ impl Upstreams {
         held.runs.sort_by_key(|run| run.start);
         let held = Held { trunk: None, streams: BTreeMap::from([(want.stream, held)]) };
         let answer = passing.send(turn, held).await?;
-        let Some(Down::Thin(thin)) = Down::from_prefixed(&answer) else {
+        let Some((Down::Thin(thin), additions)) = Down::with_additions(&answer) else {
             return Ok(Outcome::Whole(answer));
         };
         let gaps = Vec::from_iter(thin.gaps().flat_map(|(_, gaps)| gaps.to_vec()));
@@ -117,7 +117,7 @@ impl Upstreams {
             }
         }
         let whole = self.fill_page(passing, (want, kept), *thin, claim).await;
-        Ok(whole.map_or(Outcome::Misfit, Outcome::Whole))
+        Ok(whole.map_or(Outcome::Misfit, |it| Outcome::Whole(additions.added_to(it))))
     }
 
     /// Makes the answer whole, and keeps its blocks before it gives up the `claim` on them.

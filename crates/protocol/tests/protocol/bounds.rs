@@ -72,7 +72,7 @@ fn all_the_lists_of_a_message_together_are_limited_as_they_decode() {
     let weight = |chain| {
         let witness =
             Request::Witness { group: group.group(), chain, statement: Some(statement.clone()) };
-        Request::weighed(&witness.to_bytes()).map(|(_, weight)| weight).ok()
+        Request::weighed(&witness.to_bytes()).map(|(_, weight, _)| weight).ok()
     };
     assert!(weight(chain(1)) > Some(ENTRIES_MAX * size_of::<Verdict>()));
     assert_eq!(weight(chain(100_000)), None);

@@ -9,7 +9,7 @@ use guildhall_client::{Error, Event, Fault, Options, Session, View};
 use guildhall_host::Response;
 use guildhall_protocol::{
     Entry, Frame, Operation, Policy, Problem, Refusal, Slot, Slots, Statement, Status, Step,
-    TailFrame, TailMode, decode,
+    TailFrame, TailMode, decode_message,
 };
 
 use crate::harness::*;
@@ -26,7 +26,7 @@ fn repeating(frames: Vec<Bytes>) -> Response {
 }
 
 fn muted(response: Response) -> Response {
-    let is_tail = |frame: &Bytes| matches!(decode(&frame[4..]), Ok(Frame::Tail(_)));
+    let is_tail = |frame: &Bytes| matches!(decode_message(&frame[4..]), Ok(Frame::Tail(_)));
     response.map(move |frame| if is_tail(&frame) { status(Status::Idle) } else { frame }).boxed()
 }
 
@@ -183,7 +183,10 @@ fn a_former_authoritys_commits_do_not_meet_a_spot_check_of_its_successor() {
             Some(forged) => {
                 let idling = repeating(vec![status(Status::Idle)]);
                 let is_snapshot = |frame: &Bytes| {
-                    std::future::ready(matches!(decode(&frame[4..]), Ok(Frame::Snapshot { .. })))
+                    std::future::ready(matches!(
+                        decode_message(&frame[4..]),
+                        Ok(Frame::Snapshot { .. })
+                    ))
                 };
                 response.filter(is_snapshot).take(1).chain(stream::select(forged, idling)).boxed()
             }
@@ -268,8 +271,11 @@ fn a_second_source_is_asked_until_it_answers_and_is_never_the_authority() {
             _ => stream::iter([Frame::Chain(part.clone()).to_bytes()]).boxed(),
         });
         user.group.add_hint(other.hint());
-        read_for(&mut session, HOUR / 2).await;
+        read_for(&mut session, HOUR / 6).await;
         assert_eq!(asked.load(Ordering::Relaxed), 3);
+        // It is no witness, so it is asked again once its word is ten minutes old.
+        read_for(&mut session, HOUR / 6).await;
+        assert_eq!(asked.load(Ordering::Relaxed), 4);
         assert_eq!(Vec::from_iter(faults(&user)), [Fault::Problem(Problem::UnknownGroup)]);
     });
 }

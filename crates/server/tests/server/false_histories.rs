@@ -9,7 +9,7 @@ use guildhall_protocol::verify::{Commit, Lie};
 use guildhall_protocol::{
     Content, Entry, Frame, Hash, HeadProof, Inclusion, Member, MerkleMap, Operation, Page, Policy,
     Positions, Role, RootChange, SecretKey, Setting, Slot, Slots, Span, Statement, Step, TailFrame,
-    TailMode, Tip, Verdict, Want, Window, decode, tree,
+    TailMode, Tip, Verdict, Want, Window, decode_message, tree,
 };
 
 use crate::harness::*;
@@ -41,7 +41,7 @@ async fn changed<const N: usize>(
     let sign = |it| Entry::sign(&key_of("owner"), group, stream, [0; 16], 0, Content::Set(it));
     let warrants = Vec::from_iter(former.map(sign));
     let rewrite = Arc::new(move |frame: Bytes, want: Option<Want>| {
-        let Ok(Frame::Snapshot { statement, mut streams }) = decode(&frame[4..]) else {
+        let Ok(Frame::Snapshot { statement, mut streams }) = decode_message(&frame[4..]) else {
             return frame;
         };
         let subtree = |it: tree::Node| tree::subtree(&ids[it.start as usize..it.end() as usize]);

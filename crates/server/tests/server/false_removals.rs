@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::StreamExt;
 use guildhall_client::{Error, Options, View};
-use guildhall_protocol::{Frame, Operation, Policy, Refusal, Statement, Window, decode};
+use guildhall_protocol::{Frame, Operation, Policy, Refusal, Statement, Window, decode_message};
 
 use crate::harness::*;
 use crate::held_heads::forkers;
@@ -54,7 +54,7 @@ fn a_removal_does_not_pass_the_snapshot_before_it_unchecked() {
             Some(Operation::Open(_)) if is_removed.swap(true, Ordering::Relaxed) => {
                 let key = key.clone();
                 let emptied = move |frame: bytes::Bytes| {
-                    let Ok(Frame::Snapshot { statement, .. }) = decode(&frame[4..]) else {
+                    let Ok(Frame::Snapshot { statement, .. }) = decode_message(&frame[4..]) else {
                         return frame;
                     };
                     let (heads, verdicts, streams) = Default::default();

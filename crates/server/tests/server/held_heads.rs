@@ -9,7 +9,7 @@ use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
     Content, Entry, FORMAT_1, Frame, Hash, HeadProof, Member, Operation, Page, Policy, PublicKey,
     Request, Role, Slot, Slots, Span, State, Statement, StreamId, StreamSnapshot, Tag, Tip,
-    Verdict, Window, decode, encode, hash,
+    Verdict, Window, decode, decode_message, encode, hash,
 };
 use guildhall_testhost::Image;
 
@@ -104,7 +104,7 @@ fn show(scene: &Scene, circles: Vec<StreamSnapshot>) {
     let key = scene.tenure_key(&scene.first, 0);
     let change = Arc::new(move |frame: Bytes, read: Option<StreamId>| {
         let wanted = circles.iter().find(|it| Some(head(it).stream) == read);
-        let (statement, streams) = match (decode(&frame[4..]), wanted) {
+        let (statement, streams) = match (decode_message(&frame[4..]), wanted) {
             (Ok(Frame::Verdicts(statement)), Some(part)) => (statement, vec![part.clone()]),
             (Ok(Frame::Snapshot { statement, mut streams }), _) if read.is_none() => {
                 streams
@@ -177,7 +177,7 @@ fn a_longer_history_without_a_verified_head_leaves_evidence() {
             member.group.snapshot().await.unwrap();
 
             rewrite(&scene, &before, scene.stream, 2).await;
-            let strip = move |frame: Bytes| match decode(&frame[4..]) {
+            let strip = move |frame: Bytes| match decode_message(&frame[4..]) {
                 Ok(Frame::Snapshot { statement, mut streams }) if is_proof_left_out => {
                     streams[0].known = None;
                     Frame::Snapshot { statement, streams }.to_bytes()

@@ -138,7 +138,7 @@ fn commits_that_only_a_server_which_has_stood_down_has_are_kept() {
 }
 
 #[test]
-fn no_connection_to_a_home_is_kept_once_it_has_been_asked() {
+fn only_one_connection_to_a_witness_is_kept_once_it_has_been_asked() {
     run(async {
         let (scene, homes, _) = with_homes().await;
         scene.first.crash_all();
@@ -146,7 +146,8 @@ fn no_connection_to_a_home_is_kept_once_it_has_been_asked() {
         sleep(seconds(5)).await;
         for home in &homes {
             let address = &home.config.replicas[0];
-            scene.first.each(|node| assert!(!node.is_connected_to(address), "to {address}"));
+            let is_connected = |at: &usize| scene.first.node(*at).is_connected_to(address);
+            assert_eq!(scene.first.replicas().filter(is_connected).count(), 1, "to {address}");
         }
     });
 }

@@ -99,6 +99,7 @@ mod trunk_bytes;
 mod trunks;
 mod unsent_pages;
 mod versions;
+mod vouches;
 mod warming;
 mod warrants;
 mod wrong_directories;

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use futures::future::{join, join_all};
 use guildhall_client::{Direction, Group, View};
 use guildhall_host::Route;
-use guildhall_protocol::{Frame, Operation, Policy, Problem, Refusal, TailMode, decode};
+use guildhall_protocol::{Frame, Operation, Policy, Problem, Refusal, TailMode, decode_message};
 use guildhall_server::peers::{NextStep, PeerRequest, TenureId};
 use tokio::task::JoinSet;
 
@@ -122,7 +122,7 @@ fn a_source_may_have_only_so_many_pieces_of_a_copy_under_way() {
             PeerRequest::Copy { tenure, attempt: 1, runs: Vec::new(), then: NextStep::Wait };
         let is_refused = async |_| {
             let frame = wire.raw(at, Route::Server, piece.to_bytes()).await;
-            decode(&frame[4..]).is_ok_and(|frame| is_busy(&frame))
+            decode_message(&frame[4..]).is_ok_and(|frame| is_busy(&frame))
         };
         for _ in 0..2 {
             let refused = join_all((0..100).map(&is_refused)).await;

@@ -122,6 +122,8 @@ async fn release_twice(scene: &Scene, home: &Site) -> Site {
         Heard::from_prefixed(&wire.raw((&second, 0), Route::Server, offer.to_bytes()).await);
     let Some(Heard::Peer(PeerFrame::Accepted { succession, card, .. })) = answer else { panic!() };
     let dead = released(&chain, succession, &scene.tenure_key(&scene.first, 0)).part(0, Some(card));
+    // An honest source would hear of its own release from that witness, and stand down.
+    scene.first.each(|node| scene.world.cut(node.address(), home.node(0).address()));
     show(scene, home, dead.clone()).await;
     scene.world.cut("owner:0", home.node(0).address());
     scene.owner.hand_off(&second.hint()).await.unwrap();
@@ -212,7 +214,7 @@ fn a_new_link_brings_a_member_off_a_rival_that_served_them_and_says_so_once() {
 
         // Being shown the other branch moves nobody.
         member.group.add_hint(second.hint());
-        member.group.clone().ask_second_source().await;
+        member.group.snapshot().await.unwrap();
         assert_ne!(member.group.chain(), scene.owner.chain());
         blames_only_the_source(&scene, &member.group);
 
@@ -226,7 +228,8 @@ fn a_new_link_brings_a_member_off_a_rival_that_served_them_and_says_so_once() {
         scene.first.alter(|_, _| {
             only(Frame::Chain(ChainPart { skipped: 3, records: vec![], card: None }))
         });
-        member.group.clone().ask_second_source().await;
+        sleep(seconds(10)).await;
+        member.group.snapshot().await.unwrap();
         blames_only_the_source(&scene, &member.group);
 
         // Whichever process saves last, the change stays.

@@ -9,7 +9,7 @@ use guildhall_client::{Cursor, Error, Options, Session, View};
 use guildhall_protocol::verify::{Commit, Lie};
 use guildhall_protocol::{
     Class, Entry, Frame, Hash, HeadProof, Inclusion, Opening, Operation, Policy, Problem, Slot,
-    Slots, Span, Statement, Tip, Verdict, decode, tree,
+    Slots, Span, Statement, Tip, Verdict, decode_message, tree,
 };
 
 use crate::harness::*;
@@ -34,7 +34,7 @@ async fn rebuild(scene: &Scene, second: &Site, change: impl Fn(&Commit) -> Optio
     }
     let (header, roots, size) = (*headers.last().unwrap(), *tip.roots(), ids.len() as u64);
     let rewrite = Arc::new(move |frame: Bytes, known: Option<u64>| {
-        let Ok(Frame::Snapshot { statement, mut streams }) = decode(&frame[4..]) else {
+        let Ok(Frame::Snapshot { statement, mut streams }) = decode_message(&frame[4..]) else {
             return frame;
         };
         let subtree =

@@ -7,7 +7,7 @@ use futures::channel::mpsc;
 use futures::{StreamExt, stream};
 use guildhall_client::{Event, Fault, Options, Session};
 use guildhall_host::{Response, Task};
-use guildhall_protocol::{Frame, Operation, Policy, Status, StreamId, decode};
+use guildhall_protocol::{Frame, Operation, Policy, Status, StreamId, decode_message};
 
 use crate::harness::*;
 
@@ -19,7 +19,7 @@ fn idle() -> Bytes {
 }
 
 fn stream_of(frame: &[u8]) -> Option<StreamId> {
-    match decode(&frame[4..]) {
+    match decode_message(&frame[4..]) {
         Ok(Frame::Tail(tail)) => Some(tail.statement.value.heads[0].stream),
         _ => None,
     }

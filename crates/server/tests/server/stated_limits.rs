@@ -2,7 +2,7 @@
 
 use futures::StreamExt;
 use guildhall_client::{Error, View};
-use guildhall_protocol::{Content, Frame, Policy, Refusal, Role, Setting, Status, decode};
+use guildhall_protocol::{Content, Frame, Policy, Refusal, Role, Setting, Status, decode_message};
 use guildhall_testhost::Uplink;
 
 use crate::harness::*;
@@ -19,7 +19,7 @@ async fn resident() -> (Scene, Site, User) {
 fn a_home_can_make_a_busy_stream_look_idle_until_the_next_spot_check() {
     run(async {
         let (scene, home, user) = resident().await;
-        let mute = |frame: bytes::Bytes| match decode(&frame[4..]) {
+        let mute = |frame: bytes::Bytes| match decode_message(&frame[4..]) {
             Ok(Frame::Tail(_)) => Frame::Status(Status::Idle).to_bytes(),
             _ => frame,
         };

@@ -168,7 +168,7 @@ fn groups_that_a_home_refuses_cost_few_calls_and_delay_no_other() {
         sleep(seconds(900)).await;
         let meter = home.meter();
         sleep(seconds(900)).await;
-        let calls = meter.calls(|_| true).len();
+        let calls = meter.calls(|it| !it.is_poll()).len();
         assert!((1..=400).contains(&calls), "{calls} calls");
 
         visitor(&scene, &home, scene.user()).await;

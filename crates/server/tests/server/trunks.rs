@@ -223,7 +223,7 @@ fn a_user_who_is_idle_in_51_streams_costs_under_five_megabytes_a_day_and_a_trunk
         assert!(timeout(WATCHED, session.next()).await.is_err());
         let daily = |bytes: usize| bytes as u64 * 86_400 / WATCHED.as_secs();
         let tail = daily(at_home.bytes_since(began, Called::is_open));
-        let user = daily(at_home.bytes_since(began, |_| true));
+        let user = daily(at_home.bytes_since(began, |it| !it.is_poll()));
         let trunk = daily(at_authority.bytes_since(began, |it| it.request().is_none()));
         println!("bytes a day: tail {tail}, with spot checks {user}, trunk {trunk}");
         assert!(tail < 87_000 && (2_000_000..5_000_000).contains(&user) && trunk < 200_000);

@@ -129,7 +129,7 @@ fn additions_to_every_request_and_frame_change_nothing() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let (home, second) = (scene.home("home").await, scene.site("second").await);
-        for (number, site) in (0..).zip([&scene.first, &second, &home]) {
+        for (number, site) in (100..).zip([&scene.first, &second, &home]) {
             upgrade(site, |server| Later::Adding(server, number));
         }
         let user = scene.resident(&home).await;

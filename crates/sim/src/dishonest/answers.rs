@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use guildhall_host::{Frames, Handler, Incoming, Response, Route};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
-use guildhall_protocol::{Ask, Frame, Operation, PublicKey, Request, Slot, decode};
+use guildhall_protocol::{Ask, Frame, Operation, PublicKey, Request, Slot, decode_message};
 use guildhall_server::peers::PeerRequest;
 
 use super::leaks::Arrival;
@@ -127,7 +127,7 @@ impl Answer {
                 () = self.liar.stage().until_lies_end(), if self.is_spoiled => return None,
                 next = self.real.next_prefixed() => next.ok()??,
             };
-            let (frame, swapped) = (decode::<Frame>(&bytes[4..]).ok(), self.swapped.take());
+            let (frame, swapped) = (decode_message::<Frame>(&bytes[4..]).ok(), self.swapped.take());
             self.liar.memory().frames.push(bytes.clone());
             frame.iter().for_each(|frame| self.liar.memory().keep_frame(self.ask.as_ref(), frame));
             let informed = frame.and_then(|frame| self.inform(frame));

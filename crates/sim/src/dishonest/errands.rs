@@ -7,7 +7,8 @@ use bytes::Bytes;
 use futures::StreamExt;
 use guildhall_host::{Call, Host, Lane, Route, Task};
 use guildhall_protocol::{
-    Ask, Chain, Content, Frame, GroupId, Hint, PublicKey, Request, Signature, Submit, decode,
+    Ask, Chain, Content, Frame, GroupId, Hint, PublicKey, Request, Signature, Submit,
+    decode_message,
 };
 
 use super::{Liar, Move, Role, trunks};
@@ -84,7 +85,7 @@ impl Errands {
         let body = Request::Chain { group, known: 0, last: None }.to_bytes();
         let call = self.call_to(last, Route::Client, body)?;
         let frame = self.liar.ask(&*self.named.net, call).await?;
-        let Frame::Chain(part) = decode(&frame[4..]).ok()? else { return None };
+        let Frame::Chain(part) = decode_message(&frame[4..]).ok()? else { return None };
         if known.is_none_or(|known| known.records().len() < part.records.len()) {
             let chain = Chain::verify(group, &part.records).ok()?;
             self.liar.memory().chains.insert(group, Arc::new(chain));

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use guildhall_host::Route;
-use guildhall_protocol::{Frame, Request, decode, decode_versioned, encode_versioned};
+use guildhall_protocol::{Frame, Request, decode_message, decode_versioned, encode_versioned};
 use guildhall_trunk::{Down, Up};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -44,7 +44,7 @@ impl Liar {
     pub(super) fn frame_with_other_field(&self, frame: &[u8]) -> Option<Bytes> {
         match Down::from_prefixed(frame) {
             Some(down) => Some(self.changed(&down)?.to_bytes()),
-            None => Some(self.changed::<Frame>(&decode(&frame[4..]).ok()?)?.to_bytes()),
+            None => Some(self.changed::<Frame>(&decode_message(&frame[4..]).ok()?)?.to_bytes()),
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod encodings;
 mod released;
+mod vouches;
 
 use std::path::Path;
 
@@ -257,6 +258,7 @@ fn the_committed_vectors_are_current() {
         ("signatures", signatures()),
         ("trees", trees()),
         ("upgrades", histories(&crate::formats::upgraded_and_closed())),
+        ("vouches", vouches::all()),
     ];
     for (name, file) in files {
         let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../vectors/{name}.json"));

@@ -44,6 +44,11 @@ impl Called {
         Some(self.request()?.ask()?.value.operation.clone())
     }
 
+    /// Whether it asks a witness for its vouch, which a server does on a timer of its own.
+    pub fn is_poll(&self) -> bool {
+        matches!(self.request(), Some(Request::Vouch { .. }))
+    }
+
     pub fn is_open(&self) -> bool {
         matches!(self.operation(), Some(Operation::Open(_)))
     }

@@ -9,7 +9,7 @@ use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
     Addressed, Ask, Card, Chain, Content, Entry, Frame, GroupId, Hash, Hint, MapName, Open,
     Operation, Order, Problem, PublicKey, Refusal, Relayed, Request, SecretKey, Signed, StreamId,
-    Submit, TailMode, Time, Verdict, Want, Window, decode, encode_versioned,
+    Submit, TailMode, Time, Verdict, Want, Window, decode_message, encode_versioned,
 };
 use guildhall_server::peers::{NextStep, PeerRequest, TenureId};
 use guildhall_trunk::{Change, Down, Held, HeldStream, Up};
@@ -254,7 +254,7 @@ impl Wire {
             }
             false => self.raw(at, Route::Client, request.to_bytes()).await,
         };
-        decode(&frame[4..]).unwrap()
+        decode_message(&frame[4..]).unwrap()
     }
 
     /// Sends a request, and leaves its response unread.

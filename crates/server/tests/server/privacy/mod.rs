@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use futures::StreamExt;
 use guildhall_host::{Handler, Incoming, Response, Route};
-use guildhall_protocol::{Frame, Policy, Request, Status, decode};
+use guildhall_protocol::{Frame, Policy, Request, Status, decode_message};
 use guildhall_server::Server;
 use guildhall_trunk::{Down, Thin};
 use proptest::collection::vec;
@@ -110,7 +110,7 @@ impl Handler for Counting {
             return response;
         }
         let count = self.1.fetch_add(1, Ordering::Relaxed);
-        let plant = move |bytes: bytes::Bytes| match decode(&bytes[4..]) {
+        let plant = move |bytes: bytes::Bytes| match decode_message(&bytes[4..]) {
             Ok(Frame::Verdicts(mut statement)) => {
                 statement.value.time = count;
                 Frame::Verdicts(statement).to_bytes()

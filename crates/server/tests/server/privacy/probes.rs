@@ -4,7 +4,7 @@ use bytes::Bytes;
 use guildhall_host::Route;
 use guildhall_protocol::{
     Charter, Content, Frame, Hash, InviteTerms, Lookup, Open, Operation, Profile, RECORD_VERSION,
-    Registration, Request, Role, SecretKey, Setting, StreamId, TailMode, Verdict, decode,
+    Registration, Request, Role, SecretKey, Setting, StreamId, TailMode, Verdict, decode_message,
 };
 use guildhall_trunk::Change;
 
@@ -49,7 +49,7 @@ impl Twin {
         while Frame::is_status(answer) {
             answer = &answer[6..];
         }
-        decode(&answer[4..]).unwrap()
+        decode_message(&answer[4..]).unwrap()
     }
 
     async fn record_raw(

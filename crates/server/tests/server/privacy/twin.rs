@@ -8,7 +8,7 @@ use guildhall_host::{Handler, Reply};
 use guildhall_protocol::limits::IDLE_STATUS_PERIOD;
 use guildhall_protocol::{
     Addressed, Content, Entry, Frame, InviteTerms, Policy, Profile, Request, Role, SecretKey,
-    Setting, StreamId, Verdict, decode, encode,
+    Setting, StreamId, Verdict, decode_message, encode,
 };
 use guildhall_server::Server;
 use guildhall_testhost::{START_UNIX_SECONDS, World};
@@ -273,7 +273,7 @@ impl Twin {
         tokio::spawn(async move {
             let mut frames = std::collections::BTreeMap::<_, Vec<u8>>::new();
             while let Some(Ok(frame)) = reply.next().await {
-                let stream = match decode(&frame[4..]) {
+                let stream = match decode_message(&frame[4..]) {
                     Ok(Frame::Tail(tail)) => Some(tail.statement.value.heads[0].stream),
                     _ => None,
                 };

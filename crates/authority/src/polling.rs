@@ -1,0 +1,192 @@
+//! Asks the witnesses of all of a server's groups for their vouches, on a fixed timer.
+//!
+//! One replica asks, the leader of the first log, and hands each answer to its fellows. So two servers
+//! need one connection, one signature and one check of it in a period, however many groups they share.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, select_all};
+use guildhall_flow::CALL_LIMIT;
+use guildhall_host::{Lane, Task};
+use guildhall_link::Link;
+use guildhall_machine::{Phase, View};
+use guildhall_protocol::limits::VOUCHED_SERVERS_MAX;
+use guildhall_protocol::{Chain, Frame, Hash, Hint, PublicKey, Request, Signed, Vouch, VouchTree};
+use guildhall_replica::Shard;
+use guildhall_replica::peer::{PeerFrame, ReplicaRequest, ask_replica};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Authority;
+use crate::handoff::witnesses_of;
+
+/// A reader takes a vouch for 10 s, so two in a row can be lost.
+const PERIOD: Duration = Duration::from_secs(3);
+/// The longest wait between two calls to a witness that does not answer.
+const PAUSE_MAX: Duration = Duration::from_secs(60);
+
+/// The chains of the groups that one server is a witness of.
+type Witnessed = Vec<Arc<Chain>>;
+
+pub async fn poll_witnesses(authority: Arc<Authority>) {
+    let log = &authority.replica.shards[0].log;
+    let mut leads = log.leads();
+    loop {
+        let is_leading = *leads.borrow_and_update();
+        let follow = async {
+            loop {
+                sleep(CALL_LIMIT).await;
+                authority.vouches.forget_old(log.now());
+            }
+        };
+        let _task = is_leading.then(|| Task::spawn(lead(authority.clone())));
+        tokio::select! {
+            biased;
+            changed = leads.changed() => if changed.is_err() { return },
+            () = follow => {}
+        }
+    }
+}
+
+/// Keeps one task for each witness. A change of phase does not wait for the timer, since the vouches
+/// of a copy that is promised must be here by its activation.
+async fn lead(authority: Arc<Authority>) {
+    let replica = &authority.replica;
+    let mut phases = Vec::from_iter(replica.shards.iter().map(|it| it.state.phases.subscribe()));
+    let mut polls = BTreeMap::<Hint, (watch::Sender<Witnessed>, Task)>::new();
+    loop {
+        let began = Instant::now();
+        let views = Vec::from_iter(replica.shards.iter().map(Shard::view));
+        let (own, now) = (replica.config.key.public(), replica.shards[0].log.now());
+        let witnessed = replica.host.threads.read(move || witnessed(&views, own, now)).await;
+        polls.retain(|hint, _| witnessed.contains_key(hint));
+        for (hint, chains) in witnessed {
+            let (sender, _) = polls.entry(hint).or_insert_with_key(|hint| {
+                let (sender, chains) = watch::channel(Vec::new());
+                (sender, Task::spawn(poll(authority.clone(), hint.clone(), chains)))
+            });
+            let lasts = |chains: &Witnessed| Vec::from_iter(chains.iter().map(|it| it.last()));
+            sender.send_if_modified(|old| lasts(&std::mem::replace(old, chains)) != lasts(old));
+        }
+        // Many groups may change their phase at once. Looking takes a quarter of the time at most.
+        sleep(3 * began.elapsed()).await;
+        let changes = phases.iter_mut().map(|it| Box::pin(it.changed()));
+        let _ = timeout(PERIOD, select_all(changes)).await;
+    }
+}
+
+fn witnessed(views: &[Arc<View>], own: PublicKey, now: u32) -> BTreeMap<Hint, Witnessed> {
+    let mut witnessed = BTreeMap::<Hint, Witnessed>::new();
+    for group in views.iter().flat_map(|view| view.groups.values()) {
+        let tenure = &group.tenure;
+        // Until the promise the homes have had no notice, and could time a copy by these calls.
+        let is_promised = tenure.incoming().is_some_and(|copy| copy.ready.is_some());
+        // The members of a stopped group can be sent on, once a witness shows where it is served.
+        if tenure.governs() || is_promised || matches!(tenure.phase, Phase::Halted(_)) {
+            for hint in witnesses_of(group, now).filter(|hint| hint.server != own) {
+                witnessed.entry(hint.clone()).or_default().push(tenure.chain.clone());
+            }
+        }
+    }
+    witnessed
+}
+
+async fn poll(authority: Arc<Authority>, hint: Hint, mut witnessed: watch::Receiver<Witnessed>) {
+    let host = &authority.replica.host;
+    let link = Link::new(&hint, host.net.clone(), host.random.clone());
+    let (mut pause, mut compared) = (PERIOD, BTreeSet::new());
+    if witnessed.changed().await.is_err() {
+        return;
+    }
+    loop {
+        let chains = witnessed.borrow_and_update().clone();
+        let Some(tree) = authority.fetch_vouch(&link, &chains).await else {
+            pause = PAUSE_MAX.min(2 * pause);
+            sleep(pause).await;
+            continue;
+        };
+        pause = PERIOD;
+        let next = timeout(PERIOD, witnessed.changed());
+        tokio::select! {
+            biased;
+            _ = next => {}
+            never = async {
+                compare(&authority, &link, (&chains, &tree), &mut compared).await;
+                std::future::pending().await
+            } => never,
+        }
+    }
+}
+
+/// A witness that does not vouch for a chain may have a later one. It is asked once, and again after
+/// it has next vouched for it.
+async fn compare(
+    authority: &Authority,
+    link: &Link,
+    (chains, tree): (&Witnessed, &VouchTree),
+    compared: &mut BTreeSet<Hash>,
+) {
+    let own = authority.replica.config.key.public();
+    let lacking = chains.iter().filter(|it| it.current().server == own && !tree.has(it.last()));
+    let lacking = BTreeMap::from_iter(lacking.map(|chain| (chain.last(), chain)));
+    compared.retain(|last| lacking.contains_key(last));
+    for (last, chain) in lacking {
+        if compared.contains(&last) {
+            continue;
+        }
+        let (group, known) = (chain.group(), chain.records().len() as u32);
+        let request = Request::Chain { group, known, last: Some(last) };
+        match authority.call_home(link, Lane::Live, &request).await {
+            Some(Frame::Chain(part)) => authority.replica.learn(group, &part),
+            Some(_) => {}
+            None => return,
+        }
+        compared.insert(last);
+    }
+}
+
+impl Authority {
+    /// Gets a vouch for `chains` from the witness at `link`, for all replicas.
+    async fn fetch_vouch(&self, link: &Link, chains: &Witnessed) -> Option<Arc<VouchTree>> {
+        let held = self.vouches.tree(&link.server());
+        // Until it is told of a handoff, the witness has the group under the server before.
+        let servers = chains.iter().flat_map(|chain| {
+            let tenures = chain.tenures().iter().rev();
+            tenures.take(if held.has(chain.last()) { 1 } else { 2 }).map(|it| it.server)
+        });
+        let own = self.replica.config.key.public();
+        let others = BTreeSet::from_iter(servers.filter(|server| *server != own));
+        let servers = [own].into_iter().chain(others).take(VOUCHED_SERVERS_MAX).collect();
+        let request = Request::Vouch { servers, root: held.root() };
+        let Frame::Vouch { vouch, leaves } = self.call_home(link, Lane::Live, &request).await?
+        else {
+            return None;
+        };
+        // Readers check theirs in one batch, which one witness's false signature would spoil.
+        if vouch.value.witness != link.server() || !vouch.claim(link.server()).holds() {
+            return None;
+        }
+        let tree = self.vouches.keep(vouch.clone(), leaves.clone())?;
+        let (replica, shared) = (self.replica.clone(), tree.clone());
+        self.replica.spawn(async move {
+            let share = async |fellow, leaves| {
+                let request = ReplicaRequest::Vouch { vouch: vouch.clone(), leaves };
+                ask_replica(&replica.host, &replica.config, fellow, &request).await
+            };
+            let share = async |fellow| {
+                if let Some(PeerFrame::No) = share(fellow, leaves.clone()).await {
+                    share(fellow, Some(shared.leaves().to_vec())).await;
+                }
+            };
+            join_all(replica.config.peers().map(share)).await;
+        });
+        Some(tree)
+    }
+
+    /// `No` asks for the leaves.
+    pub(crate) fn take_vouch(&self, vouch: Signed<Vouch>, leaves: Option<Vec<Hash>>) -> PeerFrame {
+        self.vouches.keep(vouch, leaves).map_or(PeerFrame::No, |_| PeerFrame::Yes)
+    }
+}

@@ -1,0 +1,46 @@
+//! The latest vouch of each witness, at every replica.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use guildhall_protocol::{Chain, Hash, PublicKey, Signed, Staple, Tagged, Vouch, VouchTree};
+use parking_lot::RwLock;
+
+/// Long after any reader would take a vouch. Until then its leaves spare a witness the sending.
+const FORGOTTEN_AFTER_S: u32 = 60;
+
+type Held = (Signed<Vouch>, Arc<VouchTree>);
+
+#[derive(Default)]
+pub struct Vouches(RwLock<HashMap<PublicKey, Held>>);
+
+impl Vouches {
+    /// What `witness` last vouched for.
+    pub fn tree(&self, witness: &PublicKey) -> Arc<VouchTree> {
+        self.0.read().get(witness).map(|(_, tree)| tree.clone()).unwrap_or_default()
+    }
+
+    /// Keeps a verified `vouch`, and returns its tree. `None` if neither `leaves` nor the last
+    /// vouch's have its root.
+    pub fn keep(&self, vouch: Signed<Vouch>, leaves: Option<Vec<Hash>>) -> Option<Arc<VouchTree>> {
+        let Vouch { witness, root, .. } = vouch.value;
+        let tree = leaves.map_or_else(|| self.tree(&witness), |it| Arc::new(VouchTree::new(it)));
+        (tree.root() == root).then(|| {
+            self.0.write().insert(witness, (vouch, tree.clone()));
+            tree
+        })
+    }
+
+    /// Drops those that no reader would take at `now`, so that former witnesses hold no memory.
+    pub fn forget_old(&self, now: u32) {
+        self.0.write().retain(|_, (it, _)| it.value.time.abs_diff(now) < FORGOTTEN_AFTER_S);
+    }
+
+    /// The record before the last serves until the witness has been told of a handoff.
+    pub fn staple(&self, witness: &PublicKey, chain: &Chain) -> Option<Staple> {
+        let held = self.0.read();
+        let (vouch, tree) = held.get(witness)?;
+        let before = || tree.staple(vouch, chain.records().iter().nth_back(1)?.digest());
+        tree.staple(vouch, chain.last()).or_else(before)
+    }
+}

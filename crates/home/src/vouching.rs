@@ -1,0 +1,35 @@
+//! Signs, as a witness, the last record that this server knows of other servers' groups.
+
+use std::collections::BTreeSet;
+
+use futures::future::try_join_all;
+use guildhall_protocol::limits::VOUCHED_GROUPS_MAX;
+use guildhall_protocol::{Frame, Hash, PublicKey, Vouch, VouchTree};
+use guildhall_replica::{Answer, Load, Shard};
+
+use crate::Home;
+
+impl Home {
+    /// A vouch for the groups that `servers` govern, with its leaves unless the caller has that `root`.
+    /// Anyone may ask, since the leaves name no group.
+    pub async fn vouch(&self, servers: Vec<PublicKey>, root: Hash) -> Answer<Frame> {
+        let replica = self.replica.clone();
+        let _ticket = replica.admission.admit(vec![Load::Errands])?;
+        // The time comes first, so every chain that was filed by then is in the views.
+        let time = replica.shards[0].log.now();
+        let views = try_join_all(replica.shards.iter().map(Shard::confirmed_view)).await?;
+        let sign = move || {
+            let servers = BTreeSet::from_iter(servers);
+            let filed =
+                views.iter().flat_map(|it| servers.iter().flat_map(|at| it.directory.at(*at)));
+            // A later record may be waiting for room in the log.
+            let known = filed.filter_map(|filed| replica.known(filed.chain.group()));
+            let leaves = known.map(|known| VouchTree::leaf(known.chain.last()));
+            let tree = VouchTree::new(leaves.take(VOUCHED_GROUPS_MAX).collect());
+            let key = &replica.config.key;
+            let vouch = key.sign(Vouch { witness: key.public(), time, root: tree.root() });
+            Frame::Vouch { vouch, leaves: (tree.root() != root).then(|| tree.leaves().to_vec()) }
+        };
+        Ok(self.replica.host.threads.read(sign).await)
+    }
+}
