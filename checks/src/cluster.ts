@@ -55,7 +55,7 @@ export class Replica {
 
   async serving(): Promise<void> {
     for (const limit = now() + RECOVERY_LIMIT_MS; now() < limit; await sleep(50)) {
-      if ((await this.operator("health")) !== null) return;
+      if ((await this.operator("health?replica")) !== null) return;
     }
     this.note({ kind: "trouble", what: `${this.name} did not serve within ${RECOVERY_LIMIT_MS} ms` });
   }

@@ -1,9 +1,20 @@
-import { Declined, Forked, Full, Lie, OutcomeUnknown, type Refusal, Refused, Unreachable } from "guildhall";
+import {
+  Declined,
+  Forked,
+  Full,
+  Incompatible,
+  Lie,
+  OutcomeUnknown,
+  type Refusal,
+  Refused,
+  Stopped,
+  Unreachable,
+} from "guildhall";
 import { button, byId } from "./dom.js";
 import { loadKey } from "./storage.js";
 
 const REFUSALS: Partial<Record<Refusal, string>> = {
-  InviteInvalid: "This invite has expired, is used up or was revoked. Ask for a new one.",
+  InviteInvalid: "This invite has expired, is used up or was revoked, or its circle has banned you. Ask for a new one.",
   Banned: "You are banned from this group.",
   NoAccess: "You are not a member here. To come in, you need an invite.",
 };
@@ -23,16 +34,21 @@ export function isSaid(error: unknown, kind: string): boolean {
 
 export function explain(error: unknown): string {
   if (error instanceof Refused) return REFUSALS[error.refusal] ?? `The group's authority refused: ${error.refusal}.`;
-  const isFull = error instanceof Declined && error.problem.kind === "Full";
-  if (isFull || (error instanceof OutcomeUnknown ? error.cause : error) instanceof Full) {
-    return "The server is full. You can still read, leave and delete. Ask its operator for more room.";
+  if (error instanceof Declined && error.problem.kind === "Full") {
+    return "This server is full, and takes no more accounts. Ask its operator for more room.";
   }
   const unsigned = error instanceof OutcomeUnknown ? error.cause : error;
+  if (unsigned instanceof Full) {
+    return "The server is full. Members can still read, leave and delete. Ask its operator for more room.";
+  }
   const says = (kind: string) => isSaid(unsigned, kind);
   const doubt = error instanceof OutcomeUnknown ? "No receipt came, so that may or may not be saved. " : "";
   if (says("Full")) return `${doubt}Your home says that the group's server is full. Ask its operator for more room.`;
   if (says("Stopped")) return `${doubt}Your home says that the group is stopped. Ask the operator of its server.`;
-  if (error instanceof OutcomeUnknown) return "No receipt came, so that may or may not be saved.";
+  // Only waiting helps with an outage. Any other cause has a step of its own.
+  if (error instanceof OutcomeUnknown) {
+    return unsigned instanceof Stopped || unsigned instanceof Incompatible ? doubt + explain(unsigned) : doubt.trim();
+  }
   if (error instanceof Declined && error.problem.kind === "NotAllowed") {
     return `This server does not let you register. Ask its operator to allow your key: ${loadKey().public}`;
   }

@@ -18,13 +18,13 @@ use crate::router::Failure;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// No way led to the server. This says nothing about an invite or a membership.
-    #[error("unreachable ({}); try again later, or get a fresh address from a member", list(tried))]
+    #[error("unreachable ({}); try again later, or ask for a fresh address", list(tried))]
     Unreachable { tried: Vec<Incident> },
     /// The server asked for patience until the time limit.
     #[error("server {server:.12} is busy; try again later")]
     Busy { server: PublicKey },
     /// The authority signed that the invite admits nobody.
-    #[error("the invite is not valid: it is unknown, expired, revoked or used up; ask for another")]
+    #[error("{}; {}", Refusal::InviteInvalid, after_refusal(Refusal::InviteInvalid))]
     InviteInvalid,
     /// An answer failed verification, and no other way gave a true one.
     #[error("server {server:.12} lied: {lie}; tell the group's owner, or try another address")]
@@ -55,7 +55,7 @@ pub enum Error {
     #[error("no home server is set; choose one first")]
     NoHome,
     /// A server turned the request down on its own account.
-    #[error("server {server:.12} declined: {problem}; change the request or ask its operator")]
+    #[error("server {server:.12} declined: {problem}; {}", after_problem(problem))]
     Declined { server: PublicKey, problem: Problem },
     /// The server runs a release that this one cannot talk to. Nothing was done there.
     #[error(
@@ -73,7 +73,7 @@ pub enum Error {
     )]
     Stopped { server: PublicKey },
     /// The server takes nothing that only adds. Reads, removals and purges go on.
-    #[error("server {server:.12} is full; purge history, or ask its operator for more room")]
+    #[error("server {server:.12} is full; ask its operator for more room")]
     Full { server: PublicKey },
     /// The chain has no room for another handoff or change of the group's owner.
     #[error(
@@ -84,6 +84,9 @@ pub enum Error {
     /// A purge named a position that the stream had not reached.
     #[error("nothing was purged: position {position} is past the stream's head; name earlier ones")]
     PastHead { position: u64 },
+    /// [`crate::Group::retract`] sent nothing.
+    #[error("nothing was retracted: position {position} {reason}")]
+    NotRetracted { position: u64, reason: Unretractable },
     /// The entries may or may not be saved. Signing their content again could save it twice.
     #[error(
         "the write may or may not be saved; resend the same entries or read the stream: {cause}"
@@ -183,19 +186,51 @@ pub(crate) fn refused(entry: &Addressed, refusal: Refusal) -> Error {
 fn after_refusal(refusal: Refusal) -> &'static str {
     use Refusal::*;
     match refusal {
-        NoAccess | InviteInvalid | NotMember => "check the stream's id, or ask for an invite",
+        NoAccess | NotMember => "check the stream's id, or ask for an invite",
+        InviteInvalid => "ask a moderator there",
         Banned => "a moderator can lift the ban",
         AlreadyMember => "there is nothing to do",
-        NotAllowed => "ask a moderator or the owner",
+        NotAllowed => "ask someone of a higher role there",
         NoSuchTarget | Misplaced => "check what the request names",
-        TooLarge => "make it smaller",
+        TooLarge => "shorten it, or remove one of those first",
         OwnerMustStay => "choose the next owner",
         DeadlinePassed | DeadlineTooFar => "sign new entries by the authority's time",
         Unsettled => "read the stream once the entry's deadline has passed",
         BadSignature => "check the key that signed it",
         WrongHome => "change your home in this group, or connect directly",
-        StaleChain | HandoffUnderWay => "check who governs the group, and try again",
+        StaleChain => "check who governs the group, and try again",
+        HandoffUnderWay => "try again when it has ended",
     }
+}
+
+fn after_problem(problem: &Problem) -> &'static str {
+    match problem {
+        Problem::HandleTaken => "choose another handle, or give the one that you registered there",
+        _ => "ask its operator",
+    }
+}
+
+/// Why the user cannot retract what is at a position. Each message ends with the next step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unretractable {
+    /// A retraction opens the message's salt, which only a reader has.
+    #[error(
+        "is from before you last joined, so you can neither read it nor prove it yours; ask a \
+         moderator to purge it"
+    )]
+    BelowFloor,
+    /// Nothing is there yet.
+    #[error("is past the stream's head; name an earlier one")]
+    PastHead,
+    /// It has been retracted or purged, or has expired.
+    #[error("is withheld already; there is nothing to do")]
+    Withheld,
+    /// Only messages can be withheld.
+    #[error("is no message; name one that is")]
+    NoMessage,
+    /// Someone else wrote it.
+    #[error("is someone else's message; a moderator can purge it")]
+    NotOwn,
 }
 
 fn list(tried: &[Incident]) -> String {

@@ -91,7 +91,7 @@ pub use authors::SharedAuthorCheck;
 pub use client::{Client, Environment, Options};
 pub use cursor::LEFT_STREAMS_MAX;
 pub use diagnose::{Diagnosis, SourceReport};
-pub use error::{AuditFault, Error, Fault, Incident};
+pub use error::{AuditFault, Error, Fault, Incident, Unretractable};
 pub use event::{Event, Origin};
 pub use group::{Counts, Group};
 pub use guildhall_link::{CallError, Link};

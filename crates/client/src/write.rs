@@ -3,14 +3,14 @@
 use bytes::Bytes;
 use guildhall_protocol::verify::Receipt;
 use guildhall_protocol::{
-    Addressed, Content, Entry, Policy, Positions, Problem, Profile, PublicKey, Refusal, Role,
-    Setting, StreamId, Time, Window,
+    Addressed, Class, Content, Entry, Policy, Positions, Problem, Profile, PublicKey, Refusal,
+    Role, Setting, StreamId, Time, Window,
 };
 
 use crate::ask::LIFETIME_S;
 use crate::outbox::Signer;
 use crate::router::Event;
-use crate::{Error, Fault, Group, Writer};
+use crate::{Error, Fault, Group, Unretractable, Writer};
 
 impl Group {
     /// Signs `content` with a deadline by the authority's time, for [`Group::submit`].
@@ -158,13 +158,21 @@ impl Group {
     }
 
     async fn retraction(self, stream: StreamId, position: u64) -> Result<Content, Error> {
-        let page = self.read(stream, Window::From { start: position, count: 1 }).await?.page;
-        let commit = page.first().filter(|commit| commit.position() == position);
-        let entry = commit.and_then(|commit| commit.entry());
-        // Opening someone else's salt hash would only be refused.
-        let entry = entry.filter(|entry| entry.author == self.client().user());
-        let salt_hash = entry.ok_or(Refusal::NoSuchTarget)?.salt_hash();
-        Ok(Content::Retract { position, salt_hash })
+        let read = self.read(stream, Window::From { start: position, count: 1 }).await?;
+        let commit = read.page.first().filter(|commit| commit.position() == position);
+        let reason = match commit.map(|commit| commit.entry()) {
+            None if position < read.stream.member().floor => Unretractable::BelowFloor,
+            None => Unretractable::PastHead,
+            Some(None) => Unretractable::Withheld,
+            Some(Some(entry)) if entry.content.class() != Class::Message => {
+                Unretractable::NoMessage
+            }
+            Some(Some(entry)) if entry.author != self.client().user() => Unretractable::NotOwn,
+            Some(Some(entry)) => {
+                return Ok(Content::Retract { position, salt_hash: entry.salt_hash() });
+            }
+        };
+        Err(Error::NotRetracted { position, reason })
     }
 
     /// Purges the messages in ascending, disjoint `ranges`.

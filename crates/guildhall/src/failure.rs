@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::path::Path;
 
 use guildhall_client::Error;
-use guildhall_protocol::{Evidence, LinkError, Problem, Refusal};
+use guildhall_protocol::{DecodeError, Evidence, LinkError, Problem, Refusal};
 use serde::Serialize;
 
 /// What a command returns.
@@ -94,18 +94,19 @@ impl From<Error> for Failure {
                 Self { evidence: Some(evidence), ..failure(Kind::ServerLied) }
             }
             // The answer is not signed, and says nothing of a try at another replica.
-            Error::OutcomeUnknown { cause, .. } if matches!(*cause, Error::Full { .. }) => {
-                let full = Self::from(*cause);
-                let cause = format!("{}, and gave no receipt for the write", full.cause);
-                Self { kind: Kind::OutcomeUnknown, cause, ..full }
-            }
+            Error::OutcomeUnknown { cause, .. } if matches!(*cause, Error::Full { .. }) => Self::new(
+                Kind::OutcomeUnknown,
+                format!("{}, and gave no receipt for the write", Self::from(*cause).cause),
+            )
+            .next("ask its operator for more room, or a moderator to purge history"),
             Error::OutcomeUnknown { cause, .. } => {
-                let cause = Self::from(*cause).cause;
-                Self::new(
-                    Kind::OutcomeUnknown,
-                    format!("the write may or may not be saved: {cause}"),
-                )
-                .next("look for it with `guildhall tail` before you repeat it")
+                let can_be_read = !matches!(*cause, Error::Stopped { .. } | Error::Incompatible { .. });
+                let cause = Self::from(*cause);
+                let text = format!("the write may or may not be saved: {}", cause.cause);
+                let unknown = Self { kind: Kind::OutcomeUnknown, cause: text, ..cause };
+                // Not with `tail`, which would pass over what is unread.
+                let look = "look for it with `guildhall history PLACE --text` before you repeat it";
+                if can_be_read { unknown.next(look) } else { unknown }
             }
             Error::PartlyDone { cause } => Self { kind: Kind::PartlyDone, ..Self::from(*cause).after_change() },
             Error::HandoffUnknown { cause } => Self::new(
@@ -128,8 +129,12 @@ impl From<Error> for Failure {
 
 impl From<LinkError> for Failure {
     fn from(error: LinkError) -> Self {
-        Self::new(Kind::InviteNotValid, format_args!("the invite is not valid: {error}"))
-            .next("paste the whole link, in quotes")
+        let step = match error {
+            LinkError::Scheme | LinkError::Damaged => "paste the whole link, in quotes",
+            LinkError::Decode(DecodeError::Version(_)) => "upgrade this program",
+            _ => "ask for another link",
+        };
+        Self::new(Kind::InviteNotValid, format_args!("the invite is not valid: {error}")).next(step)
     }
 }
 

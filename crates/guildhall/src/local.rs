@@ -146,7 +146,8 @@ impl LocalServer {
                 return Err(Failure::local(cause));
             }
             let port = self.config.replicas[replica].operator.as_ref();
-            ready = ready && port.is_some_and(|port| operator::fetch(port.0, "/health").is_ok());
+            ready = ready
+                && port.is_some_and(|port| operator::fetch(port.0, "/health?replica").is_ok());
         }
         Ok(ready)
     }

@@ -67,10 +67,14 @@ impl<'a, Id: Display> Search<'a, Id> {
         let rows: String = rows.collect();
         let cause = match count {
             0 => {
-                return Err(Failure::usage(format_args!("no {kind} has the name or id {wanted}"))
-                    .next(format_args!(
-                        "see `guildhall {list}`; an id needs {PREFIX_DIGITS_MIN} digits or more"
-                    )));
+                let cause = format!("no {kind} in `guildhall {list}` has the name or id {wanted}");
+                let step = format!(
+                    "give a name from there, or {PREFIX_DIGITS_MIN} digits or more of an id"
+                );
+                return Err(Failure::usage(cause).next(match kind {
+                    "member" => step + "; one who has left goes by their whole key, from `guildhall history`",
+                    _ => step,
+                }));
             }
             1 if self.is_named => return Ok(self.matches.remove(0)),
             // The one that was meant may have left, and this may be someone else.

@@ -278,7 +278,10 @@ fn load<T: DeserializeOwned>(path: &Path) -> Outcome<Option<T>> {
 
 fn load_with<T>(path: &Path, parse: impl FnOnce(&str, &Path) -> Outcome<T>) -> Outcome<Option<T>> {
     path.exists().then(|| parse(&files::read_own_file(path)?, path)).transpose().map_err(
-        |failure| failure.next("restore that file from a backup, or remove it to start afresh"),
+        |failure| match failure.next {
+            Some(_) => failure,
+            None => failure.next("restore that file from a backup, or remove it to start afresh"),
+        },
     )
 }
 
@@ -290,7 +293,8 @@ pub fn read<T: DeserializeOwned>(path: &Path) -> Outcome<T> {
 fn parse<T: DeserializeOwned>(text: &str, path: &Path) -> Outcome<T> {
     let outline: Versioned<serde::de::IgnoredAny> = serde_json::from_str(text).at("read", path)?;
     if outline.version != FORMAT_VERSION {
-        return Err(format!("it has format version {}", outline.version)).at("read", path);
+        let unknown = Err(format!("it has format version {}", outline.version)).at("read", path);
+        return unknown.map_err(|failure| failure.next("use the later release that wrote it"));
     }
     Ok(serde_json::from_str::<Versioned<T>>(text).at("read", path)?.contents)
 }

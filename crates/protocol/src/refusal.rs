@@ -9,7 +9,9 @@ pub enum Refusal {
     #[error("there is no such stream, or you are not in it")]
     NoAccess,
     /// Also the one answer for any failed join to a circle.
-    #[error("the invite is not valid: it is unknown, expired, revoked or used up")]
+    #[error(
+        "the invite is not valid: it is unknown, expired, revoked or used up, or its circle has banned you"
+    )]
     InviteInvalid,
     /// The joiner or the added user is banned.
     #[error("the user is banned")]
@@ -18,13 +20,13 @@ pub enum Refusal {
     #[error("the user is already a member")]
     AlreadyMember,
     /// The author's role is too low.
-    #[error("your role does not allow this")]
+    #[error("your role does not allow this, or does not outrank that user")]
     NotAllowed,
     /// The entry names a member, ban, invite or position that does not exist.
-    #[error("there is no such member, ban, invite or message")]
+    #[error("what it names is no member, ban or invite there, and no message of yours")]
     NoSuchTarget,
     /// The entry breaks a size limit.
-    #[error("a size limit would be exceeded")]
+    #[error("it would pass a limit on size, or on the number of circles, bans, invites or keys")]
     TooLarge,
     /// The entry makes no sense in this stream or at this position.
     #[error("this kind of entry is not valid here")]

@@ -38,6 +38,12 @@ pub struct Status {
     pub full_groups: Vec<FullGroup>,
     /// Groups governed.
     pub groups: usize,
+    /// Groups that it holds or has stopped, since it may lack commits of theirs. Nobody serves them.
+    #[serde(default)]
+    pub held_groups: usize,
+    /// What its memory takes no more of.
+    #[serde(default)]
+    pub lacks_room_for: Vec<String>,
     /// Registered users.
     pub accounts: usize,
     /// Tails open to users.
@@ -61,6 +67,11 @@ pub struct Status {
 }
 
 impl Status {
+    /// Whether it has groups, and serves none of them.
+    pub fn holds_every_group(&self) -> bool {
+        self.held_groups > 0 && self.groups == 0
+    }
+
     /// Whether it serves, and its history too. With a fault of the disks that all three share, a
     /// replica serves what it can, and is not well.
     pub fn is_well(&self) -> bool {
@@ -140,6 +151,11 @@ impl GroupStatus {
     }
 }
 
+fn is_held(phase: &Phase) -> bool {
+    // One that has stood down is served elsewhere.
+    matches!(phase, Phase::Halted(halt) if !matches!(halt, Halt::LongerChain))
+}
+
 impl Server {
     /// The replica's status.
     pub fn status(&self) -> Status {
@@ -164,6 +180,14 @@ impl Server {
             group_memory_limit_bytes: self.replica.memory.groups_limit_bytes(),
             full_groups: groups().filter_map(|group| self.as_full(group)).collect(),
             groups: groups().filter(|group| group.tenure.governs()).count(),
+            held_groups: groups().filter(|group| is_held(&group.tenure.phase)).count(),
+            lacks_room_for: self
+                .replica
+                .memory
+                .lacks_room_for()
+                .into_iter()
+                .map(Into::into)
+                .collect(),
             accounts: views[0].accounts.len(),
             open_tails: self.replica.fanout.open_tails(),
             open_trunks: self.replica.trunks.count(),

@@ -95,7 +95,7 @@ export class Full extends Error {
   override readonly name = "Full";
 
   constructor() {
-    super("the server is full; purge history, or ask its operator for more room");
+    super("the server is full; ask its operator for more room");
   }
 }
 
@@ -128,7 +128,7 @@ export class Forked extends Error {
   override readonly name = "Forked";
 
   constructor(readonly evidence: Uint8Array | null) {
-    super("the group's authority signed two different histories");
+    super("the group has been shown with two different histories; tell its owner");
   }
 }
 

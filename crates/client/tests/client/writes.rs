@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use guildhall_client::{Error, Options, SharedAuthorCheck, View, Writer};
+use guildhall_client::{Error, Options, SharedAuthorCheck, Unretractable, View, Writer};
 use guildhall_protocol::verify::{AuthorCheck, Rows};
 use guildhall_protocol::{
     Content, Frame, HandoffOutcome, Hash, Hint, MapName, Policy, Problem, Refusal, Request, Role,
@@ -35,7 +35,8 @@ fn a_group_can_be_founded_and_moderated_through_a_home() {
         assert_eq!(session.snapshot().streams().len(), 2);
         let theirs = session.group();
         let posted = theirs.send_text(circle, "oops").await.unwrap().position();
-        assert_eq!(group.retract(circle, posted).await, Err(Refusal::NoSuchTarget.into()));
+        let not_own = Error::NotRetracted { position: posted, reason: Unretractable::NotOwn };
+        assert_eq!(group.retract(circle, posted).await, Err(not_own));
         theirs.retract(circle, posted).await.unwrap();
         let page = group.read(circle, Window::From { start: posted, count: 1 }).await.unwrap().page;
         assert_eq!(page[0].entry(), None);

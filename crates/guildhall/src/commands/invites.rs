@@ -74,7 +74,11 @@ impl Join {
         })?;
         let snapshot = session.snapshot().clone();
         for (stream, _) in link.invites.iter().filter(|(id, _)| snapshot.stream(*id).is_none()) {
-            output.warn(format_args!("the link's invite to circle {} is not valid", short(stream)));
+            output.warn(format_args!(
+                "the link has not put you in circle {}: that invite is not valid for you, or you are \
+                 in too many circles",
+                short(stream)
+            ));
         }
         let tenure = snapshot.statement().value.tenure;
         let streams = snapshot.streams().iter();

@@ -4,7 +4,7 @@ use std::io::Read;
 
 use guildhall_client::Error;
 use guildhall_protocol::Positions;
-use guildhall_protocol::limits::MESSAGE_BYTES_MAX;
+use guildhall_protocol::limits::{MESSAGE_BYTES_MAX, PURGE_RANGES_MAX};
 
 use super::{saved, values};
 use crate::account::Account;
@@ -55,15 +55,21 @@ impl MessageCommand {
             }
             Self::Purge { place, positions } => {
                 let visit = account.visit(&place).await?;
-                let purged = visit.group.purge(visit.stream, disjoint(positions)).await;
-                let head = visit.state().head().position;
-                let explain = |error| match error {
-                    Error::PastHead { .. } => {
-                        Failure::from(error).next(format_args!("name positions up to {head}"))
-                    }
-                    error => error.into(),
-                };
-                ("Purged", purged.map_err(explain)?)
+                let (ranges, head) = (disjoint(positions), visit.state().head().position);
+                // The last first, so that a position past the head is refused before anything is done.
+                for (done, ranges) in ranges.rchunks(PURGE_RANGES_MAX).enumerate() {
+                    let receipt = match visit.group.purge(visit.stream, ranges.to_vec()).await {
+                        Err(error @ Error::PastHead { .. }) => {
+                            return Err(
+                                Failure::from(error).next(format!("name positions up to {head}"))
+                            );
+                        }
+                        Err(error) if done > 0 => return Err(Failure::from(error).after_change()),
+                        purged => purged?,
+                    };
+                    saved(account.output, "Purged", receipt);
+                }
+                return Ok(());
             }
         };
         saved(account.output, done, receipt);

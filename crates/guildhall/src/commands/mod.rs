@@ -16,6 +16,7 @@ mod server;
 mod settings;
 mod status;
 mod values;
+mod verdict;
 
 use std::path::PathBuf;
 use std::time::Duration;

@@ -9,9 +9,9 @@ use guildhall_log::{Difference, Doubt, Phase};
 use guildhall_server::{DiskStatus, FullGroup, GroupStatus, Mismatches, Status, Unfit, Unreached};
 use serde_json::json;
 
-use super::values;
+use super::{values, verdict};
 use crate::config::{Config, FILE_NAME};
-use crate::failure::{Failure, Kind, Outcome};
+use crate::failure::{Failure, Outcome};
 use crate::files;
 use crate::names::short;
 use crate::output::{Output, timestamp};
@@ -41,21 +41,17 @@ impl StatusCommand {
         let port = |&replica: &usize| Ok((replica, operator_port(&config, replica)?));
         let ports = replicas.iter().map(port).collect::<Outcome<Vec<_>>>()?;
         let deadline = Instant::now() + self.wait.unwrap_or_default();
-        let (answers, all_serve) = loop {
+        let answers = loop {
             let answers: Vec<_> =
                 ports.iter().map(|&(replica, port)| ask(&config, replica, port)).collect();
             let all_serve = answers.iter().all(|answer| answer.as_ref().is_ok_and(Status::is_well));
             if all_serve || Instant::now() >= deadline {
-                break (answers, all_serve);
+                break answers;
             }
             std::thread::sleep(POLL_INTERVAL);
         };
-        let mut logs = answers.iter().flatten().flat_map(|status| &status.logs);
-        let is_advised =
-            logs.any(|log| !log.differences.is_empty() || describe_doubt(log).is_some());
-        let is_sick = answers.iter().flatten().any(|status| status.serving && !status.is_well());
-        let has_full = answers.iter().flatten().any(|status| !status.full_groups.is_empty());
-        let step = next_step(&answers);
+        let (of_replicas, of_server) =
+            (verdict::of_replicas(&answers), verdict::of_server(&answers));
         for ((replica, port), answer) in ports.into_iter().zip(answers) {
             match answer {
                 Ok(status) => output.emit_lines(&status, describe(&status))?,
@@ -65,38 +61,19 @@ impl StatusCommand {
                 )?,
             }
         }
-        if is_sick {
-            let failure =
-                Failure::new(Kind::Unreachable, "not every replica can serve its history");
-            return Err(failure.next("check the disks under the data and sealed directories"));
+        of_replicas?;
+        match of_server {
+            // A restart waits for the replicas alone. It may be the remedy, and no member may hold it up.
+            Err(failure) if self.wait.is_some() => {
+                output.warn(format_args!(
+                    "{}; {}",
+                    failure.cause,
+                    failure.next.unwrap_or_default()
+                ));
+                Ok(())
+            }
+            outcome => outcome,
         }
-        // A restart waits for the replicas, and no member may hold that up by filling their group.
-        if all_serve && has_full && self.wait.is_none() {
-            let failure = Failure::new(Kind::Unreachable, "not every group has room");
-            return Err(failure.next(
-                "give the replicas more memory or disk, or have the group's owner free some or hand it off",
-            ));
-        }
-        all_serve.then_some(()).ok_or_else(|| {
-            Failure::new(Kind::Unreachable, "not every replica is serving").next(match is_advised {
-                true => "take the step that is named above",
-                false => step,
-            })
-        })
-    }
-}
-
-/// What to do about replicas that do not serve, where their own lines name no step.
-fn next_step<E>(answers: &[Result<Status, E>]) -> &'static str {
-    let phases = || answers.iter().flatten().flat_map(|it| &it.logs).map(|log| &log.phase);
-    let has_bad_disk = phases().any(|it| matches!(it, Phase::DiskTrouble { .. }))
-        || answers.iter().flatten().any(|it| it.unfit >= Some(Unfit::DiskFails));
-    if has_bad_disk {
-        "check the disks under the data and sealed directories, and their free space"
-    } else if phases().any(|it| *it == Phase::Uncalled) {
-        "check this replica's address in the other hosts' configs, and that no other process has it"
-    } else {
-        "start or replace a missing one; one on another host is asked there, with --replica N"
     }
 }
 
@@ -134,7 +111,11 @@ fn describe(status: &Status) -> Vec<String> {
     let mut lines = vec![format!(
         "replica {replica} of {}: {}; groups {groups}, accounts {accounts}, open tails {open_tails}",
         short(status.server),
-        if status.serving { "serving" } else { "NOT SERVING" },
+        match status.serving {
+            true if status.holds_every_group() => "up, but EVERY GROUP IS HELD",
+            true => "serving",
+            false => "NOT SERVING",
+        },
     )];
     lines.push(format!("  build {}", status.build));
     let DiskStatus { is_full, room_bytes, reserve_bytes, refusals } = status.disk;
@@ -147,6 +128,7 @@ fn describe(status: &Status) -> Vec<String> {
     let [held, limit] =
         [status.group_memory_bytes, status.group_memory_limit_bytes].map(|it| it >> 20);
     lines.push(format!("  memory: groups count for {held} MiB of the {limit} MiB that they may"));
+    lines.extend(status.lacks_room_for.iter().map(|what| format!("  NO MEMORY FOR MORE {what}")));
     lines.extend(status.full_groups.iter().map(|FullGroup { group, share }| {
         format!("  GROUP {} IS FULL: it has used its share of the {share}", short(group))
     }));

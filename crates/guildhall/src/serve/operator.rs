@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::extract::State;
-use axum::http::{Response, StatusCode, header};
+use axum::http::{Response, StatusCode, Uri, header};
 use axum::middleware::map_response;
 use axum::routing::{get, post};
 use axum::{Json, Router};
@@ -132,6 +132,8 @@ pub fn serve(listener: TcpListener, opening: Opened) -> Outcome<impl Future<Outp
 fn publish(status: &Status) {
     gauge!("guildhall_serving").set(u8::from(status.serving));
     gauge!("guildhall_groups").set(status.groups as f64);
+    gauge!("guildhall_held_groups").set(status.held_groups as f64);
+    gauge!("guildhall_memory_full").set(u8::from(!status.lacks_room_for.is_empty()));
     gauge!("guildhall_unsettled_groups").set(status.unsettled.len() as f64);
     gauge!("guildhall_accounts").set(status.accounts as f64);
     gauge!("guildhall_open_tails").set(status.open_tails as f64);
@@ -162,10 +164,16 @@ async fn keep_up(metrics: PrometheusHandle) {
     }
 }
 
-async fn health(State(opening): State<Opened>) -> (StatusCode, &'static str) {
-    match opening.server.get().is_some_and(|server| server.status().serving) {
-        true => (StatusCode::OK, "serving\n"),
-        false => (StatusCode::SERVICE_UNAVAILABLE, "not serving; see /status\n"),
+/// With `?replica` it is about the process alone, for a balancer: accounts and the reopening of held
+/// groups need their way to it.
+async fn health(State(opening): State<Opened>, uri: Uri) -> (StatusCode, &'static str) {
+    let unwell = |why| (StatusCode::SERVICE_UNAVAILABLE, why);
+    match opening.server.get().map(|server| server.status()).filter(|status| status.serving) {
+        None => unwell("not serving; see /status\n"),
+        Some(status) if status.holds_every_group() && uri.query() != Some("replica") => {
+            unwell("every group is held; see /status\n")
+        }
+        Some(_) => (StatusCode::OK, "serving\n"),
     }
 }
 

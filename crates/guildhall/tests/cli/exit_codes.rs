@@ -119,7 +119,7 @@ fn a_command_of_several_writes_is_refused_only_if_nothing_changed() {
     bob.fails(&format!("invite revoke Guild {link}"), Kind::PartlyDone, "your role");
     ada.ok(&format!("invite revoke Guild {link}"));
     assert!(ada.json("invite list Guild/Plans").is_empty());
-    ada.fails(&format!("invite revoke Guild {link}"), Kind::Refused, "no such");
+    ada.fails(&format!("invite revoke Guild {link}"), Kind::Refused, "no member, ban or invite");
 }
 
 #[test]

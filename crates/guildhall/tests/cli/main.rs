@@ -25,5 +25,6 @@ mod route_times;
 mod serving;
 mod shown;
 mod slips;
+mod true_words;
 mod unanswered;
 mod upgrades;

@@ -38,7 +38,7 @@ fn members_join_write_and_read_from_their_floor() {
     let id = ada.column("group list", "group").remove(0);
     let by_prefix = format!("roster {}", &id.as_str().unwrap()[..6]);
     assert_eq!(ada.column(&by_prefix, "name"), ["ada", "bob", "प्रिया"]);
-    ada.fails("roster Guil", Kind::Usage, "no group has the name");
+    ada.fails("roster Guil", Kind::Usage, "no group in `guildhall group list` has the name");
     cyd.ok("leave Guild");
     cyd.fails("history Guild", Kind::Refused, "not a member");
 }
@@ -76,7 +76,11 @@ fn circles_are_seen_by_their_members_alone() {
     ada.ok("send Guild/Plans first");
     let bob = world.member("bob", &link);
     assert!(bob.json("circle list Guild").is_empty());
-    bob.fails("send Guild/Plans hello", Kind::Usage, "no circle has the name");
+    bob.fails(
+        "send Guild/Plans hello",
+        Kind::Usage,
+        "no circle in `guildhall circle list GROUP` has",
+    );
 
     ada.ok("add Guild/Plans bob");
     bob.ok("accept Guild/Plans");
@@ -108,7 +112,7 @@ fn moderators_invite_remove_and_purge() {
 
     let sent = ["one", "two", "three"]
         .map(|text| cyd.json(&format!("send Guild {text}"))[0]["position"].clone());
-    bob.fails(&format!("retract Guild {}", sent[0]), Kind::Refused, "no such");
+    bob.fails(&format!("retract Guild {}", sent[0]), Kind::Refused, "someone else's message");
     cyd.ok(&format!("retract Guild {}", sent[0]));
     let past = bob.fails("purge Guild 1,7-900", Kind::Refused, "position 900 is past the");
     assert!(past.contains("name positions up to "), "{past}");

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::SystemTime;
 
 use guildhall::failure::Kind;
+use guildhall::fetch;
 use guildhall::local::{LocalServer, Port};
 use rustix::process::Signal;
 
@@ -118,7 +119,16 @@ fn assert_held(ada: &User, server: &LocalServer) {
             "{errors}"
         );
     }
-    assert_eq!(ada.ok(&status(server)).matches("held: fewer than two replicas").count(), 3);
+    let shown = ada.fails(&status(server), Kind::Unreachable, "groups are held");
+    assert_eq!(shown.matches("held: fewer than two replicas").count(), 3);
+    let (code, _, warning) = ada.run(&format!("{} --wait 1m", status(server)), b"");
+    assert!(code == 0 && warning.contains("groups are held"), "a restart goes on: {warning}");
+    for replica in &server.config.replicas {
+        let ask = |path| fetch(replica.operator.as_ref().unwrap().0, path);
+        assert!(matches!(ask("/health"), Err(ureq::Error::StatusCode(503))));
+        assert!(ask("/health?replica").is_ok());
+        assert!(ask("/metrics").unwrap().contains("guildhall_held_groups 1"));
+    }
 }
 
 #[test]

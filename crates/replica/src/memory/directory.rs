@@ -27,6 +27,11 @@ impl Memory {
         }
     }
 
+    fn room_for_chains(&self, length: Length) -> Option<u64> {
+        let held = self.logs.iter().map(|log| log.footprint().of_chains(length)).sum();
+        self.chains_limit_bytes(length).checked_sub(held)
+    }
+
     /// Lets `known` be filed in place of `filed`. One that stays short always is, so that a home
     /// which is full of chains still keeps what it is told of its groups' handoffs.
     pub(crate) async fn book_chain(
@@ -39,8 +44,7 @@ impl Memory {
             return Ok(None);
         }
         let most = || {
-            let held = self.logs.iter().map(|log| log.footprint().of_chains(length)).sum();
-            let room = self.chains_limit_bytes(length).checked_sub(held);
+            let room = self.room_for_chains(length);
             // Three replicas let commands in at once.
             room.map(|room| room / 3).ok_or_else(|| self.refuse(Load::ChainMemory))
         };
@@ -59,8 +63,21 @@ impl Memory {
 
     /// Refuses unless there is room for another account.
     pub fn check_account(&self) -> Result<(), Problem> {
+        self.has_room_for_account().then_some(()).ok_or_else(|| self.refuse(Load::AccountMemory))
+    }
+
+    fn has_room_for_account(&self) -> bool {
         let held = footprint::of_accounts(self.logs[0].view().accounts.len());
-        let has_room = held < self.least_bytes() / ACCOUNTS_DIVISOR;
-        has_room.then_some(()).ok_or_else(|| self.refuse(Load::AccountMemory))
+        held < self.least_bytes() / ACCOUNTS_DIVISOR
+    }
+
+    /// What honest users would be refused for want of memory, in an operator's words.
+    pub fn lacks_room_for(&self) -> Vec<&'static str> {
+        let rooms = [
+            ("accounts", self.has_room_for_account()),
+            ("groups", self.has_room_for_founding()),
+            ("chains of its users' groups", self.room_for_chains(Length::Short).is_some()),
+        ];
+        rooms.into_iter().filter(|(_, has_room)| !has_room).map(|(what, _)| what).collect()
     }
 }

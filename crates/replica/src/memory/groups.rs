@@ -103,6 +103,10 @@ impl Memory {
         self.book_for(Claim::Founding, footprint::of_group(1)).await
     }
 
+    pub(super) fn has_room_for_founding(&self) -> bool {
+        self.room_for(Claim::Founding).is_some()
+    }
+
     async fn book_for(&self, claim: Claim, bytes: u64) -> Result<MemoryBooking<'_>, Problem> {
         let most = || {
             let room = self.room_for(claim).ok_or_else(|| self.refuse(Load::GroupMemory))?;

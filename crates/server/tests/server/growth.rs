@@ -45,6 +45,26 @@ pub fn circles(wire: &Wire, maker: &User, count: usize) -> Vec<Addressed> {
 }
 
 #[test]
+fn a_home_with_no_room_for_accounts_says_so_to_its_operator_and_to_a_newcomer() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        shrink(&home, MIB).await;
+        let options = Options { home: Some(home.hint()), ..Options::default() };
+        for number in 0..300 {
+            let (handle, lacks) = (number.to_string(), home.status(0).lacks_room_for);
+            let user = scene.device(&key_of(&handle), options.clone());
+            if let Err(error) = user.group.client().register(&handle).await {
+                assert!(error.to_string().ends_with("is full; ask its operator for more room"));
+                return assert_eq!(lacks, ["accounts"]);
+            }
+            assert!(lacks.is_empty(), "{lacks:?}");
+        }
+        panic!("the home never filled");
+    });
+}
+
+#[test]
 fn a_group_cannot_grow_past_its_servers_memory_or_take_that_of_others() {
     run(async {
         let scene = Scene::new(Policy::Full).await;

@@ -1,0 +1,76 @@
+//! Whether `status` passes a server, and if not, the step that can mend it.
+
+use guildhall_log::Phase;
+use guildhall_server::{Status, Unfit};
+
+use crate::failure::{Failure, Kind, Outcome};
+
+const CHECK_DISKS: &str =
+    "check the disks under the data and sealed directories, and their free space";
+
+/// Fails with the first fault that is there. Each is its cause and its step.
+fn first<const N: usize>(faults: [(bool, &str, &str); N]) -> Outcome {
+    let fault = faults.into_iter().find(|(is_there, ..)| *is_there);
+    fault.map_or(Ok(()), |(_, cause, step)| Err(Failure::new(Kind::Unreachable, cause).next(step)))
+}
+
+/// Fails unless each replica that was asked has answered, and is well.
+pub fn of_replicas<E>(answers: &[Result<Status, E>]) -> Outcome {
+    let any = |is_so: fn(&Status) -> bool| answers.iter().flatten().any(is_so);
+    let logs = || answers.iter().flatten().flat_map(|status| &status.logs);
+    let any_log = |is_so: fn(&Phase) -> bool| logs().any(|log| is_so(&log.phase));
+    let is_missing = answers.iter().any(Result::is_err);
+    let step = if logs().any(|log| !log.differences.is_empty())
+        || any_log(|it| it.doubt().is_some())
+        || any(|it| !it.diverged_logs.is_empty())
+    {
+        "take the step that is named above"
+    } else if any_log(|it| matches!(it, Phase::DiskTrouble { .. } | Phase::Damaged { .. }))
+        || any(|it| it.unfit >= Some(Unfit::DiskFails))
+    {
+        CHECK_DISKS
+    } else if any_log(|it| *it == Phase::Uncalled) {
+        "check this replica's address in the other hosts' configs, and that no other process has it"
+    } else if is_missing {
+        "start or replace a missing one; one on another host is asked there, with --replica N"
+    } else {
+        "each that was asked is running: check that the others are, and can be reached, and give it time with --wait 5m"
+    };
+    let is_sick = "not every replica can serve its history";
+    first([
+        (any(|it| it.serving && it.unfit >= Some(Unfit::DiskFails)), is_sick, CHECK_DISKS),
+        (
+            any(|it| it.serving && !it.is_well()),
+            is_sick,
+            "no replica has that history, so restore it from a backup",
+        ),
+        (is_missing || any(|it| !it.serving), "not every replica is serving", step),
+    ])
+}
+
+/// Fails if the server turns honest users away, however well its replicas are.
+pub fn of_server<E>(answers: &[Result<Status, E>]) -> Outcome {
+    let any = |is_so: fn(&Status) -> bool| answers.iter().flatten().any(is_so);
+    first([
+        (
+            any(|it| it.held_groups > 0),
+            "groups are held, and nobody can read or write them",
+            "see \"Reopen the groups\" in the manual",
+        ),
+        (
+            any(|it| it.disk.is_full),
+            "the server's disks are full",
+            "enlarge them, or free other files",
+        ),
+        (
+            any(|it| !it.full_groups.is_empty()),
+            "not every group has room",
+            "give the replicas more memory or disk, or have the group's owner free some or hand it off",
+        ),
+        (
+            any(|it| !it.lacks_room_for.is_empty()),
+            "the server's memory is full",
+            "give each replica more memory, and restart it",
+        ),
+    ])
+}
