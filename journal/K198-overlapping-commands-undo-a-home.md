@@ -1,6 +1,8 @@
 # K198: overlapping commands undo a change of home or of name
 
-**Partly fixed.** Found by the tester of the clients, a model, on real processes, with a control that passed. Release 0.3.0 has it too.
+**Fixed.** `name` writes a `SetName`, and `home change` a `SetHome` ([turns](turns.md)). `name` no longer takes the lock. What follows is from before that.
+
+Found by the tester of the clients, a model, on real processes, with a control that passed. Release 0.3.0 has it too.
 
 **How it showed.** With `name` started within 80 ms of `home change`, both exited 0, and one was undone in 5 of 40 tries. With two of `home change` it was 1 of 40. The new test showed it for a `join` too.
 

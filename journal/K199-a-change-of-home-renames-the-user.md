@@ -1,6 +1,8 @@
 # K199: `home change` renames the user, where only homes reach the authority
 
-**Partly fixed.** Found by the tester of the clients, a model, on real processes, with a control that passed. The fix of K149 caused it.
+**Fixed.** `home change` writes a `SetHome`, which has no name ([turns](turns.md)). The profile keeps none, and `--as` does nothing. What follows is from before that.
+
+Found by the tester of the clients, a model, on real processes, with a control that passed. The fix of K149 caused it.
 
 **How it showed.** A member's `join` on a second device got no answer, and her home died. `home change` replaced her pseudonym by her handle, with a warning. On a device that had seen an older name, it committed that one in spite of `--as`.
 

@@ -1,5 +1,7 @@
 # `tail --resume` skipped a new circle's messages, and went deaf after a rejoin
 
+**Fixed.** The authority names the first admission ([turns](turns.md)), so both searches and the time of the last look are gone. A stay that ended before its stream reached format 3, and that no session saw, is only pointed to. What follows is from before that.
+
 **Found by** the testers of the clients and of homes, both models, with the scripts `clients/01`, `clients/02`, `home/01` and `home/02`.
 Of 50 messages in a circle that was entered between two runs, 20 came. After a rejoin, `tail GROUP/CIRCLE --resume` said "no longer in"
 on every run. `join` by a link to a circle moved the group-wide stream's resume point past unread messages. All exited 0.

@@ -1,6 +1,8 @@
 # K217: a running `tail` keeps the former home
 
-**Open. No fix has been tried.** Found by the tester of the clients, a model, as a lead. A second reader, a model, showed it on real processes.
+**Fixed.** When its session fails, `tail` reads the profile again, and resumes with a new client if the home has changed. What follows is from before that.
+
+Found by the tester of the clients, a model, as a lead. A second reader, a model, showed it on real processes.
 
 **How it showed.** Only homes reach the authority. After `home change`, other commands work through the new home, but a `tail` that was already running printed nothing for 120 s, in two runs of two.
 It warns once that the former server "is not your home in this group", and that it is still trying. By reading, a tail that can reach the authority goes direct.

@@ -1,5 +1,7 @@
 # K80: an abandoned join undid a leave
 
+**Fixed.** [Turns](turns.md) replaced the marked salts, the five minutes and the resending. The expected failure is now one of the cases of `an_abandoned_join_does_not_undo_another_devices_join_and_leave`. What follows is from before that.
+
 **Found by** the tester of what clients are told, a model (the tester's script `returns/4`).
 
 **How it showed.** A `join` exited 3. The user joined again and left. The first join, still on its way from the home, then landed.

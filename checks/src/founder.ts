@@ -18,6 +18,8 @@ import {
   type Transport,
 } from "guildhall";
 import { PinnedTransport } from "guildhall/node";
+import { firstTurn } from "../../clients/typescript/src/rules/entry.js";
+import { NO_ANNEX } from "../../clients/typescript/src/wire/entries.js";
 import { must } from "./program.js";
 import { now } from "./record.js";
 
@@ -76,7 +78,8 @@ export class Founder {
   /** A `Create` gets the stream that it names. */
   sign(content: Content, stream = this.id, author = this.key, lifetimeS = LIFETIME_S): Addressed {
     const deadline = Math.floor(Date.now() / 1000) + lifetimeS;
-    const entry = { version: 3, author: author.public, salt: randomBytes(16).toString("hex"), deadline, content };
+    const [salt, annex] = [randomBytes(16).toString("hex"), { ...NO_ANNEX, turn: firstTurn(content) }];
+    const entry = { version: 3, author: author.public, salt, deadline, content, annex };
     const creates = content.kind === "Create";
     const digest = hash.entry({ ...entry, group: this.id, stream: creates ? "00".repeat(32) : stream });
     return {

@@ -30,6 +30,7 @@ export class People {
       const profile =
         content?.kind === "SetProfile" ? content.value : content && "profile" in content && content.profile;
       if (entry && profile) this.setName(entry.author, profile.name, position);
+      if (entry && content?.kind === "SetName") this.setName(entry.author, content.value, position);
     }
     this.draw();
   }

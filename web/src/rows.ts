@@ -88,6 +88,10 @@ function describe(
       return [author, " lifted the ban on ", people.label(content.user)];
     case "SetRole":
       return [author, " made ", people.label(content.user), ` a ${content.role.toLowerCase()}`];
+    case "SetName":
+      return [author, " changed their name"];
+    case "SetHome":
+      return [author, " changed their home"];
     case "SetProfile":
       return [author, " changed their profile"];
     case "Set":

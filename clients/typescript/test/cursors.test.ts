@@ -40,9 +40,14 @@ for (const { name, base, ours, theirs, merged: expected } of vectors("cursors").
   });
 }
 
-for (const { name, floor, joined, end, cursor, resumed, screen, left, kind, start } of vectors("starts").cases) {
+for (const { name, floor, first, joined, end, cursor, resumed, screen, left, kind, start } of vectors("starts").cases) {
   test(`starts: ${name}`, () => {
-    const admission = { floor: BigInt(floor), joined: BigInt(joined), end: BigInt(end) };
+    const admission = {
+      floor: BigInt(floor),
+      first: BigInt(first ?? joined),
+      joined: BigInt(joined),
+      end: BigInt(end),
+    };
     const found = startOf(admission, progress(cursor ?? left), resumed, BigInt(screen));
     assert.deepEqual([found.kind, shown([found.cursor.commits, found.cursor.messages])], [kind, start]);
   });

@@ -7,8 +7,8 @@ import { settingsAfter } from "../src/rules/settings.js";
 import { append, headOf, type Tip } from "../src/rules/tip.js";
 import { cover, Tree } from "../src/rules/tree.js";
 import { windowRange } from "../src/verify/snapshot.js";
-import { decodeMessage, encode } from "../src/wire/bcs.js";
-import { type Header, type Opening, Slot } from "../src/wire/entries.js";
+import { decode, decodeMessage, encode } from "../src/wire/bcs.js";
+import { type Header, NO_ANNEX, type Opening, Slot } from "../src/wire/entries.js";
 import type { Frame, Span, StreamSnapshot, Verdict } from "../src/wire/frames.js";
 import { type Ask, Request, type Want } from "../src/wire/requests.js";
 import { type Hash, type RootChange, Member as Row, type Settings, ZERO } from "../src/wire/state.js";
@@ -55,7 +55,7 @@ export class Stream {
 
   sign(key: SecretKey, content: Content): Entry {
     const version = content.kind === "Add" ? 1 : 2;
-    const unsigned = { version, author: key.public, salt: randomHex(16), deadline: 0, content };
+    const unsigned = { version, author: key.public, salt: randomHex(16), deadline: 0, content, annex: NO_ANNEX };
     return { ...unsigned, signature: key.sign(entryDigest(group, this.id, unsigned)) };
   }
 

@@ -90,7 +90,7 @@ test("a write that has waited for the link is signed anew before it leaves", lim
   const now = Date.now.bind(Date);
   context.mock.method(performance, "now", () => steady() + waitedMs);
   context.mock.method(Date, "now", () => now() + waitedMs);
-  const { entry } = await group.sign(group.id, { kind: "Leave" });
+  const { entry } = await group.sign(group.id, { kind: "Decline" });
   const sent = group.sendText(group.id, "signed at once");
   waitedMs = 100_000;
   await sent;

@@ -367,9 +367,9 @@ test("a server of another wire version is named as that, at once", async (contex
   const value = "format version 4 is not supported; this release speaks version 5; your program needs an upgrade";
   const mismatch: Frame = { kind: "Problem", value: { kind: "BadRequest", value } };
   const { client, group, settled, times } = await scene(context, () => mismatch, { home });
-  assert.deepEqual(await settled(group.snapshot()), new Incompatible(4));
+  assert.deepEqual(await settled(group.snapshot()), new Incompatible(5));
   assert.deepEqual([times("a1"), Date.now()], [[0], 0]);
-  assert.deepEqual(await settled(client.register("ada")), new Incompatible(4));
+  assert.deepEqual(await settled(client.register("ada")), new Incompatible(5));
 });
 
 for (const kind of ["Full", "Stopped"] as const) {

@@ -113,6 +113,12 @@ impl Grant {
         }
     }
 
+    /// Where the user's first stay began, or their floor, if they may read one before the present.
+    pub fn earlier_stay(&self) -> Option<(StreamId, u64)> {
+        let first = self.stream.state().turns.get(&self.user)?.first_joined.max(self.floor);
+        (first < self.joined.1).then(|| (self.stream(), first))
+    }
+
     /// The least that the stream adds to a snapshot.
     pub fn state_bytes_min(&self) -> usize {
         /// Its head, the user's row, and the roots in its header or page.

@@ -105,6 +105,8 @@ impl LocalTenure {
 
         let heads: Vec<_> = grants.iter().map(Grant::head).collect();
         let settings = Vec::from_iter(grants.iter().map(Grant::settings_digest));
+        let returns = Vec::from_iter(grants.iter().filter_map(Grant::earlier_stay));
+        let returns = (!returns.is_empty()).then_some(Verdict::Returns(returns));
         let wants = open.wants.iter().map(|want| (want.stream, *want)).collect();
         let streams = self
             .shard()
@@ -115,7 +117,8 @@ impl LocalTenure {
             Written::Refused(refusal) => Verdict::Refused(refusal),
             _ => Verdict::Joined,
         };
-        let verdicts = written.into_iter().map(verdict).chain(Verdict::on_pages(&streams));
+        let verdicts =
+            written.into_iter().map(verdict).chain(returns).chain(Verdict::on_pages(&streams));
         let statement = cut.sign(Some(claim.digest), heads.clone(), verdicts.collect());
         let (trunks, tenure) = (&self.replica().trunks, (self.id.group, self.id.number));
         if let Some((home, held)) = relay.zip(held.as_mut()) {

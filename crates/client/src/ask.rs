@@ -9,9 +9,9 @@ use guildhall_protocol::{
 use crate::question::{Question, Routing, Setback};
 use crate::{Error, Fault, Group};
 
-/// Corrections of the time that one request takes. A fast clock needs three: for the ask, for the
-/// join to the group, and for those to circles.
-const CORRECTIONS_MAX: u32 = 5;
+/// Corrections that one call takes. A returning member with a fast clock needs four: of the time of
+/// the ask and of the joins, and of the turn in the group and in circles.
+pub(crate) const CORRECTIONS_MAX: u32 = 5;
 
 /// Signs one question's asks, and counts the authority's corrections of them.
 #[derive(Default)]
@@ -43,7 +43,7 @@ impl Asker {
     pub fn refused(&mut self, ask: &Ask, refusal: Refusal) -> Setback {
         match refusal {
             Refusal::WrongHome if ask.via.is_some() => Setback::Fault(Fault::WrongHome),
-            _ if is_about_time(refusal) && self.corrections < CORRECTIONS_MAX => {
+            _ if is_correction(refusal) && self.corrections < CORRECTIONS_MAX => {
                 self.corrections += 1;
                 Setback::Again
             }
@@ -52,8 +52,9 @@ impl Asker {
     }
 }
 
-pub(crate) fn is_about_time(refusal: Refusal) -> bool {
-    matches!(refusal, Refusal::DeadlinePassed | Refusal::DeadlineTooFar)
+/// Whether it comes with the time or the turn to sign for.
+pub(crate) fn is_correction(refusal: Refusal) -> bool {
+    matches!(refusal, Refusal::DeadlinePassed | Refusal::DeadlineTooFar | Refusal::WrongTurn(_))
 }
 
 fn sign(

@@ -11,7 +11,7 @@ use guildhall_protocol::{Addressed, Card, Charter, Hint, Profile, PublicKey, Sec
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::dispatcher::Dispatcher;
-use crate::join_log::{InMemory, JoinLog};
+use crate::join_log::JoinLog;
 
 /// Links that a client remembers the health of.
 const LINKS_MAX: usize = 256;
@@ -70,7 +70,7 @@ impl Default for Options {
             outage_limit: Duration::from_secs(2),
             spot_check_after: Duration::from_secs(60),
             vouches: true,
-            joins: Arc::new(InMemory::default()),
+            joins: Arc::new(()),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use guildhall_protocol::{StreamId, Time};
+use guildhall_protocol::StreamId;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::progress::{Cursor, Progress};
@@ -16,14 +16,12 @@ pub const LEFT_STREAMS_MAX: usize = 1024;
 /// format 1: a map from stream to position. The position is `messages`. Where `commits` is less,
 /// it is in a second row, under the stream's id with every bit inverted. A stream that was left has
 /// a second row too, under its [`mark`], which holds its place in the order of leaving.
-/// `looked` is under the id of zeros.
+/// Release 0.4.0 kept a time under the id of zeros, which is passed over as a mark is.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Cursors {
     streams: BTreeMap<StreamId, Cursor>,
     /// In the order of leaving. None of them is in `streams`.
     left: Vec<(StreamId, u64)>,
-    /// See [`crate::Group::looked`].
-    pub looked: Option<Time>,
 }
 
 impl Cursors {
@@ -66,13 +64,6 @@ impl Cursors {
         self.streams.iter().map(|(stream, cursor)| (*stream, *cursor))
     }
 
-    /// Notes that the user was in `streams` at `time`, if each of them has begun.
-    pub fn look(&mut self, time: Time, mut streams: impl Iterator<Item = StreamId>) {
-        if self.looked < Some(time) && streams.all(|it| self.streams.contains_key(&it)) {
-            self.looked = Some(time);
-        }
-    }
-
     /// Takes on the way of another reader, which has gone from `base` to `theirs`.
     pub fn follow(&mut self, stream: StreamId, base: Progress, theirs: Progress) {
         self.set(stream, self.progress(stream).merged(base, theirs));
@@ -80,7 +71,6 @@ impl Cursors {
 
     /// The same for every stream.
     pub fn merge(&mut self, base: &Self, theirs: &Self) {
-        self.looked = self.looked.max(theirs.looked.filter(|_| theirs.looked != base.looked));
         for stream in theirs.known().chain(base.known()) {
             self.follow(stream, base.progress(stream), theirs.progress(stream));
         }
@@ -112,7 +102,6 @@ impl Serialize for Cursors {
         for (order, &(stream, next)) in (0..).zip(&self.left) {
             rows.extend([(stream, next), (mark(stream), order)]);
         }
-        rows.extend(self.looked.map(|time| (StreamId::ZERO, time.into())));
         rows.serialize(serializer)
     }
 }
@@ -120,8 +109,7 @@ impl Serialize for Cursors {
 impl<'de> Deserialize<'de> for Cursors {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let rows = BTreeMap::<StreamId, u64>::deserialize(deserializer)?;
-        let looked = rows.get(&StreamId::ZERO).and_then(|&time| time.try_into().ok());
-        let mut cursors = Self { looked, ..Self::default() };
+        let mut cursors = Self::default();
         for (&stream, &messages) in rows.iter().filter(|(id, _)| mark(**id) != **id) {
             let commits = rows.get(&inverted(stream)).copied().unwrap_or(messages);
             if rows.contains_key(&mark(stream)) {

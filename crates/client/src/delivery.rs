@@ -3,10 +3,10 @@
 //! A session has cursors of its own, which pass an event as it is taken. The group's, which are the
 //! ones that are saved, follow once the event is confirmed.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{Head, StreamId, TailMode, Time};
+use guildhall_protocol::{Head, StreamId, TailMode};
 
 use crate::cursor::Cursors;
 use crate::progress::Progress;
@@ -28,20 +28,6 @@ struct Step {
     after: Progress,
     /// How many of the group's rewinds the session had followed by then.
     rewinds: usize,
-}
-
-/// See [`Group::looked`].
-pub(crate) struct LastLook {
-    time: Time,
-    known: BTreeSet<StreamId>,
-    selection: Selection,
-}
-
-impl LastLook {
-    /// Its time, if the session reads `stream` and has never seen it.
-    pub fn before(&self, stream: StreamId) -> Option<Time> {
-        (self.selection.has(stream) && !self.known.contains(&stream)).then_some(self.time)
-    }
 }
 
 pub(crate) struct Delivery {
@@ -83,22 +69,6 @@ impl Delivery {
     /// See [`Cursors::is_resumed`].
     pub fn is_resumed(&self) -> bool {
         self.cursors.is_resumed()
-    }
-
-    pub fn last_look(&self) -> Option<LastLook> {
-        let (time, known) = (self.cursors.looked?, self.cursors.known().collect());
-        Some(LastLook { time, known, selection: self.selection.clone() })
-    }
-
-    /// See [`Cursors::look`]. A session that leaves streams out has not seen the stays in those.
-    pub fn look(&mut self, time: Time, streams: impl Iterator<Item = StreamId> + Clone) {
-        if std::mem::take(&mut self.is_first) || self.selection.only.is_none() {
-            self.cursors.look(time, streams.clone());
-            let knowledge = &mut *self.group.knowledge();
-            if knowledge.clearings == self.clearings {
-                knowledge.cursors.look(time, streams);
-            }
-        }
     }
 
     /// The next position that is wanted of each stream.

@@ -13,7 +13,7 @@ use guildhall_protocol::{
 };
 use tokio::time::sleep;
 
-use crate::ask::{Asker, is_about_time};
+use crate::ask::{Asker, is_correction};
 use crate::mandate::Mandated;
 use crate::question::{Question, Routing, Setback};
 use crate::{Error, Group};
@@ -124,7 +124,7 @@ enum End {
 /// Whether `error` is the authority's signed word that an order has come to nothing.
 fn is_verdict(error: &Error) -> bool {
     match error {
-        Error::Refused(refusal) => !is_about_time(*refusal),
+        Error::Refused(refusal) => !is_correction(*refusal),
         _ => matches!(error, Error::HandoffFailed(_)),
     }
 }

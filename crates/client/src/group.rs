@@ -215,17 +215,6 @@ impl Group {
         self.knowledge().cursors.set(stream, Progress::Left(next));
     }
 
-    /// The authority's time when a session last had all of the user's streams. A stay in a circle that
-    /// ends later is delivered once the user is back in it, although no session saw it.
-    pub fn looked(&self) -> Option<Time> {
-        self.knowledge().cursors.looked
-    }
-
-    /// Puts back what [`Group::looked`] gave, for an application that stores its cursors apart.
-    pub fn restore_looked(&self, time: Time) {
-        self.knowledge().cursors.looked = Some(time);
-    }
-
     /// Forgets every read position, so that the next session starts with first screens. A session
     /// that is open goes on as before, but no longer moves the group's cursors.
     pub fn clear_cursors(&self) {

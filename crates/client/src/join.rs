@@ -38,7 +38,7 @@ impl Group {
     /// Joins by `link`, and returns with verified state, the first screens and an open tail.
     ///
     /// No tenure older than the link's is accepted, whatever is stored. Joining again is harmless.
-    /// It never changes a member's home, even if the client has another: see [`Group::set_profile`].
+    /// It never changes a member's home, even if the client has another: see [`Group::set_home`].
     /// If the link names a rival branch of the chain, the client changes to it. One that gives up
     /// heads of its own branch by that fails once, with [`Error::Forked`].
     /// The call fails if the user is then in none of the link's streams. Otherwise a refused circle
@@ -71,11 +71,7 @@ impl Group {
             return Err(Error::InviteInvalid);
         }
         self.follow_link(link).await?;
-        let session = self.start(view, selection, link.invites.clone()).await?;
-        // The user may leave by another device. If this fails, a leave by this one tries again.
-        let snapshot = session.snapshot().clone();
-        let _ = self.settle_joins(|stream| snapshot.stream(stream).is_some()).await;
-        Ok(session)
+        self.start(view, selection, link.invites.clone()).await
     }
 
     /// Starts a session as a member. Streams that were read before continue from where they were
@@ -116,7 +112,6 @@ impl Group {
         }
         opener.has_whole_screens = has_whole_screens;
         opener.invites = invites;
-        opener.last_look = delivery.last_look();
         let opened = opener.run(self.clone()).await?;
         if opened.snapshot.streams().is_empty() {
             return Err(Error::NotMember);

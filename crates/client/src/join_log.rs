@@ -1,25 +1,47 @@
-//! Where the joins that have no verdict yet are kept.
+//! Joins that have no verdict yet. Each may still put the user in the group, with the home that it names.
 
-use std::collections::BTreeMap;
+use guildhall_protocol::limits::ENTRIES_MAX;
+use guildhall_protocol::{Addressed, GroupId, Refusal};
 
-use guildhall_protocol::{Addressed, GroupId};
-use parking_lot::Mutex;
-
-/// Where a client keeps the joins that it has signed, until each has a verdict.
+/// Keeps a client's joins to a group for as long as they can land, for a program that must know:
+/// a change of home is not done while one with the former home can.
 pub trait JoinLog: Send + Sync {
     /// Applies `change` to those of `group`. They are sent as soon as this returns.
     fn update(&self, group: GroupId, change: &mut dyn FnMut(&mut Vec<Addressed>));
 }
 
-/// A [`JoinLog`] that ends with the process.
-#[derive(Default)]
-pub(crate) struct InMemory(Mutex<BTreeMap<GroupId, Vec<Addressed>>>);
+/// Keeps none.
+impl JoinLog for () {
+    fn update(&self, _: GroupId, _: &mut dyn FnMut(&mut Vec<Addressed>)) {}
+}
 
-impl JoinLog for InMemory {
-    fn update(&self, group: GroupId, change: &mut dyn FnMut(&mut Vec<Addressed>)) {
-        let mut groups = self.0.lock();
-        let mut joins = groups.remove(&group).unwrap_or_default();
-        change(&mut joins);
-        groups.extend((!joins.is_empty()).then_some((group, joins)));
+impl dyn JoinLog {
+    fn update_joins(
+        &self,
+        group: GroupId,
+        join: &Addressed,
+        mut change: impl FnMut(&mut Vec<Addressed>),
+    ) {
+        if join.stream == group.stream() {
+            self.update(group, &mut change);
+        }
+    }
+
+    /// Notes `join` before it is sent. The oldest make way.
+    pub(crate) fn note_join(&self, group: GroupId, join: &Addressed) {
+        self.update_joins(group, join, |kept| {
+            kept.retain(|old| old != join);
+            kept.push(join.clone());
+            kept.drain(..kept.len().saturating_sub(ENTRIES_MAX));
+        });
+    }
+
+    /// Forgets the joins that can no longer land. Once the user is in, all have had their turn.
+    pub(crate) fn note_verdict(&self, group: GroupId, join: &Addressed, refusal: Option<Refusal>) {
+        self.update_joins(group, join, |kept| match refusal {
+            None | Some(Refusal::AlreadyMember) => kept.clear(),
+            Some(Refusal::NotMember | Refusal::Unsettled) => {}
+            Some(_) => kept.retain(|old| old != join),
+        });
     }
 }

@@ -77,12 +77,10 @@ mod silence;
 mod spot_check;
 mod start;
 mod state;
-mod stays;
 mod submit;
 mod tail;
 mod time;
 mod turns;
-mod unanswered;
 mod write;
 mod writer;
 

@@ -205,8 +205,8 @@ fn repeat(members: &mut MerkleMap<Member>, settings: &mut Settings, commit: &Com
         );
     }
     match &entry.content {
-        Content::Join { profile, .. } | Content::SetProfile(profile) => {
-            members.update(&entry.author, |member| member.profile = profile.clone());
+        content if content.changes_profile() || matches!(content, Content::Join { .. }) => {
+            members.update(&entry.author, |member| member.profile.take_on(content));
         }
         Content::SetRole { user, role } => {
             members.update(user, |member| member.set_role(*role, entry, joined))

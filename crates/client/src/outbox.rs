@@ -71,6 +71,8 @@ struct Queued {
     request: u64,
     /// Other requests have carried it too.
     is_repeated: bool,
+    /// Dropped with it.
+    watchers: Vec<oneshot::Sender<()>>,
 }
 
 /// What one request carries.
@@ -111,9 +113,20 @@ impl Outbox {
     pub fn reserve(&mut self, signer: Signer) -> (u64, oneshot::Receiver<Verdict>) {
         let (verdict, receiver) = oneshot::channel();
         self.last_place += 1;
-        let queued = Queued { entry: None, signer, verdict, request: 0, is_repeated: false };
+        let (entry, request, is_repeated, watchers) = Default::default();
+        let queued = Queued { entry, signer, verdict, request, is_repeated, watchers };
         self.unsent.insert(self.last_place, queued);
         (self.last_place, receiver)
+    }
+
+    /// Fails once the last place is left, or at once if there is none.
+    pub fn watch_last(&mut self) -> oneshot::Receiver<()> {
+        let (watcher, left) = oneshot::channel();
+        let lasts = [self.unsent.last_entry(), self.sent.last_entry()].into_iter().flatten();
+        if let Some(last) = lasts.max_by_key(|last| *last.key()) {
+            last.into_mut().watchers.push(watcher);
+        }
+        left
     }
 
     pub fn fill(&mut self, place: u64, entry: Addressed) {

@@ -136,9 +136,6 @@ impl Session {
     pub async fn take(&mut self) -> Result<Option<Event>, Error> {
         loop {
             if let Some(event) = self.delivery.take() {
-                if matches!(event, Event::CaughtUp) {
-                    self.look();
-                }
                 return Ok(Some(event));
             }
             if let Some(opening) = &mut self.opening {
@@ -175,12 +172,7 @@ impl Session {
                     Ok(News::Status(status)) => self.set_upstream_down(status.is_down()),
                     // A former authority may keep a tail open and quiet for as long as it likes.
                     Ok(News::Checked) if self.is_tail_outdated() => self.ended(End::Renew)?,
-                    Ok(News::Checked) => {
-                        if let Some(shown) = self.spot_checks.owed() {
-                            self.delivery.look(shown.time, shown.heads.iter().map(|it| it.stream));
-                        }
-                        self.tell_reachable();
-                    }
+                    Ok(News::Checked) => self.tell_reachable(),
                     Err(end) => self.ended(end)?,
                 }
             } else {
@@ -197,11 +189,6 @@ impl Session {
     /// How far this session has got in `stream`, with the events that are not confirmed.
     pub fn cursor(&self, stream: StreamId) -> Option<Cursor> {
         self.delivery.cursor(stream)
-    }
-
-    fn look(&mut self) {
-        let streams = self.snapshot.streams().iter().map(VerifiedStream::id);
-        self.delivery.look(self.snapshot.statement().value.time, streams);
     }
 
     /// Whether the tail is direct, and a later tenure than its own has answered a spot check.
@@ -224,7 +211,7 @@ impl Session {
     }
 
     /// Turns a new snapshot into events and gaps.
-    fn absorb(&mut self, pages: Vec<(Vec<Commit>, u64)>, screens: &BTreeMap<StreamId, Window>) {
+    fn absorb(&mut self, pages: Vec<Vec<Commit>>, screens: &BTreeMap<StreamId, Window>) {
         let (snapshot, is_resumed) = (self.snapshot.clone(), self.delivery.is_resumed());
         let mut before = std::mem::take(&mut self.cursors);
         // It names every stream's head, so all gaps share one copy.
@@ -240,7 +227,6 @@ impl Session {
             }
         }
         before.into_keys().for_each(|id| self.delivery.remove(id));
-        self.look();
         if self.gaps.is_empty() {
             self.delivery.tell(Event::CaughtUp);
         }
@@ -250,14 +236,19 @@ impl Session {
     fn absorb_stream(
         &mut self,
         stream: &VerifiedStream,
-        (mut page, joined): (Vec<Commit>, u64),
+        mut page: Vec<Commit>,
         next: Option<u64>,
         screen: Option<u64>,
         is_resumed: bool,
     ) {
         let (id, head, member) = (stream.id(), stream.head(), stream.member());
         let end = head.position + 1;
-        let admission = Admission { floor: member.floor, joined, end };
+        let admission = Admission {
+            floor: member.floor,
+            first: stream.first_joined(),
+            joined: member.joined,
+            end,
+        };
         let start = self.delivery.begin(id, admission, is_resumed, screen.unwrap_or(end));
         // A tail of heads is ahead of its cursor.
         let first = next.map_or(start, |next| next.clamp(member.floor, end));
@@ -355,7 +346,6 @@ impl Session {
         let (group, pace) = (self.group.clone(), self.group.client().pace());
         let mut opener = Opener::resuming(&self.cursors, self.mode, pace);
         opener.routing = Routing::Reopen;
-        opener.last_look = self.delivery.last_look();
         self.opening = Some(spawn(opener.run(group)));
     }
 }

@@ -7,7 +7,8 @@ use crate::progress::{Cursor, Progress};
 #[derive(Clone, Copy)]
 pub(crate) struct Admission {
     pub floor: u64,
-    /// In a new stream, that of the first stay which no session has seen.
+    /// Where their first stay began, or the floor if that is later.
+    pub first: u64,
     pub joined: u64,
     /// The position after the head.
     pub end: u64,
@@ -29,7 +30,7 @@ pub(crate) enum Start {
 impl Start {
     /// `screen` is where the stream's first screen begins, or its end if it has none.
     pub fn of(
-        Admission { floor, joined, end }: Admission,
+        Admission { floor, first, joined, end }: Admission,
         progress: Progress,
         is_resumed: bool,
         screen: u64,
@@ -41,7 +42,7 @@ impl Start {
             }
             Progress::At(cursor) => Self::Continued(cursor.raised(floor).capped(end)),
             Progress::Left(next) => Self::Entered(Cursor::at(next.min(joined).max(floor))),
-            Progress::Unread if is_resumed => Self::Entered(Cursor::at(screen.min(joined))),
+            Progress::Unread if is_resumed => Self::Entered(Cursor::at(screen.min(first))),
             Progress::Unread => Self::First(Cursor::at(screen)),
         }
     }
@@ -69,7 +70,9 @@ fn streams_start_as_the_vectors_say() {
         let [floor, joined, end, screen] = ["floor", "joined", "end", "screen"].map(number);
         let left = case["left"].as_u64().map_or(Progress::Unread, Progress::Left);
         let progress = cursor("cursor").map_or(left, Progress::At);
-        let (admission, is_resumed) = (Admission { floor, joined, end }, case["resumed"] == true);
+        let first = case["first"].as_u64().unwrap_or(joined);
+        let (admission, is_resumed) =
+            (Admission { floor, first, joined, end }, case["resumed"] == true);
         let start = Start::of(admission, progress, is_resumed, screen);
         let expected =
             format!("{}({:?})", case["kind"].as_str().unwrap(), cursor("start").unwrap());

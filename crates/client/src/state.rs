@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use guildhall_protocol::verify::check_statement;
-use guildhall_protocol::{Card, Chain, GroupId, Head, Hint, Signed, Statement, StreamId, Time};
+use guildhall_protocol::{Card, Chain, GroupId, Head, Hint, Signed, Statement, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -54,17 +54,15 @@ impl GroupState {
     }
 
     /// The same with the read positions that an application has stored apart, in place of its own:
-    /// what [`crate::Group::restore_cursor`], `restore_left` and `restore_looked` take.
+    /// what [`crate::Group::restore_cursor`] and `restore_left` take.
     pub fn with_cursors(
         self,
         read: impl IntoIterator<Item = (StreamId, Cursor)>,
         left: impl IntoIterator<Item = (StreamId, u64)>,
-        looked: Option<Time>,
     ) -> Self {
         let mut cursors = Cursors::default();
         left.into_iter().for_each(|(stream, next)| cursors.set(stream, Progress::Left(next)));
         read.into_iter().for_each(|(stream, it)| cursors.set(stream, Progress::At(it.sane())));
-        cursors.looked = looked;
         Self { cursors, ..self }
     }
 

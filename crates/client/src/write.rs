@@ -1,23 +1,38 @@
 //! Signing entries and getting their receipts.
 
 use bytes::Bytes;
+use futures::FutureExt;
 use guildhall_protocol::verify::Receipt;
 use guildhall_protocol::{
-    Addressed, Class, Content, Entry, Policy, Positions, Problem, Profile, PublicKey, Refusal,
+    Addressed, Class, Content, Entry, Policy, Positions, Problem, Profile, PublicKey, Refusal, Annex, NO_TURN,
     Role, Setting, StreamId, Time, Window,
 };
 
-use crate::ask::LIFETIME_S;
+use crate::ask::{CORRECTIONS_MAX, LIFETIME_S};
 use crate::outbox::Signer;
 use crate::router::Event;
 use crate::{Error, Fault, Group, Unretractable, Writer};
 
 impl Group {
-    /// Signs `content` with a deadline by the authority's time, for [`Group::submit`].
+    /// Signs `content` with a deadline by the authority's time, for [`Group::submit`]. If it
+    /// [takes a turn](Content::takes_turn), the authority is first asked for the user's.
     pub async fn sign(&self, stream: StreamId, content: Content) -> Result<Addressed, Error> {
         content.check_size()?;
         let deadline = self.time().await?.saturating_add(LIFETIME_S);
-        Ok(self.sign_until(stream, content, deadline))
+        if !content.takes_turn() {
+            return Ok(self.sign_until(stream, content, deadline, None));
+        }
+        // A guess could come true later, and the entry then land after its call had failed.
+        let question = self.sign_until(stream, content.clone(), deadline, Some(NO_TURN));
+        match self.submit(vec![question.clone()]).await.as_ref().map(|it| it.results()[0]) {
+            Ok(Err(Refusal::WrongTurn(turn))) => {
+                Ok(self.sign_until(stream, content, deadline, Some(turn)))
+            }
+            // It is refused at any turn.
+            Ok(_) => Ok(question),
+            Err(Error::OutcomeUnknown { cause, .. }) => Err((**cause).clone()),
+            Err(error) => Err(error.clone()),
+        }
     }
 
     pub(crate) fn sign_until(
@@ -25,9 +40,12 @@ impl Group {
         stream: StreamId,
         content: Content,
         deadline: Time,
+        turn: Option<u32>,
     ) -> Addressed {
         let (key, salt) = (self.client().key(), self.client().random().bytes());
-        Addressed { stream, entry: Entry::sign(key, self.id(), stream, salt, deadline, content) }
+        let entry =
+            Entry { annex: Annex { turn }, ..Entry::unsigned(key, salt, deadline, content) };
+        Addressed { stream, entry: entry.signed(key, self.id(), stream) }
     }
 
     /// Signs `unsent` anew if it has waited away half of its lifetime. Nobody may have seen it.
@@ -35,7 +53,7 @@ impl Group {
         if unsent.entry.deadline < now.saturating_add(LIFETIME_S / 2) {
             let (content, deadline) =
                 (unsent.entry.content.clone(), now.saturating_add(LIFETIME_S));
-            *unsent = self.sign_until(unsent.stream, content, deadline);
+            *unsent = self.sign_until(unsent.stream, content, deadline, unsent.entry.annex.turn);
         }
     }
 
@@ -50,7 +68,19 @@ impl Group {
     /// Signs and submits any content. The writes to one stream that get a receipt are committed in
     /// the order in which they were first polled. Only through a home does each wait for the one before.
     pub async fn write(&self, stream: StreamId, content: Content) -> Result<Receipt, Error> {
-        self.write_once_known(stream, async { Ok(content) }).await
+        if !content.takes_turn() {
+            return self.write_once_known(stream, async { Ok(content) }).await;
+        }
+        let mut corrections = 0..CORRECTIONS_MAX;
+        loop {
+            // An earlier write may end the turn.
+            let (earlier, content) = (Writer::ordered(self, stream).earlier(), content.clone());
+            match self.write_once_known(stream, earlier.map(|()| Ok(content))).await {
+                // So may another device.
+                Err(Error::Refused(Refusal::WrongTurn(_))) if corrections.next().is_some() => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     /// As [`Group::write`], for content that takes a request to make. It has its place at once.
@@ -94,20 +124,7 @@ impl Group {
 
     /// Leaves a circle, or by the group-wide stream the whole group.
     pub async fn leave(&self, stream: StreamId) -> Result<Receipt, Error> {
-        let group = self.clone();
-        let leave = async move {
-            match group.settle_joins(|joined| joined == stream).await {
-                // A full server takes no join, and must still let its members leave.
-                Ok(()) | Err(Error::Full { .. }) => Ok(Content::Leave),
-                Err(Error::Unreachable { tried })
-                    if tried.iter().any(|it| it.fault == Fault::Problem(Problem::Full)) =>
-                {
-                    Ok(Content::Leave)
-                }
-                Err(error) => Err(error),
-            }
-        };
-        self.write_once_known(stream, leave).await
+        self.write(stream, Content::Leave).await
     }
 
     /// Removes a member of lower rank.
@@ -140,11 +157,29 @@ impl Group {
         self.write(stream, Content::Set(setting)).await
     }
 
-    /// Changes the user's name or home in this group. After a move, pass the new client's
-    /// [profile](crate::Client::profile).
+    /// Changes the user's name in this group.
+    pub async fn set_name(&self, name: &str) -> Result<Receipt, Error> {
+        self.write(self.id().stream(), Content::SetName(name.into())).await
+    }
+
+    /// Names the client's home, or that it has none, as the user's in this group.
+    pub async fn set_home(&self) -> Result<Receipt, Error> {
+        let home = self.client().profile().home;
+        self.write_home(home, Content::SetHome(home)).await
+    }
+
+    /// Changes the user's name and home together, whatever another device has made of either.
     pub async fn set_profile(&self, profile: Profile) -> Result<Receipt, Error> {
-        let names_home = profile.home == self.client().profile().home;
-        let receipt = self.write(self.id().stream(), Content::SetProfile(profile)).await?;
+        self.write_home(profile.home, Content::SetProfile(profile)).await
+    }
+
+    async fn write_home(
+        &self,
+        home: Option<PublicKey>,
+        content: Content,
+    ) -> Result<Receipt, Error> {
+        let names_home = home == self.client().profile().home;
+        let receipt = self.write(self.id().stream(), content).await?;
         self.tell_router(Event::Mended);
         if names_home {
             self.knowledge().excuse_home();

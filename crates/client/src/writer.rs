@@ -45,6 +45,11 @@ impl Writer {
         Self { group: group.clone(), outbox: outbox.clone() }
     }
 
+    /// Ends when the last write that has a place now does.
+    pub(crate) fn earlier(&self) -> impl Future<Output = ()> + use<> {
+        self.outbox.lock().watch_last().map(drop)
+    }
+
     /// As [`Group::commit`]. If this is cancelled, the entry may or may not be committed.
     pub async fn commit(&self, entry: Addressed) -> Result<Receipt, Error> {
         entry.entry.content.check_size()?;

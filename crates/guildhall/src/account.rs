@@ -25,8 +25,6 @@ struct Opened {
     group: Group,
     /// Set once this run has seen it, with the size of the group-wide stream then.
     name: Option<(String, u64)>,
-    /// The user's name in it, once this run has seen that.
-    own_name: Option<String>,
     /// The group's own state at the last load or save, if it has a file.
     basis: Option<GroupState>,
     /// The authority's, at the last load or save.
@@ -141,7 +139,6 @@ impl Account {
         self.opened.push(Opened {
             group: group.clone(),
             name: None,
-            own_name: None,
             basis: is_saved.then(|| group.state()),
             card: group.card(),
             is_located: false,
@@ -191,12 +188,7 @@ impl Account {
         }
     }
 
-    /// Notes the user's own name in it.
-    pub fn name_user(&mut self, name: &str) {
-        self.opened.last_mut().into_iter().for_each(|it| it.own_name = Some(name.into()));
-    }
-
-    /// Takes those names from a snapshot.
+    /// Takes the group's name from a snapshot.
     pub fn saw(&mut self, snapshot: &VerifiedSnapshot) {
         for circle in snapshot.disputed() {
             self.output.warn(format_args!(
@@ -212,7 +204,6 @@ impl Account {
         }
         if let Some(stream) = snapshot.streams().first() {
             self.name_group(&stream.settings().name, stream.readable().end);
-            self.name_user(&stream.member().profile.name);
         }
     }
 
@@ -340,13 +331,12 @@ impl Opened {
             }
             let wide = self.group.rewinds().into_iter().filter(|it| it.0 == own.id().stream());
             saved.named_at = wide.map(|(_, position)| position).fold(saved.named_at, u64::min);
-            saved.own_name = self.own_name.clone().or(saved.own_name);
             if silences != self.silences {
                 saved.silences = silences.clone();
             }
             saved
         })?;
-        (self.basis, self.silences, self.own_name) = (Some(own), silences, None);
+        (self.basis, self.silences) = (Some(own), silences);
         Ok(())
     }
 }
@@ -380,7 +370,6 @@ mod tests {
         let client = account.client(None).unwrap();
         let group = account.open(&client, ID, || client.group(ID, &[])).unwrap();
         account.keep_group();
-        account.name_user("bob");
         group.set_cursor(ID.stream(), Some(position));
         account
     }
@@ -400,10 +389,7 @@ mod tests {
         fail_to_save(&mut account, profile.path());
         account.save().unwrap();
         let saved = account.store.group(ID).unwrap().unwrap();
-        assert_eq!(
-            (saved.state.cursor(ID.stream()), saved.own_name.as_deref()),
-            (cursor(7), Some("bob"))
-        );
+        assert_eq!(saved.state.cursor(ID.stream()), cursor(7));
     }
 
     #[tokio::test]

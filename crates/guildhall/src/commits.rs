@@ -80,6 +80,8 @@ fn content_json(content: &Content) -> (&'static str, Value) {
             ("role", json!({ "user": user, "role": role_name(*role) }))
         }
         Content::SetProfile(profile) => ("profile", json!({ "profile": profile })),
+        Content::SetName(name) => ("profile", json!({ "profile": { "name": name } })),
+        Content::SetHome(home) => ("profile", json!({ "profile": { "home": home } })),
         Content::Set(setting) => ("set", setting_json(setting)),
         Content::Invite { key, terms } => {
             ("invite", json!({ "invite": key, "expires": terms.expires, "uses": terms.uses }))
@@ -142,12 +144,13 @@ impl Names {
     /// Takes the name that `commit` gives its author, if any.
     pub fn note(&mut self, commit: &Commit) {
         if let Some(entry) = commit.entry()
-            && let Content::Create { profile, .. }
-            | Content::Join { profile, .. }
-            | Content::SetProfile(profile) = &entry.content
+            && let Content::Create { profile: Profile { name, .. }, .. }
+            | Content::Join { profile: Profile { name, .. }, .. }
+            | Content::SetProfile(Profile { name, .. })
+            | Content::SetName(name) = &entry.content
             && self.are_kept_in(commit.header().stream)
         {
-            self.learn(entry.author, profile);
+            self.learn(entry.author, name);
         }
     }
 
@@ -202,6 +205,10 @@ impl Names {
             }
             Content::SetProfile(Profile { home, .. }) => {
                 format!("set their name, with home {}", home.map_or("none".into(), short))
+            }
+            Content::SetName(_) => "set their name".into(),
+            Content::SetHome(home) => {
+                format!("set their home to {}", home.map_or("none".into(), short))
             }
             Content::Set(Setting::Key { name, value: None }) => {
                 format!("removed the key {}", quoted(name))

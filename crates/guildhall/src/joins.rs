@@ -10,35 +10,9 @@ use crate::store::Store;
 /// A join is saved before it is sent, since a signal may end the command at any time.
 pub struct SavedJoins(pub Store, pub Output);
 
-/// A join to a group that named a home.
-pub struct OpenJoin {
-    pub group: GroupId,
-    pub hints: Vec<Hint>,
-    pub home: PublicKey,
-    /// 0 if only its home is kept.
-    pub deadline: Time,
-}
-
-fn home_in(join: &Addressed) -> Option<PublicKey> {
-    match &join.entry.content {
-        Content::Join { profile, .. } => profile.home,
-        _ => None,
-    }
-}
-
 impl JoinLog for SavedJoins {
     fn update(&self, group: GroupId, change: &mut dyn FnMut(&mut Vec<Addressed>)) {
-        let named = self.0.update_unanswered(&format!("joins-{group}"), |joins| {
-            change(joins);
-            Vec::from_iter(joins.iter().filter_map(home_in))
-        });
-        self.warn(named.and_then(|named| {
-            self.homes(group, |homes| {
-                homes.extend(named);
-                homes.sort();
-                homes.dedup();
-            })
-        }));
+        self.warn(self.joins(group, change));
     }
 }
 
@@ -49,21 +23,17 @@ impl SavedJoins {
         }
     }
 
-    fn joins(&self, group: GroupId) -> Outcome<Vec<Addressed>> {
-        self.0.update_unanswered(&format!("joins-{group}"), |joins| joins.clone())
-    }
-
-    fn hints<R>(&self, group: GroupId, change: impl FnOnce(&mut Vec<Hint>) -> R) -> Outcome<R> {
-        self.0.update_unanswered(&format!("hints-{group}"), change)
-    }
-
-    /// Those that joins have named. They outlast a verdict, which comes before the group is saved.
-    fn homes<R>(
+    fn joins<R>(
         &self,
         group: GroupId,
-        change: impl FnOnce(&mut Vec<PublicKey>) -> R,
+        change: impl FnOnce(&mut Vec<Addressed>) -> R,
     ) -> Outcome<R> {
-        self.0.update_unanswered(&format!("homes-{group}"), change)
+        self.0.update_unanswered(&format!("joins-{group}"), change)
+    }
+
+    /// They outlast a verdict, which comes before the group is saved.
+    fn hints<R>(&self, group: GroupId, change: impl FnOnce(&mut Vec<Hint>) -> R) -> Outcome<R> {
+        self.0.update_unanswered(&format!("hints-{group}"), change)
     }
 
     /// Keeps the way to the link's group, which is not saved until the user is known to be in it.
@@ -76,15 +46,14 @@ impl SavedJoins {
 
     /// Drops it, unless a join is still unanswered.
     pub fn end(&self, group: GroupId) {
-        if self.joins(group).is_ok_and(|joins| joins.is_empty()) {
-            self.warn(self.homes(group, Vec::clear));
+        if self.joins(group, |joins| joins.is_empty()).is_ok_and(|is_empty| is_empty) {
             self.warn(self.hints(group, Vec::clear));
         }
     }
 
-    /// Drops those whose deadline was at `time` or before.
+    /// Drops those whose deadline was before `time`.
     pub fn expire(&self, group: GroupId, time: Time) {
-        self.update(group, &mut |joins| joins.retain(|join| join.entry.deadline > time));
+        self.update(group, &mut |joins| joins.retain(|join| join.entry.deadline >= time));
         self.end(group);
     }
 
@@ -93,23 +62,22 @@ impl SavedJoins {
         self.end(group);
     }
 
-    /// Those that named a home, by rising deadline.
-    pub fn open(&self) -> Outcome<Vec<OpenJoin>> {
-        let mut open = Vec::new();
-        for group in self.0.unanswered_groups("joins-")? {
-            let hints = self.hints(group, |hints| hints.clone())?;
-            for join in self.joins(group)? {
-                let (hints, deadline) = (hints.clone(), join.entry.deadline);
-                open.extend(home_in(&join).map(|home| OpenJoin { group, hints, home, deadline }));
-            }
-        }
-        for group in self.0.unanswered_groups("homes-")? {
-            let hints = self.hints(group, |hints| hints.clone())?;
-            for home in self.homes(group, |homes| homes.clone())? {
-                open.push(OpenJoin { group, hints: hints.clone(), home, deadline: 0 });
-            }
-        }
-        open.sort_by_key(|join| join.deadline);
-        Ok(open)
+    /// The groups that a join has begun for and not ended.
+    pub fn groups(&self) -> Outcome<Vec<GroupId>> {
+        let lists = [self.0.unanswered_groups("hints-")?, self.0.unanswered_groups("joins-")?];
+        Ok(lists.concat())
+    }
+
+    pub fn way_to(&self, group: GroupId) -> Outcome<Vec<Hint>> {
+        self.hints(group, |hints| hints.clone())
+    }
+
+    /// The last deadline of those that name another home than `home`.
+    pub fn last_astray(&self, group: GroupId, home: Option<PublicKey>) -> Outcome<Option<Time>> {
+        let is_astray = |join: &&Addressed| {
+            matches!(&join.entry.content, Content::Join { profile, .. }
+                if join.stream == group.stream() && profile.home != home)
+        };
+        self.joins(group, |joins| joins.iter().filter(is_astray).map(|it| it.entry.deadline).max())
     }
 }

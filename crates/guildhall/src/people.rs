@@ -6,7 +6,7 @@ use futures::{StreamExt, stream};
 use guildhall_client::{Error, Group, Listings};
 use guildhall_protocol::limits::{LISTING_ROWS_MAX, READS_MAX};
 use guildhall_protocol::verify::{Commit, Rows};
-use guildhall_protocol::{Hash, MapName, Profile, PublicKey, StreamId};
+use guildhall_protocol::{Hash, MapName, PublicKey, StreamId};
 
 use crate::names::short;
 use crate::output::quoted;
@@ -94,8 +94,8 @@ impl Names {
     }
 
     /// Remembers a member's name.
-    pub fn learn(&mut self, user: PublicKey, profile: &Profile) {
-        self.known.insert(user, Some(profile.name.clone()));
+    pub fn learn(&mut self, user: PublicKey, name: &str) {
+        self.known.insert(user, Some(name.into()));
     }
 
     /// A member's name, if it is known. It may be empty.

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use guildhall_client::{Cursor, GroupState, Silence};
 use guildhall_host::{Disk, SystemDisk};
-use guildhall_protocol::{Evidence, GroupId, Hint, PublicKey, StreamId, Tag, Time, hash};
+use guildhall_protocol::{Evidence, GroupId, Hint, PublicKey, StreamId, Tag, hash};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -43,9 +43,6 @@ pub struct SavedGroup {
     /// The size of the group-wide stream then.
     #[serde(default)]
     pub named_at: u64,
-    /// The user's own name in it, if this profile has seen that.
-    #[serde(default)]
-    pub own_name: Option<String>,
     /// The hints that commands have waited for in vain.
     #[serde(default)]
     pub silences: BTreeMap<PublicKey, Silence>,
@@ -55,8 +52,8 @@ pub struct SavedGroup {
 impl SavedGroup {
     /// With no name yet.
     pub fn new(state: GroupState) -> Self {
-        let (name, named_at, own_name, silences) = Default::default();
-        Self { name, named_at, own_name, silences, state }
+        let (name, named_at, silences) = Default::default();
+        Self { name, named_at, silences, state }
     }
 }
 
@@ -70,7 +67,6 @@ struct ReleasedCursors {
     skipped: BTreeMap<StreamId, u64>,
     #[serde(default)]
     left: Vec<(StreamId, u64)>,
-    looked: Option<Time>,
 }
 
 impl ReleasedCursors {
@@ -80,7 +76,7 @@ impl ReleasedCursors {
             let commits = self.skipped.get(&stream).copied().unwrap_or(messages);
             (stream, Cursor { commits, messages })
         };
-        state.with_cursors(unread.into_iter().map(cursor), self.left, self.looked)
+        state.with_cursors(unread.into_iter().map(cursor), self.left)
     }
 }
 

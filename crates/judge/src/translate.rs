@@ -78,6 +78,18 @@ pub fn fact(users: &mut impl Numbering, entry: Option<&Entry>) -> Fact {
             let user = users.number(author);
             Fact::SetProfile(user, stated(users, user, profile))
         }
+        Content::SetName(name) => {
+            let (user, profile) = (
+                users.number(author),
+                guildhall_protocol::Profile { name: name.clone(), home: None },
+            );
+            Fact::SetName(user, stated(users, user, &profile))
+        }
+        &Content::SetHome(home) => {
+            let (user, profile) =
+                (users.number(author), guildhall_protocol::Profile { name: String::new(), home });
+            Fact::SetHome(user, stated(users, user, &profile))
+        }
         Content::PassOwnership { user, .. } => {
             Fact::PassOwnership { from: users.number(author), to: users.number(user) }
         }

@@ -17,8 +17,8 @@ use guildhall_machine::footprint::Footprint;
 use guildhall_machine::history::{Archive, PAGE_BYTES_MAX, Reach, Reader};
 use guildhall_machine::{Changes, Command, Known, Outcome, TenureId, View, Write, Written};
 use guildhall_protocol::{
-    Addressed, Content, Entry, InviteTerms, Policy, Profile, PublicKey, Signature, StreamId, Tag,
-    Time, Window, hash,
+    Addressed, Annex, Content, Entry, InviteTerms, Policy, Profile, PublicKey, Signature, StreamId,
+    Tag, Time, Window, hash,
 };
 use guildhall_store::PackStore;
 use rand::rngs::StdRng;
@@ -52,7 +52,14 @@ struct Crowd {
 impl Crowd {
     fn entry(&mut self, author: PublicKey, content: Content) -> Entry {
         let (salt, deadline) = (self.random.random(), self.now + 20);
-        Entry { author, salt, deadline, content, ..self.template.clone() }
+        Entry {
+            author,
+            salt,
+            deadline,
+            annex: Annex { turn: content.first_turn() },
+            content,
+            ..self.template.clone()
+        }
     }
 
     fn command(&self, entries: impl IntoIterator<Item = (StreamId, Entry)>) -> Command {

@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | Root | The format, the log's mark, the time and the mandates | Tenures, the directory, offers, accounts |
 //! | Tenure | Its state, with the key | Its streams, its refusals, its homes |
-//! | Stream | The head, the settings and the open block | Roster, bans, invites, purged ranges, warrants |
+//! | Stream | The head, the settings and the open block | Roster, bans, invites, purged ranges, warrants, turns |
 
 mod save;
 mod table;
@@ -13,7 +13,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use guildhall_protocol::{
-    GroupId, Hash, Invite, Member, PublicKey, Refusal, Right, Source, StreamId, Tag, Time, hash,
+    GroupId, Hash, Invite, Member, PublicKey, Refusal, Right, Source, StreamId, Tag, Time, Turns,
+    hash,
 };
 use guildhall_store::{Batch, Key, Space, StoreError};
 use imbl::OrdMap;
@@ -51,8 +52,8 @@ type RefusalRows = Rows<(Time, Hash), (Refusal, PublicKey)>;
 /// The roster, the bans, the invites, and the ends of purged ranges.
 type StreamChanges =
     (Rows<PublicKey, Member>, Rows<PublicKey, u64>, Rows<PublicKey, Invite>, Rows<u64, u64>);
-/// What follows those since format 4: the warrants, and the blocks that were not read for them.
-type IndexChanges = (Rows<Right, Source>, Rows<u64, ()>);
+/// What follows those since format 4: the warrants, the blocks that were not read for them, and the turns.
+type IndexChanges = (Rows<Right, Source>, Rows<u64, ()>, Rows<PublicKey, Turns>);
 
 fn tenure_table(id: TenureId, arrival: u64) -> Space {
     let digest = hash(Tag::Server, &("tenure", id, arrival));
@@ -177,13 +178,15 @@ fn load_stream(
         })?,
         _ => table::load(store, space)?,
     };
-    let (changes, (warrants, unread)): (Vec<_>, (Vec<_>, Vec<_>)) = changes.into_iter().collect();
+    let (changes, (warrants, unread, turns)): (Vec<_>, (Vec<_>, Vec<_>, Vec<_>)) =
+        changes.into_iter().collect();
     (saved.warrants.0, saved.unread) = (fold(warrants).collect(), fold(unread).collect());
     let (roster, bans, invites, purged): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
         changes.into_iter().collect();
     saved.state.roster = fold(roster).collect();
     saved.state.bans = fold(bans).collect();
     saved.state.invites = fold(invites).collect();
+    saved.state.turns = fold(turns).collect();
     saved.purged = fold(purged).collect();
     restore(archive, tenure, (saved, format), time)
 }

@@ -1,6 +1,6 @@
 //! How the refusal of an entry is made final, and whom that counts against.
 
-use guildhall_protocol::{Addressed, Content, GroupId, PublicKey};
+use guildhall_protocol::{Addressed, Content, GroupId, NO_TURN, PublicKey};
 
 use crate::Group;
 
@@ -15,8 +15,8 @@ pub struct Sender {
     author: PublicKey,
     /// If it is a join to the group.
     invite: Option<PublicKey>,
-    /// A circle's creation is signed for no stream, so anyone can send it to a wrong one.
-    is_misaddressed: bool,
+    /// It only asks for a turn, or is a circle's creation that someone has sent to a wrong stream.
+    is_void: bool,
 }
 
 /// See [`Sender::finality`].
@@ -38,7 +38,11 @@ impl Sender {
             }
             _ => (None, false),
         };
-        Self { author: entry.author, invite, is_misaddressed }
+        Self {
+            author: entry.author,
+            invite,
+            is_void: is_misaddressed || entry.annex.turn == Some(NO_TURN),
+        }
     }
 
     /// It depends on the group-wide stream alone, so it is the same for hidden and absent circles.
@@ -47,7 +51,7 @@ impl Sender {
         let is_member =
             group.member(&self.author).is_some() || self.author == group.tenure.chain.owner();
         match self.invite {
-            _ if is_member && self.is_misaddressed => Finality::Inherent,
+            _ if is_member && self.is_void => Finality::Inherent,
             _ if is_member => Finality::Kept(self.author, MEMBER_REFUSALS_MAX),
             Some(key) if invites.is_some_and(|invites| invites.get(&key).is_some()) => {
                 Finality::Kept(key, INVITE_REFUSALS_MAX)

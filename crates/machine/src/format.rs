@@ -28,8 +28,6 @@ pub(crate) enum Rule {
     OffersEndWithStays,
     /// A link's invites are spent together.
     LinksSpentTogether,
-    /// A join does not undo a leave that may have been signed after it.
-    LeavesOutdateJoins,
     /// Homes are told of each record, and each keeps several cards.
     HomesAreTold,
     /// Only a tenure that governs halts, and a halted one is erased once it has a successor.
@@ -38,6 +36,8 @@ pub(crate) enum Rule {
     Dating,
     /// No member gets a home that cannot be called, and the group-wide stream says where.
     HomesInStream,
+    /// A circle is upgraded before a removal, which thus ends a turn.
+    Turns,
 }
 
 impl Rule {
@@ -46,9 +46,8 @@ impl Rule {
         use Rule::*;
         match self {
             CountedRefusals | Limits | StrictImports => 2,
-            Heirs | OffersEndWithStays | LinksSpentTogether | LeavesOutdateJoins | HomesAreTold
-            | HaltsEnd | Dating => 3,
-            HomesInStream => 4,
+            Heirs | OffersEndWithStays | LinksSpentTogether | HomesAreTold | HaltsEnd | Dating => 3,
+            HomesInStream | Turns => 4,
         }
     }
 }
@@ -60,6 +59,11 @@ pub(crate) struct Rules(u8);
 impl Rules {
     pub fn has(self, rule: Rule) -> bool {
         self.0 >= rule.since()
+    }
+
+    /// Whether a late join is told by its deadline, as it was before there were turns.
+    pub fn goes_by_leaves(self) -> bool {
+        self.0 == 3
     }
 
     /// The format of members' entries.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use guildhall_protocol::{GroupId, Head, Owed, Time, Warrants};
+use guildhall_protocol::{GroupId, Head, MerkleMap, Owed, Time, Turns, Warrants};
 use guildhall_store::{Space, StoreError};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -93,9 +93,9 @@ impl Manifest {
     }
 }
 
-/// A stream as a checkpoint has it, with the rows that are no part of its state.
+/// A stream as a checkpoint has it, with the rows that no root covers.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Folded(SavedStream, OrdMap<u64, u64>, Warrants, OrdMap<u64, ()>);
+pub struct Folded(SavedStream, OrdMap<u64, u64>, Warrants, OrdMap<u64, ()>, MerkleMap<Turns>);
 
 impl Folded {
     pub fn of(stream: &Stream) -> Self {
@@ -104,6 +104,7 @@ impl Folded {
             stream.covered().clone(),
             stream.warrants.clone(),
             stream.unread.clone(),
+            stream.state().turns.clone(),
         )
     }
 
@@ -119,8 +120,9 @@ impl Folded {
         tenure: &TenureState,
         time: Time,
     ) -> Result<Stream, StoreError> {
-        let Self(saved, purged, warrants, unread) = self;
-        let saved = SavedStream { purged, warrants, unread, ..saved };
+        let Self(saved, purged, warrants, unread, turns) = self;
+        let mut saved = SavedStream { purged, warrants, unread, ..saved };
+        saved.state.turns = turns;
         restore(archive, tenure, (saved, FORMAT.into()), time)
     }
 }

@@ -175,8 +175,7 @@ impl Sequencer<'_> {
         if entry.version != self.rules.entry_format() {
             return Err(Refusal::Misplaced);
         }
-        if self.rules.has(Rule::LeavesOutdateJoins) && self.is_outdated_join(*stream, entry) {
-            // On this refusal a client of any release signs its join anew, if it still wants to.
+        if self.rules.goes_by_leaves() && self.group.is_outdated_join(&write.addressed, self.time) {
             return Err(Refusal::DeadlineTooFar);
         }
         if self.rules.has(Rule::Limits) && !self.group.has_room_for_row(*stream, entry, self.time) {
@@ -199,7 +198,7 @@ impl Sequencer<'_> {
             return Ok(header);
         }
         self.upgrade(*stream, entry)?;
-        if matches!(entry.content, Content::SetProfile(_)) {
+        if entry.content.changes_profile() {
             self.changes.readers.push((self.group.id(), entry.author));
         }
         let (removed, chain) = (entry.removes(), self.chain_after(entry)?);
@@ -213,21 +212,15 @@ impl Sequencer<'_> {
             }
             for &circle in self.group.circles.take(&user).iter() {
                 let role = self.role_in(circle, &user);
+                if self.rules.has(Rule::Turns) {
+                    self.bring_up_to_date(circle).expect("the index follows the rosters");
+                }
                 self.author(circle, Content::Removal { user }, None)
                     .expect("the index follows the rosters");
                 self.after_removal(circle, user, role);
             }
         }
         Ok(header)
-    }
-
-    /// Whether `entry` is a join that would undo a later leave, of its stream or of the whole group.
-    fn is_outdated_join(&self, stream: StreamId, entry: &Entry) -> bool {
-        let outdates =
-            |id| self.group.streams.get(&id).is_some_and(|it| it.outdates(entry, self.time));
-        matches!(entry.content, Content::Join { .. })
-            && (outdates(stream) || outdates(self.group.id().group.stream()))
-            && self.role_in(stream, &entry.author).is_none()
     }
 
     /// Moves a stream to the format of `entry`, if that is the first of its format from a member or
@@ -367,7 +360,7 @@ impl Sequencer<'_> {
         let (tenure, change) = (&self.group.tenure, RosterChange::of(&entry));
         // Also one who enters the group may have a tail here, opened through a replica that is ahead.
         let admitted = entry.admits();
-        let is_profile = matches!(entry.content, Content::SetProfile(_));
+        let is_profile = entry.content.changes_profile();
         let mover = entry.admits().or(entry.removes()).or(is_profile.then_some(entry.author));
         let mover = mover.filter(|_| id == tenure.id.group.stream());
         let home_of_mover = |group: &Group| group.member(&mover?)?.profile.home;

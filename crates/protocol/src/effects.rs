@@ -17,6 +17,20 @@ impl Member {
     }
 }
 
+impl Profile {
+    /// Takes whatever `content` says of its author's name and home.
+    pub fn take_on(&mut self, content: &Content) {
+        match content {
+            Content::Create { profile, .. }
+            | Content::Join { profile, .. }
+            | Content::SetProfile(profile) => self.clone_from(profile),
+            Content::SetName(name) => self.name.clone_from(name),
+            Content::SetHome(home) => self.home = *home,
+            _ => {}
+        }
+    }
+}
+
 impl Invite {
     /// Whether this offer is no older than `member`'s stay in the group, as far as seconds show.
     pub fn was_offered_since(&self, member: &Member) -> bool {
@@ -47,6 +61,7 @@ impl State {
         if entry.version == FORMAT_1 {
             self.makers.note(entry, position);
         }
+        self.count_turns(entry);
         // A place is offered once: whoever has been in, or is banned, needs a new offer.
         if let Some(user) = entry.ends_offer()
             && self.invites.get(&user).is_some_and(Invite::is_offer)
@@ -78,8 +93,8 @@ impl State {
             Content::SetRole { user, role } => {
                 self.roster.update(user, |member| member.set_role(*role, entry, position))
             }
-            Content::SetProfile(profile) => {
-                self.roster.update(&entry.author, |member| member.profile = profile.clone());
+            content if content.changes_profile() => {
+                self.roster.update(&entry.author, |member| member.profile.take_on(content));
             }
             &Content::Invite { key, terms: InviteTerms { expires, uses } } => {
                 self.invites.insert(key, Invite { expires, uses, origin: origin(false) });

@@ -8,16 +8,13 @@ use serde::{Deserialize, Serialize};
 use crate::codec::hash_parts;
 use crate::limits::HOME_CONTACTS_MAX;
 use crate::{
-    Claim, Closing, CommitId, Contact, FORMAT_VERSION, GroupId, Hash, InviteTerms, OwnerChange,
-    Policy, Profile, PublicKey, Role, SecretKey, Setting, Signature, Signed, StreamId, Tag, Time,
-    bounded, hash,
+    Annex, Claim, Closing, CommitId, Contact, FORMAT_3, FORMAT_VERSION, GroupId, Hash, InviteTerms,
+    OwnerChange, Policy, Profile, PublicKey, Role, SecretKey, Setting, Signature, Signed, StreamId,
+    Tag, Time, bounded, hash,
 };
 
 /// Random bytes that make an entry unique, and its hash unguessable once it is purged.
 pub type Salt = [u8; 16];
-
-/// See [`Entry::is_undated`].
-const UNDATED: &[u8; 4] = b"time";
 
 /// Stream positions from `start` up to, not including, `end`.
 pub type Positions = Range<u64>;
@@ -44,7 +41,7 @@ pub enum Content {
     Unban { user: PublicKey },
     /// The owner makes someone a moderator or a plain member.
     SetRole { user: PublicKey, role: Role },
-    /// The author changes their name or home. Group-wide stream only.
+    /// The author changes their name and home together. Group-wide stream only.
     SetProfile(Profile),
     /// Changes one setting.
     Set(Setting),
@@ -84,6 +81,10 @@ pub enum Content {
         #[serde(deserialize_with = "bounded::list::<HOME_CONTACTS_MAX, _, _>")]
         contacts: Vec<Contact>,
     },
+    /// The author changes their name. Group-wide stream only.
+    SetName(String),
+    /// The author changes their home. Group-wide stream only.
+    SetHome(Option<PublicKey>),
 }
 
 /// The part of an entry's kind that its commit id shows even after a purge.
@@ -137,6 +138,7 @@ impl Content {
             Self::Create { profile, .. }
             | Self::Join { profile, .. }
             | Self::SetProfile(profile) => profile.home,
+            Self::SetHome(home) => *home,
             _ => None,
         }
     }
@@ -168,6 +170,11 @@ impl Content {
         ranges.get(next).is_some_and(|range| range.contains(&position))
     }
 
+    /// Whether it changes its author's name or home.
+    pub fn changes_profile(&self) -> bool {
+        matches!(self, Self::SetProfile(_) | Self::SetName(_) | Self::SetHome(_))
+    }
+
     /// The join of `joiner` to `stream` with `invite`.
     pub fn join(
         group: GroupId,
@@ -187,6 +194,7 @@ fn admission(group: GroupId, stream: StreamId, joiner: PublicKey) -> Hash {
 
 /// A signed entry. Its group and stream are signed too, but travel beside it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Entry {
     /// The format. Only an [upgrade](Content::Upgrade) has another than its stream's.
     pub version: u8,
@@ -198,6 +206,9 @@ pub struct Entry {
     pub deadline: Time,
     /// What it says.
     pub content: Content,
+    /// See [`Annex`].
+    #[serde(default)]
+    pub annex: Annex,
     /// The author's signature.
     pub signature: Signature,
 }
@@ -214,7 +225,7 @@ pub struct EntryHashes {
 }
 
 impl Entry {
-    /// Signs `content`. For a circle's creation, `stream` is ignored.
+    /// Signs `content`, for its [first turn](Content::first_turn) if it takes one. For a circle's creation, `stream` is ignored.
     pub fn sign(
         author: &SecretKey,
         group: GroupId,
@@ -236,16 +247,21 @@ impl Entry {
         deadline: Time,
         content: Content,
     ) -> Self {
-        let mut entry = Self {
-            version,
-            author: author.public(),
-            salt,
-            deadline,
-            content,
-            signature: Signature::ZERO,
-        };
-        entry.signature = author.sign_digest(&entry.digest(group, stream));
-        entry
+        let entry = Self::unsigned(author, salt, deadline, content);
+        let annex = if version < FORMAT_3 { Annex::default() } else { entry.annex };
+        Self { version, annex, ..entry }.signed(author, group, stream)
+    }
+
+    /// What [`Self::sign`] signs, for a caller who changes it first.
+    pub fn unsigned(author: &SecretKey, salt: Salt, deadline: Time, content: Content) -> Self {
+        let (version, author, signature) = (FORMAT_VERSION, author.public(), Signature::ZERO);
+        let annex = Annex { turn: content.first_turn() };
+        Self { version, author, salt, deadline, content, annex, signature }
+    }
+
+    /// The entry with its signature.
+    pub fn signed(self, author: &SecretKey, group: GroupId, stream: StreamId) -> Self {
+        Self { signature: author.sign_digest(&self.digest(group, stream)), ..self }
     }
 
     /// A circle is named after its creation, so that entry is signed for no stream.
@@ -258,10 +274,14 @@ impl Entry {
     /// What the author signs.
     fn digest(&self, group: GroupId, stream: StreamId) -> Hash {
         let stream = self.signed_for(group, stream);
-        let Self { version, author, salt, deadline, content, .. } = self;
+        let Self { version, author, salt, deadline, content, annex, .. } = self;
         // The same bytes, in one write instead of sixteen.
         let salt = u128::from_le_bytes(*salt);
-        hash(Tag::Entry, &(group, stream, version, author, salt, deadline, content))
+        let fields = (group, stream, version, author, salt, deadline, content);
+        match *version < FORMAT_3 {
+            true => hash(Tag::Entry, &fields),
+            false => hash(Tag::Entry, &(fields, annex)),
+        }
     }
 
     /// The entry's hashes in `stream`.
@@ -325,17 +345,6 @@ impl Entry {
             _ => Vec::new(),
         };
         std::iter::once(self.author_claim(hashes)).chain(inner).chain(cards)
-    }
-
-    /// Makes `salt` that of an [undated](Self::is_undated) join.
-    pub fn undated_salt(mut salt: Salt) -> Salt {
-        salt[..UNDATED.len()].copy_from_slice(UNDATED);
-        salt
-    }
-
-    /// Whether a join says that its deadline is a guess, which does not show when it was signed.
-    pub fn is_undated(&self) -> bool {
-        self.salt.starts_with(UNDATED)
     }
 
     /// Who this entry takes out of its stream, if they were in it.

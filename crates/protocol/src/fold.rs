@@ -38,9 +38,8 @@ impl Content {
     /// The least role that its author needs, if it is of a kind that only members write.
     pub fn role_needed(&self, keys_open: bool) -> Role {
         match self {
-            Self::Message { .. } | Self::Leave | Self::SetProfile(_) | Self::Retract { .. } => {
-                Role::Member
-            }
+            Self::Message { .. } | Self::Leave | Self::Retract { .. } => Role::Member,
+            _ if self.changes_profile() => Role::Member,
             Self::Set(Setting::Key { .. }) if keys_open => Role::Member,
             Self::SetRole { .. } | Self::PassOwnership { .. } => Role::Owner,
             _ => Role::Moderator,
@@ -69,6 +68,10 @@ impl State {
             _ => entry.version == self.settings.format,
         };
         require(fits, Refusal::Misplaced)?;
+        if let Some(named) = entry.annex.turn {
+            let turn = self.turn(&entry.author);
+            require(named == turn, Refusal::WrongTurn(turn))?;
+        }
         if let Some(settings) = self.settings_after(entry, place.position) {
             require(settings.within_limits(), Refusal::TooLarge)?;
             self.settings = Arc::new(settings);
@@ -202,7 +205,7 @@ impl State {
                 require(*role != Role::Owner, Misplaced)?;
                 outranks_member(user)
             }
-            Content::SetProfile(_) => require(group_wide, Misplaced),
+            content if content.changes_profile() => require(group_wide, Misplaced),
             Content::Set(Setting::RetentionS(seconds)) => require(*seconds != Some(0), Misplaced),
             Content::Invite { terms, .. } => require(terms.uses != Some(0), Misplaced),
             Content::Revoke { key } => require(self.invites.get(key).is_some(), NoSuchTarget),

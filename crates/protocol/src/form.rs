@@ -18,7 +18,7 @@ impl Content {
             Self::Upgrade | Self::Offer { .. } | Self::Accept | Self::Decline | Self::Close(_) => {
                 FORMAT_2..=FORMAT_VERSION
             }
-            Self::Home { .. } => FORMAT_3..=FORMAT_VERSION,
+            Self::Home { .. } | Self::SetName(_) | Self::SetHome(_) => FORMAT_3..=FORMAT_VERSION,
             Self::Add { .. } => FORMAT_1..=FORMAT_1,
             _ => FORMAT_1..=FORMAT_VERSION,
         }
@@ -36,6 +36,7 @@ impl Content {
                 name.len() <= NAME_BYTES_MAX && label(&profile.name)
             }
             Self::Join { profile, .. } | Self::SetProfile(profile) => label(&profile.name),
+            Self::SetName(name) => label(name),
             Self::Set(Setting::Name(name)) => name.len() <= NAME_BYTES_MAX,
             Self::Set(Setting::Topic(topic)) => topic.len() <= VALUE_BYTES_MAX,
             Self::Set(Setting::Key { name, value }) => {
@@ -52,6 +53,8 @@ impl Entry {
     /// The checks that come before any look at a stream, so that they reveal nothing about it.
     pub fn check_form(&self, time: Time) -> Result<(), Refusal> {
         require(self.content.formats().contains(&self.version), Refusal::Misplaced)?;
+        let takes_turn = self.version >= FORMAT_3 && self.content.takes_turn();
+        require(self.annex.turn.is_some() == takes_turn, Refusal::Misplaced)?;
         self.content.check_size_in(self.version)?;
         crate::request::check_deadline(self.deadline, time)
     }

@@ -272,6 +272,12 @@ pub enum Verdict {
     Seal(Option<Box<Entry>>),
     /// Not signed, and in no answer. It ends an [excerpt](Signed::excerpts), whose one head stood among others.
     Among(crate::HeadPath),
+    /// After the verdicts on an open's joins, for each stream whose reader may read a stay before
+    /// their present one: where the first began, or their floor if that is later.
+    Returns(
+        #[serde(deserialize_with = "bounded::list::<SNAPSHOT_STREAMS_MAX, _, _>")]
+        Vec<(StreamId, u64)>,
+    ),
 }
 
 /// A place in a circle, which the member can accept or decline.

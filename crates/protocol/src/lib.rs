@@ -6,6 +6,7 @@
 //! - What a reader may believe: the types in [`verify`], which only its checks can make.
 
 mod amendment;
+mod annex;
 pub mod bounded;
 mod branches;
 mod chain;
@@ -42,11 +43,13 @@ mod slot;
 mod state;
 mod tip;
 pub mod tree;
+mod turns;
 pub mod verify;
 mod vouch;
 mod warrant;
 
 pub use amendment::{Amendment, Provision, Provisions, STANDING_CHARTER_VERSION};
+pub use annex::Annex;
 pub use branches::{Contest, Endorsement};
 pub use chain::{
     Card, Chain, ChainError, ChainPart, Charter, Genesis, Handoff, Order, OwnerChange,
@@ -91,5 +94,6 @@ pub use settings::{Closing, Policy, Setting, Settings};
 pub use slot::{Authorship, Header, Slot, Slots};
 pub use state::{RootChange, Roots, State};
 pub use tip::{LinkFault, Opening, Tip};
+pub use turns::{NO_TURN, Turns};
 pub use vouch::{Staple, Staples, Vouch, VouchTree, Wanted};
 pub use warrant::{Due, Right, Source, Warrants};

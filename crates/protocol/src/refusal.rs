@@ -37,11 +37,8 @@ pub enum Refusal {
     /// An earlier copy of the entry may have been committed.
     #[error("the deadline has passed, so the outcome is unknown: read the stream")]
     DeadlinePassed,
-    /// The sender's clock is ahead, or a join may have been signed before its author last left. The
-    /// statement carries the authority's time.
-    #[error(
-        "the deadline is too far ahead of the authority's time, or dates a join before a leave"
-    )]
+    /// The sender's clock is ahead. The statement carries the authority's time.
+    #[error("the deadline is too far ahead of the authority's time")]
     DeadlineTooFar,
     /// A signature that the request covers is not valid: an entry's, or an order's.
     #[error("a signature is not valid")]
@@ -62,6 +59,9 @@ pub enum Refusal {
     /// The entry was not committed, but the authority has no room to remember that.
     #[error("too many entries like this one were refused lately for another refusal to be final")]
     Unsettled,
+    /// The entry was signed for another [turn](crate::State::turn) than this one, which is its author's.
+    #[error("your place in the stream has changed since the entry was signed")]
+    WrongTurn(u32),
 }
 
 impl Refusal {

@@ -3,10 +3,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{encode_into, hash_parts};
+use crate::codec::{decode_prefix, encode_into, hash_parts};
 use crate::{
-    Class, CommitId, DecodeError, Entry, Facts, GroupId, Hash, Head, PublicKey, RootChange,
-    StreamId, Tag, Tagged, Time, decode,
+    Annex, Class, CommitId, DecodeError, Entry, FORMAT_3, Facts, GroupId, Hash, Head, PublicKey,
+    RootChange, StreamId, Tag, Tagged, Time, decode,
 };
 
 /// What cannot be recomputed of one position.
@@ -102,12 +102,16 @@ impl Slot {
 
     /// The time and the encoded changes of a well-formed slot, if it holds a join.
     pub(crate) fn join_changes(encoded: &[u8]) -> Option<(Time, &[u8])> {
-        // After the invite and its proof come the name, the home if there is one, and the signature.
+        // After the invite and its proof come the name, the home if there is one, the annex and the signature.
         let profile =
             encoded.get(CONTENT_OFFSET + 1 + 32 + 64..).filter(|_| holds(encoded, JOIN))?;
         let name_bytes = *profile.first().filter(|length| **length < 0x80)?;
         let (&has_home, rest) = profile.get(1 + usize::from(name_bytes)..)?.split_first()?;
-        Some((time_of(encoded)?, rest.get(32 * usize::from(has_home) + 64..)?))
+        let mut rest = rest.get(32 * usize::from(has_home)..)?;
+        if encoded[ENTRY_OFFSET] >= FORMAT_3 {
+            (_, rest) = decode_prefix::<Annex>(rest, &mut { usize::MAX }).ok()?;
+        }
+        Some((time_of(encoded)?, rest.get(64..)?))
     }
 
     /// The author of a well-formed encoded slot, if it holds a message that is not withheld.

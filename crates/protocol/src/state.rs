@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{hash_parts, tagged};
 use crate::{
     FORMAT_1, Hash, Invite, Makers, Member, MerkleMap, PublicKey, Settings, Tag, Tagged, Time,
+    Turns,
 };
 
 /// The parts of a state root.
@@ -93,6 +94,9 @@ pub struct State {
     pub bans: MerkleMap<u64>,
     /// Invites that are neither revoked nor used up. Not all of them are [live](Invite::is_live).
     pub invites: MerkleMap<Invite>,
+    /// See [`State::turn`]. It is stored beside the rest.
+    #[serde(skip)]
+    pub turns: MerkleMap<Turns>,
     /// Not stored: see [`Self::needs_makers`].
     #[serde(skip)]
     pub(crate) makers: Makers,
@@ -106,12 +110,13 @@ impl State {
         bans: MerkleMap<u64>,
         invites: MerkleMap<Invite>,
     ) -> Self {
-        Self { settings, roster, bans, invites, makers: Makers::default() }
+        Self { settings, roster, bans, invites, ..Self::default() }
     }
 
     /// How many rows all its maps have.
     pub fn rows(&self) -> u64 {
-        self.roster.len() + self.bans.len() + self.invites.len() + self.makers.rows()
+        let hashed = self.roster.len() + self.bans.len() + self.invites.len();
+        hashed + self.turns.len() + self.makers.rows()
     }
 
     /// The invite under `key`, if it admits anyone at `time`.

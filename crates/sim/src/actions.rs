@@ -196,7 +196,11 @@ impl<'a> Actor<'a> {
             Action::ChangeProfile => {
                 stream = self.guild.id.stream();
                 let home = self.handle.client().profile().home.filter(|_| dice.one_in(2));
-                Content::SetProfile(Profile { name: dice.within(0..100).to_string(), home })
+                match dice.within(0..100) {
+                    ..30 => Content::SetHome(home),
+                    name @ ..60 => Content::SetName(name.to_string()),
+                    name => Content::SetProfile(Profile { name: name.to_string(), home }),
+                }
             }
             Action::Kick => Content::Kick { user },
             Action::Ban => Content::Ban { user },

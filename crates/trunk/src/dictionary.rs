@@ -161,6 +161,8 @@ impl<'a> Coder<'a> {
                 self.copy(name)?;
                 let home = self.length()?.min(1) * KEY_BYTES;
                 self.known(home)?;
+                // The annex of a first join.
+                self.known(1 + 4)?;
                 // The signature and the roster's root. Of its count, only the low byte is news.
                 self.copy(64 + 2 + 32 + 1)?;
                 self.known(7)

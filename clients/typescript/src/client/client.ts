@@ -60,7 +60,6 @@ export class Client {
       homeHint,
       links,
       cards: new Map(),
-      joins: new Map(),
       dispatcher,
       timeLimitMs,
       spotCheckAfterMs,

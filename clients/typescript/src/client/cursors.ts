@@ -10,15 +10,12 @@ const LEFT_STREAMS_MAX = 1024;
 export interface SavedCursors {
   readonly cursors: readonly (readonly [Hash, Cursor])[];
   readonly left: readonly (readonly [Hash, bigint])[];
-  readonly looked: number;
 }
 
 export class Cursors {
   private readonly streams = new Map<Hash, Cursor>();
   /** In the order of leaving. */
   private readonly left = new Map<Hash, bigint>();
-  /** The authority's time when a session last had all of the user's streams, or 0 if that is not known. */
-  looked = 0;
 
   /** Whether the group has been read before, so that a stream with no cursor is a new one. It outlasts a removal. */
   get isResumed(): boolean {
@@ -44,13 +41,8 @@ export class Cursors {
     if (first && this.left.size > LEFT_STREAMS_MAX) this.left.delete(first);
   }
 
-  /** Notes that the user was in the streams of `heads` at `time`, if each of them has begun. */
-  look(time: number, heads: readonly { readonly stream: Hash }[]): void {
-    if (time > this.looked && heads.every(({ stream }) => this.streams.has(stream))) this.looked = time;
-  }
-
   saved(): SavedCursors {
-    return { cursors: [...this.streams], left: [...this.left], looked: this.looked };
+    return { cursors: [...this.streams], left: [...this.left] };
   }
 }
 
@@ -58,19 +50,13 @@ export class Cursors {
 export class SessionCursors extends Cursors {
   constructor(private readonly kept: Cursors) {
     super();
-    const { cursors, left, looked } = kept.saved();
+    const { cursors, left } = kept.saved();
     for (const [stream, progress] of [...left, ...cursors]) this.set(stream, progress);
-    this.looked = looked;
   }
 
   move(stream: Hash, after: Progress): void {
     this.kept.set(stream, merged(this.progress(stream), this.kept.progress(stream), after));
     this.set(stream, after);
-  }
-
-  override look(time: number, heads: readonly { readonly stream: Hash }[]): void {
-    super.look(time, heads);
-    this.kept.look(time, heads);
   }
 }
 
@@ -100,14 +86,13 @@ export class GroupCursors {
   }
 
   /** Takes on what another process has read. */
-  merge({ cursors, left, looked }: SavedCursors): void {
+  merge({ cursors, left }: SavedCursors): void {
     if (this.isCleared) return;
     const { kept } = this;
     for (const [stream, read] of [...left, ...cursors]) {
       const limit = this.rewinds.get(stream);
       kept.set(stream, merged(undefined, kept.progress(stream), limit === undefined ? read : rewound(read, limit)));
     }
-    kept.looked = Math.max(kept.looked, looked);
   }
 
   saved(): SavedCursors & { readonly isResumed: boolean } {

@@ -8,7 +8,6 @@ import { LIMITS } from "../rules/limits.js";
 import { type InviteLink, isValidHint } from "../rules/link.js";
 import { Chain, verifyCard } from "../verify/chain.js";
 import type { Verified } from "../verify/verified.js";
-import type { Addressed } from "../wire/entries.js";
 import type { Card, ChainPart, Hint } from "../wire/records.js";
 import type { Lookup, Request } from "../wire/requests.js";
 import type { Hash, Key, Signed } from "../wire/state.js";
@@ -28,8 +27,6 @@ export interface User {
   readonly links: Links;
   /** The newest card that any group has had of each server. */
   readonly cards: Map<Key, Verified<Signed<Card>>>;
-  /** Each group's joins that have no verdict yet. */
-  readonly joins: Map<Hash, readonly Addressed[]>;
   readonly dispatcher: Dispatcher;
   readonly timeLimitMs: number;
   readonly spotCheckAfterMs: number;

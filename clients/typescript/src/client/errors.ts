@@ -163,13 +163,6 @@ export function isDeclined(cause: unknown, kind: Problem["kind"]): boolean {
   return cause instanceof Declined && cause.problem.kind === kind;
 }
 
-/** Whether by the authority, or only by a home. */
-export function isSaidToBeFull(error: unknown): boolean {
-  return error instanceof Unreachable
-    ? causes(error.errors).some((it) => isDeclined(it, "Full"))
-    : error instanceof Full;
-}
-
 /** What the router is told of a call whose replicas all failed, or whose answer was thrown away. */
 export function failureOf(errors: readonly Error[]): Failure {
   const [cause] = causes(errors);

@@ -1,4 +1,4 @@
-import { signEntry, undatedSalt } from "../rules/entry.js";
+import { NO_TURN, signEntry, takesTurn } from "../rules/entry.js";
 import { hash } from "../rules/hashes.js";
 import { SecretKey } from "../rules/keys.js";
 import { contentFits, LIMITS } from "../rules/limits.js";
@@ -11,8 +11,8 @@ import type { Snapshot, StreamView } from "../verify/snapshot.js";
 import type { Receipt } from "../verify/statement.js";
 import type { Verified } from "../verify/verified.js";
 import { encode, utf8 } from "../wire/bcs.js";
-import { Addressed, type Content } from "../wire/entries.js";
-import type { Offer, Refusal } from "../wire/frames.js";
+import { Addressed, type Content, NO_ANNEX } from "../wire/entries.js";
+import { type Offer, type Refusal, toldTurn } from "../wire/frames.js";
 import { type Card, Hint } from "../wire/records.js";
 import type { MapName, Window } from "../wire/requests.js";
 import { Hash, type Signed } from "../wire/state.js";
@@ -23,7 +23,6 @@ import {
   errorForEntry,
   Full,
   Incompatible,
-  isSaidToBeFull,
   OtherBranch,
   OutcomeUnknown,
   Refused,
@@ -37,8 +36,10 @@ import { readSaved, writeSaved } from "./saved.js";
 import { Follower, type GroupParts, type Session, type View } from "./session.js";
 import { never } from "./timing.js";
 import { Turns } from "./turns.js";
-import { noteJoins, noteVerdicts } from "./unanswered.js";
 import { type Leaving, Writes } from "./writes.js";
+
+/** Corrections that one call takes. A returning member with a fast clock needs those of the time and of each turn. */
+const CORRECTIONS_MAX = 5;
 
 /** One user's way into one group. The group-wide stream's id is `id`. */
 export class Group {
@@ -46,6 +47,8 @@ export class Group {
   private readonly writes: Writes;
   /** Writes that are made together share the snapshot that sets the clock. */
   private readonly timing: Turns;
+  /** Ends with the last write that takes a turn. */
+  private lastTurn: Promise<unknown> = Promise.resolve();
 
   /** Use `Client.group` or `Client.restore`. */
   constructor(
@@ -140,32 +143,20 @@ export class Group {
   /** Joins the link's streams, unless the user is in them, and follows all of the user's streams. */
   async join(link: InviteLink, view: View = {}): Promise<Session> {
     await this.reachTenureOf(link, (copy) => copy.parts.reader.probe(view.signal ?? never()), true);
-    const { user, requester } = this.parts;
-    const joins = (isDated: boolean) =>
-      link.invites.map(([stream, seed]) => {
-        const invite = new SecretKey(seed);
-        const proof = invite.sign(hash.admission({ group: this.id, stream, user: user.key.public }));
-        const profile =
-          stream === this.id ? { name: user.name, home: user.home?.server ?? null } : { name: "", home: null };
-        return signEntry(
-          user.key,
-          this.id,
-          stream,
-          { kind: "Join", invite: invite.public, proof, profile },
-          requester.deadline(),
-          isDated ? undefined : undatedSalt(),
-        );
-      });
-    const session = await this.follow(view, joins);
-    // The user may leave by another device. If this fails, a leave by this one tries again.
-    const entered = session.snapshot.streams.map(({ state }) => state.head.stream);
-    await this.settleJoins(entered).catch(() => {});
-    return session;
+    const { user } = this.parts;
+    const joins = link.invites.map(([stream, seed]) => {
+      const invite = new SecretKey(seed);
+      const proof = invite.sign(hash.admission({ group: this.id, stream, user: user.key.public }));
+      const profile =
+        stream === this.id ? { name: user.name, home: user.home?.server ?? null } : { name: "", home: null };
+      return this.signNow(stream, { kind: "Join", invite: invite.public, proof, profile }, 0);
+    });
+    return this.follow(view, joins);
   }
 
   /** Follows the user's streams from where the last session stopped. */
   resume(view: View = {}): Promise<Session> {
-    return this.follow(view, () => []);
+    return this.follow(view, []);
   }
 
   /** Makes the next session start each stream with a first screen. The verified heads are kept. */
@@ -204,36 +195,54 @@ export class Group {
 
   /** Signs and commits any content. Throws `Refused`, `NotMember` or `OutcomeUnknown`. */
   async write(stream: Hash, content: Content): Promise<Receipt> {
-    const { user, requester } = this.parts;
+    if (!takesTurn(content)) return this.writeSigned(this.sign(stream, content));
+    for (let corrections = 0; ; corrections++) {
+      // An earlier write may end the turn.
+      const written = this.writeSigned(this.lastTurn.then(() => this.sign(stream, content)));
+      this.lastTurn = written.catch(() => {});
+      try {
+        return await written;
+      } catch (error) {
+        // So may another device.
+        if (!(error instanceof Refused && error.refusal === "WrongTurn" && corrections < CORRECTIONS_MAX)) throw error;
+      }
+    }
+  }
+
+  private async writeSigned(signing: Promise<Addressed>): Promise<Receipt> {
+    const { requester } = this.parts;
     const sent: Addressed[] = [];
     const leaving = (unsent: Addressed) => {
+      const { content, annex } = unsent.entry;
       // Nobody has seen it yet, so it can be replaced.
-      sent[0] = requester.isStale(unsent)
-        ? signEntry(user.key, this.id, stream, content, requester.deadline())
-        : unsent;
+      sent[0] = requester.isStale(unsent) ? this.signNow(unsent.stream, content, annex.turn) : unsent;
       return sent[0];
     };
-    const sign = () => this.sign(stream, content).then((entry) => [entry]);
-    // A full server takes no join, and must still let its members leave.
-    const signIfFull = (error: unknown) => (isSaidToBeFull(error) ? sign() : Promise.reject(error));
-    const mustSettle = content.kind === "Leave" && user.joins.has(this.id);
-    const signed = mustSettle ? this.settleJoins([stream]).then(sign, signIfFull) : sign();
+    const signed = signing.then((entry) => [entry]);
     const [result = "Misplaced"] = await this.commit(signed, leaving, sent);
     if (typeof result === "string") throw errorForEntry(sent[0] as Addressed, result);
     return result;
   }
 
-  /** An entry that can be submitted for two minutes, by the authority's clock. */
+  /** An entry that can be submitted for two minutes, by the authority's clock. If it takes a turn, that is asked for. */
   async sign(stream: Hash, content: Content): Promise<Addressed> {
     checkSize(content);
     // A circle's `Create` is signed without its stream.
     encode(Hash, stream);
-    const { user, requester, reader } = this.parts;
+    const { requester, reader } = this.parts;
     // A new home gets no snapshot until the profile names it.
-    const probe = (signal: AbortSignal) =>
-      content.kind === "SetProfile" ? requester.learnTime(signal) : reader.probe(signal);
+    const probe = (signal: AbortSignal) => (takesTurn(content) ? requester.learnTime(signal) : reader.probe(signal));
     if (!requester.time.isKnown) await this.timing.untilDone(() => (requester.time.isKnown ? null : probe), never());
-    return signEntry(user.key, this.id, stream, content, requester.deadline());
+    if (!takesTurn(content)) return this.signNow(stream, content, null);
+    // A guess could come true later, and the entry then land after its call had failed.
+    const question = this.signNow(stream, content, NO_TURN);
+    const turn = await requester.turnFor(question, { signal: never() });
+    return turn === null ? question : this.signNow(stream, content, turn);
+  }
+
+  private signNow(stream: Hash, content: Content, turn: number | null): Addressed {
+    const { user, requester } = this.parts;
+    return signEntry(user.key, this.id, stream, content, requester.deadline(), { ...NO_ANNEX, turn });
   }
 
   /** A receipt or a refusal for each entry. Entries that were saved before get their first receipt. */
@@ -285,30 +294,23 @@ export class Group {
     return found;
   }
 
-  /** Gets a verdict on each of the user's joins that has none, to `streams` that they are in. Any other would land. */
-  private async settleJoins(streams: readonly Hash[]): Promise<void> {
-    const { user, requester } = this.parts;
-    const joins = user.joins.get(this.id)?.filter(({ stream }) => streams.includes(stream));
-    if (joins?.length) noteVerdicts(user, this.id, joins, await requester.submit(joins, { signal: never() }));
-  }
-
-  private async follow(view: View, joins: (isDated: boolean) => Addressed[]): Promise<Session> {
+  private async follow(view: View, joins: readonly Addressed[]): Promise<Session> {
     const follower = new Follower(this.parts, view);
-    const open = async (sent: readonly Addressed[]) => {
-      noteJoins(this.parts.user, this.id, sent);
-      const opened = await follower.open(sent);
-      noteVerdicts(this.parts.user, this.id, sent, opened.value.answer.refusals);
-      return opened;
-    };
     try {
-      let sent = joins(false);
-      let opened = await open(sent);
-      // The answer has set the clock. A fast one takes a round for the group, and one for its circles.
-      for (let round = 0; round < 2 && opened.value.answer.refusals.some(isAboutTime); round++) {
-        // A join that could still land is never replaced: a home could use it after the user had left.
-        const [{ refusals }, anew] = [opened.value.answer, joins(true)];
-        sent = sent.map((join, index) => (isAboutTime(refusals[index] ?? null) && anew[index]) || join);
-        opened = await open(sent);
+      let sent = joins;
+      let opened = await follower.open(sent);
+      for (let corrections = 0; corrections < CORRECTIONS_MAX; corrections++) {
+        // The answer has set the clock, and a refusal may tell the turn.
+        const { refusals, statement } = opened.value.answer;
+        const mended = sent.map((join, index) => {
+          const turn = isAboutTime(refusals[index] ?? null)
+            ? join.entry.annex.turn
+            : toldTurn(statement.value.verdicts[index]);
+          return turn === null ? join : this.signNow(join.stream, join.entry.content, turn);
+        });
+        if (mended.every((join, index) => join === sent[index])) break;
+        sent = mended;
+        opened = await follower.open(sent);
       }
       const { streams, refusals } = opened.value.answer;
       if (streams.length === 0)

@@ -10,7 +10,7 @@ import type { Chain } from "../verify/chain.js";
 import { holdsOffers } from "../verify/offers.js";
 import { type Answer, verifyReceipts, verifyVerdict } from "../verify/statement.js";
 import type { Addressed } from "../wire/entries.js";
-import type { Frame, Refusal } from "../wire/frames.js";
+import { type Frame, type Refusal, refusalOf, toldTurn } from "../wire/frames.js";
 import type { Hint } from "../wire/records.js";
 import type { Ask, Operation, Relayed } from "../wire/requests.js";
 import type { Key } from "../wire/state.js";
@@ -111,7 +111,7 @@ export class Requester {
             check(verdict.kind === "Refused", "Shape");
             // Final for this way only.
             if (verdict.value === "WrongHome") throw new Refused(verdict.value);
-            return { statement, refusal: verdict.value };
+            return { statement, refusal: refusalOf(verdict.value) };
           },
         };
       });
@@ -128,6 +128,15 @@ export class Requester {
 
   /** A relay could have entries committed in any order, so it gets only the first `relayed`, and only those get results. */
   async submit(all: readonly Addressed[], terms: Terms, relayed = all.length) {
+    return (await this.verdictsOn(all, terms, relayed)).results;
+  }
+
+  /** The user's turn, as the refusal of `question` tells it. Null if that is refused at any turn. */
+  async turnFor(question: Addressed, terms: Terms): Promise<number | null> {
+    return toldTurn((await this.verdictsOn([question], terms, 1)).statement.value.verdicts[0]);
+  }
+
+  private async verdictsOn(all: readonly Addressed[], terms: Terms, relayed: number) {
     const { value, hangUp } = await this.exchange("live", terms, (via) => {
       const entries = this.directory.isRelay(via) ? all.slice(0, relayed) : all;
       const submit = { ...this.address(via), nonce: randomHex(16), entries, home: this.homeToBring(entries, via) };
@@ -138,7 +147,7 @@ export class Requester {
     });
     hangUp();
     this.ledger.receive(value.answer.statement);
-    return value.answer.results;
+    return value.answer;
   }
 
   askTime(via: Key | null, timeLeftMs: number): ReturnType<Attempt<unknown>> {

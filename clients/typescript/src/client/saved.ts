@@ -20,10 +20,11 @@ const Saved = struct({
   ...resumed,
   own: list(Hash),
   statements: list(signed(Statement)),
-  looked: u32,
+  /** Release 0.4.0 kept a time here. */
+  unused: u32,
   silences: list(pair(Key, Silence)),
 });
-type Saved = Infer<typeof Saved>;
+type Saved = Omit<Infer<typeof Saved>, "unused">;
 export type SavedHeads = Pick<Saved, "heads" | "receipts" | "own" | "statements">;
 const Version3 = struct(resumed);
 /** Written by releases 0.2.0 and 0.3.0. */
@@ -40,7 +41,7 @@ export function heldIn({ heads, receipts, own, statements }: SavedHeads): { head
 }
 
 export function writeSaved(saved: Saved): string {
-  return base64urlnopad.encode(encode(pair(u8, Saved), [VERSION, saved]));
+  return base64urlnopad.encode(encode(pair(u8, Saved), [VERSION, { ...saved, unused: 0 }]));
 }
 
 export function readSaved(text: string): Saved {
@@ -67,5 +68,5 @@ export function readSaved(text: string): Saved {
 }
 
 function withoutStatements(old: Infer<typeof Version3>): Saved {
-  return { ...old, own: old.receipts.map(({ id }) => id), statements: [], looked: 0, silences: [] };
+  return { ...old, own: old.receipts.map(({ id }) => id), statements: [], silences: [] };
 }

@@ -20,7 +20,6 @@ import { type GroupReader, newest } from "./reader.js";
 import type { Reply, Requester } from "./requester.js";
 import { SpotChecks } from "./spot-check.js";
 import { type Start, startOf } from "./start.js";
-import { firstAdmission } from "./stays.js";
 import { backoffMs, sleep, within } from "./timing.js";
 
 /** Of each stream's gap, with the snapshot. The rest is paged, since a snapshot is of no use until all of it has come. */
@@ -116,11 +115,7 @@ export class Follower {
     this.cursors = parts.cursors.openSession();
     this.mode = view.mode ?? "Full";
     this.screen = newest(view.screen ?? 50);
-    this.spotChecks = new SpotChecks(
-      parts,
-      () => this.wake(),
-      ({ time, heads }) => this.cursors.look(time, heads),
-    );
+    this.spotChecks = new SpotChecks(parts, () => this.wake());
     parts.spotChecks = this.spotChecks;
     reader.tailing = true;
     const close = () => this.close();
@@ -159,13 +154,12 @@ export class Follower {
   }
 
   session(first: Opened): Session {
-    const { streams, statement } = first.value.answer;
+    const { streams } = first.value.answer;
     // No event tells of these, so none is waited for: a state that is saved before the first must not look like that of
     // a group which has never been read.
     if (!this.cursors.isResumed) {
       const starts = streams.map((view) => [view.state.head.stream, this.start(view).cursor] as const);
       for (const [stream, cursor] of starts) this.cursors.move(stream, cursor);
-      this.cursors.look(statement.value.time, []);
     }
     const events = this.handOver(this.events(first));
     return {
@@ -275,8 +269,7 @@ export class Follower {
     this.followed.clear();
     for (const { state } of snapshot.streams) this.followed.set(state.head.stream, state);
     for (const [stream] of cursors.saved().cursors) if (!this.followed.has(stream)) yield () => this.remove(stream);
-    const starts: (Start & { readonly view: StreamView })[] = [];
-    for (const view of snapshot.streams) starts.push({ view, ...this.start(view, await this.admissionTo(view)) });
+    const starts = snapshot.streams.map((view) => ({ view, ...this.start(view) }));
     // The cursor is taken as it is by then, since another call may set it back.
     const place = ({ view, cursor }: (typeof starts)[number]) => {
       const { stream } = view.state.head;
@@ -290,7 +283,6 @@ export class Follower {
     }
     yield () => {
       starts.forEach(place);
-      cursors.look(snapshot.statement.value.time, []);
       return { kind: "Snapshot", snapshot };
     };
     yield* this.announce();
@@ -310,20 +302,11 @@ export class Follower {
     return true;
   }
 
-  /** In a new stream, that of the first stay which no session has seen. */
-  private async admissionTo(view: StreamView): Promise<bigint> {
-    const [{ reader, user }, { cursors }, { stream }] = [this.parts, this, view.state.head];
-    if (!cursors.looked || cursors.progress(stream) !== undefined) return view.member.joined;
-    return firstAdmission(view, user.key.public, cursors.looked, (window) =>
-      reader.read(stream, window, this.round.signal, true),
-    );
-  }
-
-  private start({ state: { head }, member }: StreamView, joined = member.joined): Start {
-    const { floor } = member;
+  private start({ state: { head }, member, firstJoined: first }: StreamView): Start {
+    const { floor, joined } = member;
     const [{ cursors }, { stream }, end] = [this, head, head.position + 1n];
     const { start } = windowRange(this.screen, floor, end);
-    return startOf({ floor, joined, end }, cursors.progress(stream), cursors.isResumed, start);
+    return startOf({ floor, first, joined, end }, cursors.progress(stream), cursors.isResumed, start);
   }
 
   /**

@@ -46,7 +46,6 @@ export class SpotChecks {
   constructor(
     private readonly parts: GroupParts,
     private readonly wake: () => void,
-    private readonly saw?: (shown: Statement) => void,
   ) {
     this.dueAt = this.nextDue();
   }
@@ -101,7 +100,6 @@ export class SpotChecks {
       // A new snapshot makes the most of a head that has gone back.
       if (goesBack(outcome.shown, outcome.before)) return null;
       this.isAnswered = true;
-      this.saw?.(outcome.shown);
       // What an earlier check showed stays due when it was.
       this.owed ??= { shown: outcome.shown, graceMs: GRACE_MS };
     }

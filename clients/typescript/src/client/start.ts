@@ -5,6 +5,8 @@ import { type Cursor, capped, cursorAt, larger, type Progress, raised, smaller }
 /** The user's place in a stream, by a snapshot. `end` is the position after the head. */
 export interface Admission {
   readonly floor: bigint;
+  /** Where their first stay began, or the floor if that is later. */
+  readonly first: bigint;
   readonly joined: bigint;
   readonly end: bigint;
 }
@@ -17,7 +19,7 @@ export interface Start {
 
 /** `screen` is where the first screen begins. */
 export function startOf(
-  { floor, joined, end }: Admission,
+  { floor, first, joined, end }: Admission,
   progress: Progress,
   isResumed: boolean,
   screen: bigint,
@@ -28,6 +30,6 @@ export function startOf(
     return { kind: isHole ? "Returned" : "Continued", cursor: capped(raised(progress, floor), end) };
   }
   if (progress !== undefined) return { kind: "Entered", cursor: cursorAt(larger(smaller(progress, joined), floor)) };
-  if (isResumed) return { kind: "Entered", cursor: cursorAt(smaller(screen, joined)) };
+  if (isResumed) return { kind: "Entered", cursor: cursorAt(smaller(screen, first)) };
   return { kind: "First", cursor: cursorAt(screen) };
 }

@@ -1,5 +1,5 @@
-import type { Addressed, Class, Content, Entry } from "../wire/entries.js";
-import { FORMAT_1, FORMAT_VERSION, type Hash, type Key, type Policy, ZERO } from "../wire/state.js";
+import { type Addressed, type Annex, type Class, type Content, type Entry, NO_ANNEX } from "../wire/entries.js";
+import { FORMAT_1, FORMAT_3, FORMAT_VERSION, type Hash, type Key, type Policy, ZERO } from "../wire/state.js";
 import { hash } from "./hashes.js";
 import { randomHex, type SecretKey } from "./keys.js";
 import { contentFits, LIMITS } from "./limits.js";
@@ -23,9 +23,17 @@ export function authorHash(entry: Entry): Hash {
   return hash.author([entry.author, hash.salt(entry.salt)]);
 }
 
-/** The salt of a join whose deadline is a guess, which does not show when it was signed. */
-export function undatedSalt(): string {
-  return `74696d65${randomHex(12)}`;
+/** No user ever has this turn, so an entry with it only asks for theirs. */
+export const NO_TURN = 2 ** 32 - 1;
+
+/** Whether it changes its author's own place, and so names their turn. */
+export function takesTurn({ kind }: Content): boolean {
+  return ["Join", "Accept", "Leave", "SetProfile", "SetName", "SetHome"].includes(kind);
+}
+
+/** The turn that it takes in a user's first stay, before any change of name or home. */
+export function firstTurn(content: Content): number | null {
+  return takesTurn(content) ? Number(content.kind !== "Join" && content.kind !== "Accept") : null;
 }
 
 export function signEntry(
@@ -34,9 +42,9 @@ export function signEntry(
   stream: Hash,
   content: Content,
   deadline: number,
-  salt = randomHex(16),
+  annex: Annex = { ...NO_ANNEX, turn: firstTurn(content) },
 ): Addressed {
-  const unsigned = { version: FORMAT_VERSION, author: key.public, salt, deadline, content };
+  const unsigned = { version: FORMAT_VERSION, author: key.public, salt: randomHex(16), deadline, content, annex };
   return { stream, entry: { ...unsigned, signature: key.sign(entryDigest(group, stream, unsigned)) } };
 }
 
@@ -52,6 +60,7 @@ export function isByAuthority({ kind }: Content): boolean {
 /** The home that this content gives its author. */
 export function namedHome(content: Content): Key | null {
   if (content.kind === "SetProfile") return content.value.home;
+  if (content.kind === "SetHome") return content.value;
   return content.kind === "Create" || content.kind === "Join" ? content.profile.home : null;
 }
 
@@ -61,7 +70,10 @@ export function removedBy({ author, content }: Entry): Key | null {
   return content.kind === "Kick" || content.kind === "Ban" || content.kind === "Removal" ? content.user : null;
 }
 
-function isInFormat({ version, content: { kind } }: Entry): boolean {
+function isInFormat({ version, content, annex }: Entry): boolean {
+  const { kind } = content;
+  if ((annex.turn !== null) !== (version >= FORMAT_3 && takesTurn(content))) return false;
+  if (version < FORMAT_3 && ["Home", "SetName", "SetHome"].includes(kind)) return false;
   return !(version === FORMAT_1 ? ["Upgrade", "Offer", "Accept", "Decline", "Close"] : ["Add"]).includes(kind);
 }
 

@@ -1,7 +1,7 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { bytes, type Codec, list, option, pair, struct, u8, u32, u64, Writer } from "../wire/bcs.js";
-import { Content, Head, Header } from "../wire/entries.js";
+import { bytes, type Codec, joined, list, option, pair, struct, u32, u64, Writer } from "../wire/bcs.js";
+import { Head, Header, Unsigned } from "../wire/entries.js";
 import { Statement, Verdict } from "../wire/frames.js";
 import {
   Amendment,
@@ -35,10 +35,7 @@ const twoHashes = pair(Hash, Hash);
 
 /** The protocol's table of hashes. Each tag takes one type, so no hash can be made of the wrong input. */
 export const hash = {
-  entry: tagged(
-    1,
-    struct({ group: Hash, stream: Hash, version: u8, author: Key, salt: Salt, deadline: u32, content: Content }),
-  ),
+  entry: tagged(1, joined(struct({ group: Hash, stream: Hash }), Unsigned)),
   signedEntry: tagged(2, pair(Hash, Signature)),
   salt: tagged(3, Salt),
   author: tagged(4, twoHashes),

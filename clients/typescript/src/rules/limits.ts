@@ -50,6 +50,8 @@ export function contentFits(content: Content, format = FORMAT_VERSION): boolean 
       return fits(content.profile.name, LIMITS.labelBytes);
     case "SetProfile":
       return fits(content.value.name, LIMITS.labelBytes);
+    case "SetName":
+      return fits(content.value, LIMITS.labelBytes);
     case "Set":
       return settingFits(content.value);
     case "Purge":

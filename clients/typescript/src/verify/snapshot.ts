@@ -5,7 +5,14 @@ import { provenRows } from "../rules/map.js";
 import { headNamedBy, headOf, nextTenure, openTip, sameHead, type Tip, tipAfter } from "../rules/tip.js";
 import { Tree } from "../rules/tree.js";
 import type { Head, Header } from "../wire/entries.js";
-import { type Frame, type Page, type Refusal, SNAPSHOT_STREAMS_MAX, type StreamSnapshot } from "../wire/frames.js";
+import {
+  type Frame,
+  type Page,
+  type Refusal,
+  refusalOf,
+  SNAPSHOT_STREAMS_MAX,
+  type StreamSnapshot,
+} from "../wire/frames.js";
 import type { Ask, Window } from "../wire/requests.js";
 import { type Hash, type Key, Member, type Settings } from "../wire/state.js";
 import type { Chain } from "./chain.js";
@@ -27,6 +34,8 @@ export type StreamView = Verified<{
   readonly state: StreamState;
   /** The reader's own row, with their role and floor. */
   readonly member: Member;
+  /** Where their first stay began, or their floor if that is later. Only an open tells of an earlier stay. */
+  readonly firstJoined: bigint;
   /** The commit that ended the previous tenure. A circle's comes only to a reader who held one of its heads. */
   readonly seal: Commit | null;
   readonly page: readonly Commit[];
@@ -65,13 +74,16 @@ export async function verifySnapshot(
   const last = statement.value.verdicts.at(-1);
   const signedPages = last?.kind === "Pages" ? last.value : null;
   const verdicts = statement.value.verdicts.slice(0, signedPages ? -1 : undefined);
+  const told = verdicts.at(-1);
+  const returns = new Map(told?.kind === "Returns" ? told.value : []);
+  if (told?.kind === "Returns") verdicts.pop();
   const isOpen = operation.kind === "Open";
   const wants = new Map((isOpen ? operation.wants : [operation.value]).map((want) => [want.stream, want]));
 
   check(verdicts.length === (isOpen ? operation.joins.length : 0), "Shape");
   const refusals = verdicts.map((verdict) => {
     check(verdict.kind === "Joined" || verdict.kind === "Refused", "Shape");
-    return verdict.kind === "Refused" ? verdict.value : null;
+    return verdict.kind === "Refused" ? refusalOf(verdict.value) : null;
   });
   check(
     new Set(heads.map((head) => head.stream)).size === heads.length && frame.streams.length === heads.length,
@@ -87,6 +99,8 @@ export async function verifySnapshot(
     const want = wants.get(tip.stream);
     check(hash.settings(claimed.settings) === tip.roots.settings, "Settings");
     const member = checkMembership(ask.user, tip, claimed);
+    const first = returns.get(tip.stream);
+    check(first === undefined || (member.floor <= first && first < member.joined), "Membership");
     const needsSeal = isOpen && (tip.stream === chain.group || (want?.known ?? null) !== null);
     const seal = needsSeal ? checkSeal(chain, linker, tip, claimed) : null;
     checkDescent(tip, member, claimed, held.get(tip.stream));
@@ -102,7 +116,13 @@ export async function verifySnapshot(
   check(hashOfPages(checked.map(({ page }) => page)) === signedPages, "Pages");
   const pass = await linker.finish();
   const streams = checked.map(({ tip, settings, member, seal, page }) =>
-    verified({ state: streamState(tip, settings), member, seal: seal && pass(seal), page: page.map(pass) }),
+    verified({
+      state: streamState(tip, settings),
+      member,
+      firstJoined: returns.get(tip.stream) ?? member.joined,
+      seal: seal && pass(seal),
+      page: page.map(pass),
+    }),
   );
   const mayOmitCircles = streams.length === SNAPSHOT_STREAMS_MAX;
   return verified({ statement, refusals, streams, mayOmitCircles, disputed: [] });

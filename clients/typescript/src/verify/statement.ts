@@ -4,7 +4,7 @@ import { hash } from "../rules/hashes.js";
 import { signedBy } from "../rules/keys.js";
 import { headNamedBy } from "../rules/tip.js";
 import type { Head } from "../wire/entries.js";
-import type { Frame, Refusal, Statement, Verdict } from "../wire/frames.js";
+import { type Frame, type Refusal, refusalOf, type Statement, type Verdict } from "../wire/frames.js";
 import type { Ask, Submit } from "../wire/requests.js";
 import type { Hash, Signed } from "../wire/state.js";
 import type { Chain } from "./chain.js";
@@ -52,7 +52,7 @@ export function verifyReceipts(
   check(verdicts.length === submit.entries.length, "Shape");
   const results = submit.entries.map((sent, index) => {
     const verdict = verdicts[index];
-    if (verdict?.kind === "Refused") return verdict.value;
+    if (verdict?.kind === "Refused") return refusalOf(verdict.value);
     check(verdict?.kind === "Committed", "Shape");
     const header = verdict.value;
     check(header.stream === sent.stream && header.entry === entryHash(chain.group, sent), "Receipt");

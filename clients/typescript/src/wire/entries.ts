@@ -1,9 +1,25 @@
 // The formats of what a stream holds.
 
-import { bool, bytes, choice, type Infer, list, option, string, struct, u8, u32, u64, variants } from "./bcs.js";
+import {
+  bool,
+  bytes,
+  type Codec,
+  choice,
+  type Infer,
+  joined,
+  list,
+  option,
+  string,
+  struct,
+  u8,
+  u32,
+  u64,
+  variants,
+} from "./bcs.js";
 import { Contact, OwnerChange } from "./records.js";
 import {
   Closing,
+  FORMAT_3,
   Hash,
   InviteTerms,
   Key,
@@ -54,17 +70,31 @@ export const Content = variants({
   Decline: {},
   Close: { value: Closing },
   Home: { home: Key, contacts: list(Contact, 4) },
+  SetName: { value: string },
+  SetHome: { value: option(Key) },
 });
 export type Content = Infer<typeof Content>;
 
-export const Entry = struct({
-  version: u8,
-  author: Key,
-  salt: Salt,
-  deadline: u32,
-  content: Content,
-  signature: Signature,
-});
+/** What format 3 adds to an entry. Earlier formats encode none, and read as having `NO_ANNEX`. */
+export const Annex = struct({ turn: option(u32) });
+export type Annex = Infer<typeof Annex>;
+export const NO_ANNEX: Annex = { turn: null };
+
+const firstFields = struct({ version: u8, author: Key, salt: Salt, deadline: u32, content: Content });
+
+/** An entry without its signature. */
+export const Unsigned: Codec<Infer<typeof firstFields> & { readonly annex: Annex }> = {
+  read(reader) {
+    const fields = firstFields.read(reader);
+    return { ...fields, annex: fields.version < FORMAT_3 ? NO_ANNEX : Annex.read(reader) };
+  },
+  write(writer, value) {
+    firstFields.write(writer, value);
+    if (value.version >= FORMAT_3) Annex.write(writer, value.annex);
+  },
+};
+
+export const Entry = joined(Unsigned, struct({ signature: Signature }));
 export type Entry = Infer<typeof Entry>;
 
 export const Addressed = struct({ stream: Hash, entry: Entry });

@@ -1,6 +1,20 @@
 // The formats of what a server answers. A value of these types is only a claim until `verify/` has passed it.
 
-import { bytes, choice, type Infer, list, option, string, struct, u8, u32, u64, variants } from "./bcs.js";
+import {
+  bytes,
+  type Codec,
+  choice,
+  type Infer,
+  list,
+  option,
+  pair,
+  string,
+  struct,
+  u8,
+  u32,
+  u64,
+  variants,
+} from "./bcs.js";
 import { Addressed, Entry, Head, Header, Opening } from "./entries.js";
 import { ChainPart, ChainRecord, Hint } from "./records.js";
 import { Hash, Invite, Key, Member, Roots, Salt, Settings, signed, token } from "./state.js";
@@ -23,8 +37,31 @@ export const Refusal = choice(
   "HandoffUnderWay",
   "NotMember",
   "Unsettled",
+  "WrongTurn",
 );
 export type Refusal = Infer<typeof Refusal>;
+
+/** A refusal as it is sent: that of a turn comes with the right one. */
+export type Reason = Exclude<Refusal, "WrongTurn"> | { readonly kind: "WrongTurn"; readonly value: number };
+const Reason: Codec<Reason> = {
+  read(reader) {
+    const kind = Refusal.read(reader);
+    return kind === "WrongTurn" ? { kind, value: u32.read(reader) } : kind;
+  },
+  write(writer, reason) {
+    Refusal.write(writer, refusalOf(reason));
+    if (typeof reason !== "string") u32.write(writer, reason.value);
+  },
+};
+
+export function refusalOf(reason: Reason): Refusal {
+  return typeof reason === "string" ? reason : reason.kind;
+}
+
+/** The turn that a verdict tells its entry's author, if it does. */
+export function toldTurn(verdict: Verdict | undefined): number | null {
+  return verdict?.kind === "Refused" && typeof verdict.value !== "string" ? verdict.value.value : null;
+}
 
 /** A place in a circle, which the member can accept or decline. */
 export const Offer = struct({ circle: Hash, name: string, maker: Key, expires: u32 });
@@ -50,7 +87,7 @@ const HandoffOutcome = variants({
 export const Verdict = variants({
   Committed: { value: Header },
   Joined: {},
-  Refused: { value: Refusal },
+  Refused: { value: Reason },
   Handoff: { value: HandoffOutcome },
   Pages: { value: Hash },
   Offers: { value: list(Offer, 256) },
@@ -58,6 +95,7 @@ export const Verdict = variants({
   Attempt: { value: u64 },
   Seal: { value: option(Entry) },
   Among: { index: u32, siblings: list(Hash, 11) },
+  Returns: { value: list(pair(Hash, u64), 2048) },
 });
 export type Verdict = Infer<typeof Verdict>;
 

@@ -226,7 +226,7 @@ fn stays_that_no_session_saw_are_delivered_from_the_first() {
 }
 
 #[test]
-fn a_new_circle_is_searched_no_further_back_than_the_last_spot_check() {
+fn entering_a_circle_reads_none_of_its_past() {
     run(async {
         let world = Federation::new(Policy::Full).await;
         let (_user, mut session) = world.member(false).await;
@@ -242,7 +242,7 @@ fn a_new_circle_is_searched_no_further_back_than_the_last_spot_check() {
 }
 
 #[test]
-fn a_ban_before_the_first_entry_does_not_take_the_search_past_the_last_look() {
+fn a_ban_before_the_first_entry_is_no_stay() {
     run(async {
         let world = Federation::new(Policy::Full).await;
         let (user, mut session) = world.member(false).await;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use guildhall_client::{Error, Fault, Options, View};
-use guildhall_protocol::{Addressed, Frame, Operation, Policy, Refusal, Request};
+use guildhall_protocol::{Addressed, Content, Frame, Operation, Policy, Refusal, Request};
 use guildhall_testhost::run;
 
 use crate::federation::*;
@@ -73,7 +73,7 @@ fn an_abandoned_join_does_not_undo_a_leave() {
             device(joins_here).join(&world.link, &View::default()).await.unwrap();
             let group = device(leaves_here).invited(&world.link);
             group.leave(world.stream).await.unwrap();
-            assert_eq!(outcome(&world, kept).await, Some(Refusal::AlreadyMember));
+            assert_eq!(outcome(&world, kept).await, Some(Refusal::WrongTurn(2)));
             assert_eq!(group.snapshot().await.err(), Some(Error::NotMember));
         });
     }
@@ -97,20 +97,59 @@ async fn after_another_devices_leave(ahead_s: i64, late_s: u64) -> Option<Refusa
 
 #[test]
 fn an_abandoned_join_does_not_undo_another_devices_join_and_leave() {
-    for (ahead_s, late_s) in [(0, 0), (-60, 0), (170, 0), (170, 250), (400, 290)] {
+    for (ahead_s, late_s) in [(0, 0), (-60, 0), (170, 0), (170, 250), (400, 290), (600, 500)] {
         run(async move {
             let refusal = after_another_devices_leave(ahead_s, late_s).await;
-            assert_eq!(refusal, Some(Refusal::DeadlineTooFar), "{ahead_s} {late_s}");
+            assert_eq!(refusal, Some(Refusal::WrongTurn(2)), "{ahead_s} {late_s}");
         });
     }
 }
 
 #[test]
-#[should_panic(expected = "K80: a join from the future has landed after the leave")]
-fn an_abandoned_join_that_was_dated_far_ahead_does_not_undo_a_leave() {
-    run(async move {
-        let refusal = after_another_devices_leave(600, 500).await;
-        assert!(refusal.is_some(), "K80: a join from the future has landed after the leave");
+fn a_late_entry_about_the_users_own_place_never_undoes_a_later_one() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let user = world.resident().await;
+        let group = user.client.invited(&world.link);
+        let contents = || {
+            let home = Content::SetHome(Some(world.second.server));
+            [Content::Leave, Content::SetName("late".into()), home]
+        };
+        let sign_all = async || {
+            let signing = contents().map(|content| group.sign(world.stream, content));
+            futures::future::try_join_all(signing).await.unwrap()
+        };
+        let join = async || drop(group.join(&world.link, &View::default()).await.unwrap());
+        // Before the first join, before a change of name, and before a leave and a return.
+        let mut kept = sign_all().await;
+        join().await;
+        kept.extend(sign_all().await);
+        group.set_name("later").await.unwrap();
+        for (round, turn) in [(0, 2), (1, 4)] {
+            for late in &kept {
+                let refusal = outcome(&world, vec![late.clone()]).await;
+                assert!(matches!(refusal, Some(Refusal::WrongTurn(it)) if it <= turn), "{round}");
+            }
+            kept.extend(sign_all().await);
+            group.leave(world.stream).await.unwrap();
+            join().await;
+        }
+        assert_eq!(outcome(&world, sign_all().await).await, None);
+    });
+}
+
+#[test]
+fn writes_that_each_take_a_turn_land_in_their_order() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let user = world.resident().await;
+        let session = user.client.join(&world.link, &View::default()).await.unwrap();
+        let text = || Content::Message { content_type: String::new(), body: "hi".into() };
+        let name = |name: &str| Content::SetName(name.into());
+        let writes = [name("a"), text(), name("b"), name("c"), text(), Content::Leave]
+            .map(|content| session.group().write(world.stream, content));
+        let receipts = futures::future::try_join_all(writes).await.unwrap();
+        assert!(receipts.is_sorted_by_key(|receipt| receipt.position()));
     });
 }
 
@@ -129,7 +168,7 @@ fn a_members_home_is_changed_by_a_new_profile_and_not_by_a_join() {
         let row = world.owner.member(world.stream, moved.user()).await.unwrap().unwrap();
         assert_eq!(row.profile.home, Some(world.home.server));
         assert!(group.take_incidents().iter().any(|it| it.fault == Fault::WrongHome));
-        group.set_profile(moved.profile()).await.unwrap();
+        group.set_home().await.unwrap();
         let row = world.owner.member(world.stream, moved.user()).await.unwrap().unwrap();
         assert_eq!(row.profile.home, Some(world.second.server));
         reach(&mut session, world.stream, world.post(1).await).await;

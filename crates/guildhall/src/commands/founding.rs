@@ -67,10 +67,6 @@ pub async fn found(
     let group = account.open(client, group.id(), || group)?;
     account.name_group(name, 0);
     group.create(name, history).await.map_err(|it| repeat(Failure::from(it).after_change()))?;
-    // An earlier try may have given another name.
-    if !founding.is_repeat {
-        account.name_user(&client.profile().name);
-    }
     // Until the group is saved, only the charter leads to it.
     if let Err(failure) = account.save().and_then(|()| founding.end(&account.store)) {
         account.output.warn(format_args!("the founding is not noted as done: {}", failure.cause));

@@ -103,7 +103,7 @@ impl GroupCommand {
                 let id = match group.parse() {
                     Ok(id)
                         if matches!(account.store.group(id), Ok(None))
-                            && joins.open()?.iter().any(|join| join.group == id) =>
+                            && joins.groups()?.contains(&id) =>
                     {
                         id
                     }

@@ -92,7 +92,7 @@ impl Join {
             [joined.clone()].into_iter().chain(streams.map(stream_line)),
         );
         if printed.is_ok() {
-            printed = follow(account, session, selection, Until::Ended).await;
+            printed = follow(account, session, selection, Until::Ended).await.map(drop);
         }
         // The user is in, whatever became of the output. What was not printed stays unread.
         match printed {

@@ -15,12 +15,13 @@ use tokio::time::timeout;
 
 use crate::account::Account;
 use crate::commits;
-use crate::failure::{Failure, Outcome};
+use crate::failure::{Failure, Kind, Outcome};
 use crate::names::short;
 use crate::output::{self, Output, quoted};
 use crate::people::Names;
 use crate::process::{self, LAST_WORDS, Stop};
 use crate::visit::Place;
+use crate::visit::Visit;
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
 const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
@@ -202,8 +203,26 @@ pub struct Tail {
 }
 
 impl Tail {
-    pub async fn run(self, account: &mut Account) -> Outcome {
-        let visit = account.visit(&self.place).await?;
+    pub async fn run(mut self, account: &mut Account) -> Outcome {
+        let mut visit = account.visit(&self.place).await?;
+        loop {
+            let (id, stream) = (visit.group.id(), visit.stream);
+            match self.show(account, visit).await? {
+                Followed::ToTheEnd => return Ok(()),
+                Followed::UntilHomeChanged => account.save()?,
+            }
+            self.resume = true;
+            visit = loop {
+                match account.visit_group(id, &[]).await {
+                    Err(failure) if failure.kind == Kind::Unreachable => {}
+                    visited => break Visit { stream, ..visited? },
+                }
+                tokio::time::sleep(RECONNECT_PAUSE).await;
+            };
+        }
+    }
+
+    async fn show(&self, account: &mut Account, visit: Visit) -> Outcome<Followed> {
         let selection = Selection {
             only: self.place.circle.as_ref().map(|_| vec![visit.stream]),
             skips_backlog: !self.resume,
@@ -226,6 +245,13 @@ impl Tail {
     }
 }
 
+/// How [`follow`] ended.
+pub enum Followed {
+    ToTheEnd,
+    /// The authority is out of reach, and another command has given the profile another home.
+    UntilHomeChanged,
+}
+
 /// When [`follow`] ends, if no signal comes first.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Until {
@@ -243,7 +269,7 @@ pub async fn follow(
     mut session: Session,
     selection: Selection,
     until: Until,
-) -> Outcome {
+) -> Outcome<Followed> {
     let mut screen = Screen::new(account.output, session.group(), selection);
     let mut stop = Stop::catch()?;
     let mut saves = tokio::time::interval(SAVE_INTERVAL);
@@ -256,10 +282,10 @@ pub async fn follow(
                 unsaved = false;
                 continue;
             }
-            () = stop.requested() => return Ok(()),
+            () = stop.requested() => return Ok(Followed::ToTheEnd),
         };
         match next {
-            Ok(None) => return Ok(()),
+            Ok(None) => return Ok(Followed::ToTheEnd),
             Ok(Some(taken)) => {
                 let Selection { only, .. } = &screen.selection;
                 let is_caught_up = matches!(taken.0, Event::CaughtUp);
@@ -278,7 +304,7 @@ pub async fn follow(
                         shown = &mut showing => shown?,
                         () = stop.requested() => {
                             // A reader who is reading still gets whole lines.
-                            let Ok(shown) = timeout(LAST_WORDS, showing).await else { return Ok(()) };
+                            let Ok(shown) = timeout(LAST_WORDS, showing).await else { return Ok(Followed::ToTheEnd) };
                             shown?;
                             is_last = true;
                         }
@@ -286,7 +312,7 @@ pub async fn follow(
                 }
                 session.confirm();
                 if is_last {
-                    return Ok(());
+                    return Ok(Followed::ToTheEnd);
                 }
                 if is_caught_up {
                     // Others may read on while this waits. `finish` reports a failure.
@@ -295,6 +321,10 @@ pub async fn follow(
                 (unsaved, connected) = (true, true);
             }
             Err(error) if until == Until::Removed && error.is_passing() => {
+                let home = account.store.home()?.map(|home| home.server.server);
+                if home != session.group().client().profile().home {
+                    return Ok(Followed::UntilHomeChanged);
+                }
                 if std::mem::take(&mut connected) {
                     screen
                         .output

@@ -23,11 +23,7 @@ pub async fn offer(
     let link = group.invite(&[group.id().stream(), owner.plans], INVITE_LIFETIME, None).await?;
     let store = Store::at(Some(directory.join("owner")))?;
     files::save_key(&store.key_file(), &owner.key)?;
-    let saved = SavedGroup {
-        own_name: Some(group.client().profile().name),
-        name: GROUP_NAME.into(),
-        ..SavedGroup::new(group.state())
-    };
+    let saved = SavedGroup { name: GROUP_NAME.into(), ..SavedGroup::new(group.state()) };
     store.update_group(group.id(), |_| saved)?;
 
     let program = shell_word(&std::env::current_exe().cannot("find this program")?);

@@ -210,11 +210,6 @@ impl Running {
         seen
     }
 
-    /// The lines that have come and are not yet read.
-    pub fn printed(&self) -> impl Iterator<Item = Value> {
-        self.lines.try_iter().map(|line| serde_json::from_str(&line).unwrap())
-    }
-
     pub fn id(&self) -> u32 {
         self.child.id()
     }

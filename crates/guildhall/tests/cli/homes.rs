@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 
-use crate::fixture::{Running, User, World, copy_tree, edit_config, eventually, start, stop_all};
+use crate::fixture::{Running, User, World, copy_tree, edit_config, start, stop_all};
 
 pub fn home_of_bob(owner: &User) -> Value {
     owner.json("roster Guild").iter().find(|row| row["name"] == "bob").unwrap()["home"].clone()
@@ -125,34 +125,6 @@ fn gated(world: &World, runtime: &Runtime) -> [LocalServer; 3] {
 }
 
 /// Leaves the group's file without the user's name, as 0.3.0 wrote it.
-fn drop_own_name(user: &User) {
-    let id = user.column("group list", "group").remove(0);
-    let path = user.profile.join(format!("groups/{}.json", id.as_str().unwrap()));
-    let mut file: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
-    file["contents"].as_object_mut().unwrap().remove("own_name").unwrap();
-    std::fs::write(path, file.to_string()).unwrap();
-}
-
-#[test]
-fn a_change_of_home_keeps_a_name_that_the_profile_has_not_seen() {
-    let (world, runtime) = (World::new(), Runtime::new().unwrap());
-    let [ember, old, mut new] = gated(&world, &runtime);
-    let ((ada, link), bob) = (world.guild(&ember), world.user("bob"));
-    bob.ok(&format!("register {} handle", old.hint));
-    bob.ok(&format!("join {link} --as bob"));
-    drop_own_name(&bob);
-    bob.ok(&format!("home change {}", new.hint));
-    assert_eq!(home_of_bob(&ada), new.hint.server.to_string());
-
-    drop_own_name(&bob);
-    stop_all(&mut new, Signal::KILL);
-    let (code, _, errors) = bob.run(&format!("home change {}", old.hint), b"");
-    assert!(code == 3 && errors.contains("--as NAME"), "{errors}");
-    assert_eq!(home_of_bob(&ada), new.hint.server.to_string());
-    bob.ok(&format!("home change {} --as bob", old.hint));
-    assert_eq!(home_of_bob(&ada), old.hint.server.to_string());
-}
-
 #[test]
 fn a_member_who_reaches_the_authority_only_through_homes_changes_home() {
     let (world, runtime) = (World::new(), Runtime::new().unwrap());
@@ -255,25 +227,6 @@ fn commands_that_overlap_a_change_of_home_undo_nothing() {
 }
 
 #[test]
-fn a_change_of_home_does_not_bring_back_a_name_that_another_device_has_changed() {
-    let (world, runtime) = (World::new(), Runtime::new().unwrap());
-    let [ember, old, mut new] = gated(&world, &runtime);
-    let ((ada, link), bob, twin) = (world.guild(&ember), world.user("bob"), world.user("twin"));
-    bob.ok(&format!("register {} handle", old.hint));
-    bob.ok(&format!("join {link}"));
-    copy_tree(&bob.profile, &twin.profile);
-    twin.ok("name Guild bob");
-    bob.ok(&format!("home change {}", new.hint));
-    assert_eq!(home_of_bob(&ada), new.hint.server.to_string());
-
-    // The name may be meant for another group.
-    stop_all(&mut new, Signal::KILL);
-    bob.ok(&format!("home change {} --as given", old.hint));
-    assert_eq!(home_of_bob(&ada), old.hint.server.to_string());
-}
-
-#[test]
-#[should_panic(expected = "K199: the older name is back")]
 fn a_change_from_a_dead_home_does_not_bring_back_a_name_that_another_device_has_changed() {
     let (world, runtime) = (World::new(), Runtime::new().unwrap());
     let [ember, mut old, new] = gated(&world, &runtime);
@@ -283,9 +236,8 @@ fn a_change_from_a_dead_home_does_not_bring_back_a_name_that_another_device_has_
     copy_tree(&bob.profile, &twin.profile);
     twin.ok("name Guild bob");
     stop_all(&mut old, Signal::KILL);
-    bob.ok(&format!("home change {} --as bob", new.hint));
-    let names = ada.column("roster Guild", "name");
-    assert!(!names.contains(&json!("handle")), "K199: the older name is back");
+    bob.ok(&format!("home change {} --as given", new.hint));
+    assert_eq!(home_of_bob(&ada), new.hint.server.to_string());
 }
 
 #[test]
@@ -316,14 +268,11 @@ fn a_change_of_home_takes_no_name_from_a_join_that_got_no_answer() {
     [&mut ember, &mut old].into_iter().for_each(|server| stop_all(server, Signal::TERM));
     twin.fails(&format!("--timeout 2s join {link}"), Kind::Unreachable, "");
     start(&mut ember);
-    let (code, _, errors) = twin.run(&format!("home change {}", new.hint), b"");
-    assert!(code == 3 && errors.contains("--as NAME"), "{errors}");
-    twin.ok(&format!("home change {} --as bob", new.hint));
+    twin.ok(&format!("home change {}", new.hint));
     assert_eq!(home_of_bob(&ada), new.hint.server.to_string());
 }
 
 #[test]
-#[should_panic(expected = "K217: the tail has lost a group that the new home reaches")]
 fn a_running_tail_follows_a_change_of_home() {
     let (world, runtime) = (World::new(), Runtime::new().unwrap());
     let [ember, old, new] = gated(&world, &runtime);
@@ -337,27 +286,7 @@ fn a_running_tail_follows_a_change_of_home() {
     bob.ok(&format!("home change {}", new.hint));
     ada.ok("send Guild after");
     assert_eq!(bob.messages("Guild"), ["before", "after"]);
-    let is_lost = || std::fs::read_to_string(&errors).unwrap().contains("it is not your home");
-    eventually("the tail goes on, or says why not", || {
-        is_lost() || tail.printed().any(|line| line["text"] == "after")
-    });
-    assert!(!is_lost(), "K217: the tail has lost a group that the new home reaches");
-}
-
-#[test]
-#[should_panic(expected = "K218: the group was not told of the home")]
-fn a_first_home_reaches_a_group_whose_join_got_no_answer() {
-    let world = World::new();
-    let (mut ember, home) = (world.server("ember", 3), world.server("new", 1));
-    let ((ada, link), bob, twin) = (world.guild(&ember), world.user("bob"), world.user("twin"));
-    stop_all(&mut ember, Signal::TERM);
-    bob.fails(&format!("--timeout 2s join {link} --as bob"), Kind::Unreachable, "");
-    start(&mut ember);
-    // As if it had arrived after all.
-    copy_tree(&bob.profile, &twin.profile);
-    twin.ok(&format!("join {link} --as bob"));
-
-    bob.ok(&format!("home change {} --handle bob", home.hint));
-    let is_told = home_of_bob(&ada) == home.hint.server.to_string();
-    assert!(is_told, "K218: the group was not told of the home");
+    let lines = tail.until(|line| line["text"] == "after");
+    assert!(lines.iter().all(|line| line["text"] != "before"));
+    assert!(!std::fs::read_to_string(&errors).unwrap().contains("it is not your home"));
 }

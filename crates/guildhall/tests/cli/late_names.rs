@@ -1,4 +1,4 @@
-//! A change of name that arrives after a change of home does not undo it.
+//! A join or a change of name that arrives late undoes no change of home.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -9,7 +9,7 @@ use guildhall::failure::Kind;
 use guildhall::local::LocalServer;
 use guildhall_host::{Call, Handler, Incoming, Lane, Net, Response, Route, ServerKey};
 use guildhall_net::{HttpNet, Identity, NetOptions, ServeOptions, SystemThreads, listen, serve};
-use guildhall_protocol::Hash;
+use guildhall_protocol::{Addressed, Hash, NO_TURN, Operation, Profile, Request};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
@@ -18,7 +18,7 @@ use crate::homes::home_of_bob;
 
 const NAME: &str = "belated";
 
-/// Stands at an authority's public address, and holds back the requests that have [`NAME`].
+/// Stands at an authority's public address, and holds back the requests that can commit [`NAME`].
 struct Front {
     server: ServerKey,
     replica: Arc<str>,
@@ -28,11 +28,24 @@ struct Front {
     is_open: watch::Sender<bool>,
 }
 
+fn can_name(request: &Request) -> bool {
+    let entries = match (request.submit(), request.ask().map(|ask| &ask.value.operation)) {
+        (Some(submit), _) => &submit.entries,
+        (_, Some(Operation::Open(open))) => &open.joins,
+        _ => return false,
+    };
+    entries.iter().any(|Addressed { entry, .. }| {
+        let mut profile = Profile::default();
+        profile.take_on(&entry.content);
+        profile.name == NAME && entry.annex.turn != Some(NO_TURN)
+    })
+}
+
 impl Handler for Front {
     fn handle(self: Arc<Self>, request: Incoming) -> Response {
         let pass = async move {
             let Incoming { caller, route, body } = request.clone();
-            if route == Route::Client && body.windows(NAME.len()).any(|it| it == NAME.as_bytes()) {
+            if route == Route::Client && Request::from_bytes(&body).is_ok_and(|it| can_name(&it)) {
                 *self.held.lock().unwrap() = Some(request);
                 drop(self.is_open.subscribe().wait_for(|is_open| *is_open).await);
             }
@@ -82,7 +95,6 @@ fn is_named(owner: &User, home: &LocalServer) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "K198: another device's change of name brought the former home back")]
 fn a_change_of_name_on_one_device_keeps_a_change_of_home_on_another() {
     let (world, runtime) = (World::new(), Runtime::new().unwrap());
     let (front, [_ember, old, new], [ada, bob]) = fronted(&world, &runtime);
@@ -96,12 +108,11 @@ fn a_change_of_name_on_one_device_keeps_a_change_of_home_on_another() {
     front.is_open.send_replace(true);
     assert!(rename.wait().success());
     let is_undone = is_named(&ada, &old);
-    assert!(!is_undone, "K198: another device's change of name brought the former home back");
+    assert!(!is_undone, "another device's change of name brought the former home back");
 }
 
 #[test]
-#[should_panic(expected = "K219: an unanswered change of name brought the former home back")]
-fn a_change_of_home_is_not_done_while_an_unanswered_change_of_name_can_undo_it() {
+fn an_unanswered_change_of_name_does_not_undo_a_change_of_home() {
     let (world, runtime) = (World::new(), Runtime::new().unwrap());
     let (front, [_ember, old, new], [ada, bob]) = fronted(&world, &runtime);
     let mut code = 0;
@@ -111,13 +122,33 @@ fn a_change_of_home_is_not_done_while_an_unanswered_change_of_name_can_undo_it()
         front.held.lock().unwrap().is_some()
     });
     assert_eq!(code, Kind::OutcomeUnknown as i32);
-    let (code, _, errors) = bob.run(&format!("home change {}", new.hint), b"");
-    assert!([0, Kind::OutcomeUnknown as i32].contains(&code), "{errors}");
+    bob.ok(&format!("home change {}", new.hint));
     assert_eq!(home_of_bob(&ada), new.hint.server.to_string());
 
     front.is_open.send_replace(true);
     let late = front.held.lock().unwrap().take().unwrap();
     runtime.block_on(front.handle(late).count());
-    let is_undone = code == 0 && is_named(&ada, &old);
-    assert!(!is_undone, "K219: an unanswered change of name brought the former home back");
+    let is_undone = is_named(&ada, &old);
+    assert!(!is_undone, "an unanswered change of name brought the former home back");
+}
+
+#[test]
+fn a_first_home_reaches_a_group_whose_join_got_no_answer() {
+    let (world, runtime) = (World::new(), Runtime::new().unwrap());
+    let (front, [_ember, _old, new], [ada, _]) = fronted(&world, &runtime);
+    let (link, cy) = (ada.invite("Guild"), world.user("cy"));
+    eventually("the join is on its way", || {
+        assert_ne!(cy.run(&format!("--timeout 2s join {link} --as {NAME}"), b"").0, 0);
+        front.held.lock().unwrap().is_some()
+    });
+    let change = format!("home change {} --handle cy", new.hint);
+    cy.fails(&change, Kind::OutcomeUnknown, "can still arrive");
+
+    front.is_open.send_replace(true);
+    let late = front.held.lock().unwrap().take().unwrap();
+    runtime.block_on(front.handle(late).next());
+    eventually("the join has landed", || ada.column("roster Guild", "name").contains(&NAME.into()));
+    cy.ok(&change);
+    assert!(is_named(&ada, &new));
+    cy.ok("send Guild from my home");
 }

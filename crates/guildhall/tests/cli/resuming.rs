@@ -160,7 +160,6 @@ fn a_first_stay_is_shown_although_it_ended_before_the_screen() {
 }
 
 #[test]
-#[should_panic(expected = "K20: a stay that ended before the last run is only pointed to")]
 fn a_first_stay_is_shown_although_a_run_came_between_it_and_the_return() {
     let world = World::new();
     let server = world.server("ember", 3);
@@ -177,7 +176,5 @@ fn a_first_stay_is_shown_although_a_run_came_between_it_and_the_return() {
     resume(&bob, "Guild");
     drop((ada.ok("add Guild/Plans bob"), bob.ok("accept Guild/Plans")));
     let lines = bob.json("tail Guild --resume --no-follow -n 1");
-    let is_shown = lines.iter().any(|line| line["text"] == "0");
-    assert!(is_shown || lines.iter().any(|line| line["event"] == "added" && line["from"] == 9));
-    assert!(is_shown, "K20: a stay that ended before the last run is only pointed to");
+    assert!(lines.iter().any(|line| line["text"] == "0"), "{lines:?}");
 }

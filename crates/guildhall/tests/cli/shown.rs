@@ -168,6 +168,7 @@ fn a_tail_of_one_circle_follows_a_change_of_name() {
 
 /// `guest` is offered a place, kicked, and back in. All three come in one request.
 async fn offer_kick_and_return(owner: &User, guest: &User, link: &InviteLink) {
+    let key = read_key(&guest.profile.join("user.key"));
     let [owner, guest] = [owner, guest].map(|user| {
         let environment = Environment::from(&system_host(NetOptions::user()));
         Client::new(read_key(&user.profile.join("user.key")), environment, Options::default())
@@ -178,10 +179,12 @@ async fn offer_kick_and_return(owner: &User, guest: &User, link: &InviteLink) {
     };
     let join = || Content::join(link.group, *all, invite, user, Profile::default());
     guest.write(*all, join()).await.unwrap();
+    let mut again = Entry::unsigned(&key, [0; 16], owner.time().await.unwrap() + 60, join());
+    again.annex.turn = Some(2);
     let entries = vec![
         owner.sign(*circle, Content::Offer { user }).await.unwrap(),
         owner.sign(*all, Content::Kick { user }).await.unwrap(),
-        guest.sign(*all, join()).await.unwrap(),
+        Addressed { stream: *all, entry: again.signed(&key, link.group, *all) },
     ];
     assert!(owner.submit(entries).await.unwrap().results().iter().all(|result| result.is_ok()));
 }

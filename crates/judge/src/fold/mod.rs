@@ -137,6 +137,14 @@ impl<'a> State<'a> {
                 let profile = self.profile(user, stated);
                 self.change_row(user, |row| row.profile = profile);
             }
+            Fact::SetName(user, ref stated) => {
+                let name = self.profile(user, stated).name;
+                self.change_row(user, |row| row.profile.name = name);
+            }
+            Fact::SetHome(user, ref stated) => {
+                let home = self.profile(user, stated).home;
+                self.change_row(user, |row| row.profile.home = home);
+            }
             Fact::PassOwnership { from, to } => {
                 self.change_row(from, |row| row.role = Role::Moderator);
                 self.change_row(to, |row| row.role = Role::Owner);

@@ -93,6 +93,9 @@ pub enum Fact {
     Unban(UserNumber),
     SetRole(UserNumber, Role),
     SetProfile(UserNumber, Stated),
+    /// Takes the name alone, or the home alone.
+    SetName(UserNumber, Stated),
+    SetHome(UserNumber, Stated),
     PassOwnership {
         from: UserNumber,
         to: UserNumber,

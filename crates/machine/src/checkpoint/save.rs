@@ -149,6 +149,7 @@ fn stream_changes(old: Option<&Arc<Stream>>, new: &Stream) -> Vec<u8> {
         Vec::from_iter(purged),
         rows(old.map_or(&OrdMap::new(), |old| &old.warrants.0), &new.warrants.0),
         rows(old.map_or(&OrdMap::new(), |old| &old.unread), &new.unread),
+        new.state().turns.changes_from(&state.turns),
     ))
 }
 

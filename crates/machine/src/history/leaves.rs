@@ -1,8 +1,12 @@
-//! Who has left a stream lately, so that a join which they had signed before does not bring them back.
+//! Who has left a stream lately, in entries of format 2. Release 0.4.0 refused a join that they may
+//! have signed before, so its logs can be applied only with this.
 
 use guildhall_protocol::limits::{DEADLINE_S_MAX, LIFETIME_S};
-use guildhall_protocol::{Content, Entry, PublicKey, Slot, Time};
+use guildhall_protocol::{Content, Entry, FORMAT_2, PublicKey, Slot, Time};
 use imbl::OrdMap;
+
+/// Began the salt of a join whose deadline was a guess.
+const UNDATED: &[u8] = b"time";
 
 /// It follows from the stream's slots. Replicas forget at different moments, but only what
 /// [`Self::outdate`] no longer counts.
@@ -26,14 +30,14 @@ impl Leaves {
     /// Whether `join` may have been signed before its author left.
     pub fn outdate(&self, join: &Entry, now: Time) -> bool {
         self.by_user.get(&join.author).is_some_and(|leave| {
-            now <= leave.until && (join.is_undated() || join.deadline < leave.deadline)
+            now <= leave.until && (join.salt.starts_with(UNDATED) || join.deadline < leave.deadline)
         })
     }
 
     pub fn note(&mut self, slot: &Slot, position: u64, now: Time) {
         let until = slot.time().saturating_add(DEADLINE_S_MAX);
-        if let Some(entry) = slot.entry().filter(|it| it.content == Content::Leave && now <= until)
-        {
+        let is_leave = |it: &&Entry| it.content == Content::Leave && it.version <= FORMAT_2;
+        if let Some(entry) = slot.entry().filter(|it| is_leave(it) && now <= until) {
             let deadline = entry.deadline.min(slot.time().saturating_add(LIFETIME_S));
             if let Some(last) =
                 self.by_user.insert(entry.author, Leave { position, deadline, until })

@@ -3,3 +3,4 @@
 pub mod cards;
 pub mod format1;
 pub mod format2;
+mod late_joins;

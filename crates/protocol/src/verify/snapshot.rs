@@ -20,6 +20,7 @@ pub struct VerifiedStream {
     tip: Tip,
     settings: Arc<Settings>,
     member: Member,
+    first_joined: u64,
     seal: Option<Commit>,
     page: Vec<Commit>,
 }
@@ -28,6 +29,12 @@ impl VerifiedStream {
     /// The stream.
     pub fn id(&self) -> StreamId {
         self.header.stream
+    }
+
+    /// Where the reader's first stay began, or their floor if that is later. Of an earlier stay than
+    /// the present one it is the authority's word, which only an open brings.
+    pub fn first_joined(&self) -> u64 {
+        self.first_joined
     }
 
     /// The head.
@@ -161,6 +168,10 @@ impl Verifier<'_> {
             Some((pages @ Verdict::Pages(_), rest)) => (Some(pages), rest),
             _ => (None, &verdicts[..]),
         };
+        let (returns, verdicts) = match verdicts.split_last() {
+            Some((Verdict::Returns(returns), rest)) => (returns.iter().copied().collect(), rest),
+            _ => (BTreeMap::new(), verdicts),
+        };
         let distinct: BTreeSet<_> = heads.iter().map(|head| head.stream).collect();
         let shaped = verdicts.len() == joins
             && verdicts
@@ -178,6 +189,11 @@ impl Verifier<'_> {
         for (head, part) in heads.iter().zip(parts) {
             let want = wants.get(&head.stream).copied();
             let mut stream = self.state(ask, head, part, &mut claims)?;
+            if let Some(&first) = returns.get(&head.stream) {
+                let Member { floor, joined, .. } = stream.member;
+                ensure((floor..joined).contains(&first), Lie::Membership)?;
+                stream.first_joined = first;
+            }
             if matches!(ask.operation, Operation::Open(_))
                 && Want::needs_seal(want, stream.tip.is_group_wide())
             {
@@ -256,7 +272,15 @@ impl Verifier<'_> {
         };
         let member = member.filter(placed).ok_or(Lie::Membership)?;
         let settings = part.settings.clone();
-        Ok(VerifiedStream { header, tip, settings, member, seal: None, page })
+        Ok(VerifiedStream {
+            header,
+            tip,
+            settings,
+            first_joined: member.joined,
+            member,
+            seal: None,
+            page,
+        })
     }
 
     /// The row and the settings name some commits. Those in the page must be what they are said to be.

@@ -220,7 +220,12 @@ impl Authority {
 
     pub fn entry(&self, author: &SecretKey, stream: StreamId, content: Content) -> Entry {
         let salt = *hash(Tag::Server, &self.time).0.first_chunk().unwrap();
-        Entry::sign_in(self.format, author, self.group(), stream, salt, self.time + 60, content)
+        let (group, deadline) = (self.group(), self.time + 60);
+        let mut entry = Entry::sign_in(self.format, author, group, stream, salt, deadline, content);
+        if let (Some(turn), Some(held)) = (&mut entry.annex.turn, self.streams.get(&stream)) {
+            *turn = held.state().turn(&entry.author);
+        }
+        entry.signed(author, group, stream)
     }
 
     fn stream_or_empty(&self, stream: StreamId) -> Stream {

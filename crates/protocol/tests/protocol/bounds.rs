@@ -176,7 +176,7 @@ fn a_relay_cannot_make_a_tail_do_unbounded_work() {
         let exchange = group.exchange("ada", Operation::Open(open));
         let mut reader = Reader::new(exchange.chain, exchange.request, vec![]);
         reader.read(&encode(&exchange.frames[0])).unwrap();
-        let entry = group.entry(&key("mallory"), stream, Content::Leave);
+        let entry = group.entry(&key("mallory"), stream, message(""));
         let mut settings = (*group.wide().state().settings).clone();
         let slot = |content| {
             let after = settings.after(&content, 0);

@@ -47,7 +47,11 @@ fn content(dice: &mut Dice, group: &Authority, stream: StreamId, author: &str) -
             user,
             role: dice.pick(&[Role::Member, Role::Moderator, Role::Owner]),
         },
-        11 => Content::SetProfile(profile),
+        11 => dice.pick(&[
+            Content::SetName(profile.name.clone()),
+            Content::SetHome(profile.home),
+            Content::SetProfile(profile),
+        ]),
         12 => Content::Set(Setting::History(dice.pick(&[Policy::SinceJoin, Policy::Full]))),
         13 => Content::Set(dice.pick(&[
             Setting::Name(author.into()),
@@ -91,7 +95,8 @@ fn content(dice: &mut Dice, group: &Authority, stream: StreamId, author: &str) -
 /// Offers random entries to a stream and to its model, and returns how each kind fared.
 fn run(seed: u64) -> (Authority, StreamId, BTreeSet<(String, bool)>) {
     let (mut dice, mut seen) = (Dice::new(seed), BTreeSet::new());
-    let mut group = founded_in(1 + seed as u8 % 2, dice.pick(&[Policy::SinceJoin, Policy::Full]));
+    let mut group =
+        founded_in(1 + seed as u8 % FORMAT_VERSION, dice.pick(&[Policy::SinceJoin, Policy::Full]));
     let circle = group.create_circle("olga", dice.pick(&[Policy::SinceJoin, Policy::Full]));
     let stream = dice.pick(&[group.main(), circle]);
     let tenure = tenure_key(0).public();
@@ -111,10 +116,16 @@ fn run(seed: u64) -> (Authority, StreamId, BTreeSet<(String, bool)>) {
         let deadline = group.time.strict_add_signed(late.unwrap_or(dice.pick(&[0, 300])));
         let salt = [dice.below(256) as u8; 16];
         let is_odd = dice.below(20) == 0;
-        let usual = if content == Content::Upgrade { 2 } else { model.settings.format };
-        let version = if is_odd { 3 - usual } else { usual };
-        let entry =
+        let usual = model.settings.format + u8::from(content == Content::Upgrade);
+        let version = if is_odd { 1 + dice.below(3) as u8 } else { usual };
+        let mut entry =
             Entry::sign_in(version, &key(author), group.group(), stream, salt, deadline, content);
+        if version >= 3 {
+            let usual = entry.annex.turn.map(|_| model.turn(entry.author));
+            let odd = [None, Some(0), usual.map(|turn| turn + 1)];
+            entry.annex.turn = odd.get(dice.below(20) as usize).copied().unwrap_or(usual);
+            entry = entry.signed(&key(author), group.group(), stream);
+        }
         let expected = model.after(&entry, group.time, tenure);
         let outcome = group.commit(stream, entry.clone());
         assert_eq!(outcome.err(), expected.as_ref().err().copied(), "seed {seed}: {entry:?}");
@@ -169,14 +180,15 @@ fn the_fold_follows_its_model_and_all_that_it_accepts_replays_and_verifies() {
         }
     }
     // Every content but a seal was refused, and every one but a second creation was accepted.
-    assert_eq!(seen.len(), 24 + 23, "{seen:?}");
+    assert_eq!(seen.len(), 26 + 25, "{seen:?}");
 }
 
 #[test]
 fn whatever_the_fold_accepts_verifies_in_a_tail_of_each_mode() {
     for seed in 0..30 {
         let (group, stream, _) = run(seed);
-        let start = founded_in(1 + seed as u8 % 2, group.wide().states[1].settings.policy());
+        let start =
+            founded_in(1 + seed as u8 % FORMAT_VERSION, group.wide().states[1].settings.policy());
         for mode in [TailMode::Full, TailMode::Messages, TailMode::Heads] {
             let mut start = start.clone();
             let policy = group.streams[&group.circle()].states[1].settings.policy();

@@ -1,6 +1,6 @@
 //! The fold's table from `docs/protocol.md`, over plain collections and without hashes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use guildhall_protocol::Refusal::*;
 use guildhall_protocol::*;
@@ -9,6 +9,7 @@ use guildhall_protocol::*;
 #[derive(Clone, Debug, Default)]
 pub struct Model {
     pub circle: bool,
+    pub turns: BTreeMap<PublicKey, u32>,
     pub roster: BTreeMap<PublicKey, Member>,
     pub bans: BTreeMap<PublicKey, u64>,
     pub invites: BTreeMap<PublicKey, Invite>,
@@ -19,6 +20,11 @@ pub struct Model {
 
 fn check(holds: bool, refusal: Refusal) -> Result<(), Refusal> {
     holds.then_some(()).ok_or(refusal)
+}
+
+fn is_about_own_place(content: &Content) -> bool {
+    use Content::*;
+    matches!(content, Join { .. } | Accept | Leave | SetProfile(_) | SetName(_) | SetHome(_))
 }
 
 impl Model {
@@ -68,6 +74,10 @@ impl Model {
         check(time <= invite.expires && is_backed && invite.is_offer() == is_offer, InviteInvalid)
     }
 
+    pub fn turn(&self, user: PublicKey) -> u32 {
+        self.turns.get(&user).copied().unwrap_or(0)
+    }
+
     /// The model after `entry`.
     pub fn after(&self, entry: &Entry, time: Time, tenure: PublicKey) -> Result<Self, Refusal> {
         let is_there = match entry.content {
@@ -75,11 +85,14 @@ impl Model {
             | Content::Offer { .. }
             | Content::Accept
             | Content::Decline
-            | Content::Close(_) => entry.version == 2,
+            | Content::Close(_) => entry.version >= 2,
+            Content::SetName(_) | Content::SetHome(_) => entry.version >= 3,
             Content::Add { .. } => entry.version == 1,
             _ => true,
         };
-        check(is_there, Misplaced)?;
+        check(is_there && entry.version <= 3, Misplaced)?;
+        let is_own = is_about_own_place(&entry.content);
+        check(entry.annex.turn.is_some() == (is_own && entry.version >= 3), Misplaced)?;
         check(time <= entry.deadline, DeadlinePassed)?;
         check(entry.deadline <= time + 300, DeadlineTooFar)?;
         let (mut next, author) = (self.clone(), entry.author);
@@ -114,12 +127,13 @@ impl Model {
             }
             Content::Upgrade => {
                 check(author == tenure, NoAccess)?;
-                check(self.settings.format == 1, Misplaced)?;
-                next.settings.format = 2;
-                next.invites.retain(|key, invite| {
-                    invite.origin = self.backing(*key);
-                    invite.origin.is_some() && time <= invite.expires
-                });
+                next.settings.format += 1;
+                if self.settings.format == 1 {
+                    next.invites.retain(|key, invite| {
+                        invite.origin = self.backing(*key);
+                        invite.origin.is_some() && time <= invite.expires
+                    });
+                }
             }
             Content::Close(closing) => {
                 check(author == tenure, NoAccess)?;
@@ -143,6 +157,16 @@ impl Model {
             _ => next.by_member(entry, time)?,
         }
         check(entry.version == next.settings.format, Misplaced)?;
+        let turn = self.turn(author);
+        check(entry.annex.turn.is_none_or(|named| named == turn), WrongTurn(turn))?;
+        for user in BTreeSet::from_iter(self.roster.keys().chain(next.roster.keys())) {
+            let moves = self.roster.contains_key(user) != next.roster.contains_key(user);
+            let turn = match entry.version {
+                ..3 => u32::from(next.roster.contains_key(user)),
+                _ => self.turn(*user) + u32::from(moves || is_own && *user == author),
+            };
+            next.turns.insert(*user, turn);
+        }
         next.log.push((entry.clone(), time, next.full()));
         Ok(next)
     }
@@ -154,7 +178,7 @@ impl Model {
             (check(role != Role::Member, NotAllowed), check(role == Role::Owner, NotAllowed));
         let roster = self.roster.clone();
         let origin = |is_offer| {
-            (entry.version == 2).then_some(Origin { maker: author, position: size, is_offer })
+            (entry.version >= 2).then_some(Origin { maker: author, position: size, is_offer })
         };
         let outranks = |user| check(roster.get(user).ok_or(NoSuchTarget)?.role < role, NotAllowed);
         let mut set_role = |user, role| self.roster.get_mut(user).unwrap().role = role;
@@ -162,7 +186,7 @@ impl Model {
             Content::SetRole { user, role } => {
                 owner.and(check(*role != Role::Owner, Misplaced)).and(outranks(user))?;
                 set_role(user, *role);
-                if (*role, entry.version) == (Role::Member, 2) {
+                if *role == Role::Member && entry.version >= 2 {
                     self.roster.get_mut(user).unwrap().demoted = Some(size);
                 }
             }
@@ -201,6 +225,14 @@ impl Model {
             Content::SetProfile(profile) => {
                 check(!self.circle, Misplaced)?;
                 self.roster.get_mut(&author).unwrap().profile = profile.clone();
+            }
+            Content::SetName(name) => {
+                check(!self.circle, Misplaced)?;
+                self.roster.get_mut(&author).unwrap().profile.name = name.clone();
+            }
+            Content::SetHome(home) => {
+                check(!self.circle, Misplaced)?;
+                self.roster.get_mut(&author).unwrap().profile.home = *home;
             }
             Content::Set(setting @ Setting::Key { .. }) if self.settings.keys_open => {
                 self.set(setting)?

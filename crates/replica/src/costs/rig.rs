@@ -9,8 +9,8 @@ use guildhall_machine::history::{Archive, Reach, Reader, Stream};
 use guildhall_machine::{Command, Known, Outcome, TenureId, View, Write, Written};
 use guildhall_protocol::limits::ENTRIES_MAX;
 use guildhall_protocol::{
-    Addressed, Chain, Charter, Content, Entry, Genesis, InviteTerms, Policy, Positions, Profile,
-    PublicKey, RECORD_VERSION, Refusal, Signature, Slot, StreamId, Time,
+    Addressed, Annex, Chain, Charter, Content, Entry, Genesis, InviteTerms, Policy, Positions,
+    Profile, PublicKey, RECORD_VERSION, Refusal, Signature, Slot, StreamId, Time,
 };
 use guildhall_store::PackStore;
 use guildhall_testhost::World;
@@ -159,6 +159,7 @@ impl Rig {
             author,
             salt: self.salt(),
             deadline: self.now + self.lifetime_s,
+            annex: Annex { turn: content.first_turn() },
             content,
             ..self.template.clone()
         }
@@ -169,7 +170,10 @@ impl Rig {
         let mut entries = entries.into_iter().peekable();
         while entries.peek().is_some() {
             let batch = entries.by_ref().take(ENTRIES_MAX);
-            let batch = batch.map(|(author, content)| (id, self.entry(author, content))).collect();
+            let mut batch = Vec::from_iter(batch.map(|(author, it)| (id, self.entry(author, it))));
+            for (_, Entry { author, annex, .. }) in &mut batch {
+                annex.turn = annex.turn.map(|_| self.stream(id).state().turn(author));
+            }
             self.commit(batch);
         }
     }

@@ -53,7 +53,7 @@ pub(super) fn kept_for_state(group: &Group, writes: &[Write]) -> Option<i64> {
     let group_wide = group.id().group.stream();
     let in_stream = writes.iter().map(|it| &it.addressed).filter(|it| it.stream == group_wide);
     let bytes_each = |content: &Content| match content {
-        Content::SetProfile(_) => Some(COMMAND_BYTES),
+        _ if content.changes_profile() => Some(COMMAND_BYTES),
         _ if content.class() == Class::State && !removes(content) => Some(STATE_BYTES),
         _ => None,
     };

@@ -99,8 +99,10 @@ fn a_leave_outdates_earlier_joins_through_a_handoff_and_a_restart() {
         let (group, deadline) = (link.group, scene.owner.time().await.unwrap() + 290);
         let kept = Vec::from_iter(link.invites.iter().map(|&(stream, ref invite)| {
             let join = Content::join(group, stream, invite, user.id, Profile::default());
-            let salt = Entry::undated_salt([0; 16]);
-            Addressed { stream, entry: Entry::sign(&user.key, group, stream, salt, deadline, join) }
+            Addressed {
+                stream,
+                entry: Entry::sign(&user.key, group, stream, [0; 16], deadline, join),
+            }
         }));
         user.group.join(&link, &view).await.unwrap();
         user.group.leave(scene.stream).await.unwrap();
@@ -115,7 +117,7 @@ fn a_leave_outdates_earlier_joins_through_a_handoff_and_a_restart() {
         second.start_all().await;
         for join in &kept {
             let verdict = replay(&scene, (&second, 1), join).await;
-            assert_eq!(verdict, Verdict::Refused(Refusal::DeadlineTooFar));
+            assert_eq!(verdict, Verdict::Refused(Refusal::WrongTurn(2)));
             user.group.join(&scene.link, &view).await.unwrap();
         }
         assert_eq!(user.group.join(&link, &view).await.unwrap().snapshot().streams().len(), 2);

@@ -136,6 +136,8 @@ fn contents(group: &Authority) -> Vec<Content> {
         Content::Kick { user },
         Content::Unban { user },
         Content::SetRole { user, role: Role::Moderator },
+        Content::SetName("Ünï".into()),
+        Content::SetHome(Some(id("home"))),
         Content::SetProfile(Profile { name: "\u{feff}Ünï ☃ 🏰".into(), home: None }),
         Content::Set(Setting::Name("Hall".into())),
         Content::Set(Setting::Topic(String::new())),

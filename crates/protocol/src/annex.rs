@@ -1,0 +1,61 @@
+//! What format 3 adds to an entry, and the encoding of an entry in each format.
+
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{Entry, FORMAT_3};
+
+/// Signed with the content, and encoded after it. Earlier formats have none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Annex {
+    /// The author's [turn](crate::State::turn), exactly if the content [takes one](crate::Content::takes_turn).
+    pub turn: Option<u32>,
+}
+
+impl Serialize for Entry {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { version, author, salt, deadline, content, annex, signature } = self;
+        if serializer.is_human_readable() {
+            Self::serialize(self, serializer)
+        } else if *version < FORMAT_3 {
+            (version, author, salt, deadline, content, signature).serialize(serializer)
+        } else {
+            (version, author, salt, deadline, content, annex, signature).serialize(serializer)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Entry {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        match deserializer.is_human_readable() {
+            true => Self::deserialize(deserializer),
+            false => deserializer.deserialize_tuple(7, Fields),
+        }
+    }
+}
+
+struct Fields;
+
+impl<'de> Visitor<'de> for Fields {
+    type Value = Entry;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("an entry")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Entry, A::Error> {
+        fn next<'de, A: SeqAccess<'de>, T: Deserialize<'de>>(from: &mut A) -> Result<T, A::Error> {
+            from.next_element()?.ok_or_else(|| Error::custom("an entry is cut short"))
+        }
+        let version = next(&mut fields)?;
+        Ok(Entry {
+            version,
+            author: next(&mut fields)?,
+            salt: next(&mut fields)?,
+            deadline: next(&mut fields)?,
+            content: next(&mut fields)?,
+            annex: if version < FORMAT_3 { Annex::default() } else { next(&mut fields)? },
+            signature: next(&mut fields)?,
+        })
+    }
+}

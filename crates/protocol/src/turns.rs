@@ -1,0 +1,64 @@
+//! Turns, by which a late entry about a user's own place never undoes a later one.
+//!
+//! A user's turn in a stream counts their admissions, their removals and their changes of name or
+//! home. An entry that would be one of those names the turn that it was signed for, and is refused
+//! at any other. So of all that a user has signed for one turn at most one lands, whatever the
+//! clocks say and however long a relay keeps the rest.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Content, Entry, FORMAT_3, MapValue, PublicKey, State};
+
+/// No user ever has this turn, so an entry with it only asks for theirs.
+pub const NO_TURN: u32 = u32::MAX;
+
+/// What is kept for good of a user who has been removed, or has changed their name or home. It
+/// follows from the stream's entries of format 3, and no root covers it, so nobody can list it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Turns {
+    /// All but the admission of a present stay, so that a first join needs no row.
+    pub past: u32,
+    /// The position of their first admission.
+    pub first_joined: u64,
+}
+
+impl Content {
+    /// Whether it changes its author's own place, and so names their turn.
+    pub fn takes_turn(&self) -> bool {
+        self.is_entrance() || self.changes_profile() || *self == Self::Leave
+    }
+
+    /// The turn that it takes in a user's first stay, before any change of name or home.
+    pub fn first_turn(&self) -> Option<u32> {
+        self.takes_turn().then_some(u32::from(!self.is_entrance()))
+    }
+
+    fn is_entrance(&self) -> bool {
+        matches!(self, Self::Join { .. } | Self::Accept)
+    }
+}
+
+impl State {
+    /// See the module.
+    pub fn turn(&self, user: &PublicKey) -> u32 {
+        let past = self.turns.get(user).map_or(0, |turns| turns.past);
+        past + u32::from(self.roster.get(user).is_some())
+    }
+
+    /// Counts `entry`, which is allowed, before it changes the roster.
+    pub(crate) fn count_turns(&mut self, entry: &Entry) {
+        let (user, count) = match entry.removes() {
+            _ if entry.version < FORMAT_3 => return,
+            Some(user) => (user, 2),
+            None if entry.content.changes_profile() => (entry.author, 1),
+            None => return,
+        };
+        let Some(member) = self.roster.get(&user) else { return };
+        let first = Turns { past: 0, first_joined: member.joined };
+        let turns = self.turns.get(&user).copied().unwrap_or(first);
+        let past = turns.past.saturating_add(count).min(NO_TURN - 2);
+        self.turns.insert(user, Turns { past, ..turns });
+    }
+}
+
+impl MapValue for Turns {}
