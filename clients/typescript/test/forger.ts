@@ -7,7 +7,7 @@ import { settingsAfter } from "../src/rules/settings.js";
 import { append, headOf, type Tip } from "../src/rules/tip.js";
 import { cover, Tree } from "../src/rules/tree.js";
 import { windowRange } from "../src/verify/snapshot.js";
-import { decode, decodeMessage, encode } from "../src/wire/bcs.js";
+import { decodeMessage, encode } from "../src/wire/bcs.js";
 import { type Header, NO_ANNEX, type Opening, Slot } from "../src/wire/entries.js";
 import type { Frame, Span, StreamSnapshot, Verdict } from "../src/wire/frames.js";
 import { type Ask, Request, type Want } from "../src/wire/requests.js";

@@ -4,14 +4,14 @@ use bytes::Bytes;
 use futures::FutureExt;
 use guildhall_protocol::verify::Receipt;
 use guildhall_protocol::{
-    Addressed, Class, Content, Entry, Policy, Positions, Problem, Profile, PublicKey, Refusal, Annex, NO_TURN,
-    Role, Setting, StreamId, Time, Window,
+    Addressed, Annex, Class, Content, Entry, NO_TURN, Policy, Positions, Profile, PublicKey,
+    Refusal, Role, Setting, StreamId, Time, Window,
 };
 
 use crate::ask::{CORRECTIONS_MAX, LIFETIME_S};
 use crate::outbox::Signer;
 use crate::router::Event;
-use crate::{Error, Fault, Group, Unretractable, Writer};
+use crate::{Error, Group, Unretractable, Writer};
 
 impl Group {
     /// Signs `content` with a deadline by the authority's time, for [`Group::submit`]. If it
