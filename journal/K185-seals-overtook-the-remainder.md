@@ -1,6 +1,9 @@
 # K185: seals overtook the remainder, and nobody served the group
 
-**Fixed, except for a group that is stuck already.** The simulation found it, in one seed of 10,000 (5005894 at `3a0ef07`). No server lied. It was not shown on real processes.
+**Fixed.** Since data format 4 a promised copy becomes ready at the heads just before its seals, so the source's next try ends a handoff that was stuck. Earlier logs replay by their own rule.
+To hold such a group in the offline upgrade was weighed. That would have needed a declared loss where nothing is lost, and would have missed a stuck group in data of 0.4.0, which takes no such step. The rest is the earlier record.
+
+The simulation found it, in one seed of 10,000 (5005894 at `3a0ef07`). No server lied. It was not shown on real processes.
 
 A source released a group on its target's promise, and all its replicas restarted before the remainder had left. The handoff then never ended.
 The target logged "the streams do not end where the source says" at each try.

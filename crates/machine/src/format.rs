@@ -34,6 +34,8 @@ pub(crate) enum Rule {
     HaltsEnd,
     /// A tenure keeps how far its group's time was ahead at its activation.
     Dating,
+    /// A promised copy becomes ready although its seals have come first.
+    EarlySeals,
     /// No member gets a home that cannot be called, and the group-wide stream says where.
     HomesInStream,
     /// A circle is upgraded before a removal, which thus ends a turn.
@@ -47,7 +49,7 @@ impl Rule {
         match self {
             CountedRefusals | Limits | StrictImports => 2,
             Heirs | OffersEndWithStays | LinksSpentTogether | HomesAreTold | HaltsEnd | Dating => 3,
-            HomesInStream | Turns => 4,
+            EarlySeals | HomesInStream | Turns => 4,
         }
     }
 }

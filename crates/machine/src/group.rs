@@ -295,7 +295,7 @@ impl Group {
     }
 
     /// Stands for one commit of each stream.
-    fn digest_of(&self, commit: fn(&Stream) -> CommitId) -> Hash {
+    pub(super) fn digest_of(&self, commit: impl Fn(&Stream) -> CommitId) -> Hash {
         let heads: Vec<_> = self.streams.values().map(|stream| commit(stream)).collect();
         hash(Tag::Server, &("heads", self.id().group, heads))
     }

@@ -272,18 +272,20 @@ impl View {
         changes: &mut Changes,
     ) -> Option<Outcome> {
         let id = group.id();
+        // Release 0.3.0 could send them first, and had released the group by then.
+        let allows_seals = incoming.is_promised() && self.rules().has(Rule::EarlySeals);
         let fits = match &then {
             NextStep::Wait => true,
             NextStep::Ready(heads) => incoming
                 .final_heads()
-                .map_or_else(|| group.is_whole(heads), |ready| ready == *heads),
+                .map_or_else(|| group.is_whole(heads, allows_seals), |ready| ready == *heads),
             // Writes go on, so a request that comes late or twice may find the copy further on.
             NextStep::Promise(heads)
                 if incoming.final_heads().is_some() || group.heads_digest() != *heads =>
             {
                 return None;
             }
-            NextStep::Promise(heads) => group.is_whole(heads),
+            NextStep::Promise(heads) => group.is_whole(heads, false),
             NextStep::Activate(handoff) => group.activate(handoff, &incoming),
         };
         if !fits {
@@ -423,13 +425,18 @@ impl Group {
 
     /// Whether the copy ends at `heads`, in the outgoing tenure, with every withheld slot justified,
     /// and keeps the rules that span streams, which no fold sees.
-    fn is_whole(&self, heads: &guildhall_protocol::Hash) -> bool {
+    fn is_whole(&self, heads: &guildhall_protocol::Hash, allows_seals: bool) -> bool {
+        let number = self.id().number;
+        let is_sealed = |it: &Stream| {
+            allows_seals && it.head().class == Class::Seal && it.tip().tenure() == number
+        };
+        let end = |it: &Stream| if is_sealed(it) { it.head().previous } else { it.tip().previous() };
         let whole = |stream: &Arc<Stream>| {
-            stream.is_settled() && stream.tip().tenure() + 1 == self.id().number
+            stream.is_settled() && (stream.tip().tenure() + 1 == number || is_sealed(stream))
         };
         self.member(&self.tenure.chain.owner()).is_some_and(|owner| owner.role == Role::Owner)
             && !self.has_outsiders()
-            && self.heads_digest() == *heads
+            && self.digest_of(end) == *heads
             && self.streams.values().all(whole)
     }
 

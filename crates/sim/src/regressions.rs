@@ -210,6 +210,36 @@ fn a_leader_that_has_yet_to_apply_the_release_sends_no_seal_ahead_of_the_remaind
 }
 
 #[test]
+fn seals_that_come_ahead_of_the_remainder_do_not_strand_the_group() {
+    guildhall_testhost::run(async {
+        let cast = calm(10).await;
+        let (source, owner) = (authority(&cast), cast.owner(0).unwrap());
+        let target = cast.operators.iter().find(|other| other.name != source.name).unwrap().hint();
+        let (held, mut steps) = tokio::sync::mpsc::unbounded_channel();
+        cast.stage.hold(move |call| is_last_step(call) && held.send(call.clone()).is_ok());
+        let overtake = async {
+            let mut seals = steps.recv().await.unwrap();
+            while !matches!(step_of(&seals), Some((_, true))) {
+                seals = steps.recv().await.unwrap();
+            }
+            let Ok(PeerRequest::Copy { tenure, attempt, runs, .. }) =
+                PeerRequest::from_bytes(&seals.body)
+            else {
+                unreachable!()
+            };
+            seals.body =
+                PeerRequest::Copy { tenure, attempt, runs, then: NextStep::Wait }.to_bytes();
+            let sender = cast.stage.world.node("early:1").start(Some(source.hint().server.0));
+            sender.net.call(seals).await.unwrap().next().await.unwrap().unwrap();
+            cast.stage.hold(|_| false);
+        };
+        let handoff = timeout(seconds(60), futures::future::join(owner.hand_off(&target), overtake));
+        handoff.await.expect("the handoff ends").0.unwrap();
+        assert_settles(&cast).await;
+    });
+}
+
+#[test]
 fn a_charter_sent_to_all_replicas_at_once_founds_one_group() {
     guildhall_testhost::run(async {
         let dice = Dice::new(0);

@@ -344,7 +344,6 @@ fn a_promised_copy_takes_whatever_an_honest_source_commits_after_the_promise() {
 }
 
 #[test]
-#[should_panic(expected = "K185: a copy that took its seals early is never served")]
 fn a_copy_that_an_earlier_release_sealed_before_it_was_ready_is_served() {
     let is_served = |are_seals_early: bool| {
         let (mut source, mut target, _) = copied();
@@ -356,8 +355,9 @@ fn a_copy_that_an_earlier_release_sealed_before_it_was_ready_is_served() {
             assert!(target.takes(source.parts(), NextStep::Wait));
         }
         let mut target = target.restarted();
+        assert!(!target.takes(Vec::new(), NextStep::Ready(Hash([1; 32]))));
         target.takes(Vec::new(), ready) && target.takes(source.parts(), source.release())
     };
     assert!(is_served(false));
-    assert!(is_served(true), "K185: a copy that took its seals early is never served");
+    assert!(is_served(true));
 }

@@ -47,13 +47,8 @@ fn a_group_that_would_not_fit_is_refused_before_any_of_it_is_sent() {
     });
 }
 
-/// Offers the scene's group as its authority, and sends one `piece` after another to a replica with
-/// ample memory. Returns how many were taken before the first refusal.
-async fn pieces_taken(
-    scene: &Scene,
-    site: &Site,
-    mut piece: impl FnMut(TenureId, u64) -> PeerRequest,
-) -> u64 {
+/// Offers the scene's group as its authority, which then says that the attempt goes on.
+async fn offer(scene: &Scene, site: &Site) -> (std::sync::Arc<Mock>, Wire, TenureId) {
     let source = Mock::start(scene, "first", "source:0");
     source.answer(|_| Some(PeerFrame::Yes.to_bytes()));
     let (wire, chain) = (scene.wire(Some(scene.first.key())), scene.owner.chain().unwrap());
@@ -61,8 +56,44 @@ async fn pieces_taken(
     let offer = PeerRequest::Offer { attempt: 1, records, order, source: source.hint.clone() };
     scene.mandate(&chain, site, 1).await;
     wire.raw((site, 0), Route::Server, offer.to_bytes()).await;
+    (source, wire, TenureId::current(&chain).next())
+}
+
+#[test]
+fn a_start_folds_nothing_of_a_copy_whose_attempt_is_over() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let site = scene.site("second").await;
+        let (source, wire, tenure) = offer(&scene, &site).await;
+        let commits = history(&scene.owner, scene.stream).await;
+        let slots = Slots::from_iter(commits.iter().map(|commit| commit.slot()));
+        let runs = vec![(Run { stream: scene.stream, born: 0, start: 0, slots }, None)];
+        let copy = PeerRequest::Copy { tenure, attempt: 1, runs, then: NextStep::Wait };
+        wire.raw((&site, 0), Route::Server, copy.to_bytes()).await;
+        assert_eq!(commits_held(&site), commits.len() as u64);
+
+        site.crash_all();
+        site.start_all().await;
+        assert!(site.is_in_phase("") && commits_held(&site) == 0);
+        source.answer(|_| Some(PeerFrame::No.to_bytes()));
+        within(seconds(5), "the copy is dropped", || {
+            assert_eq!(commits_held(&site), 0);
+            !site.is_in_phase("")
+        })
+        .await;
+    });
+}
+
+/// Offers the group, and sends one `piece` after another to a replica with ample memory. Returns how
+/// many were taken before the first refusal.
+async fn pieces_taken(
+    scene: &Scene,
+    site: &Site,
+    mut piece: impl FnMut(TenureId, u64) -> PeerRequest,
+) -> u64 {
+    let (_source, wire, tenure) = offer(scene, site).await;
     for count in 0..40 {
-        let request = piece(TenureId::current(&chain).next(), count);
+        let request = piece(tenure, count);
         let answer = wire.raw((site, 0), Route::Server, request.to_bytes()).await;
         if answer != PeerFrame::Yes.to_bytes() {
             assert_eq!(Frame::problem(&answer), Some(Problem::Full));
