@@ -430,7 +430,8 @@ impl Group {
         let is_sealed = |it: &Stream| {
             allows_seals && it.head().class == Class::Seal && it.tip().tenure() == number
         };
-        let end = |it: &Stream| if is_sealed(it) { it.head().previous } else { it.tip().previous() };
+        let end =
+            |it: &Stream| if is_sealed(it) { it.head().previous } else { it.tip().previous() };
         let whole = |stream: &Arc<Stream>| {
             stream.is_settled() && (stream.tip().tenure() + 1 == number || is_sealed(stream))
         };

@@ -233,7 +233,8 @@ fn seals_that_come_ahead_of_the_remainder_do_not_strand_the_group() {
             sender.net.call(seals).await.unwrap().next().await.unwrap().unwrap();
             cast.stage.hold(|_| false);
         };
-        let handoff = timeout(seconds(60), futures::future::join(owner.hand_off(&target), overtake));
+        let handoff =
+            timeout(seconds(60), futures::future::join(owner.hand_off(&target), overtake));
         handoff.await.expect("the handoff ends").0.unwrap();
         assert_settles(&cast).await;
     });
