@@ -42,3 +42,13 @@ or if neither of those knows the winner's leader. The last is the gate's old sig
 
 Tables in `replica/src/legacy/choice/tests.rs`, seeded disks in `replica/src/legacy/tests.rs`, and real processes on the fixtures in `guildhall/tests/cli/upgrades.rs`. The strangers there are fixtures with
 edited logs, or a trial under today's program. The seeded disks found one mistake of mine: a separate sealed directory came out with no stamp, and the next start refused it as an earlier release's.
+
+With the programs of 0.3.0 on real processes, and a separate sealed directory, one run each:
+
+| Before the upgrade | It | Receipts missing afterwards |
+|---|---|---|
+| Killed under writes, one replica earlier (twice) | Went on | 0 of 118, 0 of 130 |
+| One disk from a trial of three backups, with later terms, trimmed past the real logs | Stopped, and named it. Went on once that was emptied. | 0 of 85 |
+| One replica down for long, and one put back | Went on | 0 of 153 |
+| Three old data directories beside the latest sealed ones | Stopped. Went on with the latest. | 0 of 220 |
+| 0.4.0 had run on the files for a moment, or for 25 s | `serve` refused, and the upgrade went on | 0 of 85, both times |

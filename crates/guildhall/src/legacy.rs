@@ -20,6 +20,7 @@ use tokio::time::{sleep, timeout};
 use crate::config::{Config, FILE_NAME};
 use crate::failure::{Failure, Kind, Outcome};
 use crate::output::{Output, timestamp};
+use crate::process::Stop;
 use crate::{files, serve};
 
 /// Begins each request and answer, where a server's have the number of a log.
@@ -129,6 +130,7 @@ impl Fellows {
 
 impl Upgrade {
     pub async fn run(self, output: Output) -> Outcome {
+        let mut stop = Stop::catch()?;
         let config = Config::load(&self.config)?;
         let own = config.choose_replica(self.replica)?;
         let key = files::read_key(&config.key_file())?;
@@ -148,7 +150,13 @@ impl Upgrade {
         let fellows = Fellows { host, server, addresses, own, board, output };
 
         let exchange = async |message| fellows.exchange(message).await;
-        let outcome = upgrade(&fellows.host, settings, self.backup, exchange).await;
+        let outcome = tokio::select! {
+            outcome = upgrade(&fellows.host, settings, self.backup, exchange) => outcome,
+            // Dropping it removes what it has staged, which no purge would reach.
+            () = stop.requested() => {
+                return Err(Failure::local("stopped").next("run the command again for every replica"));
+            }
+        };
         if !fellows.board.rounds.borrow().is_empty() {
             fellows.leave().await;
         }
@@ -197,8 +205,8 @@ fn explain(error: UpgradeError) -> Failure {
              run the command again for every replica with --backup, which holds the groups"
         }
         Conflict::LaterBlocks(_) => {
-            "give each replica the data and sealed directories that it last ran on. If the latest are \
-             lost, move that replica's aside and keep them. Then run the command again for every replica"
+            "give each replica the data and sealed directories that it last ran on, and run the command \
+             again for every replica. If the latest of all three are lost, add --backup, which holds the groups"
         }
         Conflict::Apart(..) | Conflict::Outvoted(_) | Conflict::RanAlone(_) => {
             "a disk is not the one that its replica last ran on, and the files do not show which. Put \

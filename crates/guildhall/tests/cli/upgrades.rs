@@ -8,7 +8,7 @@ use guildhall::failure::Kind;
 use guildhall::local::LocalServer;
 use rustix::process::Signal;
 
-use crate::fixture::{PROGRAM, User, World, copy_tree, eventually, files, start, stop_all};
+use crate::fixture::{PROGRAM, Running, User, World, copy_tree, eventually, files, start, stop_all};
 use crate::released::servers;
 
 /// The authority of `Guild`, as `tar` unpacks what a release wrote.
@@ -120,6 +120,29 @@ fn serve_names_the_command_and_changes_nothing() {
         assert!(code != 0 && said.contains("`guildhall upgrade`"), "{said}");
         assert!(files(&data(&frost)) == before, "files have changed");
     }
+}
+
+#[test]
+fn an_upgrade_that_is_stopped_while_it_waits_leaves_nothing_behind() {
+    let world = World::new();
+    let frost = unpacked(&world, "2");
+    let (before, config) = (files(&data(&frost)), frost.config_file());
+    let command = world.user("ada").command(&format!("upgrade --replica 0 --config {}", config.display()));
+    let log = world.path().join("said");
+    let waiting = Running::spawn_to(command, fs::File::create(&log).unwrap());
+    eventually("it waits", || fs::read_to_string(&log).unwrap().contains("upgrade --replica 2"));
+    assert!(!waiting.signal(Signal::INT).success());
+    assert!(files(&data(&frost)) == before, "files have changed");
+}
+
+#[test]
+fn a_replacement_that_the_first_release_never_filled_is_no_second_original() {
+    let world = World::new();
+    let frost = unpacked(&world, "1");
+    empty(&frost, 0);
+    let log = frost.config.directory(1).join("log-1-of-3/0000000000000000.wal");
+    Segment { path: log, positions: vec![(0, 0)] }.go_back(1);
+    assert_refused(&frost, "in log 1, too few replicas");
 }
 
 #[test]

@@ -112,6 +112,8 @@ impl OldLog {
             records.into_iter().for_each(|record| log.take(record));
         }
         log.meet_checkpoint().map_err(|damage| damaged(damage.into()))?;
+        // Format 1 has no stamp, and a replacement that only waited has no entry.
+        log.is_own &= log.trimmed.is_some() || !log.entries.is_empty();
         Ok(Some(log))
     }
 

@@ -168,7 +168,7 @@ pub fn choose(
         {
             return Err(Conflict::Apart(winner.min(replica), winner.max(replica)));
         }
-        if disk.has_later_blocks && disk.last() == best.last() {
+        if disk.has_later_blocks && disk.last() == best.last() && !is_backup {
             return Err(Conflict::LaterBlocks(replica));
         }
         for &(position, commands) in disk.entries.iter().filter(|it| is_lacked(it.0)) {

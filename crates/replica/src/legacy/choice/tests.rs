@@ -112,6 +112,7 @@ fn later_blocks_stop_only_a_disk_that_nobody_is_ahead_of() {
         |replica| with(disks(["1_ 1a", "1_ 1a", "1_"]), replica, |it| it.has_later_blocks = true);
     assert_eq!(counts(&marked(1), [None; 3]), Err(LaterBlocks(1)));
     assert!(counts(&marked(2), [None; 3]).is_ok());
+    assert!(choose(&marked(1), &[None; 3], true).is_ok());
 }
 
 #[test]
