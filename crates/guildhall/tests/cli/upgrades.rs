@@ -8,7 +8,9 @@ use guildhall::failure::Kind;
 use guildhall::local::LocalServer;
 use rustix::process::Signal;
 
-use crate::fixture::{PROGRAM, Running, User, World, copy_tree, eventually, files, start, stop_all};
+use crate::fixture::{
+    PROGRAM, Running, User, World, copy_tree, eventually, files, start, stop_all,
+};
 use crate::released::servers;
 
 /// The authority of `Guild`, as `tar` unpacks what a release wrote.
@@ -127,7 +129,8 @@ fn an_upgrade_that_is_stopped_while_it_waits_leaves_nothing_behind() {
     let world = World::new();
     let frost = unpacked(&world, "2");
     let (before, config) = (files(&data(&frost)), frost.config_file());
-    let command = world.user("ada").command(&format!("upgrade --replica 0 --config {}", config.display()));
+    let command =
+        world.user("ada").command(&format!("upgrade --replica 0 --config {}", config.display()));
     let log = world.path().join("said");
     let waiting = Running::spawn_to(command, fs::File::create(&log).unwrap());
     eventually("it waits", || fs::read_to_string(&log).unwrap().contains("upgrade --replica 2"));
