@@ -57,12 +57,13 @@ export class Checks {
     }
     this.set("chain", "passed", `${count(chain.records.length, "signed record")} from that id`);
     const tenures = chain.tenures.map(({ number, server }) => {
+      const ended = chain.tenures[number + 1]?.copied === null ? "sealed" : "ended by a loss";
       const current = number === chain.current.number;
       return element(
         "li",
         current ? "current" : "",
         this.server(server),
-        element("small", "", `Tenure ${number}, ${current ? "governs now" : "sealed"}`),
+        element("small", "", `Tenure ${number}, ${current ? "governs now" : ended}`),
       );
     });
     byId("tenures").replaceChildren(...tenures);

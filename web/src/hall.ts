@@ -7,6 +7,7 @@ import {
   type Hash,
   hash,
   type Key,
+  type Numbering,
   Refused,
   type Session,
   type StreamState,
@@ -16,6 +17,7 @@ import type { Checks } from "./checks.js";
 import { Composer } from "./composer.js";
 import { byId, count, nextTask, quoted } from "./dom.js";
 import { Liveness } from "./liveness.js";
+import { LostCommits } from "./lost.js";
 import { Notices } from "./notices.js";
 import { Offers } from "./offers.js";
 import { Outbox } from "./outbox.js";
@@ -33,6 +35,7 @@ interface Stream {
   readonly timeline: Timeline;
   readonly roster: Roster;
   readonly button: StreamButton;
+  readonly numbering: Numbering;
   state: StreamState;
   unread: number;
 }
@@ -80,7 +83,8 @@ export class Hall {
       this.notices.show("invite", "Part of this invite is no longer good.");
     }
     const offers = new Offers(this.group, this.people);
-    byId("notice").after(offers.root);
+    const lost = new LostCommits(this.group, () => this.kept.save());
+    byId("notice").after(offers.root, lost.root);
     this.liveness.watch(session);
     try {
       for await (const event of session) {
@@ -88,6 +92,7 @@ export class Hall {
         this.liveness.handle(event);
         this.outbox.settle();
         offers.handle(event);
+        if (event.kind === "Lost") lost.draw();
         this.kept.name = this.streams.get(this.group.id)?.state.settings.name ?? this.kept.name;
         this.kept.saveSoon();
         await nextTask();
@@ -123,6 +128,14 @@ export class Hall {
         break;
       case "Handoff":
         checks.showChain(event.chain, group);
+        if (event.chain.current.copied !== null) {
+          const copied = new Date(event.chain.current.copied * 1000).toLocaleString();
+          this.notices.show(
+            "handoff",
+            `The group has gone on from a copy. What was saved after ${copied} may be lost.`,
+          );
+          break;
+        }
         this.notices.show(
           "handoff",
           "The group was just handed to ",
@@ -133,12 +146,21 @@ export class Hall {
     }
   }
 
-  private open({ state, member }: StreamView): void {
-    const id = state.head.stream;
+  private open({ state, member: row, numbering }: StreamView): void {
+    const [id, head] = [state.head.stream, numbering.position(state.head.position)];
+    const member = { ...row, floor: numbering.position(row.floor), joined: numbering.position(row.joined) };
     const known = this.streams.get(id);
-    if (id === this.group.id) this.people.setName(this.context.me, member.profile.name, state.head.position);
+    const isRenumbered = known !== undefined && known.numbering.parting(numbering) !== null;
+    if (id === this.group.id && isRenumbered) this.people.doubtNames();
+    if (id === this.group.id) this.people.setName(this.context.me, member.profile.name, head);
     if (known?.timeline.member.joined === member.joined) {
       known.state = state;
+      if (!isRenumbered) return;
+      // A loss has taken the newest rows, and perhaps members with them.
+      known.timeline.keepOnly((position) => numbering.has(position));
+      const roster = new Roster(this.group, id, this.people, () => this.drawMembers());
+      this.streams.set(id, { ...known, roster, numbering });
+      if (id === this.group.id || id === this.selected) void roster.load(head);
       return;
     }
     // New, or joined anew with another floor.
@@ -155,9 +177,9 @@ export class Hall {
     const roster = new Roster(this.group, id, this.people, () => this.drawMembers());
     const button = known?.button ?? new StreamButton(id === this.group.id ? "wide" : "circle", () => this.select(id));
     if (!known) byId("streams").append(button.root);
-    this.streams.set(id, { timeline, roster, button, state, unread: 0 });
+    this.streams.set(id, { timeline, roster, button, numbering, state, unread: 0 });
     // The group's roster has everyone's name.
-    if (id === this.group.id || id === this.selected) void roster.load(state.head.position);
+    if (id === this.group.id || id === this.selected) void roster.load(head);
     this.drawMembers();
   }
 
@@ -196,7 +218,7 @@ export class Hall {
     const stream = this.streams.get(id);
     if (stream) stream.unread = 0;
     stream?.timeline.scrollToEnd();
-    void stream?.roster.load(stream.state.head.position);
+    void stream?.roster.load(stream.numbering.position(stream.state.head.position));
     this.drawMembers();
     for (const each of this.streams.keys()) this.draw(each);
   }

@@ -169,13 +169,14 @@ export class Outbox {
   /** Waits until the screen has all of the stream that there is now. False if the user has been out of it. */
   private async wouldHaveShown(stream: Hash, { joined }: Signed): Promise<boolean> {
     const { streams } = await this.group.snapshot();
-    const head = streams.find(({ state }) => state.head.stream === stream)?.state.head;
-    if (!head) return false;
+    const view = streams.find(({ state }) => state.head.stream === stream);
+    if (!view) return false;
+    const head = view.numbering.position(view.state.head.position);
     return new Promise((resolve) => {
       const waiter = () => {
         const shown = this.screen.shown(stream);
         const isSame = shown !== null && shown.joined === joined;
-        if (isSame && shown.end <= head.position) return;
+        if (isSame && shown.end <= head) return;
         this.waiters.delete(waiter);
         resolve(isSame);
       };

@@ -35,6 +35,11 @@ export class People {
     this.draw();
   }
 
+  /** Has any name that is learned next replace the known one, which may be of a lost commit. */
+  doubtNames(): void {
+    for (const known of this.names.values()) known.since = 0n;
+  }
+
   setName(key: Key, name: string, since: bigint): void {
     if (since < (this.names.get(key)?.since ?? 0n)) return;
     this.names.set(key, { name, since });

@@ -115,6 +115,8 @@ function describe(
       return [`Messages before #${content.before} expired`];
     case "Home":
       return ["The addresses of the home ", checks.server(content.home), " were noted"];
+    case "Loss":
+      return [`The server went on from a copy. Anything from #${content.first_lost} until here is lost.`];
     case "HandoffAborted":
       return ["A handoff to ", checks.server(content.server), " was given up. That server may have read a copy."];
   }

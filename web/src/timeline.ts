@@ -1,6 +1,6 @@
 // One stream's commits on screen, from the floor or the oldest that was loaded.
 
-import { type Commit, type Member, withholds } from "guildhall";
+import { type Commit, indexOf, type Member, withholds } from "guildhall";
 import { button, count, element } from "./dom.js";
 import { showProblem } from "./problems.js";
 import { commitRow, type RowContext, withheldRow } from "./rows.js";
@@ -70,6 +70,12 @@ export class Timeline {
     else this.endPx = Number.POSITIVE_INFINITY;
   }
 
+  keepOnly(survives: (position: bigint) => boolean): void {
+    for (const { commit, shown } of this.rows) if (!survives(commit.position)) shown.remove();
+    this.rows = this.rows.filter(({ commit }) => survives(commit.position));
+    this.drawTop();
+  }
+
   scrollToEnd(): void {
     if (this.root.hidden) return;
     this.root.scrollTop = this.root.scrollHeight;
@@ -118,16 +124,17 @@ export class Timeline {
       const older = button(
         "older",
         () => this.loadOlder(oldest),
-        `Load older (${count(oldest - floor, "commit")} above your floor)`,
+        `Load older (${count(indexOf(oldest) - indexOf(floor), "commit")} above your floor)`,
       );
       older.disabled = this.purgesWhileLoading !== null;
       this.top.replaceChildren(older);
       return;
     }
+    const hidden = indexOf(floor);
     const words =
-      floor === 0n
+      hidden === 0n
         ? "This is the start of the stream."
-        : `The ${count(floor, "commit")} before it ${floor === 1n ? "is" : "are"} not yours to read.`;
+        : `The ${count(hidden, "commit")} before it ${hidden === 1n ? "is" : "are"} not yours to read.`;
     this.top.replaceChildren(element("p", "floor", element("strong", "", `Your floor is #${floor}.`), ` ${words}`));
   }
 }

@@ -14,6 +14,7 @@ export {
   Withheld,
 } from "./client/errors.js";
 export type { Group } from "./client/group.js";
+export type { Lost } from "./client/losses.js";
 export type { Event, Session, View } from "./client/session.js";
 export { type Failure, Lie } from "./lie.js";
 export type { Call, Lane, Server, Transport } from "./net/transport.js";
@@ -22,6 +23,7 @@ export { hash } from "./rules/hashes.js";
 export { SecretKey } from "./rules/keys.js";
 export { LIMITS } from "./rules/limits.js";
 export { formatLink, type InviteLink, LinkError, parseHint, parseLink } from "./rules/link.js";
+export { indexOf, type Numbering } from "./rules/positions.js";
 export type { Chain, Tenure } from "./verify/chain.js";
 export { type Finding, verifyEvidence } from "./verify/evidence.js";
 export { type Commit, withholds } from "./verify/slots.js";

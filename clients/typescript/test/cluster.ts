@@ -1,10 +1,12 @@
 // Real servers for a test: the seven processes of `guildhall demo --keep`, with the command line as the owner.
 
 import assert from "node:assert/strict";
-import { execFile, execFileSync, spawn } from "node:child_process";
+import { type ChildProcess, execFile, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
+import { mkdtempSync, readdirSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
@@ -37,6 +39,8 @@ export async function startCluster() {
   }
   assert.ok(kept?.directory, "the demo ended early");
   const { directory, web, processes } = kept;
+  const restored: ChildProcess[] = [];
+  process.once("exit", () => restored.map((replica) => replica.kill("SIGKILL")));
 
   /** Runs a command as the user of that profile, and gives its results. */
   async function lines(profile: string, ...command: string[]) {
@@ -71,7 +75,28 @@ export async function startCluster() {
       await owner("group", "create", name, "--server", ember, "--history", history, "--as", "Olga");
       return (await owner("invite", "create", name)).link;
     },
+    /** Backs ember up. The result replaces it by a restore of that backup, and reopens its groups. */
+    async backUpEmber(): Promise<() => Promise<void>> {
+      const [ember, backup] = [join(directory, "ember"), mkdtempSync(join(directory, "backup-"))];
+      const config = ["--config", join(ember, "guildhall.toml")];
+      await owner("backup", backup, ...config);
+      return async () => {
+        const ended = restored.map((replica) => once(replica, "exit"));
+        if (restored.length === 0) for (const id of processes.slice(0, 3)) process.kill(id, "SIGKILL");
+        for (const replica of restored.splice(0)) replica.kill("SIGKILL");
+        await Promise.all(ended);
+        for (const path of readdirSync(ember, { recursive: true, encoding: "utf8" }))
+          if (/(^|\/)replica-\d$/.test(path)) rmSync(join(ember, path), { recursive: true });
+        await owner("restore", backup, ...config, "--replica", "0");
+        for (const replica of ["0", "1", "2"])
+          restored.push(spawn(program, ["serve", ...config, "--replica", replica], { stdio: "ignore" }));
+        const reopen = () => owner("server", "reopen", "--anyway", ...config);
+        for (let tries = 0; !(await reopen().catch((error) => void assert.ok(++tries < 300, error))); )
+          await sleep(100);
+      };
+    },
     async stop() {
+      for (const replica of restored) replica.kill("SIGKILL");
       demo.kill();
       await exited;
     },

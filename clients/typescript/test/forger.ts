@@ -19,7 +19,7 @@ export const [reader, puppet] = [new SecretKey(), new SecretKey()];
 
 const EMPTY: Settings = {
   ...{ name: "", topic: "", full_since: null, retention_s: null, keys_open: false },
-  ...{ keys: new Map(), seal: null, format: 1, closed: null },
+  ...{ keys: new Map(), seal: null, format: 1, closed: null, losses: [] },
 };
 
 export function text(body: string): Content {

@@ -9,6 +9,7 @@ import { hash } from "../src/rules/hashes.js";
 import { SecretKey, signatureHolds } from "../src/rules/keys.js";
 import { formatLink, parseHint, parseLink } from "../src/rules/link.js";
 import { LAST_PATH, provenRows } from "../src/rules/map.js";
+import { Numbering, positionIn } from "../src/rules/positions.js";
 import { settingsAfter } from "../src/rules/settings.js";
 import { append, openTip } from "../src/rules/tip.js";
 import { cover, Tree } from "../src/rules/tree.js";
@@ -43,7 +44,7 @@ const CODECS: Json = {
 test("no file of vectors is left out", () => {
   const files = readdirSync(new URL("../../../vectors", import.meta.url)).filter((name) => name.endsWith(".json"));
   const covered =
-    "answers chains cursors encodings evidence hashes histories links maps routes signatures sources starts trees upgrades vouches";
+    "answers chains cursors encodings evidence hashes histories links maps positions routes signatures sources starts trees upgrades vouches";
   assert.deepEqual(
     files.sort(),
     covered.split(" ").map((name) => `${name}.json`),
@@ -166,10 +167,26 @@ test("chains and cards", () => {
     assert.deepEqual([owner, provisions], [chain.owner, chain.provisions], name);
     assert.deepEqual(
       tenures,
-      chain.tenures.map(({ owner: _, records: __, ...tenure }: Json) => tenure),
+      chain.tenures.map(({ records: _, ...tenure }: Json) => tenure),
     );
   }
   for (const { card, valid, name } of cards) assert.equal(verifyCard(read(signed(Card), card)) !== null, valid, name);
+});
+
+test("positions", () => {
+  const { streams } = vectors("positions");
+  const all: Numbering[] = streams.map((it: Json) => new Numbering(it.losses.map(BigInt), positionIn(it, 0n)));
+  for (const [at, ours] of all.entries()) {
+    const { loss: _, losses: __, ...expected } = streams[at];
+    const bound = ([position]: Json) => [position, ours.index(BigInt(position)), ours.has(BigInt(position))];
+    const found = {
+      positions: expected.positions.map((_: unknown, index: number) => ours.position(BigInt(index))),
+      bounds: expected.bounds.map(bound),
+      survivors: ours.survivors({ start: 2n, end: 2n ** 40n + 7n }),
+      partings: all.map((other) => ours.parting(other)),
+    };
+    assert.deepEqual(shown(found), expected);
+  }
 });
 
 test("which branch wins", () => {

@@ -33,7 +33,13 @@ async function tess(servers: Fixture, saved = servers.read("libraries/typescript
 
 /** Each snapshot brings a new statement of the same heads. */
 function withoutStatements(group: Group): string {
-  return writeSaved({ ...readSaved(group.save()), statements: [] });
+  return writeSaved({ ...readSaved(withoutOwn(group)), statements: [] });
+}
+
+/** Without the user's last commits, which have a bound of their own. */
+function withoutOwn(group: Group): string {
+  const saved = readSaved(group.save());
+  return writeSaved({ ...saved, losses: { ...saved.losses, own: [] } });
 }
 
 test("a lost receipt is caught after others write past it", limit, async (context) => {
@@ -127,15 +133,15 @@ test("a link that names a tenure which never was fails, and leaves nothing behin
 
 test("a member who only writes keeps a bounded state", limit, async () => {
   const [{ group }, { group: other }] = [await member(), await member()];
-  const [sizes, bare] = [[group.save().length], withoutStatements(group).length];
+  const [sizes, bare] = [[withoutOwn(group).length], withoutStatements(group).length];
   for (let count = 0; count < 100; count++) {
     await other.sendText(group.id, "theirs");
     await group.sendText(group.id, "mine");
-    sizes.push(group.save().length);
+    sizes.push(withoutOwn(group).length);
   }
   assert.equal(Math.max(...sizes), sizes[32]);
   await group.snapshot();
-  assert.ok(group.save().length <= Math.min(...sizes));
+  assert.ok(withoutOwn(group).length <= Math.min(...sizes));
   assert.equal(withoutStatements(group).length, bare);
 });
 

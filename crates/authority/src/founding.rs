@@ -42,7 +42,7 @@ impl Authority {
         if founded.is_none() {
             let _memory = self.replica.memory.book_founding().await?;
             let _booking = self.replica.space.book(Floor::Additions, COMMAND_BYTES).await?;
-            let known = Known { chain, card: None };
+            let known = Known::from(chain);
             founded = match self.replica.shards[log]
                 .propose(&Command::Found { known: known.clone(), key })
                 .await?
@@ -111,14 +111,16 @@ impl Authority {
 
     /// Whether `known` ends in a tenure of this server's that it does not hold. A true record follows
     /// a ready copy, so a source has released a handoff that was abandoned. A server that still
-    /// governs an earlier tenure may have been restored, and must believe the chain to stand down.
+    /// governs another tenure may have been restored, and must believe the chain to stand down.
     async fn is_dead_end(&self, known: &Known) -> Answer<bool> {
         let last = known.tenure();
-        if known.chain.current().server != self.replica.config.key.public() {
+        // Nobody else can sign a loss of this server's, so this disk has only not heard of it.
+        let tenure = known.chain.current();
+        if tenure.server != self.replica.config.key.public() || tenure.copied.is_some() {
             return Ok(false);
         }
         let view = self.replica.shard(last.group).confirmed_view().await?;
-        let mut held = view.groups.range(TenureId { number: 0, ..last }..=last);
+        let mut held = view.groups.range(TenureId { number: 0, ..last }.onwards());
         // A copy counts only if it could have been released: it is ready or promised, under that key.
         let key = known.chain.current().key;
         Ok(!held.any(|(id, group)| {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use guildhall_flow::WAIT_LIMIT;
-use guildhall_machine::{Command, Outcome, Phase, TenureId, TenureState, Write, Written};
+use guildhall_machine::{Command, Known, Outcome, Phase, TenureId, TenureState, Write, Written};
 use guildhall_protocol::{
     Ask, Chain, Contact, Content, Frame, HandoffOutcome, Hash, Head, Problem, Refusal, Signed,
     Statement, Verdict, Wanted,
@@ -104,6 +104,11 @@ impl LocalTenure {
             self.redirect()?;
             match cut {
                 Some(cut) if matches!(cut.group.tenure.phase, Phase::Halted(_)) => {
+                    let known = self.replica().known(self.id.group);
+                    let has_lost = |it: &Arc<Known>| !it.chain.has(cut.group.tenure.chain.last());
+                    if let Some(winner) = known.filter(has_lost) {
+                        return Err(Frame::Chain(self.replica().chain_part(&winner, 0)).into());
+                    }
                     if is_confirmed {
                         return Err(Problem::Stopped.into());
                     }
@@ -164,13 +169,14 @@ impl LocalTenure {
         }
     }
 
-    /// Whether the last tenure that is known here is an earlier one, and is halted. This one may then
-    /// be among what the server has lost.
+    /// Whether the group is this server's as far as it knows, and is halted in an earlier tenure. This
+    /// one may then be among what the server has lost.
     fn follows_halted(&self) -> bool {
-        let last = self.replica().known(self.id.group).map(|known| known.tenure());
+        let server = self.replica().known(self.id.group).map(|known| known.chain.current().server);
         let view = self.shard().view();
-        let group = last.filter(|last| *last < self.id).and_then(|last| view.groups.get(&last));
-        group.is_some_and(|group| matches!(group.tenure.phase, Phase::Halted(_)))
+        let group = view.stopped(self.id.group).filter(|group| group.id() < self.id);
+        server == Some(self.replica().config.key.public())
+            && group.is_some_and(|group| matches!(group.tenure.phase, Phase::Halted(_)))
     }
 
     /// The local view, or a current one if this replica does not hold the tenure yet.

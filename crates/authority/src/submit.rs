@@ -169,6 +169,7 @@ impl LocalTenure {
         for write in writes {
             let Addressed { stream, entry } = &write.addressed;
             let Content::Retract { position, .. } = entry.content else { continue };
+            let index = guildhall_protocol::index_of(position);
             let cut = match &current {
                 Some(cut) => cut,
                 None => current.insert(self.current().await?),
@@ -176,7 +177,7 @@ impl LocalTenure {
             if cut.grant(entry.author, *stream).is_some() {
                 let stream = cut.group.streams[stream].clone();
                 let facts =
-                    move |archive: &_, reach| Reader::new(&stream, archive, reach).facts(position);
+                    move |archive: &_, reach| Reader::new(&stream, archive, reach).facts(index);
                 write.cited = self.shard().state.read(facts).await?;
             }
         }

@@ -70,7 +70,7 @@ impl Group {
         head: SignedHead,
     ) -> Result<PublicKey, Error> {
         let joined = shown.member().joined;
-        let find = |page: &[Commit]| page.iter().find(|it| it.position() == joined).cloned();
+        let find = |page: &[Commit]| page.iter().find(|it| it.index() == joined).cloned();
         let commit = match find(page) {
             Some(commit) => commit,
             None => {

@@ -129,6 +129,7 @@ impl Anchors {
         let has_room = !is_open || knowledge.heads.has_room_for(&kept.value.heads);
         for stream in snapshot.streams() {
             let (id, floor) = (stream.id(), stream.member().floor);
+            knowledge.follow_numbering(verifier.chain, stream);
             if !has_room && id != group.id().stream() && !knowledge.heads.has(id) {
                 // Its head waits for `Group::admit_circles`.
                 continue;

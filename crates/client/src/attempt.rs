@@ -89,7 +89,7 @@ impl<'a> Attempt<'a> {
         };
         let is_direct = self.way == Way::Direct;
         let record = || group.knowledge().directory.record_of(asked);
-        let bound_to = record();
+        let (bound_to, breaks) = (record(), group.knowledge().breaks);
         let (request, sent) =
             question.lock().request(group, asked, (!is_direct).then(|| link.server()))?;
         // A request that is signed for one tenure must not go to the server of its rival.
@@ -139,6 +139,7 @@ impl<'a> Attempt<'a> {
         let tenure = group.knowledge().directory.tenure();
         if tenure > asked && frame.statement().is_none_or(|it| it.value.tenure < tenure)
             || bound_to.is_some() && bound_to != record()
+            || breaks != group.knowledge().breaks
         {
             if question.lock().has_tail() && matches!(frame, Frame::Snapshot { .. }) {
                 link.close_only(reply.replica);

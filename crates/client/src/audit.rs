@@ -74,11 +74,33 @@ impl Group {
         tasks: usize,
         mut report: impl FnMut(AuditProgress) + Send,
     ) -> Result<Audit, Error> {
+        loop {
+            let breaks = self.knowledge().breaks;
+            let outcome = self.audit_indexes(stream, tasks, &mut report).await;
+            let position = |index| self.knowledge().losses.numbering(stream).position(index);
+            return match outcome {
+                // What was replayed before a loss need not be what the stream has after it.
+                _ if breaks != self.knowledge().breaks => continue,
+                Err(Error::AuditFailed { position: at, fault }) => Err(failed(position(at), fault)),
+                Err(Error::HistoryHidden { floor }) => {
+                    Err(Error::HistoryHidden { floor: position(floor) })
+                }
+                outcome => outcome,
+            };
+        }
+    }
+
+    async fn audit_indexes(
+        &self,
+        stream: StreamId,
+        tasks: usize,
+        report: &mut (impl FnMut(AuditProgress) + Send),
+    ) -> Result<Audit, Error> {
         let tasks = tasks.clamp(1, 256);
         let (mut ledger, mut owed, mut progress) =
             (None, Owed::default(), AuditProgress::default());
         loop {
-            let readable = self.read(stream, Window::NONE).await?.stream.readable();
+            let readable = self.read(stream, Window::NONE).await?.stream.indexes();
             if readable.start > 0 {
                 return Err(Error::HistoryHidden { floor: readable.start });
             }
@@ -163,7 +185,7 @@ impl Source for Audited {
         let mut cited = BTreeMap::new();
         for commit in &commits {
             let cites = commit.entry().and_then(|entry| entry.content.cites());
-            let Some(position) = cites.filter(|&it| it < commit.position()) else { continue };
+            let Some(position) = cites.filter(|&it| it < commit.index()) else { continue };
             let facts = match position.checked_sub(start) {
                 Some(index) => commits[index as usize].slot().facts(),
                 None => read(&group, self.0, position, 1).await?[0].slot().facts(),
@@ -183,9 +205,9 @@ async fn read(
 ) -> Result<Vec<Commit>, Error> {
     let window = Window::From { start, count };
     let reading = group.read_with(stream, window, &CheckLater).await?;
-    match reading.page.first().map(Commit::position) == Some(start) {
+    match reading.page.first().map(Commit::index) == Some(start) {
         true => Ok(reading.page),
-        false => Err(Error::HistoryHidden { floor: reading.stream.readable().start }),
+        false => Err(Error::HistoryHidden { floor: reading.stream.indexes().start }),
     }
 }
 
@@ -196,7 +218,7 @@ fn step(
     part: &Part,
     commit: &Commit,
 ) -> Result<Vec<Claim>, Error> {
-    let position = commit.position();
+    let position = commit.index();
     let cites = commit.entry().and_then(|entry| entry.content.cites());
     let cited = cites.and_then(|position| part.cited.get(&position).copied());
     let replayed = ledger.replay(chain, commit.slot(), cited);
@@ -212,17 +234,17 @@ fn step(
 /// Moves `ledger` past `part`. If the state does not come out as signed, the replay says where.
 fn skim(chain: &Chain, ledger: &mut Ledger, owed: &mut Owed, part: &Part) -> Result<(), Error> {
     for commit in &part.commits {
-        let owing = owed.read(commit.position(), commit.slot());
-        owing.map_err(|error| failed(commit.position(), error))?;
+        let owing = owed.read(commit.index(), commit.slot());
+        owing.map_err(|error| failed(commit.index(), error))?;
     }
     let Some((last, before)) = part.commits.split_last() else { return Ok(()) };
     let (mut tree, mut state) = (ledger.tip().tree().clone(), ledger.state().clone());
     before.iter().for_each(|commit| tree.push(commit.id()));
     let changes = part.commits.iter().filter(|commit| commit.header().class != Class::Message);
-    state.skim(changes.filter_map(|it| Some((it.position(), it.header().time, it.entry()?))));
+    state.skim(changes.filter_map(|it| Some((it.index(), it.header().time, it.entry()?))));
     *ledger = Tip::after(chain.group(), last.header(), tree, state.roots())
         .and_then(|tip| Ledger::restore(tip, state))
-        .map_err(|fault| failed(last.position(), ReplayError::from(fault)))?;
+        .map_err(|fault| failed(last.index(), ReplayError::from(fault)))?;
     Ok(())
 }
 
@@ -230,7 +252,7 @@ fn replay(chain: &Chain, mut ledger: Ledger, part: &Part) -> Result<AuditProgres
     let (mut claims, mut positions) = (Vec::new(), Vec::new());
     let folded = part.commits.iter().try_for_each(|commit| {
         claims.append(&mut step(chain, &mut ledger, part, commit)?);
-        positions.resize(claims.len(), commit.position());
+        positions.resize(claims.len(), commit.index());
         Ok::<_, Error>(())
     });
     if !Claim::all_hold(&claims) {

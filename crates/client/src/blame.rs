@@ -151,8 +151,9 @@ impl Inquiry<'_> {
     async fn fault_of_signer(&self, old: &SignedHead) -> Result<Option<(u64, Error)>, Error> {
         let Head { stream, position, id } = old.head;
         let tenure = self.chain.tenure(old.tenure()).ok_or_else(|| self.forked())?;
-        let reading = self.reader.read(stream, Window::From { start: position, count: 1 }).await?;
-        let readable = reading.stream.readable();
+        let reading =
+            self.reader.read_indexes(stream, Window::From { start: position, count: 1 }).await?;
+        let readable = reading.stream.indexes();
         if position < readable.start {
             return self.sealed_below(readable.start, old).await;
         }
@@ -226,9 +227,10 @@ impl Inquiry<'_> {
     }
 
     async fn commit_at(&self, start: u64) -> Result<Commit, Error> {
-        let mut page = self.reader.read(self.stream, Window::From { start, count: 1 }).await?.page;
+        let mut page =
+            self.reader.read_indexes(self.stream, Window::From { start, count: 1 }).await?.page;
         // Only leaving and coming back meanwhile moves a floor past it.
-        page.pop().filter(|commit| commit.position() == start).ok_or(Refusal::NoAccess.into())
+        page.pop().filter(|commit| commit.index() == start).ok_or(Refusal::NoAccess.into())
     }
 
     fn forked(&self) -> Error {

@@ -1,23 +1,40 @@
 //! Which of two rival branches of the chain a client follows.
 //!
-//! Whoever shows a rival proves only that some authority signed twice, and may be that authority.
+//! It moves to one that wins, whoever shows it. Of any other rival, whoever shows it proves only that some authority signed twice, and may be that authority.
 //! So a client keeps its branch, with two exceptions: the user joins by a link that names the
 //! other, or the branch never served the user and its own server says that it is on the other.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use guildhall_protocol::{Card, Chain, ChainPart, InviteLink, Signed, StreamId};
+use guildhall_protocol::{Card, Chain, ChainPart, Contest, InviteLink, Signed, StreamId};
 
 use crate::group::Knowledge;
 use crate::{Error, Fault, Group, GroupState, Link};
 
 impl Knowledge {
-    /// Drops the heads of `stream` that `tenure` signed, and has it delivered again from `position`.
-    pub fn rewind(&mut self, stream: StreamId, tenure: u32, position: u64) {
+    /// Drops the heads of `stream` that `tenure` signed, and has it delivered again from `index`.
+    pub fn rewind(&mut self, stream: StreamId, tenure: u32, index: u64) {
         self.heads.forget_tenure(stream, tenure);
+        self.deliver_again(stream, self.losses.numbering(stream).position(index));
+    }
+
+    pub fn deliver_again(&mut self, stream: StreamId, position: u64) {
         self.cursors.rewind(stream, position);
         self.rewinds.push((stream, position));
+    }
+
+    /// As [`crate::directory::Directory::take`], and follows any loss that `chain` brings.
+    fn take(
+        &mut self,
+        chain: Option<Chain>,
+        card: Option<&Signed<Card>>,
+        source: Option<&Arc<Link>>,
+    ) -> bool {
+        let old = self.directory.chain.clone().filter(|_| chain.is_some());
+        let is_news = self.directory.take(chain, card, source);
+        old.inspect(|old| self.follow_chain(old));
+        is_news
     }
 
     /// Each stream with each tenure after `tenure` that has signed one of its heads.
@@ -37,29 +54,40 @@ impl Group {
         let (source, mut knowledge) = (source.into(), self.knowledge());
         let ours = knowledge.directory.chain.clone();
         let rival = ours.as_ref().and_then(|ours| ours.rival(part));
-        let proof = ours.as_ref().zip(rival.as_ref()).and_then(|(a, b)| a.evidence_against(b));
-        let Some(((ours, rival), (signer, evidence))) = ours.zip(rival).zip(proof) else {
-            let is_news = knowledge.directory.learn(self.id(), part, source)?;
-            knowledge.directory.share_card(self.client());
-            drop(knowledge);
-            is_news.then(|| self.announce_change());
-            return Ok(());
+        let (ours, rival) = match ours.zip(rival) {
+            Some((ours, rival)) if ours.contest(&rival) == Contest::Loses => Err(Fault::Behind)?,
+            Some((ours, rival)) if ours.contest(&rival) == Contest::Undecided => (ours, rival),
+            winner => {
+                let better = match winner {
+                    Some((_, winner)) => Some(winner),
+                    None => knowledge.directory.longer(self.id(), part)?,
+                };
+                let is_news = knowledge.take(better, part.card.as_ref(), source);
+                knowledge.directory.share_card(self.client());
+                drop(knowledge);
+                is_news.then(|| self.announce_change());
+                return Ok(());
+            }
         };
+        let signer = ours.last_shared(&rival);
+        let evidence = ours.evidence_against(&rival);
         let is_wanted = knowledge.directory.wanted.is_some_and(|wanted| rival.has(wanted));
         let is_disowned = source.is_some_and(|source| source.server() == ours.current().server);
         let is_taken =
             (is_wanted || is_disowned) && knowledge.served_after(signer.number).is_empty();
-        let directory = &mut knowledge.directory;
+        let is_sought = knowledge.directory.wanted.is_some();
         if is_taken {
-            directory.take(Some(rival), part.card.as_ref(), source);
-        } else if let Some(card) = part.card.as_ref().filter(|_| directory.wanted.is_some()) {
+            knowledge.take(Some(rival), part.card.as_ref(), source);
+        } else if let Some(card) = part.card.as_ref().filter(|_| is_sought) {
             // The rival may lead to the link's record.
-            directory.add_hint(card.value.hint.clone());
+            knowledge.directory.add_hint(card.value.hint.clone());
         }
         drop(knowledge);
         self.announce_change();
-        let fault = Fault::Forked(Box::new(evidence));
-        self.note_incident(signer.server, &fault);
+        // Where a loss has raced another record, nobody is at fault.
+        let fault = evidence.map(|evidence| Fault::Forked(Box::new(evidence)));
+        fault.iter().for_each(|fault| self.note_incident(signer.server, fault));
+        let fault = fault.unwrap_or(Fault::Behind);
         if is_taken { Ok(()) } else { Err(fault) }
     }
 
@@ -84,9 +112,8 @@ impl Group {
     /// Anyone can write a link, so the search runs on a copy of what is known. Only its chain and
     /// card are taken, and a rival branch only if its authority has answered.
     async fn search_by(&self, link: &InviteLink) -> Result<(), Error> {
-        let heads = Default::default();
-        let copy =
-            self.client().restore(GroupState { least_tenure: link.tenure, heads, ..self.state() });
+        let blank = self.state().without_heads();
+        let copy = self.client().restore(GroupState { least_tenure: link.tenure, ..blank });
         copy.want(link);
         link.hints.iter().for_each(|hint| copy.add_hint(hint.clone()));
         let reached = copy.probe().await;
@@ -109,17 +136,19 @@ impl Group {
     fn change_to(&self, chain: Chain, card: Option<Signed<Card>>) -> Result<(), Error> {
         let mut knowledge = self.knowledge();
         let ours = knowledge.directory.chain.clone();
+        let contest = ours.as_ref().map_or(Contest::Longer, |ours| ours.contest(&chain));
+        let ours = ours.filter(|_| contest == Contest::Undecided);
         let proof = ours.as_ref().and_then(|ours| ours.evidence_against(&chain));
-        let is_longer = ours.is_none_or(|ours| ours.records().len() < chain.records().len());
-        let lost = proof.as_ref().map(|(signer, _)| knowledge.served_after(signer.number));
-        let chain = (is_longer || proof.is_some()).then_some(chain);
-        knowledge.directory.take(chain, card.as_ref(), None);
+        let signer = ours.as_ref().filter(|_| proof.is_some()).map(|ours| ours.last_shared(&chain));
+        let lost = signer.map(|signer| knowledge.served_after(signer.number));
+        let chain = (contest.is_better() || ours.is_some()).then_some(chain);
+        knowledge.take(chain, card.as_ref(), None);
         // Nothing is left to show how much of what was delivered the two branches share.
         lost.iter().flatten().for_each(|&(stream, tenure)| knowledge.rewind(stream, tenure, 0));
         drop(knowledge);
         self.announce_change();
         match proof.filter(|_| lost.is_some_and(|lost| !lost.is_empty())) {
-            Some((_, evidence)) => Err(Error::Forked(Box::new(evidence))),
+            Some(evidence) => Err(Error::Forked(Box::new(evidence))),
             None => Ok(()),
         }
     }

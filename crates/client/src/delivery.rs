@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{Head, StreamId, TailMode};
+use guildhall_protocol::{Head, Numbering, StreamId, TailMode};
 
 use crate::cursor::Cursors;
 use crate::progress::Progress;
@@ -71,6 +71,12 @@ impl Delivery {
         self.cursors.is_resumed()
     }
 
+    /// For each stream that is read, the position after the last that was delivered.
+    pub fn ends(&self) -> Vec<(StreamId, u64)> {
+        let read = self.cursors.iter().filter(|(stream, _)| self.reads(*stream));
+        read.map(|(stream, cursor)| (stream, cursor.messages)).collect()
+    }
+
     /// The next position that is wanted of each stream.
     pub fn starts(&self) -> BTreeMap<StreamId, u64> {
         let read = self.cursors.iter().filter(|(stream, _)| self.reads(*stream));
@@ -103,12 +109,17 @@ impl Delivery {
     /// Starts a stream of a snapshot by [`Start::of`], and returns the first position to deliver.
     pub fn begin(
         &mut self,
-        stream: StreamId,
+        (stream, numbering): (StreamId, &Numbering),
         admission: Admission,
         is_resumed: bool,
         screen: u64,
     ) -> u64 {
-        let start = Start::of(admission, self.cursors.progress(stream), is_resumed, screen);
+        let start = Start::of(
+            admission,
+            self.cursors.progress(stream).renumbered(numbering),
+            is_resumed,
+            screen,
+        );
         let (cursor, is_read) = (start.cursor(), self.reads(stream));
         match start {
             _ if !is_read && !self.is_first => {}

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
-    Card, Chain, ChainError, ChainPart, GroupId, Hash, Hint, Request, Signed,
+    Card, Chain, ChainError, ChainPart, Contest, GroupId, Hash, Hint, Request, Signed,
 };
 
 use crate::error::Fault;
@@ -134,24 +134,18 @@ impl Directory {
         card.into_iter().chain(self.hints.iter().filter(move |hint| Some(*hint) != card))
     }
 
-    /// Verifies what `source` sent, and keeps what is new. Returns whether anything was.
-    pub fn learn(
-        &mut self,
-        group: GroupId,
-        part: &ChainPart,
-        source: Option<&Arc<Link>>,
-    ) -> Result<bool, Fault> {
+    /// Verifies `part`, and returns the chain that it makes if that is longer.
+    pub fn longer(&self, group: GroupId, part: &ChainPart) -> Result<Option<Chain>, Fault> {
         let longer = match &self.chain {
             Some(chain) => chain.merged(part.skipped, &part.records),
             None => Chain::verify(group, &part.records).map(Some),
         };
-        let longer = longer.map_err(|error| match error {
+        longer.map_err(|error| match error {
             ChainError::Link(_) | ChainError::Conflict(_) if self.has_changed_branch => {
                 Fault::Behind
             }
             error => Lie::from(error).into(),
-        })?;
-        Ok(self.take(longer, part.card.as_ref(), source))
+        })
     }
 
     /// Takes `chain` in place of the one known, and `card` if it is newer. Returns whether anything
@@ -165,6 +159,10 @@ impl Directory {
         let mut changed = chain.is_some();
         let both = self.chain.as_ref().zip(chain.as_ref());
         self.has_changed_branch |= both.is_some_and(|(old, new)| !new.has(old.last()));
+        // The link's tenure may have been on the branch that has lost.
+        if let Some((_, new)) = both.filter(|(old, new)| old.contest(new) == Contest::Wins) {
+            self.least_tenure = self.least_tenure.min(new.current().number);
+        }
         self.chain = chain.map(Arc::new).or(self.chain.take());
         let Some(chain) = &self.chain else { return false };
         self.wanted.take_if(|wanted| chain.has(*wanted));

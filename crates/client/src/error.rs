@@ -69,7 +69,7 @@ pub enum Error {
     #[error(
         "server {server:.12} says that the group is stopped: its authority was restored from a \
          backup or lost two disks, and may lack part of its history, so trying again will not \
-         help; ask its operator, or have the owner found a new group"
+         help until it is reopened; ask its operator or its owner"
     )]
     Stopped { server: PublicKey },
     /// The server takes nothing that only adds. Reads, removals and purges go on.

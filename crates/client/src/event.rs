@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use guildhall_protocol::verify::{Commit, VerifiedSnapshot};
-use guildhall_protocol::{Head, StreamId, Tenure};
+use guildhall_protocol::{Head, Positions, StreamId, Tenure};
 
 /// What a [`crate::Session`] yields.
 #[derive(Clone, Debug)]
@@ -17,7 +17,7 @@ pub enum Event {
     Commits {
         /// The stream.
         stream: StreamId,
-        /// How far the session has now got.
+        /// How far the session has now got, as a [position](Commit::position).
         head: Head,
         /// The commits.
         commits: Vec<Commit>,
@@ -33,6 +33,14 @@ pub enum Event {
     /// [disputed](VerifiedSnapshot::disputed). If they have come back with a hole before their new
     /// floor, the group keeps a [cursor](crate::Group::cursor), and [`Event::StreamAdded`] is next.
     StreamRemoved(StreamId),
+    /// The group has gone on from a copy, by a declared loss. Whatever this stream has delivered at
+    /// `positions`, if anything, is no longer part of it. [`crate::Group::lost`] lists the user's own.
+    Lost {
+        /// The stream.
+        stream: StreamId,
+        /// See above.
+        positions: Positions,
+    },
     /// The group has a new authority.
     Handoff(Tenure),
     /// The authority cannot be reached, by the home's word or for a spot check, or it can again.

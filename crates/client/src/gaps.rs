@@ -21,7 +21,7 @@ impl Source for SignedHead {
 
     async fn read(self, group: Group, start: u64, count: u32) -> Result<(u64, Vec<Commit>), Error> {
         let mut page = group.read_under(self, Window::From { start, count }).await?;
-        if page.first().is_none_or(|first| first.position() != start) {
+        if page.first().is_none_or(|first| first.index() != start) {
             page.clear();
         }
         Ok((page.len() as u64, page))

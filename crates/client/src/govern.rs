@@ -129,7 +129,7 @@ fn is_verdict(error: &Error) -> bool {
     }
 }
 
-fn with_room(chain: &Chain) -> Result<&Chain, Error> {
+pub(crate) fn with_room(chain: &Chain) -> Result<&Chain, Error> {
     (chain.records().len() < CHAIN_RECORDS_MAX).then_some(chain).ok_or(Error::ChainFull)
 }
 

@@ -18,6 +18,7 @@ use crate::asked::AskedSources;
 use crate::cursor::Cursors;
 use crate::directory::Directory;
 use crate::heads::Heads;
+use crate::losses::Losses;
 use crate::outbox::Outbox;
 use crate::progress::{Cursor, Progress};
 use crate::router::{Event, Id, Way};
@@ -79,6 +80,9 @@ pub(crate) struct Knowledge {
     pub clearings: u64,
     /// See [`Group::rewinds`].
     pub rewinds: Vec<(StreamId, u64)>,
+    pub losses: Losses,
+    /// How often the chain has crossed a loss in this run.
+    pub breaks: u64,
     pub counts: Counts,
     /// The user's own writes, by stream.
     pub outboxes: BTreeMap<StreamId, Arc<Mutex<Outbox>>>,
@@ -115,7 +119,7 @@ pub struct Counts {
 
 impl Group {
     pub(crate) fn new(client: Client, state: GroupState) -> Self {
-        let GroupState { id, least_tenure, chain, card, hints, heads, cursors, .. } = state;
+        let GroupState { id, least_tenure, chain, card, hints, heads, cursors, losses, .. } = state;
         let chain = chain.filter(|chain| chain.group() == id);
         let knowledge = Mutex::new(Knowledge {
             directory: Directory::new(chain, least_tenure, card, hints),
@@ -124,6 +128,8 @@ impl Group {
             cursors,
             clearings: 0,
             rewinds: Vec::new(),
+            losses,
+            breaks: 0,
             counts: Counts::default(),
             outboxes: BTreeMap::new(),
             reports: Reports::default(),
@@ -172,7 +178,7 @@ impl Group {
 
     /// What to store, for [`Client::restore`].
     pub fn state(&self) -> GroupState {
-        let Knowledge { directory, heads, cursors, rewinds, .. } = &mut *self.knowledge();
+        let Knowledge { directory, heads, cursors, rewinds, losses, .. } = &mut *self.knowledge();
         directory.share_card(self.client());
         GroupState {
             id: self.id(),
@@ -182,6 +188,7 @@ impl Group {
             hints: directory.hints_with(self.client().options().home.as_ref()),
             heads: heads.store(),
             cursors: cursors.clone(),
+            losses: losses.clone(),
             rewinds: rewinds.clone(),
         }
     }

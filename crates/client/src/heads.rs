@@ -119,8 +119,10 @@ impl Heads {
     pub fn agree(&self, chain: &Chain, new: &SignedHead) -> Result<(), Error> {
         let rival =
             |old: &&SignedHead| old.head.position == new.head.position && old.head != new.head;
+        // Statements from both sides of a loss prove nothing to others.
+        let loss = |it: &SignedHead| chain.tenure(it.tenure()).map(|tenure| tenure.loss);
         match self.of(new.head.stream).find(rival) {
-            Some(old) if old.is_provable() => {
+            Some(old) if old.is_provable() && loss(old) == loss(new) => {
                 Err(Error::Forked(Box::new(fork(chain, old, &new.statement))))
             }
             Some(_) => Err(Error::Lied { server: chain.current().server, lie: Lie::Fork }),

@@ -6,7 +6,8 @@ use futures::Stream;
 use guildhall_protocol::limits::{MESSAGE_BYTES_MAX, PAGE_SLOTS_MAX, READS_MAX};
 use guildhall_protocol::verify::{AuthorCheck, Commit, Lie, VerifiedStream, Verifier};
 use guildhall_protocol::{
-    Ask, Frame, Operation, Positions, PublicKey, Refusal, Request, Slot, StreamId, Want, Window,
+    Ask, Frame, Numbering, Operation, Positions, PublicKey, Refusal, Request, Slot, StreamId, Want,
+    Window,
 };
 use tokio::time::Instant;
 
@@ -59,7 +60,7 @@ impl Pages {
             Direction::Backwards => Window::Before { end, count },
         };
         let Reading { stream, mut page } = self.group.read(self.stream, window).await?;
-        self.group.check_floor(&stream, &page, start).await?;
+        self.group.check_floor(&stream, &page, stream.numbering().index(start)).await?;
         let readable = stream.readable();
         self.left = start.max(readable.start)..end.min(readable.end);
         page.retain(|commit| self.left.contains(&commit.position()));
@@ -96,6 +97,8 @@ struct Read<'a> {
     authors: &'a dyn AuthorCheck,
     /// See [`Group::read_under`].
     under: Option<SignedHead>,
+    /// See [`crate::group::Knowledge::breaks`].
+    breaks: u64,
     asker: Asker,
 }
 
@@ -113,6 +116,10 @@ impl Question for Read<'_> {
         tenure: u32,
         via: Option<PublicKey>,
     ) -> Result<(Request, Self::Sent), Error> {
+        if self.under.is_some() && self.breaks != group.knowledge().breaks {
+            // That head may be lost, which a new snapshot will show.
+            return Err(Refusal::NoAccess.into());
+        }
         let held = || Anchors::of(group, Some(self.stream));
         let anchors = self.under.clone().map_or_else(held, Anchors::at);
         let known = anchors.proven.first().map(|anchor| anchor.head.position);
@@ -141,7 +148,7 @@ impl Question for Read<'_> {
         if let Some(SignedHead { head, .. }) = &self.under {
             let heads = &mut group.knowledge().heads;
             // A raised floor moves the page past that head, where nothing that is kept vouches for it.
-            let fixed = stream.page().partition_point(|it| it.position() <= head.position);
+            let fixed = stream.page().partition_point(|it| it.index() <= head.position);
             heads.receipts.confirm(self.stream, &stream.page()[..fixed]);
             // Only the answer's own head vouches for a later purge, so the authority is held to it.
             let mut slots = stream.page().iter().map(Commit::slot);
@@ -160,6 +167,7 @@ impl Question for Read<'_> {
 #[derive(Clone)]
 struct Export<F> {
     stream: StreamId,
+    numbering: Numbering,
     convert: F,
 }
 
@@ -168,8 +176,9 @@ impl<T: Send + 'static, F: Fn(Vec<Commit>) -> T + Clone + Send + 'static> Source
     const PAGE_SLOTS: u64 = 1024;
 
     async fn read(self, group: Group, start: u64, count: u32) -> Result<(u64, T), Error> {
-        let page = group.read(self.stream, Window::From { start, count }).await?.page;
-        // Only leaving and rejoining meanwhile can move it, and callers must have no hole.
+        let page = group.read_indexes(self.stream, Window::From { start, count }).await?.page;
+        // Only a loss, or leaving and rejoining, can move it meanwhile. Callers must have no hole.
+        let start = self.numbering.position(start);
         page.first().filter(|first| first.position() == start).ok_or(Refusal::NoAccess)?;
         Ok((page.len() as u64, (self.convert)(page)))
     }
@@ -178,6 +187,23 @@ impl<T: Send + 'static, F: Fn(Vec<Commit>) -> T + Clone + Send + 'static> Source
 impl Group {
     /// A stream's current state, with one page. The page may stop short of the window's far end.
     pub async fn read(&self, stream: StreamId, window: Window) -> Result<Reading, Error> {
+        // The answer itself may be the first to show a loss, and then the window is asked for again.
+        for _ in 0..3 {
+            let indexes = self.knowledge().losses.numbering(stream).window(window);
+            let reading = self.read_indexes(stream, indexes).await?;
+            if reading.stream.numbering().window(window) == indexes {
+                return Ok(reading);
+            }
+        }
+        Err(self.authority_lied(Lie::Settings))
+    }
+
+    /// As [`Self::read`], for a window of indexes.
+    pub(crate) async fn read_indexes(
+        &self,
+        stream: StreamId,
+        window: Window,
+    ) -> Result<Reading, Error> {
         self.read_with(stream, window, &*self.client().options().authors).await
     }
 
@@ -189,7 +215,7 @@ impl Group {
     ) -> Result<Reading, Error> {
         let reading = self.read_page(stream, window, authors).await?;
         self.check_receipts(&reading.stream).await?;
-        let start = window.within(0..reading.stream.readable().end).start;
+        let start = window.within(0..reading.stream.indexes().end).start;
         self.check_floor(&reading.stream, &reading.page, start).await.map(|()| reading)
     }
 
@@ -200,8 +226,8 @@ impl Group {
         window: Window,
         authors: &dyn AuthorCheck,
     ) -> Result<Reading, Error> {
-        let (under, asker) = Default::default();
-        self.read_in_time(Read { stream, window, authors, under, asker }).await
+        let (under, breaks, asker) = Default::default();
+        self.read_in_time(Read { stream, window, authors, under, breaks, asker }).await
     }
 
     /// A page of the history that ends in `head`, or one that starts above it. The answer's own
@@ -212,7 +238,8 @@ impl Group {
         window: Window,
     ) -> Result<Vec<Commit>, Error> {
         let (stream, authors) = (head.head.stream, &*self.client().options().authors);
-        let read = Read { stream, window, authors, under: Some(head), asker: Asker::default() };
+        let (breaks, asker) = (self.knowledge().breaks, Asker::default());
+        let read = Read { stream, window, authors, under: Some(head), breaks, asker };
         Ok(self.read_in_time(read).await?.page)
     }
 
@@ -269,10 +296,11 @@ impl Group {
         F: Fn(Vec<Commit>) -> T + Clone + Send + 'static,
     {
         let shown = self.read(stream, Window::NONE).await?.stream;
-        self.check_floor(&shown, &[], positions.start).await?;
-        let readable = shown.readable();
-        let (start, end) = (positions.start.max(readable.start), positions.end.min(readable.end));
-        let (source, tasks) = (Export { stream, convert }, tasks.clamp(1, READS_MAX));
+        let (numbering, readable) = (shown.numbering().clone(), shown.indexes());
+        let [start, end] = [positions.start, positions.end].map(|it| numbering.index(it));
+        self.check_floor(&shown, &[], start).await?;
+        let (start, end) = (start.max(readable.start), end.min(readable.end));
+        let (source, tasks) = (Export { stream, numbering, convert }, tasks.clamp(1, READS_MAX));
         Ok(read_ahead::pages(self.clone(), source, start..end, tasks))
     }
 }

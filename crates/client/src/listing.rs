@@ -125,6 +125,7 @@ impl Group {
     /// back meanwhile may no longer read those commits, and gets `NoAccess`.
     pub async fn roster(&self, stream: StreamId) -> Result<Roster, Error> {
         let start = self.read(stream, Window::NONE).await?.stream;
+        let breaks = self.knowledge().breaks;
         let (mut head, mut root) = (start.head(), start.tip().roots().roster);
         let mut members = MerkleMap::default();
         let count = start.tip().roots().members;
@@ -139,9 +140,14 @@ impl Group {
             }
         }
         let mut settings = Settings::clone(start.settings());
-        let meanwhile = start.readable().end..head.position + 1;
+        let meanwhile = start.readable().end..start.numbering().position(head.position + 1);
         let pages = self.pages(stream, meanwhile, Direction::Forwards, PAGE_SLOTS_MAX);
-        pages.all().await?.iter().for_each(|commit| repeat(&mut members, &mut settings, commit));
+        let commits = pages.all().await;
+        // Rows from before a loss may be of commits that no replay has.
+        if breaks != self.knowledge().breaks {
+            return Err(guildhall_protocol::Refusal::StaleChain.into());
+        }
+        commits?.iter().for_each(|commit| repeat(&mut members, &mut settings, commit));
         if members.root() != root {
             return Err(self.authority_lied(Lie::Rows));
         }
@@ -189,7 +195,7 @@ impl Group {
 /// Repeats a commit's effect on a roster whose rows may show it already. The fold cannot do this:
 /// it needs the exact state before the commit.
 fn repeat(members: &mut MerkleMap<Member>, settings: &mut Settings, commit: &Commit) {
-    let (Some(entry), joined) = (commit.entry(), commit.position()) else { return };
+    let (Some(entry), joined) = (commit.entry(), commit.index()) else { return };
     if let Some(after) = settings.after(&entry.content, joined) {
         *settings = after;
     }

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use guildhall_protocol::TailMode;
+use guildhall_protocol::{Numbering, TailMode, index_of};
 
 /// A place in one stream. Only delivery moves it, so it stays before what a light tail skips.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,8 +47,11 @@ impl Cursor {
         Range { start, end }: Range<u64>,
         positions: impl Iterator<Item = u64> + Clone,
     ) -> Self {
-        let unbroken_from =
-            |first| positions.clone().fold(first, |next, it| next + u64::from(it == next));
+        // A loss slot follows the last survivor, although their positions are far apart.
+        let is_next = |position, next| index_of(position) == index_of(next);
+        let unbroken_from = |first| {
+            positions.clone().fold(first, |next, it| if is_next(it, next) { it + 1 } else { next })
+        };
         match mode {
             TailMode::Full => Self { commits: end, messages: end.max(self.messages) },
             TailMode::Messages if self.commits < self.messages => Self { messages: end, ..self },
@@ -98,6 +101,16 @@ impl Progress {
             Self::Unread => self,
             Self::At(cursor) => Self::At(cursor.capped(position)),
             Self::Left(next) => Self::Left(next.min(position)),
+        }
+    }
+
+    /// With each lost position moved on to its loss slot.
+    pub fn renumbered(self, numbering: &Numbering) -> Self {
+        let position = |next| numbering.position(numbering.index(next));
+        match self {
+            Self::Unread => self,
+            Self::At(cursor) => Self::At(cursor.map(position)),
+            Self::Left(next) => Self::Left(position(next)),
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::future::RemoteHandle;
 use guildhall_protocol::verify::{Commit, Follower, VerifiedSnapshot, VerifiedStream};
-use guildhall_protocol::{Entry, Head, Refusal, StreamId, TailMode, Window};
+use guildhall_protocol::{Entry, Head, Positions, Refusal, StreamId, TailMode, Window, index_of};
 use tokio::time::{Instant, sleep_until};
 
 use crate::delivery::Delivery;
@@ -39,6 +39,8 @@ pub struct Session {
     delivery: Delivery,
     /// For each of the user's streams, the first position that is not in an event yet.
     cursors: BTreeMap<StreamId, u64>,
+    /// How many of the group's [breaks](crate::group::Knowledge::breaks) came before the last opening.
+    breaks: u64,
     /// Whether the last snapshot was given up, and no opening has brought another yet.
     is_outdated: bool,
     gaps: Gaps,
@@ -65,17 +67,18 @@ impl Session {
         opened: Opened,
         screens: &BTreeMap<StreamId, Window>,
     ) -> Self {
-        let Opened { snapshot, pages, connection } = opened;
+        let Opened { snapshot, pages, connection, breaks } = opened;
         let (snapshot, now) = (Arc::new(snapshot), Instant::now());
         let mut session = Self {
             spot_checks: SpotChecks::new(&group, connection.way),
             is_upstream_down: false,
             is_reachable: true,
             is_outdated: false,
+            breaks,
             group,
             mode,
             tenure: snapshot.statement().value.tenure,
-            tail: mode.map(|mode| Tail::new(connection, &snapshot, mode)),
+            tail: mode.map(|mode| Tail::new(connection, &snapshot, mode, breaks)),
             snapshot,
             cursors: delivery.starts(),
             delivery,
@@ -83,6 +86,7 @@ impl Session {
             opening: None,
             unread_since: now,
         };
+        session.tell_lost(true);
         session.absorb(pages, screens);
         session
     }
@@ -142,7 +146,7 @@ impl Session {
                 let opened = opening.await;
                 self.opening = None;
                 self.take_opened(opened?);
-            } else if self.is_outdated || self.delivery.is_rewound() {
+            } else if self.is_outdated || self.delivery.is_rewound() || self.has_crossed_loss() {
                 self.reopen();
             } else if !self.gaps.is_empty() {
                 match self.gaps.next(&self.group).await {
@@ -198,16 +202,54 @@ impl Session {
             && self.spot_checks.owed().is_some_and(|shown| shown.tenure > own)
     }
 
-    fn take_opened(&mut self, Opened { snapshot, pages, connection }: Opened) {
-        self.tail = self.mode.map(|mode| Tail::new(connection, &snapshot, mode));
+    fn take_opened(&mut self, Opened { snapshot, pages, connection, breaks }: Opened) {
+        self.tail = self.mode.map(|mode| Tail::new(connection, &snapshot, mode, breaks));
         (self.snapshot, self.is_outdated) = (Arc::new(snapshot), false);
         self.unread_since = Instant::now();
         self.spot_checks.settle();
         self.set_upstream_down(false);
         // The group may have moved on since the snapshot, which must not look like going back.
         self.announce_tenures(self.snapshot.statement().value.tenure);
+        let has_crossed = std::mem::replace(&mut self.breaks, breaks) != breaks;
+        if has_crossed {
+            // A branch that wins may have fewer tenures.
+            self.tenure = self.tenure.min(self.snapshot.statement().value.tenure);
+        }
+        self.tell_lost(has_crossed);
         self.absorb(pages, &BTreeMap::new());
         self.announce_tenures(u32::MAX);
+    }
+
+    fn has_crossed_loss(&self) -> bool {
+        self.breaks != self.group.knowledge().breaks
+    }
+
+    /// Goes before a new snapshot's events. Tells what it shows to be lost of all that was delivered,
+    /// and `with_own`, each stream that has lost a commit of the user's.
+    fn tell_lost(&mut self, with_own: bool) {
+        let Some(chain) = self.group.chain() else { return };
+        let delivered = self.delivery.ends();
+        let base = chain.current().position(0);
+        let is_plain = |(_, end): &(StreamId, u64)| index_of(*end) == *end;
+        let own = if with_own { self.group.lost() } else { Vec::new() };
+        let mut lost = BTreeMap::from_iter(own.iter().map(|it| (it.addressed.stream, 0..0)));
+        if base > 0 || self.breaks > 0 || !delivered.iter().all(is_plain) {
+            self.follow_rewinds();
+            for (&(stream, end), (_, next)) in delivered.iter().zip(self.delivery.ends()) {
+                let numbering = self.snapshot.stream(stream).map(VerifiedStream::numbering);
+                let start = numbering.map_or(end, |it| it.kept_before(next));
+                lost.extend((index_of(start) != index_of(end)).then_some((stream, start..end)));
+            }
+        }
+        for (stream, positions) in lost {
+            self.delivery.tell(Event::Lost { stream, positions });
+        }
+    }
+
+    fn follow_rewinds(&mut self) {
+        for (stream, position) in self.delivery.follow_rewinds() {
+            self.cursors.entry(stream).and_modify(|next| *next = position.min(*next));
+        }
     }
 
     /// Turns a new snapshot into events and gaps.
@@ -219,11 +261,12 @@ impl Session {
         self.delivery.tell(Event::Snapshot(snapshot.clone()));
         for (stream, page) in snapshot.streams().iter().zip(pages) {
             let (id, head) = (stream.id(), stream.head());
-            let screen = screens.get(&id).map(|window| window.within(stream.readable()).start);
+            let screen = screens.get(&id).map(|window| window.within(stream.indexes()).start);
+            let screen = screen.map(|index| stream.numbering().position(index));
             self.absorb_stream(stream, page, before.remove(&id), screen, is_resumed);
-            if self.cursors[&id] <= head.position {
-                self.gaps
-                    .add(self.cursors[&id], SignedHead { head, statement: Arc::clone(&statement) });
+            let next = index_of(self.cursors[&id]);
+            if next <= head.position {
+                self.gaps.add(next, SignedHead { head, statement: Arc::clone(&statement) });
             }
         }
         before.into_keys().for_each(|id| self.delivery.remove(id));
@@ -241,17 +284,16 @@ impl Session {
         screen: Option<u64>,
         is_resumed: bool,
     ) {
-        let (id, head, member) = (stream.id(), stream.head(), stream.member());
-        let end = head.position + 1;
-        let admission = Admission {
-            floor: member.floor,
-            first: stream.first_joined(),
-            joined: member.joined,
-            end,
-        };
-        let start = self.delivery.begin(id, admission, is_resumed, screen.unwrap_or(end));
+        let (id, head, numbering) = (stream.id(), stream.head(), stream.numbering());
+        let Positions { start: floor, end } = stream.readable();
+        let [first, joined] =
+            [stream.first_joined(), stream.member().joined].map(|it| numbering.position(it));
+        let admission = Admission { floor, first, joined, end };
+        let start =
+            self.delivery.begin((id, numbering), admission, is_resumed, screen.unwrap_or(end));
         // A tail of heads is ahead of its cursor.
-        let first = next.map_or(start, |next| next.clamp(member.floor, end));
+        let first =
+            next.map_or(start, |next| numbering.position(numbering.index(next)).clamp(floor, end));
         self.cursors.insert(id, first);
         let is_linked = page.first().is_some_and(|commit| commit.position() <= first);
         page.retain(|commit| is_linked && first <= commit.position());
@@ -264,7 +306,14 @@ impl Session {
         }
     }
 
-    fn deliver(&mut self, head: Head, commits: Vec<Commit>, origin: Origin) {
+    fn deliver(&mut self, mut head: Head, commits: Vec<Commit>, origin: Origin) {
+        self.group.knowledge().losses.note_purges(&commits);
+        // Finding a stream costs a search, which a group with no loss is spared.
+        if self.snapshot.streams().first().is_some_and(|it| !it.numbering().is_plain())
+            && let Some(stream) = self.snapshot.stream(head.stream)
+        {
+            head.position = stream.numbering().position(head.position);
+        }
         let start = self.cursors.insert(head.stream, head.position + 1);
         // A removal in the tail ends the stream. One in a gap does not: the user has come back since.
         let is_last = origin == Origin::Tail
@@ -340,9 +389,7 @@ impl Session {
 
     fn reopen(&mut self) {
         (self.tail, self.gaps, self.is_outdated) = (None, Gaps::default(), true);
-        for (stream, position) in self.delivery.follow_rewinds() {
-            self.cursors.entry(stream).and_modify(|next| *next = position.min(*next));
-        }
+        self.follow_rewinds();
         let (group, pace) = (self.group.clone(), self.group.client().pace());
         let mut opener = Opener::resuming(&self.cursors, self.mode, pace);
         opener.routing = Routing::Reopen;

@@ -1,6 +1,8 @@
 //! Where a session starts a stream. `docs/protocol.md` has the rule, and `vectors/starts.json` holds
 //! both clients to it.
 
+use guildhall_protocol::index_of;
+
 use crate::progress::{Cursor, Progress};
 
 /// The user's place in a stream, by a snapshot.
@@ -37,7 +39,7 @@ impl Start {
     ) -> Self {
         match progress {
             // A cursor at 0 has delivered nothing that a hole could follow.
-            Progress::At(cursor) if (1..floor).contains(&cursor.commits) => {
+            Progress::At(cursor) if index_of(cursor.commits) > 0 && cursor.commits < floor => {
                 Self::Returned(cursor.raised(floor).capped(end))
             }
             Progress::At(cursor) => Self::Continued(cursor.raised(floor).capped(end)),

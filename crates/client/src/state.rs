@@ -3,25 +3,30 @@
 use std::sync::Arc;
 
 use guildhall_protocol::verify::check_statement;
-use guildhall_protocol::{Card, Chain, GroupId, Head, Hint, Signed, Statement, StreamId};
+use guildhall_protocol::{Card, Chain, Contest, GroupId, Head, Hint, Signed, Statement, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::cursor::Cursors;
 use crate::heads::{Heads, SignedHead, StoredHeads};
+use crate::losses::Losses;
 use crate::progress::{Cursor, Progress};
 
 /// What to store of a group between runs: its chain, addresses, signed heads and read positions.
-/// It holds no secret. The chain is verified again when it is loaded.
+/// It holds no key, but does hold the user's own [last entries](crate::Group::lost). The chain is verified again when it is loaded.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct GroupState {
     pub(crate) id: GroupId,
+    #[serde(with = "crate::state_form")]
     pub(crate) least_tenure: u32,
     pub(crate) chain: Option<Chain>,
     pub(crate) card: Option<Signed<Card>>,
     pub(crate) hints: Vec<Hint>,
     pub(crate) heads: StoredHeads,
     pub(crate) cursors: Cursors,
+    #[serde(default)]
+    pub(crate) losses: Losses,
     /// Those of the [`crate::Group`] that this came from, which a merge must not undo.
     #[serde(skip)]
     pub(crate) rewinds: Vec<(StreamId, u64)>,
@@ -38,6 +43,7 @@ impl GroupState {
             hints,
             heads,
             cursors,
+            losses: Losses::default(),
             rewinds: Vec::new(),
         }
     }
@@ -50,7 +56,7 @@ impl GroupState {
 
     /// The same chain and addresses, for a reader that takes the history as it is now.
     pub fn without_heads(self) -> Self {
-        Self { heads: StoredHeads::default(), ..self }
+        Self { heads: StoredHeads::default(), losses: Losses::default(), ..self }
     }
 
     /// The same with the read positions that an application has stored apart, in place of its own:
@@ -99,16 +105,24 @@ impl GroupState {
         };
         // Nothing of one branch holds on its rival. The process that has changed branch wins.
         if forks(self, &other) {
-            if forks(base, &other) && !forks(base, self) {
-                *self = other;
+            let contest = self.chain.as_ref().zip(other.chain.as_ref()).map(|(a, b)| a.contest(b));
+            let has_changed = forks(base, &other) && !forks(base, self);
+            if contest == Some(Contest::Wins) || has_changed && contest != Some(Contest::Loses) {
+                std::mem::swap(self, &mut other);
             }
-            return;
+            return self.losses.merge_own(other.losses.own, &base.losses);
         }
         let rank = |state: &Self| {
             let records = state.chain.as_ref().map(|chain| chain.records().len());
             (records, state.card.as_ref().map(|card| card.value.serial))
         };
-        if rank(&other) > rank(self) {
+        let is_ahead = rank(&other) > rank(self);
+        match is_ahead {
+            true => self.set_heads_aside(&other),
+            false => other.set_heads_aside(self),
+        }
+        self.losses.merge(other.losses, &base.losses);
+        if is_ahead {
             (self.chain, self.card) = (other.chain, other.card);
         }
         other.hints.retain(|hint| !self.hints.contains(hint) && !base.hints.contains(hint));
@@ -120,6 +134,16 @@ impl GroupState {
         // The other's position in those streams may lie in the history that was given up.
         rewinds.iter().for_each(|&(stream, position)| other.cursors.rewind(stream, position));
         self.cursors.merge(&base.cursors, &other.cursors);
+    }
+
+    /// Keeps the heads from binding, if a loss lies between this chain and that of `later`.
+    fn set_heads_aside(&mut self, later: &Self) {
+        let mut heads = Heads::from(self.heads.clone());
+        if let Some((old, new)) = self.chain.as_ref().zip(later.chain.as_ref())
+            && self.losses.set_aside(old, new, &mut heads)
+        {
+            self.heads = StoredHeads::default();
+        }
     }
 
     /// Takes the addresses in `other` if the same server governs both groups, and they are newer.

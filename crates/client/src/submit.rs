@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use guildhall_protocol::limits::ENTRIES_MAX;
-use guildhall_protocol::verify::{VerifiedVerdicts, Verifier};
-use guildhall_protocol::{Addressed, Frame, PublicKey, Refusal, Relayed, Request, Submit};
+use guildhall_protocol::verify::{Lie, VerifiedVerdicts, Verifier};
+use guildhall_protocol::{Addressed, Frame, Header, PublicKey, Refusal, Relayed, Request, Submit};
 
 use crate::ask::unexpected;
 use crate::exchange::Exchange;
+use crate::losses::{Own, Place};
 use crate::outbox::Order;
 use crate::question::{Question, Routing, Setback};
 use crate::{Error, Group};
@@ -53,9 +54,12 @@ impl Question for Submission {
         let verdicts = verifier.verdicts(&submit, &signed)?;
         let (statement, knowledge) = (Arc::new(signed), &mut *group.knowledge());
         knowledge.set_time(verdicts.time());
-        for (Addressed { entry, .. }, result) in self.0.entries.iter().zip(verdicts.results()) {
-            if let (Ok(receipt), true) = (result, entry.author == group.client().user()) {
+        for (addressed, result) in self.0.entries.iter().zip(verdicts.results()) {
+            if let (Ok(receipt), true) = (result, addressed.entry.author == group.client().user()) {
+                let Header { tenure, position, time, .. } = *receipt.header();
                 knowledge.heads.receive(verifier.chain, receipt.header(), statement.clone())?;
+                let place = Place::of(verifier.chain, tenure, position).ok_or(Lie::Receipt)?;
+                knowledge.losses.note_own(Own::new(place, time, addressed.clone()));
             }
         }
         Ok(verdicts)

@@ -34,6 +34,8 @@ pub(crate) struct Tail {
     /// Frames that have been taken in, and what came after them if it was no tail frame.
     signed: VecDeque<Result<SignedFrame, Lie>>,
     after: Option<Result<Frame, End>>,
+    /// The group's [breaks](crate::group::Knowledge::breaks) when it began. It crosses no loss.
+    breaks: u64,
 }
 
 /// What a tail brought.
@@ -61,11 +63,16 @@ impl From<Lie> for End {
 }
 
 impl Tail {
-    pub fn new(connection: Connection, snapshot: &VerifiedSnapshot, mode: TailMode) -> Self {
+    pub fn new(
+        connection: Connection,
+        snapshot: &VerifiedSnapshot,
+        mode: TailMode,
+        breaks: u64,
+    ) -> Self {
         let follower = |stream: &VerifiedStream| (stream.id(), Follower::new(stream, mode));
         let streams = snapshot.streams().iter().map(follower).collect();
         let (removals, signed, after) = Default::default();
-        Self { connection, streams, removals, signed, after }
+        Self { connection, streams, removals, signed, after, breaks }
     }
 
     pub fn follower(&self, stream: StreamId) -> Option<&Follower> {
@@ -148,6 +155,7 @@ impl Tail {
         // Such a frame may lie beyond a seal, and a direct tail would end at the seals anyway.
         if self.connection.way == Way::Direct
             && frame.statement.value.tenure < chain.current().number
+            || self.breaks != group.knowledge().breaks
         {
             return Err(End::Renew);
         }

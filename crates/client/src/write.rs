@@ -196,7 +196,7 @@ impl Group {
         let read = self.read(stream, Window::From { start: position, count: 1 }).await?;
         let commit = read.page.first().filter(|commit| commit.position() == position);
         let reason = match commit.map(|commit| commit.entry()) {
-            None if position < read.stream.member().floor => Unretractable::BelowFloor,
+            None if position < read.stream.readable().start => Unretractable::BelowFloor,
             None => Unretractable::PastHead,
             Some(None) => Unretractable::Withheld,
             Some(Some(entry)) if entry.content.class() != Class::Message => {
@@ -210,10 +210,22 @@ impl Group {
         Err(Error::NotRetracted { position, reason })
     }
 
-    /// Purges the messages in ascending, disjoint `ranges`.
+    /// Purges the messages in ascending, disjoint `ranges`, which may span lost positions.
     pub async fn purge(&self, stream: StreamId, ranges: Vec<Positions>) -> Result<Receipt, Error> {
         let position = ranges.last().map_or(0, |range| range.end.saturating_sub(1));
-        self.write(stream, Content::Purge { ranges }).await.map_err(|error| match error {
+        let mut outcome = self.write(stream, Content::Purge { ranges: ranges.clone() }).await;
+        let has_loss = || self.chain().is_some_and(|chain| chain.current().loss > 0);
+        // The fold takes no range that names a lost position.
+        if outcome == Err(Refusal::NoSuchTarget.into()) && has_loss() {
+            self.read(stream, Window::NONE).await?;
+            let survivors = self.survivors(stream, &ranges);
+            if survivors.is_empty() {
+                return outcome;
+            } else if survivors != ranges {
+                outcome = self.write(stream, Content::Purge { ranges: survivors }).await;
+            }
+        }
+        outcome.map_err(|error| match error {
             // The fold has no other reason to refuse a purge that way.
             Error::Refused(Refusal::NoSuchTarget) => Error::PastHead { position },
             error => error,

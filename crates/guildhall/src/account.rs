@@ -275,6 +275,15 @@ impl Account {
             Some(evidence) => failure.next(keep_evidence(&self.store, &evidence)),
             None => failure,
         });
+        for Opened { group, .. } in &self.opened {
+            if let count @ 1.. = group.lost().len() {
+                self.output.warn(format_args!(
+                    "your commits that a declared loss has taken: {count}; any bans and purges among \
+                     them are undone until you repeat them: guildhall lost {:.8} --repeat",
+                    group.id()
+                ));
+            }
+        }
         // The command's own result stands. Reporting a saved write as failed would get it repeated.
         if let Err(failure) = self.save() {
             self.output.warn(format_args!("what was verified is not saved: {}", failure.cause));

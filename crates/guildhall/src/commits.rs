@@ -49,14 +49,15 @@ pub fn to_json(commit: &Commit) -> impl serde::Serialize {
     }
     let (kind, fields) = match commit.slot() {
         Slot::Full { entry, .. } => content_json(&entry.content),
-        Slot::Withheld { purge, .. } => ("withheld", json!({ "purge": purge })),
+        Slot::Withheld { .. } => ("withheld", json!({ "purge": commit.purged_by() })),
     };
-    let guildhall_protocol::Header { stream, position, tenure, time, .. } = *commit.header();
+    let guildhall_protocol::Header { stream, tenure, time, .. } = *commit.header();
     let author = commit.entry().map(|entry| entry.author);
-    Row { stream, position, id: commit.id(), tenure, time, author, kind, fields }
+    Row { stream, position: commit.position(), id: commit.id(), tenure, time, author, kind, fields }
 }
 
-fn content_json(content: &Content) -> (&'static str, Value) {
+/// The kind of an entry, and its fields.
+pub fn content_json(content: &Content) -> (&'static str, Value) {
     let about = |kind, user| (kind, json!({ "user": user }));
     match content {
         Content::Message { content_type, body } => {
@@ -105,6 +106,9 @@ fn content_json(content: &Content) -> (&'static str, Value) {
         Content::Accept => ("accept", json!({})),
         Content::Decline => ("decline", json!({})),
         Content::Close(closing) => about("close", &closing.user),
+        Content::Loss { first_lost, owner, .. } => {
+            ("loss", json!({ "first_lost": first_lost, "owner": owner.map(|it| it.user) }))
+        }
     }
 }
 
@@ -160,7 +164,8 @@ impl Names {
         let lead = format!("{:>6} {}", commit.position(), timestamp(commit.header().time));
         let entry = match commit.slot() {
             Slot::Full { entry, .. } => entry,
-            Slot::Withheld { purge, .. } => {
+            Slot::Withheld { .. } => {
+                let purge = commit.purged_by().unwrap_or_default();
                 return vec![format!("{lead} * a message, withheld by the purge at {purge}")];
             }
         };
@@ -196,6 +201,9 @@ impl Names {
                 format!("noted the addresses of the home {}", short(home))
             }
             Content::Close(_) => "closed the empty circle".into(),
+            Content::Loss { first_lost, .. } => {
+                format!("went on from a copy; any commits from {first_lost} until here are lost")
+            }
             Content::Leave => "left".into(),
             Content::Kick { user } => format!("kicked {}", self.of(user)),
             Content::Ban { user } => format!("banned {}", self.of(user)),

@@ -72,7 +72,8 @@ impl Home {
             // A chain with no card yet is sent again once it leads somewhere.
             if self.leading_somewhere(&lookup.value, least).is_none()
                 && let Some(known) = self.replica.known(group)
-                && known.tenure().number >= least
+                // A user who is on a branch that has lost may be in a later tenure than the winner.
+                && (known.tenure().number >= least || known.rival_loss > 0)
                 && let had = known.chain.shared_with(had, last)
                 && known.chain.records().len() > had as usize
             {

@@ -107,7 +107,9 @@ pub fn fact(users: &mut impl Numbering, entry: Option<&Entry>) -> Fact {
         Content::Upgrade => Fact::Upgrade,
         Content::Close(closing) => Fact::Close(users.number(&closing.user)),
         Content::Seal { .. } => Fact::Seal,
-        Content::HandoffAborted { .. } | Content::Home { .. } => Fact::Notice,
+        Content::HandoffAborted { .. } | Content::Home { .. } | Content::Loss { .. } => {
+            Fact::Notice
+        }
     }
 }
 
@@ -155,6 +157,7 @@ fn settings(settings: &protocol::Settings) -> fold::Settings {
         seal,
         format,
         closed,
+        losses: _,
     } = *settings;
     let keys = keys.iter().map(|(name, value)| (text(name), text(value))).collect();
     let (name, topic) = (text(name), text(topic));

@@ -132,7 +132,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let template = Entry::sign(&key(OWNER), id.group, StreamId::ZERO, [0; 16], 0, Content::Leave);
     let (random, mut view) = (StdRng::seed_from_u64(1), View::default());
     let mut crowd = Crowd { id, now: 1_000_000, circles: Vec::new(), random, template };
-    let found = Command::Found { known: Known { chain: chain(), card: None }, key: key(TENURE) };
+    let found = Command::Found { known: Known::from(chain()), key: key(TENURE) };
     view.apply(crowd.now, found, &mut Changes::default());
     (0..=CIRCLES).for_each(|number| apply(&mut view, crowd.now, crowd.create(number > 0)));
     (1..MEMBERS).for_each(|it| apply(&mut view, crowd.now, crowd.join(it, it as usize % 2)));

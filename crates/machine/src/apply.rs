@@ -29,6 +29,8 @@ impl View {
             Command::Tick => Some(Outcome::Done),
             Command::Learn(known) => Some(self.learn(known, changes)),
             Command::ChangeBranch { known, left } => self.change_branch(known, left, changes),
+            Command::Reopen { known, key, salt } => self.reopen(known, key, salt, changes),
+            Command::Amend { tenure, amendment } => self.amend(tenure, amendment, changes),
             Command::Register { user, handle } => Some(self.register(user, handle)),
             Command::Halt { tenure, halt } => self.halt(tenure, halt, changes),
             Command::Source { tenure, attempt, step } => {
@@ -84,11 +86,10 @@ impl View {
             }),
         };
         let Some(known) = known else { return Outcome::Done };
-        let held =
-            self.groups.range(TenureId { group, number: 0 }..=last).map(|(_, held)| &held.tenure);
-        let behind = held.filter(|held| {
-            held.governs() && held.chain.records().len() < known.chain.records().len()
-        });
+        let held = self.groups.range(TenureId { group, number: 0 }.onwards());
+        let behind = held
+            .map(|(_, held)| &held.tenure)
+            .filter(|held| held.governs() && held.chain.contest(&known.chain).is_better());
         for id in behind.map(|held| held.id).collect::<Vec<_>>() {
             tracing::error!(%group, "standing down: this server's data is older than the group's chain");
             self.set_phase(id, Phase::Halted(Halt::LongerChain), changes);
@@ -111,8 +112,9 @@ impl View {
         if held.any(|held| !held.is_copy() && held.chain.fork(&known.chain).is_some()) {
             return None;
         }
-        if self.directory.get(&group).is_some_and(|filed| filed.chain.has(left)) {
-            self.directory.insert(group, Arc::new(known.clone()));
+        if let Some(filed) = self.directory.get(&group).filter(|filed| filed.chain.has(left)) {
+            let rival_loss = filed.rival_loss.max(filed.chain.current().loss);
+            self.directory.insert(group, Arc::new(Known { rival_loss, ..known.clone() }));
         }
         Some(self.learn(known, changes))
     }

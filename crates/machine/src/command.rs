@@ -75,6 +75,17 @@ pub enum Command {
         salt: Salt,
         contact: Contact,
     },
+    /// Goes on from a stopped tenure's copy, by the loss that ends `known`.
+    Reopen {
+        known: Known,
+        key: SecretKey,
+        salt: Salt,
+    },
+    /// Witnesses an amendment that names no key.
+    Amend {
+        tenure: TenureId,
+        amendment: Signed<guildhall_protocol::Amendment>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

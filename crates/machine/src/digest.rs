@@ -63,7 +63,7 @@ impl Digest {
             changed(&mut rows, old, new, |name, it| row("stream", (id, name), it.tip().previous()));
         }
         changed(&mut rows, &old.directory, &new.directory, |group, known| {
-            row("chain", group, (known.chain.records().last(), &known.card))
+            row("chain", group, (known.chain.last(), &known.card, known.rival_loss, &known.order))
         });
         changed(&mut rows, &old.offers, &new.offers, |group, offer| row("offer", group, offer));
         let mandates = [&old, &new].map(|view| &view.mandates.rows);

@@ -4,7 +4,8 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use guildhall_protocol::{
-    Card, Chain, ChainPart, Charter, GroupId, Hash, Hint, PublicKey, Signed, Tagged,
+    Card, Chain, ChainPart, Charter, Contest, Ending, GroupId, Hash, Hint, LossOrder, PublicKey,
+    Signed, Tagged,
 };
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
@@ -13,34 +14,38 @@ use super::TenureId;
 
 /// A verified chain, with the verified card of its last server.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
 pub struct Known {
-    #[serde(with = "crate::stored_chain")]
     pub chain: Arc<Chain>,
     pub card: Option<Signed<Card>>,
+    /// The highest loss number on any other branch. A later loss must be above it.
+    pub rival_loss: u32,
+    /// The owner's order that this server declare a loss, for as long as it is good.
+    pub order: FiledOrder,
 }
 
 impl Known {
     /// Keeps `card` if it is that of the chain's last server.
     pub fn new(chain: Arc<Chain>, card: Option<Signed<Card>>) -> Self {
         let server = chain.current().server;
-        Self { chain, card: card.filter(|it| it.value.hint.server == server && it.is_valid()) }
+        let card = card.filter(|it| it.value.hint.server == server && it.is_valid());
+        Self { card, ..chain.into() }
     }
 
-    /// Verifies what a source sent, as a continuation of `ours` or from the genesis.
+    /// Verifies what a source sent, as a continuation or a rival of `ours`, or from the genesis.
     pub fn from_part(ours: Option<&Self>, group: GroupId, part: &ChainPart) -> Option<Self> {
         let chain = match ours {
-            Some(ours) => ours
-                .chain
-                .merged(part.skipped, &part.records)
-                .ok()?
-                .map_or(ours.chain.clone(), Arc::new),
+            Some(ours) => match ours.chain.merged(part.skipped, &part.records) {
+                Ok(longer) => longer.map_or(ours.chain.clone(), Arc::new),
+                Err(_) => Arc::new(ours.chain.rival(part)?),
+            },
             None => Arc::new(Chain::verify(group, &part.records).ok()?),
         };
         let is_verified = ours.is_some_and(|ours| {
             ours.card == part.card && ours.chain.current().server == chain.current().server
         });
         let card = part.card.clone();
-        Some(if is_verified { Self { chain, card } } else { Self::new(chain, card) })
+        Some(if is_verified { Self { card, ..chain.into() } } else { Self::new(chain, card) })
     }
 
     pub fn tenure(&self) -> TenureId {
@@ -58,17 +63,65 @@ impl Known {
         })
     }
 
-    /// What this and `other` add up to, if that is more than this. A chain that is not an
-    /// extension of this one adds nothing.
+    /// What this and `other` add up to, if that is more than this. A chain that neither extends
+    /// this one nor wins against it leaves only its loss number.
     pub fn improved_by(&self, other: &Self) -> Option<Self> {
-        let (ours, theirs) = (self.chain.records(), other.chain.records());
-        let longer = theirs.len() > ours.len() && theirs.starts_with(ours);
-        let chain = if longer { &other.chain } else { &self.chain };
+        let contest = self.chain.contest(&other.chain);
+        let [chain, left] =
+            if contest.is_better() { [other, self] } else { [self, other] }.map(|it| &it.chain);
+        let is_rival = !matches!(contest, Contest::Known | Contest::Longer);
+        let rival_loss = self.rival_loss.max(other.rival_loss);
+        let rival_loss = rival_loss.max(if is_rival { left.current().loss } else { 0 });
         let cards = other.card.iter().chain(&self.card);
         let cards = cards.filter(|card| card.value.hint.server == chain.current().server);
         let card = cards.max_by_key(|card| card.value.serial);
-        (longer || card != self.card.as_ref())
-            .then(|| Self { chain: chain.clone(), card: card.cloned() })
+        let mut orders = other.order.iter().chain(&self.order);
+        let order = orders.find(|order| order.value == chain.loss_order(order.value.server));
+        let is_same =
+            (card, order, rival_loss) == (self.card.as_ref(), self.order.as_ref(), self.rival_loss);
+        let (card, order) = (card.cloned(), order.cloned());
+        (contest.is_better() || !is_same).then(|| Self {
+            chain: chain.clone(),
+            card,
+            rival_loss,
+            order,
+        })
+    }
+
+    /// Whether this ends with the loss that ends `chain`, and no other branch has come to its number.
+    pub fn is_unrivalled(&self, chain: &Chain) -> bool {
+        self.chain.last() == chain.last() && self.rival_loss < chain.current().loss
+    }
+}
+
+type FiledOrder = Option<Arc<Signed<LossOrder>>>;
+
+/// A [`Known`] as it is stored. One that has heard of no loss has the bytes of earlier formats.
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    #[serde(with = "crate::stored_chain")]
+    chain: Arc<Chain>,
+    rest: Ending<Signed<Card>, (u32, FiledOrder)>,
+}
+
+impl From<Known> for Stored {
+    fn from(Known { chain, card, rival_loss, order }: Known) -> Self {
+        let added = (rival_loss > 0 || order.is_some()).then_some((rival_loss, order));
+        Self { chain, rest: Ending::new(card, added) }
+    }
+}
+
+impl From<Stored> for Known {
+    fn from(Stored { chain, rest }: Stored) -> Self {
+        let (card, added) = rest.split();
+        let (rival_loss, order) = added.unwrap_or_default();
+        Self { chain, card, rival_loss, order }
+    }
+}
+
+impl From<Arc<Chain>> for Known {
+    fn from(chain: Arc<Chain>) -> Self {
+        Self { chain, card: None, rival_loss: 0, order: None }
     }
 }
 

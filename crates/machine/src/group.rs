@@ -140,6 +140,8 @@ pub enum Halt {
     LostCommits,
     /// Fewer than two replicas had data of their own. It keeps the phase that it was in.
     Held(Box<Phase>),
+    /// The same, of a backup that has all that was saved before `copied`.
+    Restored { before: Box<Phase>, copied: Time },
 }
 
 impl TenureState {

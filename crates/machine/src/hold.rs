@@ -1,6 +1,8 @@
 //! Holds a log's groups once commits may have been lost, since going on could reuse a position or
 //! undo a purge or a ban.
 
+use guildhall_protocol::Hint;
+
 use super::{Changes, Halt, Phase, TenureState, View};
 
 impl TenureState {
@@ -12,18 +14,43 @@ impl TenureState {
 
     /// Whether it is a copy that has not been activated, even if it is held.
     pub fn is_copy(&self) -> bool {
+        matches!(self.unheld_phase(), Phase::Incoming(_))
+    }
+
+    /// The other server of the handoff that it is in, or was in when it was held.
+    pub fn counterpart(&self) -> Option<&Hint> {
+        match self.unheld_phase() {
+            Phase::Incoming(incoming) => Some(&incoming.source),
+            Phase::Copying(attempt) | Phase::Frozen(attempt) | Phase::Released { attempt, .. } => {
+                Some(&attempt.target)
+            }
+            Phase::Serving | Phase::Halted(_) => None,
+        }
+    }
+
+    fn unheld_phase(&self) -> &Phase {
         match &self.phase {
-            Phase::Halted(Halt::Held(before)) => matches!(**before, Phase::Incoming(_)),
-            phase => matches!(phase, Phase::Incoming(_)),
+            Phase::Halted(Halt::Held(before) | Halt::Restored { before, .. }) => before,
+            phase => phase,
         }
     }
 }
 
 impl View {
     pub fn hold(&mut self, changes: &mut Changes) {
+        self.hold_as(Halt::Held, changes);
+    }
+
+    /// The same, for a view whose time is that of its backup.
+    pub fn hold_backup(&mut self, changes: &mut Changes) {
+        let copied = self.time;
+        self.hold_as(|before| Halt::Restored { before, copied }, changes);
+    }
+
+    fn hold_as(&mut self, halt: impl Fn(Box<Phase>) -> Halt, changes: &mut Changes) {
         let tenures = self.groups.values().map(|group| group.tenure.clone());
         for tenure in tenures.filter(|tenure| tenure.may_have_gone_on()).collect::<Vec<_>>() {
-            let held = Halt::Held(Box::new(tenure.phase.clone()));
+            let held = halt(Box::new(tenure.phase.clone()));
             self.set_phase(tenure.id, Phase::Halted(held), changes);
         }
     }

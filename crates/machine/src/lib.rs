@@ -35,6 +35,7 @@ mod offers;
 #[cfg(feature = "planted")]
 pub mod planted;
 mod refusals;
+mod reopen;
 mod restore;
 mod row_bytes;
 mod rows;
@@ -66,5 +67,6 @@ pub use homes::{HomeRow, Kept};
 pub use mandates::{Awaited, Demands, Mandates};
 pub use manifest::{Folded, Manifest, Outline};
 pub use refusals::{Refusals, Refused};
+pub use reopen::NoCopy;
 pub use update::Update;
 pub use view::{Changes, View};

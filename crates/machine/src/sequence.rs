@@ -99,7 +99,7 @@ impl View {
                 sequencer.group.homes.forget_telling();
                 changes.homes.insert(id);
             }
-            self.learn(Known { chain, card: None }, changes);
+            self.learn(Known::from(chain), changes);
         }
         Some(Outcome::Written(written))
     }
@@ -115,6 +115,7 @@ impl View {
         let mut sequencer =
             self.sequencer(id, salt, changes).filter(|it| it.group.tenure.takes_writes())?;
         let held = sequencer.group.streams.get(&stream).filter(|held| held.expired() < before)?;
+        let before = held.numbering(&sequencer.group.tenure.chain)?.position(before - 1) + 1;
         let content = Content::Expire { before, retention_s: held.state().settings.retention_s? };
         Some(
             sequencer
@@ -340,7 +341,10 @@ impl Sequencer<'_> {
         let held = self.group.streams.get(&stream).ok_or(Refusal::NoAccess)?;
         // A copy from another server may hold a circle whose time is ahead of its group's.
         let (size, time) = (held.size(), held.tip().time().max(self.time));
-        let format = held.state().settings.format + u8::from(content == Content::Upgrade);
+        let format = match content {
+            Content::Loss { .. } => guildhall_protocol::FORMAT_3,
+            _ => held.state().settings.format + u8::from(content == Content::Upgrade),
+        };
         // Entries of one command must not show, by their salts, that they belong together.
         let salt = hash(Tag::Server, &("salt", self.salt, stream, size));
         let salt = std::array::from_fn(|index| salt.0[index]);

@@ -70,7 +70,9 @@ impl View {
             {
                 let accepted = Attempt { accepted: Some((succession, card)), ..now };
                 self.release(id, accepted, salt, changes)?;
-                return self.succeed(id, key, changes);
+                let group = Group::clone(self.groups.get(&id)?);
+                self.succeed(group, id.next(), key, changes);
+                return Some(Outcome::Done);
             }
             (SourceStep::Abort { outcome, salt }, Phase::Copying(now) | Phase::Frozen(now)) => {
                 self.abort(id, &now, outcome, salt, changes)?;
@@ -118,23 +120,27 @@ impl View {
         }
         Arc::make_mut(&mut sequencer.group.tenure).chain = chain.clone();
         self.set_phase(id, Phase::Released { attempt, activated: false }, changes);
-        Some(self.learn(Known { chain, card: Some(card) }, changes))
+        Some(self.learn(Known { card: Some(card), ..chain.into() }, changes))
     }
 
-    /// Begins the tenure after `id`, which is released to this server, on the streams where they are.
-    fn succeed(&mut self, id: TenureId, key: SecretKey, changes: &mut Changes) -> Option<Outcome> {
-        let mut group = Group::clone(self.groups.get(&id)?);
-        self.erase(id, changes);
+    /// Ends the tenure of `group`, and begins `id` on its streams where they are.
+    pub(super) fn succeed(
+        &mut self,
+        mut group: Group,
+        id: TenureId,
+        key: SecretKey,
+        changes: &mut Changes,
+    ) {
+        self.erase(group.id(), changes);
         let tenure = Arc::make_mut(&mut group.tenure);
-        (tenure.id, tenure.key, tenure.phase) = (id.next(), key, Phase::Serving);
+        (tenure.id, tenure.key, tenure.phase) = (id, key, Phase::Serving);
         (tenure.arrival, tenure.attempt) = (tenure.attempt, 0);
         tenure.aborted.clear();
         self.offers.insert(id.group, (tenure.id.number, tenure.arrival));
         group.homes.forget_telling();
-        self.groups.insert(id.next(), Arc::new(group));
-        changes.phases.insert(id.next());
-        changes.homes.insert(id.next());
-        Some(Outcome::Done)
+        self.groups.insert(id, Arc::new(group));
+        changes.phases.insert(id);
+        changes.homes.insert(id);
     }
 
     fn abort(

@@ -335,7 +335,7 @@ impl View {
                         .any(|(one, other)| one != other)
                 };
                 let is_fork = self.directory.get(&id.group).is_some_and(is_fork);
-                let known = Known { chain, card: None };
+                let known = Known::from(chain);
                 if is_fork {
                     self.directory.insert(id.group, Arc::new(known.clone()));
                 }
@@ -402,11 +402,13 @@ impl Group {
         stream
             .import(&tenure.chain, (slots, links), cited, now, |entry| {
                 roster.extend(RosterChange::of(entry));
+                number = entry.content.begins().unwrap_or(number);
                 if let Content::Home { home, contacts } = &entry.content {
                     homes.push((number, *home, contacts.clone()));
                 }
                 if let Content::Seal { server, .. } = entry.content {
                     number = number.saturating_add(1);
+                    seals_fit &= tenure.chain.tenure(number).is_none_or(|it| it.copied.is_none());
                     seals_fit &= tenure.server_of(number) == Some(server);
                 }
             })

@@ -86,7 +86,7 @@ fn a_log_holds_only_so_many_copies_and_still_takes_a_later_attempt_of_one() {
         let (version, salt) = (RECORD_VERSION, (number as u128).to_le_bytes());
         let charter = Charter { version, owner: owner.public(), server: server.public(), salt };
         let chain = Chain::found(Genesis::sign(owner.sign(charter), tenure.public(), &server));
-        let known = Known { chain: Arc::new(chain.unwrap()), card: None };
+        let known = Known::from(Arc::new(chain.unwrap()));
         let order = owner.sign(known.chain.order(server.public()));
         let succession = server.sign(Succession { order, key: tenure.public() });
         let source = Hint { server: server.public(), addresses: Vec::new() };

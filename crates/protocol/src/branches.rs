@@ -112,12 +112,18 @@ impl Chain {
 
     /// The proof that a tenure signed both this chain's record and that of `rival` where they part.
     /// There is none if either is a loss.
-    pub fn evidence_against(&self, rival: &Self) -> Option<(Tenure, Evidence)> {
+    pub fn evidence_against(&self, rival: &Self) -> Option<Evidence> {
         let fork = self.fork(rival)?;
         let records = [self, rival].map(|chain| chain.records()[fork].clone());
         Record::accuse_tenure(&records).then_some(())?;
         let chain = self.up_to(fork).ok()?;
-        Some((*chain.current(), Evidence::Branches { chain, records }))
+        Some(Evidence::Branches { chain, records })
+    }
+
+    /// The last tenure that this chain and `other` both have.
+    pub fn last_shared(&self, other: &Self) -> Tenure {
+        let shared = self.tenures().iter().zip(other.tenures()).take_while(|(ours, it)| ours == it);
+        *shared.last().map_or(&self.tenures()[0], |(ours, _)| ours)
     }
 
     fn up_to(&self, records: usize) -> Result<Self, ChainError> {

@@ -2,8 +2,8 @@
 
 use crate::limits::OFFER_S;
 use crate::{
-    Content, Entry, FORMAT_1, FORMAT_2, Invite, InviteTerms, Member, Origin, Profile, PublicKey,
-    Role, State, Time,
+    Content, Entry, FORMAT_1, FORMAT_2, Invite, InviteTerms, Member, NewOwner, Origin, Profile,
+    PublicKey, Role, State, Time,
 };
 
 impl Member {
@@ -105,6 +105,20 @@ impl State {
             }
             Content::Upgrade if entry.version == FORMAT_2 => {
                 self.invites = std::mem::take(&mut self.makers).upgraded(&self.invites, time);
+            }
+            Content::Loss { owner, .. } => {
+                // Only the invites of format 1 have no origin.
+                let makers = std::mem::take(&mut self.makers);
+                if self.invites.iter().next().is_some_and(|(_, invite)| invite.origin.is_none()) {
+                    self.invites = makers.upgraded(&self.invites, time);
+                }
+                let NewOwner { user, is_admitted } = (*owner)?;
+                let former = self.roster.iter().find(|(_, member)| member.role == Role::Owner);
+                let former = *former.map_or(&user, |(former, _)| former);
+                self.roster.update(&former, |member| member.role = Role::Moderator);
+                self.roster.update(&user, |member| member.role = Role::Owner);
+                self.bans.remove(&user);
+                return is_admitted.then(|| (user, member(Role::Owner, &Profile::default())));
             }
             Content::Revoke { key } => self.invites.remove(key),
             Content::PassOwnership { user, .. } => {

@@ -9,8 +9,8 @@ use crate::codec::hash_parts;
 use crate::limits::HOME_CONTACTS_MAX;
 use crate::{
     Annex, Claim, Closing, CommitId, Contact, FORMAT_3, FORMAT_VERSION, GroupId, Hash, InviteTerms,
-    OwnerChange, Policy, Profile, PublicKey, Role, SecretKey, Setting, Signature, Signed, StreamId,
-    Tag, Time, bounded, hash,
+    NewOwner, OwnerChange, Policy, Profile, PublicKey, Role, SecretKey, Setting, Signature, Signed,
+    StreamId, Tag, Time, bounded, hash, index_of,
 };
 
 /// Random bytes that make an entry unique, and its hash unguessable once it is purged.
@@ -85,6 +85,9 @@ pub enum Content {
     SetName(String),
     /// The author changes their home. Group-wide stream only.
     SetHome(Option<PublicKey>),
+    /// By the authority: the first commit of `tenure`, which began with a loss. It ends all earlier
+    /// tenures, and what they committed from `first_lost` on is gone. Also upgrades the stream.
+    Loss { tenure: u32, first_lost: u64, owner: Option<NewOwner> },
 }
 
 /// The part of an entry's kind that its commit id shows even after a purge.
@@ -129,6 +132,7 @@ impl Content {
                 | Self::Upgrade
                 | Self::Close(_)
                 | Self::Home { .. }
+                | Self::Loss { .. }
         )
     }
 
@@ -143,17 +147,32 @@ impl Content {
         }
     }
 
-    /// The earlier position whose [`crate::Facts`] the fold needs to judge this content.
+    /// The tenure of its commit, if that is not the one that the stream had come to.
+    pub fn begins(&self) -> Option<u32> {
+        if let Self::Loss { tenure, .. } = *self { Some(tenure) } else { None }
+    }
+
+    /// The earlier index whose [`crate::Facts`] the fold needs to judge this content.
     pub fn cites(&self) -> Option<u64> {
         match self {
-            Self::Retract { position, .. } => Some(*position),
-            Self::Expire { before, .. } => before.checked_sub(1),
+            Self::Retract { position, .. } => Some(index_of(*position)),
+            Self::Expire { before, .. } => index_of(*before).checked_sub(1),
             _ => None,
         }
     }
 
-    /// The ascending ranges whose messages this content purges.
+    /// The ascending ranges of indexes whose messages this content purges. The fold has seen to it
+    /// that it names no lost position.
     pub fn purged(&self) -> std::borrow::Cow<'_, [Positions]> {
+        let mut ranges = self.named();
+        if ranges.last().is_some_and(|last| index_of(last.end) != last.end) {
+            ranges.to_mut().iter_mut().for_each(|it| *it = index_of(it.start)..index_of(it.end));
+        }
+        ranges
+    }
+
+    /// The same, as the positions that it names.
+    fn named(&self) -> std::borrow::Cow<'_, [Positions]> {
         let one = |range| std::iter::once(range).collect::<Vec<_>>().into();
         match self {
             Self::Retract { position, .. } => one(*position..position.saturating_add(1)),
@@ -165,7 +184,7 @@ impl Content {
 
     /// Whether this content purges a message at `position`.
     pub fn purges(&self, position: u64) -> bool {
-        let ranges = self.purged();
+        let ranges = self.named();
         let next = ranges.partition_point(|range| range.end <= position);
         ranges.get(next).is_some_and(|range| range.contains(&position))
     }
@@ -362,7 +381,8 @@ impl Entry {
     pub fn admits(&self) -> Option<PublicKey> {
         match self.content {
             Content::Create { .. } | Content::Join { .. } | Content::Accept => Some(self.author),
-            Content::Add { user } => Some(user),
+            Content::Add { user }
+            | Content::Loss { owner: Some(NewOwner { user, is_admitted: true }), .. } => Some(user),
             _ => None,
         }
     }

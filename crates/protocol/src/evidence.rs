@@ -98,7 +98,11 @@ impl Evidence {
                 (statement.commits().find(beyond), [statement.tenure; 2])
             }
         };
-        let Head { stream, position, .. } = head.ok_or(EvidenceError::NoConflict)?;
+        // Across a loss, an index is used again with nobody at fault.
+        let [first, second] = tenures.map(|number| chain.tenure(number).map(|it| it.loss));
+        let head = head.filter(|_| first == second).ok_or(EvidenceError::NoConflict)?;
+        let (stream, tenure) = (head.stream, chain.tenure(tenures[0]));
+        let position = tenure.map_or(head.position, |it| it.position(head.position));
         Ok(Finding { stream, position, tenures })
     }
 }

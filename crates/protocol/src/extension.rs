@@ -9,13 +9,15 @@ use serde::{Deserialize, Serialize};
 
 /// The last field of format 1, `T?`, and what format 2 adds after it.
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Ending<T, Added> {
+#[allow(missing_docs)]
+pub enum Ending<T, Added> {
     Absent,
     Present(T),
     Extended(Option<T>, Added),
 }
 
 impl<T, Added> Ending<T, Added> {
+    /// With no `added`, it encodes as `last` does.
     pub fn new(last: Option<T>, added: Option<Added>) -> Self {
         match (last, added) {
             (last, Some(added)) => Self::Extended(last, added),
@@ -24,6 +26,7 @@ impl<T, Added> Ending<T, Added> {
         }
     }
 
+    /// What it was made of.
     pub fn split(self) -> (Option<T>, Option<Added>) {
         match self {
             Self::Absent => (None, None),

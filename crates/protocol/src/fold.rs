@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Authorship, Class, Content, Entry, Hash, Invite, MerkleMap, Positions, Profile, PublicKey,
-    Refusal, Role, Setting, Settings, State, Tenure, Time, Tip,
+    Authorship, Class, Content, Entry, Hash, Invite, MerkleMap, NewOwner, Numbering, Positions,
+    Profile, PublicKey, Refusal, Role, Setting, Settings, State, Tenure, Time, Tip,
 };
 
 /// What stays known of a slot after a purge. See [`Content::cites`].
@@ -64,6 +64,7 @@ impl State {
         // After the author's rights, or the refusal would tell a stranger that the circle exists.
         let fits = match entry.content {
             Content::Create { .. } => true,
+            Content::Loss { .. } => entry.version == self.settings.format.max(crate::FORMAT_3),
             Content::Upgrade => entry.version == self.settings.format + 1,
             _ => entry.version == self.settings.format,
         };
@@ -123,6 +124,19 @@ impl State {
     pub fn heir(&self) -> Option<PublicKey> {
         let first = self.roster.highest();
         first.filter(|(_, member)| member.role != Role::Owner).map(|(user, _)| *user)
+    }
+
+    /// Whom the loss slot of `tenure` must make the owner of the stream at `tip`, if anyone.
+    pub fn new_owner(&self, tip: &Tip, tenure: &Tenure) -> Option<NewOwner> {
+        let (user, role) = (tenure.owner, self.role(&tenure.owner));
+        (tip.is_group_wide() && role != Some(Role::Owner))
+            .then_some(NewOwner { user, is_admitted: role.is_none() })
+    }
+
+    /// Whether every position of `range` is that of an earlier commit, and none is lost.
+    fn holds(&self, range: Positions, place: &Place<'_>) -> bool {
+        range.end <= place.tenure.position(place.position)
+            && Numbering::new(&self.settings, place.tenure).survivors(range.clone()).eq([range])
     }
 
     fn role(&self, user: &PublicKey) -> Option<Role> {
@@ -213,11 +227,12 @@ impl State {
                 // One answer for every miss, so that nothing shows of a slot below the floor.
                 let author = Entry::author_hash(entry.author, *salt_hash);
                 let own = |facts: Facts| facts.class == Class::Message && facts.author == author;
-                require(*position < place.position && place.cited.is_some_and(own), NoSuchTarget)
+                let is_held = self.holds(*position..position.saturating_add(1), place);
+                require(is_held && place.cited.is_some_and(own), NoSuchTarget)
             }
             Content::Purge { ranges } => {
                 require(ascending(ranges), Misplaced)?;
-                require(ranges.iter().all(|range| range.end <= place.position), NoSuchTarget)
+                require(ranges.iter().all(|range| self.holds(range.clone(), place)), NoSuchTarget)
             }
             Content::PassOwnership { user, record } => {
                 let named = record.as_ref().map(|record| (record.value.group, record.value.owner));
@@ -235,7 +250,7 @@ impl State {
             Content::Expire { before, retention_s } => {
                 let old = |facts: Facts| facts.time.saturating_add(retention_s) <= place.time;
                 self.settings.retention_s == Some(retention_s)
-                    && (1..=place.position).contains(&before)
+                    && before.checked_sub(1).is_some_and(|last| self.holds(last..before, place))
                     && place.cited.is_some_and(old)
             }
             Content::Seal { position, previous, .. } => {
@@ -247,6 +262,7 @@ impl State {
                     && !contacts.is_empty()
                     && contacts.iter().all(|it| it.hint().server == home && it.within_limits())
             }
+            Content::Loss { owner, .. } => owner == self.new_owner(tip, place.tenure),
             Content::Close(closing) => {
                 self.roster.is_empty()
                     && self.settings.closed.is_none()

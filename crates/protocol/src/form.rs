@@ -18,7 +18,9 @@ impl Content {
             Self::Upgrade | Self::Offer { .. } | Self::Accept | Self::Decline | Self::Close(_) => {
                 FORMAT_2..=FORMAT_VERSION
             }
-            Self::Home { .. } | Self::SetName(_) | Self::SetHome(_) => FORMAT_3..=FORMAT_VERSION,
+            Self::Home { .. } | Self::SetName(_) | Self::SetHome(_) | Self::Loss { .. } => {
+                FORMAT_3..=FORMAT_VERSION
+            }
             Self::Add { .. } => FORMAT_1..=FORMAT_1,
             _ => FORMAT_1..=FORMAT_VERSION,
         }

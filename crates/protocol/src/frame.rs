@@ -61,6 +61,9 @@ pub enum Frame {
     Parcel(Parcel),
     /// The answer to [`crate::Request::Vouch`]. It has no leaves if the caller has them.
     Vouch { vouch: Signed<Vouch>, leaves: Option<Vec<Hash>> },
+    /// The answer to [`crate::Request::Declare`]: the whole chain that is filed, and the highest
+    /// loss number that has been seen on any other branch.
+    Branches { chain: ChainPart, rival_loss: u32 },
 }
 
 impl Frame {

@@ -29,7 +29,7 @@ pub struct Ledger {
     state: State,
 }
 
-/// [`Ledger::replay`] without the hashing, for linked slots that hold no seal. Unless it is
+/// [`Ledger::replay`] without the hashing, for linked slots that hold no seal or loss. Unless it is
 /// finished, the ledger is of no further use.
 pub struct Refold<'a> {
     ledger: &'a mut Ledger,
@@ -138,6 +138,7 @@ impl Ledger {
         let time = time.max(self.tip.time());
         let changes = self.fold(chain, self.end(), &entry, time, cited)?;
         let facts = Facts { class: entry.content.class(), time, author: hashes.author };
+        self.tip.enter(&entry.content);
         let header = self.tip.push(facts, hashes.entry, &changes);
         Ok((Slot::Full { time, entry, changes }, header))
     }
@@ -176,7 +177,8 @@ impl Ledger {
         time: Time,
         cited: Option<Facts>,
     ) -> Result<Vec<crate::RootChange>, Refusal> {
-        let tenure = chain.tenure(self.tip.tenure()).ok_or(Refusal::StaleChain)?;
+        let tenure = chain.tenure_of(&entry.content, self.tip.tenure(), position);
+        let tenure = tenure.ok_or(Refusal::StaleChain)?;
         let settings = Arc::as_ptr(&self.state.settings);
         self.state.fold(entry, &Place { tip: &self.tip, position, time, tenure, cited })?;
         // The fold makes the new settings before it drops the old, so the addresses differ.

@@ -34,6 +34,7 @@ mod message;
 mod owed;
 mod parcel;
 mod past;
+mod positions;
 mod refusal;
 mod request;
 mod rows;
@@ -62,6 +63,7 @@ pub use contact::Contact;
 pub use entry::{Addressed, Class, Content, Entry, EntryHashes, Positions, Salt};
 pub use evidence::{Evidence, EvidenceError, Finding};
 pub use excerpt::HeadPath;
+pub use extension::Ending;
 pub use fold::Facts;
 pub use frame::{
     Attestation, ClockFault, Frame, HandoffOutcome, Head, HeadProof, Inclusion, Listing, Offer,
@@ -71,7 +73,7 @@ pub use ids::{CommitId, GroupId, Hash, ParseIdError, PublicKey, Signature, Strea
 pub use invite::{Hint, InviteLink, LinkError};
 pub use keys::{Claim, SecretKey, Signed};
 pub use ledger::{Ledger, Refold, ReplayError};
-pub use loss::{LOSS_STEP_MAX, Loss, LossOrder};
+pub use loss::{LOSS_STEP_MAX, Loss, LossOrder, NewOwner};
 pub use makers::Makers;
 pub use mandate::{Mandate, Terms};
 #[cfg(feature = "planted")]
@@ -84,6 +86,7 @@ pub use message::{
 pub use owed::Owed;
 pub use parcel::{Delivery, Parcel};
 pub use past::Past;
+pub use positions::{Numbering, index_of};
 pub use refusal::Refusal;
 pub use request::{
     Ask, Lookup, MapName, Nonce, Open, Operation, Registration, Relayed, Request, Secret, Submit,

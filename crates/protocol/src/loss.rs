@@ -1,12 +1,12 @@
 //! The record by which a group goes on from a copy that may lack commits.
 //!
 //! Whoever continues from a copy cannot know what was signed after it. So that always begins a new
-//! tenure, whose loss number keeps its positions apart from all earlier ones.
+//! tenure, whose loss number keeps its [positions](crate::Numbering) apart from all earlier ones.
 
 use serde::{Deserialize, Serialize};
 
 use crate::codec::tagged;
-use crate::{Chain, GroupId, Hash, PublicKey, RECORD_VERSION, Signed, Time};
+use crate::{Chain, Content, GroupId, Hash, PublicKey, RECORD_VERSION, Signed, Tenure, Time};
 
 /// How far a loss number may be above its chain's last. With the limit on records, this keeps every
 /// position below 2⁵³.
@@ -39,6 +39,15 @@ pub struct Loss {
     pub copied: Time,
     /// Without one the record is *weak*, and rests on the standing order.
     pub order: Option<Signed<LossOrder>>,
+}
+
+/// The chain's owner, where a copy is from before they became that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewOwner {
+    /// Who it is.
+    pub user: PublicKey,
+    /// Whether they need a row, since the copy lacks their join too.
+    pub is_admitted: bool,
 }
 
 tagged!(LossOrder => LossOrder, Loss => Loss);
@@ -74,6 +83,22 @@ impl Chain {
             true => standby == Some(server) || self.tenures().iter().any(|it| it.server == server),
             false => is_standing && standby.is_none() && self.current().server == server,
         }
+    }
+
+    /// Whether the chain has the tenure that `record` began, and no loss after it. If so, every commit
+    /// of that tenure's is still the group's.
+    pub fn continues(&self, record: Hash) -> bool {
+        let mut since = self.tenures().iter().rev().take_while(|it| it.loss == self.current().loss);
+        since.any(|tenure| tenure.record == record)
+    }
+
+    /// The tenure that commits `content` at `index` of a stream which has come to the tenure `reached`.
+    /// `None` if the chain lacks it, or if this is a loss slot that cannot be there.
+    pub(crate) fn tenure_of(&self, content: &Content, reached: u32, index: u64) -> Option<&Tenure> {
+        let reached = self.tenure(reached)?;
+        let Content::Loss { tenure, first_lost, .. } = *content else { return Some(reached) };
+        let follows = |next: &&Tenure| next.copied.is_some() && next.number > reached.number;
+        self.tenure(tenure).filter(follows).filter(|_| first_lost == reached.position(index))
     }
 
     /// Whether `loss` may be the next record, if it follows the last and its signatures hold.

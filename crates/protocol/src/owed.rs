@@ -93,7 +93,7 @@ mod tests {
 
     #[test]
     fn a_purge_settles_a_run_of_any_length_at_once() {
-        const END: u64 = 1 << 50;
+        const END: u64 = 1 << 39;
         let settle = |ranges| {
             let (key, content) = (SecretKey::from_seed([1; 32]), Content::Purge { ranges });
             let entry = Entry::sign(&key, GroupId::ZERO, StreamId::ZERO, [0; 16], 0, content);

@@ -10,8 +10,8 @@ use crate::limits::*;
 use crate::message::decode_request;
 use crate::{
     Addressed, Attestation, ChainPart, Charter, Content, DecodeError, Delivery, Endorsement, Entry,
-    GroupId, Hash, Hint, Mandate, Order, Positions, PublicKey, Refusal, SecretKey, Signed,
-    Statement, StreamId, Tag, Time, Wanted, encode_versioned, hash,
+    GroupId, Hash, Hint, LossOrder, Mandate, Order, Positions, PublicKey, Refusal, SecretKey,
+    Signed, Statement, StreamId, Tag, Time, Wanted, encode_versioned, hash,
 };
 
 /// Random bytes that tie an answer to one request.
@@ -65,6 +65,12 @@ pub enum Request {
     /// To a witness: sign the last record that you know of each group that `servers` govern. The
     /// caller has the leaves under `root`.
     Vouch { servers: Vec<PublicKey>, root: Hash },
+    /// To a witness, from a server that is about to go on from a copy: file this chain.
+    Declare { group: GroupId, chain: ChainPart },
+    /// From the owner, to a server that holds a stopped copy: go on from it.
+    Reopen { chain: ChainPart, order: Signed<LossOrder> },
+    /// From the owner, to the authority: give or withdraw the standing order.
+    Amend(Signed<crate::Amendment>),
 }
 
 /// What a home carries. Its tenure is the least that may answer.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::extension::{Ending, extended};
-use crate::limits::{KEYS_BYTES_MAX, KEYS_MAX};
+use crate::limits::{CHAIN_RECORDS_MAX, KEYS_BYTES_MAX, KEYS_MAX};
 use crate::{Content, FORMAT_1, FORMAT_2, FORMAT_3, PublicKey, Time};
 
 /// How much history a new member may read.
@@ -51,12 +51,15 @@ pub struct Settings {
     pub keys_open: bool,
     /// The application's own values.
     pub keys: BTreeMap<String, Bytes>,
-    /// The position of the latest seal.
+    /// The index of the latest seal, unless a loss has come since.
     pub seal: Option<u64>,
     /// The version of the entries that the stream takes.
     pub format: u8,
     /// Set once a circle's last member has gone.
     pub closed: Option<Closing>,
+    /// For each loss slot, the first position that was lost. Its index is that slot's.
+    #[serde(default)]
+    pub losses: Vec<u64>,
 }
 
 /// How a circle came to be empty.
@@ -88,8 +91,14 @@ impl Serialize for BorrowedKeys<'_> {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(transparent)]
+struct Losses(
+    #[serde(deserialize_with = "crate::bounded::list::<CHAIN_RECORDS_MAX, _, _>")] Vec<u64>,
+);
+
 type Packed<Text, Keys> =
-    (Text, Text, Option<u64>, Option<u32>, bool, Keys, Ending<u64, Ending<Closing, ()>>);
+    (Text, Text, Option<u64>, Option<u32>, bool, Keys, Ending<u64, Ending<Closing, Losses>>);
 
 extended!(Settings);
 
@@ -134,6 +143,10 @@ impl Settings {
             Content::Upgrade => {
                 changed(&|settings| settings.format = self.format.saturating_add(1))
             }
+            &Content::Loss { first_lost, .. } => changed(&|settings| {
+                (settings.format, settings.seal) = (self.format.max(FORMAT_3), None);
+                settings.losses.push(first_lost);
+            }),
             Content::Close(closing) => changed(&|settings| settings.closed = Some(*closing)),
             Content::Set(setting) => changed(&|settings| match setting {
                 Setting::Name(name) => settings.name = name.clone(),
@@ -153,12 +166,14 @@ impl Settings {
     pub(crate) fn within_limits(&self) -> bool {
         let keys_bytes: usize =
             self.keys.iter().map(|(name, value)| name.len() + value.len()).sum();
-        self.keys.len() <= KEYS_MAX && keys_bytes <= KEYS_BYTES_MAX
+        self.losses.len() <= CHAIN_RECORDS_MAX
+            && self.keys.len() <= KEYS_MAX
+            && keys_bytes <= KEYS_BYTES_MAX
     }
 
     fn packed(&self) -> Packed<&str, BorrowedKeys<'_>> {
         let Self { full_since, retention_s, keys_open, seal, format, closed, .. } = *self;
-        let added = Ending::new(closed, (format > FORMAT_2).then_some(()));
+        let added = Ending::new(closed, (format > FORMAT_2).then(|| Losses(self.losses.clone())));
         let ending = Ending::new(seal, (format > FORMAT_1).then_some(added));
         let keys = BorrowedKeys(&self.keys);
         (&self.name, &self.topic, full_since, retention_s, keys_open, keys, ending)
@@ -167,12 +182,12 @@ impl Settings {
     fn unpacked(packed: Packed<String, Keys>) -> Self {
         let (name, topic, full_since, retention_s, keys_open, Keys(keys), ending) = packed;
         let (seal, added) = ending.split();
-        let (format, closed) = match added.map(Ending::split) {
-            None => (FORMAT_1, None),
-            Some((closed, None)) => (FORMAT_2, closed),
-            Some((closed, Some(()))) => (FORMAT_3, closed),
+        let (format, closed, losses) = match added.map(Ending::split) {
+            None => (FORMAT_1, None, Vec::new()),
+            Some((closed, None)) => (FORMAT_2, closed, Vec::new()),
+            Some((closed, Some(Losses(losses)))) => (FORMAT_3, closed, losses),
         };
-        Self { name, topic, full_since, retention_s, keys_open, keys, seal, format, closed }
+        Self { name, topic, full_since, retention_s, keys_open, keys, seal, format, closed, losses }
     }
 }
 

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::tree::Frontier;
 use crate::{
-    Class, CommitId, EntryHashes, Facts, GroupId, Hash, Header, RootChange, Roots, Slot, Slots,
-    State, StreamId, Tagged, Time,
+    Class, CommitId, Content, EntryHashes, Facts, GroupId, Hash, Header, RootChange, Roots, Slot,
+    Slots, State, StreamId, Tagged, Time,
 };
 
 /// A [`Tip`] as it is sent and stored. The ids computed from it show whether it is true.
@@ -40,10 +40,11 @@ impl Opening {
         } else if let Slot::Full { time, entry, changes } = crate::decode(encoded)? {
             (class, self.time) = (entry.content.class(), time);
             self.roots = self.roots.with(&changes);
+            self.tenure = entry.content.begins().unwrap_or(self.tenure);
         }
         self.position += 1;
         self.messages = self.messages.saturating_add(u64::from(class.is_counted()));
-        self.tenure += u32::from(class == Class::Seal);
+        self.tenure = self.tenure.saturating_add(u32::from(class == Class::Seal));
         self.previous = CommitId(id.0);
         Ok(())
     }
@@ -154,10 +155,16 @@ impl Tip {
                     Some(encoded) => entry.hashes_of(encoded, self.group, self.stream),
                     None => entry.hashes(self.group, self.stream),
                 };
+                self.enter(&entry.content);
                 let facts = Facts { class, time: *time, author: hashes.author };
                 Ok((self.push(facts, hashes.entry, changes), Some(hashes)))
             }
         }
+    }
+
+    /// Unlike a seal, a loss slot is itself of the next tenure. Else it would take a lost position.
+    pub(crate) fn enter(&mut self, content: &Content) {
+        self.tenure = content.begins().unwrap_or(self.tenure);
     }
 
     pub(crate) fn push(&mut self, facts: Facts, entry: Hash, changes: &[RootChange]) -> Header {

@@ -5,18 +5,27 @@ use std::sync::Arc;
 use guildhall_flow::{SWEEP_PERIOD, UPKEEP_PERIOD};
 use guildhall_machine::footprint::Length;
 use guildhall_machine::{Command, Group, Known, TenureId};
-use guildhall_protocol::{Card, ChainPart, GroupId, Problem, PublicKey, Signed, Tagged};
+use guildhall_protocol::{
+    Card, Chain, ChainPart, Contest, GroupId, Problem, PublicKey, Signed, Tagged,
+};
 use tokio::time::sleep;
 
 use crate::disk::Floor;
 use crate::space::COMMAND_BYTES;
 use crate::{Replica, Shard};
 
+/// What is still to be filed, unless the log has come to a better chain meanwhile.
+fn best(filed: Option<Arc<Known>>, unfiled: Option<Arc<Known>>) -> Option<Arc<Known>> {
+    let is_outdone = |it: &Arc<Known>| {
+        filed.as_ref().is_some_and(|filed| it.chain.contest(&filed.chain).is_better())
+    };
+    unfiled.filter(|unfiled| !is_outdone(unfiled)).or(filed)
+}
+
 impl Replica {
     pub fn known(&self, group: GroupId) -> Option<Arc<Known>> {
         let unfiled = self.unfiled.read().get(group).cloned();
-        let length = |known: &Arc<Known>| known.chain.records().len();
-        self.filed(group).into_iter().chain(unfiled).max_by_key(length)
+        best(self.filed(group), unfiled)
     }
 
     /// The part of [`Self::known`] that outlasts a restart.
@@ -48,7 +57,7 @@ impl Replica {
         let group = shown.chain.group();
         let mut unfiled = self.unfiled.write();
         let filed = self.filed(group);
-        let ours = filed.iter().chain(unfiled.get(group)).max_by_key(|it| it.chain.records().len());
+        let ours = best(filed.clone(), unfiled.get(group).cloned());
         let better = match ours {
             Some(ours) => ours.improved_by(&shown),
             None => Some(shown),
@@ -100,7 +109,7 @@ impl Replica {
 
     /// As [`Self::learn`], for what `speaker` has said in person. This server changes to a rival
     /// branch on the word of its own branch's authority or owner, whom all its users there trust
-    /// already. Nobody else can move it.
+    /// already. Nobody else can move it, unless their branch wins.
     pub async fn hear(
         self: &Arc<Self>,
         speaker: PublicKey,
@@ -112,7 +121,9 @@ impl Replica {
         };
         let ours = self.known(group).filter(is_trusted);
         let rival = ours.and_then(|ours| Some((ours.chain.rival(part)?, ours)));
-        let Some((rival, ours)) = rival else {
+        let is_open =
+            |(rival, ours): &(Chain, Arc<Known>)| ours.chain.contest(rival) == Contest::Undecided;
+        let Some((rival, ours)) = rival.filter(is_open) else {
             self.learn(group, part);
             return Ok(());
         };
@@ -145,9 +156,9 @@ impl Replica {
     }
 
     fn may_end_tenure(&self, known: &Known) -> bool {
-        let (group, records) = (known.chain.group(), known.chain.records().len());
+        let group = known.chain.group();
         let tenures = TenureId { group, number: 0 }..=TenureId { group, number: u32::MAX };
-        let is_behind = |held: &Arc<Group>| held.tenure.chain.records().len() < records;
+        let is_behind = |held: &Arc<Group>| held.tenure.chain.contest(&known.chain).is_better();
         self.shard(group).view().groups.range(tenures).any(|(_, held)| is_behind(held))
     }
 

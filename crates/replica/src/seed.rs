@@ -84,7 +84,7 @@ impl Seed {
     pub fn learn(&self, chain: Chain, card: Option<Signed<Card>>) {
         let log = self.config.log_of(chain.group());
         self.views.lock()[log]
-            .learn(Known { chain: Arc::new(chain), card }, &mut Changes::default());
+            .learn(Known { card, ..Arc::new(chain).into() }, &mut Changes::default());
     }
 
     /// Adds a group whose last tenure is this server's, with that tenure's `key`.

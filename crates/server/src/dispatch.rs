@@ -124,6 +124,13 @@ impl Server {
             Request::Endorse(signed) => Box::pin(self.authority.endorse(signed)).await?,
             Request::Mandate(signed) => Box::pin(self.authority.mandate(signed)).await?,
             Request::Deliver(signed) => Box::pin(self.authority.deliver(signed)).await?,
+            Request::Declare { group, chain } => {
+                Box::pin(self.authority.declare(group, chain)).await?
+            }
+            Request::Reopen { chain, order } => {
+                Box::pin(self.authority.reopen(chain, order)).await?
+            }
+            Request::Amend(signed) => Box::pin(self.authority.amend(signed)).await?,
             Request::Lookup(lookup) => self.home.lookup(lookup).await?,
             Request::Register(registration) => Box::pin(self.home.register(registration)).await?,
             Request::Found(charter) => Box::pin(self.authority.found(charter)).await?,

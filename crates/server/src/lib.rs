@@ -16,6 +16,7 @@ mod standing;
 mod status;
 mod status_frames;
 
+pub use guildhall_authority::Reopening;
 pub use guildhall_log::Doubt;
 #[cfg(feature = "planted")]
 pub use guildhall_machine::planted;

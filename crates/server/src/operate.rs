@@ -1,8 +1,9 @@
 //! What an operator can ask of a running replica.
 
+use guildhall_authority::Reopening;
 use guildhall_log::Doubt;
 use guildhall_machine::Command;
-use guildhall_protocol::Time;
+use guildhall_protocol::{GroupId, Problem, Time};
 
 use crate::Server;
 
@@ -43,6 +44,12 @@ impl Server {
     pub async fn until_begun(&self) {
         futures::future::join_all(self.replica.shards.iter().map(|it| it.log.history_after(None)))
             .await;
+    }
+
+    /// Reopens every stopped group that it may, each by a declared loss, and says what became of each.
+    /// With `anyway` it goes on even if no witness answers, at the risk of using positions twice.
+    pub async fn reopen(&self, anyway: bool) -> Result<Vec<(GroupId, Reopening)>, Problem> {
+        self.authority.reopen_all(anyway).await
     }
 
     /// Waits until a log has stopped by itself, and says why. The process should then end.

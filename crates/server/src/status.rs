@@ -133,7 +133,7 @@ impl GroupStatus {
             Phase::Halted(Halt::LongerChain) => {
                 "stood down: shown a later chain than this data has"
             }
-            Phase::Halted(Halt::Held(_)) => {
+            Phase::Halted(Halt::Held(_) | Halt::Restored { .. }) => {
                 "held: fewer than two replicas had data of their own, as after a restore, so later \
                  commits, purges and bans may be missing"
             }

@@ -26,6 +26,7 @@ mod record;
 #[cfg(test)]
 mod regressions;
 mod report;
+mod restores;
 mod run;
 mod settle;
 mod slips;
@@ -43,6 +44,7 @@ use cast::Cast;
 pub use crowd::{Crowd, Trouble, crowd};
 pub use guildhall_judge::{Rule, Violation};
 pub use report::{Coverage, Report};
+pub use restores::restores;
 pub use run::{run, run_focused, run_with};
 use stage::Stage;
 pub use stampede::{Outage, Stampede, stampede};

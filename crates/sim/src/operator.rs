@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use guildhall_host::{Handler, Incoming, Response, Route, ServerKey, Task};
 use guildhall_protocol::{Frame, Hint, Mismatch, Problem, SecretKey, WIRE_VERSION};
-use guildhall_server::{Allow, Config, Server, Status};
+use guildhall_server::{Allow, Config, Reopening, Server, Status};
 use guildhall_testhost::Node;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -62,7 +62,23 @@ impl Operator {
         replicas: usize,
         adversary: Option<&Arc<Adversary>>,
     ) -> Arc<Self> {
-        let key = stage.dice.key();
+        Self::with_key(stage.dice.key(), stage, name, replicas, adversary)
+    }
+
+    /// Other machines for the same server.
+    pub fn twin(&self, name: &str) -> Arc<Self> {
+        let twin = Self::with_key(self.key.clone(), &self.stage, name, 3, None);
+        let twin = Arc::into_inner(twin).expect("it is new");
+        Arc::new(Self { sealed_apart: self.sealed_apart, ..twin })
+    }
+
+    fn with_key(
+        key: SecretKey,
+        stage: &Arc<Stage>,
+        name: &str,
+        replicas: usize,
+        adversary: Option<&Arc<Adversary>>,
+    ) -> Arc<Self> {
         let addresses = Vec::from_iter((0..replicas).map(|replica| format!("{name}{replica}:1")));
         stage.plan.uplink.inspect(|uplink| stage.world.set_uplink(&addresses, *uplink));
         let machine = |address: &String| Machine::new(stage, address);
@@ -95,6 +111,12 @@ impl Operator {
     pub fn status(&self, replica: usize) -> Option<Status> {
         let server = self.machines.lock()[replica].server.clone();
         server.map(|server| server.status())
+    }
+
+    /// What the command that reopens held groups comes to at `replica`, if it gets an answer.
+    pub async fn reopen(&self, replica: usize) -> Option<Vec<Reopening>> {
+        let server = self.machines.lock()[replica].server.clone()?;
+        Some(server.reopen(false).await.ok()?.into_iter().map(|(_, outcome)| outcome).collect())
     }
 
     /// A replica that believes that it leads the first log.

@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::delivered::Delivered;
 use crate::dice::{ms, seconds};
 use crate::record::{Seen, Tick};
-use crate::{Cast, Stage};
+use crate::{Cast, Rule, Stage};
 
 /// For each of a user's streams, the first position that their app has not got to.
 pub type Progress = Arc<Mutex<BTreeMap<StreamId, u64>>>;
@@ -142,6 +142,7 @@ impl App {
             }
             Event::StreamAdded(_) => record.count("session: added to a stream"),
             Event::Offers => record.count("session: told of offers"),
+            Event::Lost { .. } => record.violate(Rule::Saved, "a loss was declared".into()),
             Event::Reachable(true) => {}
             Event::Reachable(false) => record.count("session: held through an outage"),
             Event::Handoff(_) => record.count("session: crossed a handoff"),

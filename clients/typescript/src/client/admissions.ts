@@ -13,12 +13,18 @@ import type { Requester } from "./requester.js";
 /** Who signed the entry that admitted the user to the stream. It is read under the view's head, unless its page has it. */
 export async function admitterTo(view: StreamView, requester: Requester, signal: AbortSignal): Promise<Key> {
   const [{ head }, { joined }] = [view.state, view.member];
-  const find = (page: readonly Commit[]) => page.find(({ position }) => position === joined);
+  const find = (page: readonly Commit[]) => page.find(({ index }) => index === joined);
   const [paged, { stream }] = [find(view.page), head];
   const known = paged && admitterOf(paged, requester.userKey);
   if (known) return known;
+  const { breaks } = requester;
   const verify = async (chain: Chain, ask: Ask, frame: Frame) => {
-    const { statement, streams } = await verifySnapshot(chain, ask, new Map([[stream, head]]), frame);
+    const { statement, streams } = await verifySnapshot(
+      chain,
+      ask,
+      new Map(breaks === requester.breaks ? [[stream, head]] : []),
+      frame,
+    );
     const commit = find(streams[0]?.page ?? []);
     const admitter = commit && admitterOf(commit, ask.user);
     check(admitter !== null, "Membership");

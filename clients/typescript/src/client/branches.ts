@@ -18,10 +18,13 @@ export function servedAfter({ reader, requester }: GroupParts, tenure: number): 
 export function takeChain(parts: GroupParts, found: ChainPart, isJoining: boolean): void {
   const { directory, reader } = parts;
   const rival = directory.chain?.rival(found);
-  if (!rival) return void directory.learn(found);
+  const contest = rival && directory.chain?.contest(rival.chain);
+  if (contest === "Loses") return;
+  if (!rival || contest === "Wins") return void directory.learn(found);
   directory.evidence = rival.evidence;
   if (!isJoining) return;
-  const lost = servedAfter(parts, rival.signer.number);
+  // Where a loss has raced another record nobody is at fault, and the streams' numberings show what the two share.
+  const lost = rival.evidence ? servedAfter(parts, rival.signer.number) : [];
   directory.take(rival.chain, found.card);
   // Nothing is left to show how much of what was delivered the two branches share.
   for (const head of lost) reader.giveUp(head, 0n);

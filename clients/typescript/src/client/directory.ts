@@ -15,6 +15,7 @@ import type { Silence } from "./corroboration.js";
 import type { Dispatcher } from "./dispatcher.js";
 import { Behind, errorFor, OtherBranch } from "./errors.js";
 import { type CallOptions, type Link, type Links, runErrand, unlessProblem } from "./link.js";
+import { crossesLoss } from "./losses.js";
 import { never } from "./timing.js";
 
 /** What all of one user's groups share. */
@@ -52,6 +53,10 @@ export class Directory {
   isKnownAtHome = false;
   /** Told whenever the chain, the card or the hints may have changed. */
   changed = () => {};
+  /** How often the chain has crossed a loss. What was asked or verified before says nothing of what is answered after. */
+  breaks = 0;
+  /** Told when it has. */
+  crossed = (_old: Chain, _next: Chain) => {};
   /** The last lookup, with its hash, since every request through the home carries one. */
   private signedLookup: { readonly digest: Hash; readonly lookup: Signed<Lookup> } | null = null;
 
@@ -109,14 +114,17 @@ export class Directory {
   }
 
   /**
-   * Verifies what `source` sent, and keeps what is new. Whoever shows a rival branch proves only that some authority
+   * Verifies what `source` sent, and keeps what is new. A branch that wins is always taken. Whoever shows another proves only that some authority
    * signed twice, and may be that authority. So it is taken only in place of one that never served the user, and only
    * if a link names it or the server of that one shows it.
    */
   learn(part: ChainPart, source?: Key): Chain {
     const rival = this.chain?.rival(part);
     if (!rival) return this.take(this.merged(part), part.card);
-    this.evidence = rival.evidence;
+    const contest = this.chain?.contest(rival.chain);
+    if (contest === "Wins") return this.take(rival.chain, part.card);
+    if (contest === "Loses") throw new Behind();
+    this.evidence = rival.evidence ?? this.evidence;
     const isDue = (this.wanted && rival.chain.has(this.wanted)) || source === this.chain?.current.server;
     if (isDue && !this.isServedAfter(rival.signer.number)) return this.take(rival.chain, part.card);
     // The rival may lead to the link's record.
@@ -137,7 +145,14 @@ export class Directory {
   take(chain: Chain, card: ChainPart["card"]): Chain {
     this.hasChangedBranch ||= this.chain !== null && !chain.has(this.chain.last);
     const former = this.card?.value.hint;
+    const old = this.chain;
     this.chain = chain;
+    // The link's tenure may have been on the branch that has lost.
+    if (old?.contest(chain) === "Wins") this.leastTenure = Math.min(this.leastTenure, chain.current.number);
+    if (old && crossesLoss(old, chain)) {
+      this.breaks++;
+      this.crossed(old, chain);
+    }
     if (this.wanted && chain.has(this.wanted)) this.wanted = null;
     const { server } = chain.current;
     // A former authority keeps the chain for good, so it stays a source.

@@ -106,7 +106,7 @@ export class Stopped extends Error {
   constructor() {
     super(
       "the group is stopped: its authority was restored from a backup or lost two disks, and may lack part of its " +
-        "history, so trying again will not help; ask its operator, or have the owner found a new group",
+        "history, so trying again will not help until it is reopened; ask its operator or its owner",
     );
   }
 }

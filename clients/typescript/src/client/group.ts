@@ -4,6 +4,7 @@ import { SecretKey } from "../rules/keys.js";
 import { contentFits, LIMITS } from "../rules/limits.js";
 import type { InviteLink } from "../rules/link.js";
 import type { Row } from "../rules/map.js";
+import { indexOf } from "../rules/positions.js";
 import type { Chain } from "../verify/chain.js";
 import type { MapValues } from "../verify/listing.js";
 import type { Commit } from "../verify/slots.js";
@@ -11,7 +12,7 @@ import type { Snapshot, StreamView } from "../verify/snapshot.js";
 import type { Receipt } from "../verify/statement.js";
 import type { Verified } from "../verify/verified.js";
 import { encode, utf8 } from "../wire/bcs.js";
-import { Addressed, type Content, NO_ANNEX } from "../wire/entries.js";
+import { Addressed, Content, NO_ANNEX } from "../wire/entries.js";
 import { type Offer, type Refusal, toldTurn } from "../wire/frames.js";
 import { type Card, Hint } from "../wire/records.js";
 import type { MapName, Window } from "../wire/requests.js";
@@ -20,6 +21,7 @@ import { servedAfter, takeChain } from "./branches.js";
 import { GroupCursors } from "./cursors.js";
 import { Directory, type User } from "./directory.js";
 import {
+  Behind,
   errorForEntry,
   Full,
   Incompatible,
@@ -29,7 +31,9 @@ import {
   Stopped,
   Unreachable,
 } from "./errors.js";
-import { GroupReader } from "./reader.js";
+import type { Lost } from "./losses.js";
+import { GroupReader, newest } from "./reader.js";
+import { repeat, surviving } from "./repeat.js";
 import { isAboutTime, Requester } from "./requester.js";
 import { GroupRouter } from "./router.js";
 import { readSaved, writeSaved } from "./saved.js";
@@ -75,6 +79,7 @@ export class Group {
     );
     const cursors = new GroupCursors();
     this.parts = { user, directory, requester, reader: new GroupReader(requester, cursors), cursors };
+    directory.crossed = (old, next) => this.parts.reader.crossLoss(old, next);
   }
 
   static restore(user: User, text: string): Group {
@@ -84,11 +89,12 @@ export class Group {
     if (saved.chain.records.length > 0) directory.learn(saved.chain);
     for (const [server, silence] of saved.silences) directory.silences.set(server, silence);
     reader.restore(saved);
+    group.parts.requester.losses.merge(saved.losses);
     cursors.merge(saved);
     return group;
   }
 
-  /** What to store between runs: the chain, the verified heads, receipts, and how far events were delivered. No secret. */
+  /** What to store between runs: the chain, the verified heads, receipts, how far events were delivered, and the user's own last entries. No key. */
   save(): string {
     const { directory, reader, cursors } = this.parts;
     return writeSaved({
@@ -98,6 +104,7 @@ export class Group {
       silences: [...directory.silences],
       ...reader.saved(),
       ...cursors.saved(),
+      losses: this.parts.requester.losses.saved(),
     });
   }
 
@@ -112,10 +119,15 @@ export class Group {
     try {
       if (saved.chain.records.length > 0) this.parts.directory.learn(saved.chain);
     } catch (error) {
-      if (error instanceof OtherBranch) return;
+      if (error instanceof OtherBranch || error instanceof Behind) return;
       throw error;
     }
-    this.parts.reader.merge(saved);
+    const [{ chain }, { losses }] = [this, this.parts.requester];
+    const theirs = chain?.tenures.findLast(({ record }) => chain.hashes.indexOf(record) < saved.chain.records.length);
+    losses.merge(saved.losses);
+    // The other process may not have heard of a loss.
+    if (chain && theirs && !chain.continues(theirs.record)) losses.setAside(chain, [...saved.heads, ...saved.receipts]);
+    else this.parts.reader.merge(saved);
     this.parts.cursors.merge(saved);
   }
 
@@ -189,12 +201,34 @@ export class Group {
     return this.parts.reader.offers(never());
   }
 
+  /**
+   * Those of the user's last 256 commits, within 64 KiB, that a declared loss has taken as far as this client has heard.
+   * They come in the order to `repeat` them in: messages last, so that bans and purges close their doors first.
+   */
+  lost(): Lost[] {
+    return this.chain ? this.parts.requester.losses.lost(this.chain) : [];
+  }
+
+  /**
+   * Commits a lost entry again, at most once however often this is called. Gives null if it is in the stream already, or
+   * if all that it purged is lost too. After a failure it stays listed.
+   */
+  repeat(lost: Lost): Promise<Receipt | null> {
+    return repeat(this, this.parts.requester.losses, lost);
+  }
+
+  /** Has `lost()` no longer list it. */
+  dismiss(lost: Lost): void {
+    this.parts.requester.losses.dismiss(lost);
+  }
+
   sendText(stream: Hash, text: string): Promise<Receipt> {
     return this.write(stream, { kind: "Message", content_type: "text/plain", body: utf8(text) });
   }
 
   /** Signs and commits any content. Throws `Refused`, `NotMember` or `OutcomeUnknown`. */
   async write(stream: Hash, content: Content): Promise<Receipt> {
+    if (content.kind === "Purge") return this.purge(stream, content);
     if (!takesTurn(content)) return this.writeSigned(this.sign(stream, content));
     for (let corrections = 0; ; corrections++) {
       // An earlier write may end the turn.
@@ -206,6 +240,19 @@ export class Group {
         // So may another device.
         if (!(error instanceof Refused && error.refusal === "WrongTurn" && corrections < CORRECTIONS_MAX)) throw error;
       }
+    }
+  }
+
+  /** The fold takes no range that names a lost position. */
+  private async purge(stream: Hash, content: Content): Promise<Receipt> {
+    try {
+      return await this.writeSigned(this.sign(stream, content));
+    } catch (error) {
+      if (!(error instanceof Refused && error.refusal === "NoSuchTarget" && this.chain?.current.loss)) throw error;
+      await this.read(stream, newest(0));
+      const rest = surviving(this.parts.requester.losses, stream, content);
+      if (!rest || String(encode(Content, rest)) === String(encode(Content, content))) throw error;
+      return this.purge(stream, rest);
     }
   }
 
@@ -267,7 +314,9 @@ export class Group {
       const isUnsigned = [Unreachable, Stopped, Incompatible, Full].some((kind) => error instanceof kind);
       throw sent.length > 0 && isUnsigned && error instanceof Error ? new OutcomeUnknown(sent, error) : error;
     });
-    for (const result of results) if (typeof result !== "string") this.parts.spotChecks?.noteReceipt(result);
+    for (const result of results)
+      if (typeof result !== "string")
+        this.parts.spotChecks?.noteReceipt({ ...result, position: indexOf(result.position) });
     return results;
   }
 
@@ -296,9 +345,14 @@ export class Group {
 
   private async follow(view: View, joins: readonly Addressed[]): Promise<Session> {
     const follower = new Follower(this.parts, view);
+    const open = async (sent: readonly Addressed[]) => {
+      const opened = await follower.open(sent);
+      this.parts.requester.losses.noteJoins(opened.value.chain, sent, opened.value.answer);
+      return opened;
+    };
     try {
       let sent = joins;
-      let opened = await follower.open(sent);
+      let opened = await open(sent);
       for (let corrections = 0; corrections < CORRECTIONS_MAX; corrections++) {
         // The answer has set the clock, and a refusal may tell the turn.
         const { refusals, statement } = opened.value.answer;
@@ -310,7 +364,7 @@ export class Group {
         });
         if (mended.every((join, index) => join === sent[index])) break;
         sent = mended;
-        opened = await follower.open(sent);
+        opened = await open(sent);
       }
       const { streams, refusals } = opened.value.answer;
       if (streams.length === 0)

@@ -7,7 +7,7 @@ import { verifyEvidence } from "../verify/evidence.js";
 import { Hindsight } from "../verify/hindsight.js";
 import { contradicts, pastsShownIn } from "../verify/past.js";
 import type { Seal } from "../verify/seal.js";
-import type { Commit } from "../verify/slots.js";
+import { type Commit, headOfCommit } from "../verify/slots.js";
 import { type VerifiedStatement, vouched } from "../verify/statement.js";
 import { encode } from "../wire/bcs.js";
 import type { Head } from "../wire/entries.js";
@@ -36,7 +36,7 @@ export class Ledger {
   record(chain: Chain, statement: VerifiedStatement, commits: readonly Commit[] = []): void {
     const { tenure } = statement.value;
     for (const head of vouched(statement)) this.note(chain, head, tenure, statement);
-    for (const commit of commits) this.note(chain, commit, tenure, null);
+    for (const commit of commits) this.note(chain, headOfCommit(commit), tenure, null);
     for (const name of this.heads.keys()) {
       if (this.heads.size <= HEADS_MAX) break;
       this.heads.delete(name);
@@ -81,6 +81,12 @@ export class Ledger {
         if (!(error instanceof Lie)) throw error;
       }
     }
+  }
+
+  /** Forgets all that was signed, since after a loss an index is used again. */
+  clear(): void {
+    this.hindsight = new Hindsight();
+    for (const kept of [this.heads, this.disputed, this.receipts]) kept.clear();
   }
 
   /** Drops what `tenure` signed of `stream`. */

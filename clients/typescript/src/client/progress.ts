@@ -1,6 +1,7 @@
 // How far one stream has been handed to the application, and the rules that move it. `docs/protocol.md` has them, and
 // `vectors/cursors.json` holds both clients to them.
 
+import { indexOf, type Numbering } from "../rules/positions.js";
 import type { Commit } from "../verify/slots.js";
 import { type Infer, struct, u64 } from "../wire/bcs.js";
 import type { TailMode } from "../wire/requests.js";
@@ -27,8 +28,9 @@ export function cursorAfter(
   end: bigint,
   commits: readonly Pick<Commit, "position">[],
 ): Cursor {
+  // A loss slot follows the last survivor, although their positions are far apart.
   const unbrokenFrom = (first: bigint) =>
-    commits.reduce((next, { position }) => (position === next ? next + 1n : next), first);
+    commits.reduce((next, { position }) => (indexOf(position) === indexOf(next) ? position + 1n : next), first);
   switch (mode) {
     case "Full":
       return { commits: end, messages: larger(end, before.messages) };
@@ -63,6 +65,14 @@ export function raised({ commits, messages }: Cursor, position: bigint): Cursor 
 /** `progress`, with nothing delivered from `position` on. */
 export function rewound(progress: Progress, position: bigint): Progress {
   return typeof progress === "bigint" ? smaller(progress, position) : progress && capped(progress, position);
+}
+
+/** `progress`, with each lost position moved on to its loss slot. */
+export function renumbered(progress: Progress, numbering: Numbering): Progress {
+  if (typeof progress === "bigint") return numbering.renumbered(progress);
+  return (
+    progress && { commits: numbering.renumbered(progress.commits), messages: numbering.renumbered(progress.messages) }
+  );
 }
 
 /**

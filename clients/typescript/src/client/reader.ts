@@ -3,6 +3,7 @@
 import { check, Lie } from "../lie.js";
 import { LIMITS } from "../rules/limits.js";
 import type { Row } from "../rules/map.js";
+import { positionIn } from "../rules/positions.js";
 import type { Chain } from "../verify/chain.js";
 import { type Listing, type MapValues, verifyListing } from "../verify/listing.js";
 import { type Offers, verifyOffers } from "../verify/offers.js";
@@ -116,7 +117,7 @@ export class GroupReader {
    * Keeps a head that is proven to descend from the head `from`, and from `commits`. If another answer has replaced
    * `from` meanwhile, nothing links the two, so this one waits as a receipt.
    */
-  hold(head: Held, from?: Head, commits: readonly Head[] = []): void {
+  hold(head: Held, from?: Head, commits: readonly Commit[] = []): void {
     const { receipts } = this.requester.ledger;
     const old = this.heads.get(head.stream);
     const isLinked = ({ id }: Head) => id === head.id || id === from?.id || commits.some((commit) => commit.id === id);
@@ -144,8 +145,8 @@ export class GroupReader {
   /** One request. Receipts are not checked. */
   private snapshotOf({ expected, windowOf, joins, tail }: Opening, terms: Terms): Promise<Won<Reply<Snapshot>>> {
     const streams = [...new Set([...this.heads.keys(), ...expected])];
-    const wants = streams.map((stream) => this.want(stream, windowOf(stream)));
-    return this.snapshot({ kind: "Open", joins, wants, tail, home: null }, terms);
+    const wants = () => streams.map((stream) => this.want(stream, windowOf(stream)));
+    return this.snapshot(() => ({ kind: "Open", joins, wants: wants(), tail, home: null }), terms);
   }
 
   /**
@@ -206,6 +207,17 @@ export class GroupReader {
   }
 
   async read(stream: Hash, window: Window, signal: AbortSignal, isGap = false): Promise<StreamView> {
+    const [at, key] = window.kind === "From" ? [window.start, "start"] : [window.end, "end"];
+    // The answer itself may be the first to show a loss, and then the window is asked for again.
+    for (let tries = 0; tries < 3; tries++) {
+      const index = this.requester.losses.numbering(stream).index(at);
+      const view = await this.readIndexes(stream, { ...window, [key]: index }, signal, isGap);
+      if (view.numbering.index(at) === index) return view;
+    }
+    throw new Unreachable([new CallFailed("the group's authority", new Lie("Settings"))]);
+  }
+
+  private async readIndexes(stream: Hash, window: Window, signal: AbortSignal, isGap: boolean): Promise<StreamView> {
     const view = await this.readPage(stream, window, signal, isGap);
     await this.checkReceipts(view, signal);
     await this.checkFloor(view, window, signal);
@@ -288,8 +300,8 @@ export class GroupReader {
       heardBytes += bytes;
     };
     try {
-      const want = this.want(stream, { ...window, count });
-      const { value, hangUp } = await this.snapshot({ kind: "Read", value: want }, { signal, isGap, heard });
+      const read = (): Operation => ({ kind: "Read", value: this.want(stream, { ...window, count }) });
+      const { value, hangUp } = await this.snapshot(read, { signal, isGap, heard });
       hangUp();
       if (count === this.pageSlotsMax && performance.now() - began < this.requester.timeLimitMs / 4)
         this.pageSlotsMax = Math.min(2 * count, LIMITS.slots);
@@ -313,8 +325,8 @@ export class GroupReader {
   ): AsyncGenerator<readonly Commit[], void> {
     for (let next = start, stop = end; next < stop; ) {
       const count = Math.min(Number(stop - next), PAGE_SLOTS);
-      const { page, state } = await this.read(stream, { kind: "From", start: next, count }, signal, isGap);
-      if (state.head.position < stop) stop = state.head.position + 1n;
+      const { page, state, numbering } = await this.read(stream, { kind: "From", start: next, count }, signal, isGap);
+      stop = smaller(stop, numbering.position(state.head.position + 1n));
       const wanted = page.filter(({ position }) => position < stop);
       const last = wanted.at(-1);
       if (!last) return;
@@ -331,11 +343,11 @@ export class GroupReader {
     let next: Hash | null = ZERO;
     while (next !== null) {
       const operation: Operation = { kind: "List", stream, map, from: next, rows: LISTING_ROWS };
-      const held = this.heads.get(stream);
+      const [held, { breaks }] = [this.heads.get(stream), this.requester];
       const promised = [...this.requester.ledger.receipts.of(stream), ...(held ? [held] : [])];
       const verify = (chain: Chain, ask: Ask, frame: Frame) => {
         const listing = verifyListing(chain, ask, map, frame);
-        checkNotBefore(promised, [listing.head]);
+        if (breaks === this.requester.breaks) checkNotBefore(promised, [listing.head]);
         return listing;
       };
       const { value, hangUp }: Won<Reply<Listing<Name>>> = await this.requester
@@ -462,22 +474,45 @@ export class GroupReader {
     if (this.heads.get(stream)?.tenure === tenure) this.heads.delete(stream);
     this.requester.ledger.forget(stream, tenure);
     if (shown) this.hold(shown);
-    this.cursors.rewind(stream, position);
+    this.cursors.rewind(stream, this.requester.losses.numbering(stream).position(position));
     this.rewinds++;
   }
 
-  private snapshot(operation: Operation, terms: Terms): Promise<Won<Reply<Snapshot>>> {
+  /** Follows the chain across a loss. The heads wait until a snapshot shows which of them have survived. */
+  crossLoss(old: Chain, next: Chain): void {
+    const { ledger, losses } = this.requester;
+    losses.setAside(old, [...this.heads.values(), ...ledger.receipts.all()]);
+    for (const kept of [this.heads, this.unasked, this.admitted, ledger]) kept.clear();
+    // Only `--anyway` gives two branches one number. Their positions are then not to be told apart.
+    const left = old.tenures.filter(({ copied, record }) => copied !== null && !next.has(record));
+    const shared = left.find(({ loss }) => next.tenures.some((it) => it.loss === loss));
+    const { cursors, left: gone } = this.cursors.saved();
+    if (shared) for (const [stream] of [...cursors, ...gone]) this.cursors.rewind(stream, positionIn(shared, 0n));
+  }
+
+  private snapshot(make: () => Operation, terms: Terms): Promise<Won<Reply<Snapshot>>> {
+    const operation = make();
     const asked = operation.kind === "Read" ? operation.value.stream : undefined;
-    return this.continuation(operation, terms).catch((error) => this.yieldToSeals(error, terms.signal, asked));
+    return this.continuation(make, terms).catch((error) => this.yieldToSeals(error, terms.signal, asked));
   }
 
   /** A snapshot that continues every head that is held. */
-  private async continuation(operation: Operation, terms: Terms): Promise<Won<Reply<Snapshot>>> {
+  private async continuation(make: () => Operation, terms: Terms): Promise<Won<Reply<Snapshot>>> {
     const { ledger } = this.requester;
     const { receipts } = ledger;
     const binds = ({ stream }: Held) => !ledger.disputed.has(stream);
-    const held = new Map([...this.heads].filter(([, head]) => binds(head)));
-    const [promised, frames] = [receipts.all().filter(binds), new WeakMap<Snapshot, Frame>()];
+    const anchors = () => ({
+      operation: make(),
+      held: new Map([...this.heads].filter(([, head]) => binds(head))),
+      promised: receipts.all().filter(binds),
+      breaks: this.requester.breaks,
+    });
+    let { operation, held, promised, breaks } = anchors();
+    const current = () => {
+      if (breaks !== this.requester.breaks) ({ operation, held, promised, breaks } = anchors());
+      return operation;
+    };
+    const frames = new WeakMap<Snapshot, Frame>();
     const verify = async (chain: Chain, ask: Ask, frame: Frame) => {
       try {
         const snapshot = await verifySnapshot(chain, ask, held, frame);
@@ -489,7 +524,7 @@ export class GroupReader {
         throw error;
       }
     };
-    const won = await this.requester.ask(operation, verify, terms);
+    const won = await this.requester.ask(current, verify, terms);
     const { chain } = won.value;
     const answer = operation.kind === "Open" ? this.withoutDisputed(won.value.answer) : won.value.answer;
     const { statement } = answer;
@@ -506,7 +541,10 @@ export class GroupReader {
       throw error;
     }
     const hasRoom = operation.kind !== "Open" || this.hasRoomFor(statement.value.heads);
-    for (const { state, member, page } of answer.streams) {
+    for (const { state, member, page, numbering } of answer.streams) {
+      const { survivors, rewind } = this.requester.losses.follow(chain, state.head.stream, numbering);
+      for (const head of survivors) receipts.add(head);
+      if (rewind !== null) this.cursors.rewind(state.head.stream, rewind);
       // Its head waits for `admit`.
       if (!hasRoom && state.head.stream !== chain.group && !this.has(state.head.stream)) continue;
       const from = held.get(state.head.stream);
@@ -525,7 +563,7 @@ export class GroupReader {
     }
     trim(receipts, chain.group);
     excerptStatements(receipts, chain);
-    return { ...won, value: { answer, chain } };
+    return { ...won, value: { answer, chain, breaks } };
   }
 
   /** Whether the streams of `heads` can be kept on the authority's word alone. So many push no other stream's heads out. */

@@ -50,6 +50,10 @@ export class Receipts {
     return [...this.streams.values()].flat();
   }
 
+  clear(): void {
+    for (const kept of [this.streams, this.floors, this.trees]) kept.clear();
+  }
+
   add(receipt: Held): void {
     if (this.of(receipt.stream).some(({ id, isOwn }) => isOwn && id === receipt.id && !receipt.isOwn)) return;
     const others = this.of(receipt.stream).filter(({ id }) => id !== receipt.id);

@@ -6,6 +6,7 @@ import { namedHome } from "../rules/entry.js";
 import { hash } from "../rules/hashes.js";
 import { randomHex } from "../rules/keys.js";
 import { LIMITS } from "../rules/limits.js";
+import { positionIn } from "../rules/positions.js";
 import type { Chain } from "../verify/chain.js";
 import { holdsOffers } from "../verify/offers.js";
 import { type Answer, verifyReceipts, verifyVerdict } from "../verify/statement.js";
@@ -19,6 +20,7 @@ import { Behind, Refused } from "./errors.js";
 import type { Attempt, Terms, Won } from "./exchange.js";
 import { Ledger } from "./ledger.js";
 import { unlessProblem } from "./link.js";
+import { Losses } from "./losses.js";
 import type { GroupRouter } from "./router.js";
 import { AuthorityTime } from "./time.js";
 
@@ -31,6 +33,8 @@ const CLOCK_RETRIES = 2;
 export interface Reply<T> {
   readonly answer: T;
   readonly chain: Chain;
+  /** The directory's `breaks` then. */
+  readonly breaks: number;
 }
 
 interface Question<T> {
@@ -45,6 +49,7 @@ export function isAboutTime(refusal: Refusal | null): boolean {
 
 export class Requester {
   readonly ledger = new Ledger();
+  readonly losses = new Losses();
   readonly time = new AuthorityTime();
 
   constructor(
@@ -56,6 +61,10 @@ export class Requester {
   /** The longest chain that has verified. */
   get chain(): Chain | null {
     return this.directory.chain;
+  }
+
+  get breaks(): number {
+    return this.directory.breaks;
   }
 
   /** One that asks the same servers, and has been told nothing yet. */
@@ -85,16 +94,18 @@ export class Requester {
     return entry.deadline < this.time.guess() + LIFETIME_S / 2;
   }
 
-  /** Throws `Refused` if the whole request is. The caller hangs up. */
+  /** Throws `Refused` if the whole request is. The caller hangs up. An operation that rests on held heads is made for each try. */
   async ask<T extends Answer>(
-    operation: Operation,
+    wanted: Operation | (() => Operation),
     verify: (chain: Chain, ask: Ask, frame: Frame) => T | Promise<T>,
     terms: Terms,
   ): Promise<Won<Reply<T>>> {
-    const lane = operation.kind === "Open" || operation.kind === "Heads" ? "live" : "history";
+    const make = typeof wanted === "function" ? wanted : () => wanted;
+    const { kind } = make();
+    const lane = kind === "Open" || kind === "Heads" ? "live" : "history";
     for (let clockRetries = 0; ; ) {
       const won = await this.exchange<Answer & ({ value: T } | { refusal: Refusal })>(lane, terms, (via) => {
-        const { ask, request } = this.sign(operation, via, this.deadline());
+        const { ask, request } = this.sign(make(), via, this.deadline());
         return {
           request,
           async verify(chain, frame) {
@@ -102,7 +113,7 @@ export class Requester {
               frame.kind !== "Verdicts" ||
               holdsOffers(frame) ||
               frame.value.value.verdicts[0]?.kind === "Seal" ||
-              (operation.kind === "Heads" && frame.value.value.verdicts.length === 0)
+              (kind === "Heads" && frame.value.value.verdicts.length === 0)
             ) {
               const value = await verify(chain, ask, frame);
               return { statement: value.statement, value };
@@ -146,8 +157,15 @@ export class Requester {
       };
     });
     hangUp();
-    this.ledger.receive(value.answer.statement);
-    return value.answer;
+    const { answer, chain, breaks } = value;
+    if (breaks === this.breaks) this.ledger.receive(answer.statement);
+    for (const [at, verdict] of answer.statement.value.verdicts.entries()) {
+      const [sent, header] = [all[at], verdict.kind === "Committed" ? verdict.value : null];
+      const tenure = header && chain.tenures[header.tenure];
+      if (tenure && sent?.entry.author === this.userKey)
+        this.losses.noteOwn(tenure.record, positionIn(tenure, header.position), header.time, sent);
+    }
+    return answer;
   }
 
   askTime(via: Key | null, timeLeftMs: number): ReturnType<Attempt<unknown>> {
@@ -196,9 +214,9 @@ export class Requester {
       this.attempt(prepare(via), via, timeLeftMs),
     );
     this.directory.isKnownAtHome ||= won.isViaHome;
-    const { answer, chain } = won.value;
+    const { answer, chain, breaks } = won.value;
     try {
-      this.ledger.record(chain, answer.statement);
+      if (breaks === this.breaks) this.ledger.record(chain, answer.statement);
     } catch (forked) {
       won.hangUp();
       throw forked;
@@ -213,17 +231,18 @@ export class Requester {
     timeLeftMs: number,
   ): ReturnType<Attempt<Reply<T>>> {
     const { directory } = this;
-    const { tenure: asked, chain: known } = directory;
+    const { tenure: asked, chain: known, breaks } = directory;
     const accept = async (first: Frame) => {
       const frame = unlessProblem(first);
       if (frame.kind === "Chain") directory.learn(frame.value, known?.current.server);
       // Whatever an ended tenure says is dropped, so that a client never goes back to it.
       const statement = frame.kind === "Verdicts" ? frame.value : "statement" in frame ? frame.statement : null;
       if (directory.tenure > asked && (statement?.value.tenure ?? asked) < directory.tenure) return null;
+      if (breaks !== directory.breaks) return null;
       const chain = directory.usable;
       if (frame.kind === "Chain" && chain && chain.current.record !== known?.current.record) return null;
       if (!chain || frame.kind === "Chain") throw new Behind();
-      return { answer: await verify(chain, frame), chain };
+      return { answer: await verify(chain, frame), chain, breaks };
     };
     if (!via) return { request: request.kind === "Ask" ? { kind: "Ask", value: request.ask } : request, accept };
     const isHanded = known && !directory.isKnownAtHome && known.records.length <= LIMITS.handedRecords;

@@ -8,22 +8,27 @@ import { Statement } from "../wire/frames.js";
 import { ChainPart, Hint } from "../wire/records.js";
 import { Hash, Key, signed } from "../wire/state.js";
 import { Silence } from "./corroboration.js";
+import { SavedLosses } from "./losses.js";
 import { Cursor, cursorAt } from "./progress.js";
 import { Held } from "./receipts.js";
 
-const VERSION = 4;
+const VERSION = 5;
 const common = { group: Hash, chain: ChainPart, hints: list(Hint) };
 const held = { ...common, heads: list(Held), receipts: list(Held), cursors: list(pair(Hash, Cursor)) };
 const resumed = { ...held, isResumed: bool, left: list(pair(Hash, u64)) };
 /** `own` has the ids of the receipts for the user's writes, and `statements` prove heads to others. */
-const Saved = struct({
+const proven = {
   ...resumed,
   own: list(Hash),
   statements: list(signed(Statement)),
   /** Release 0.4.0 kept a time here. */
   unused: u32,
   silences: list(pair(Key, Silence)),
-});
+};
+const Saved = struct({ ...proven, losses: SavedLosses });
+/** Written by release 0.4.0. */
+const Version4 = struct(proven);
+const NO_LOSSES: SavedLosses = { numberings: [], aside: [], own: [] };
 type Saved = Omit<Infer<typeof Saved>, "unused">;
 export type SavedHeads = Pick<Saved, "heads" | "receipts" | "own" | "statements">;
 const Version3 = struct(resumed);
@@ -48,6 +53,7 @@ export function readSaved(text: string): Saved {
   try {
     const bytes = base64urlnopad.decode(text.trim());
     if (bytes[0] === VERSION) return decode(Saved, bytes.subarray(1));
+    if (bytes[0] === 4) return { ...decode(Version4, bytes.subarray(1)), losses: NO_LOSSES };
     if (bytes[0] === 3) return withoutStatements(decode(Version3, bytes.subarray(1)));
     if (bytes[0] === 2) {
       const old = decode(Version2, bytes.subarray(1));
@@ -68,5 +74,5 @@ export function readSaved(text: string): Saved {
 }
 
 function withoutStatements(old: Infer<typeof Version3>): Saved {
-  return { ...old, own: old.receipts.map(({ id }) => id), statements: [], silences: [] };
+  return { ...old, own: old.receipts.map(({ id }) => id), statements: [], silences: [], losses: NO_LOSSES };
 }

@@ -44,7 +44,7 @@ export class Unsealed extends Error {}
 export async function sealWithout(old: Held, { readAt, sealOf }: History): Promise<Seal | null> {
   const { state, member, page } = await readAt(old.position);
   if (old.position < member.floor || page.some(({ id }) => id === old.id)) return null;
-  const commitAt = async (start: bigint) => (await readAt(start)).page.find(({ position }) => position === start);
+  const commitAt = async (start: bigint) => (await readAt(start)).page.find(({ index }) => index === start);
   let [low, high] = [member.floor, state.head.position];
   while (low < high) {
     const middle = (low + high) / 2n;
@@ -63,8 +63,9 @@ export async function sealWithout(old: Held, { readAt, sealOf }: History): Promi
   if (seal?.entry?.content.kind !== "Seal" || seal.header.tenure !== old.tenure) return null;
   // A true seal can be set on any tree. Only the commit that it names ties the two together, so the disputed position
   // is read again under a head that is proven to hold that commit.
-  if ((await commitAt(seal.position - 1n))?.id !== seal.header.previous) return null;
-  if (old.position > seal.position) return seal;
+  if ((await commitAt(low - 1n))?.id !== seal.header.previous) return null;
+  const found = { stream: seal.stream, position: low, entry: seal.entry };
+  if (old.position > low) return found;
   const rival = await commitAt(old.position);
-  return rival && rival.id !== old.id ? seal : null;
+  return rival && rival.id !== old.id ? found : null;
 }

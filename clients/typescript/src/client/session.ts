@@ -3,8 +3,9 @@
 import type { Kind } from "../routing/step.js";
 import { removedBy } from "../rules/entry.js";
 import { LIMITS } from "../rules/limits.js";
+import { indexOf, positionIn } from "../rules/positions.js";
 import type { Chain } from "../verify/chain.js";
-import type { Commit } from "../verify/slots.js";
+import { type Commit, headOfCommit } from "../verify/slots.js";
 import { type Snapshot, type StreamState, type StreamView, windowRange } from "../verify/snapshot.js";
 import { verifyTail } from "../verify/tail.js";
 import type { Addressed, Head } from "../wire/entries.js";
@@ -15,7 +16,7 @@ import type { GroupCursors, SessionCursors } from "./cursors.js";
 import type { Directory, User } from "./directory.js";
 import { Declined, Forked, Full, Incompatible, Refused, Stopped, Unreachable } from "./errors.js";
 import type { Terms, Won } from "./exchange.js";
-import { type Cursor, cursorAfter, cursorAt, isDue } from "./progress.js";
+import { type Cursor, cursorAfter, cursorAt, isDue, renumbered, smaller } from "./progress.js";
 import { type GroupReader, newest } from "./reader.js";
 import type { Reply, Requester } from "./requester.js";
 import { SpotChecks } from "./spot-check.js";
@@ -39,6 +40,11 @@ export type Event =
   | { readonly kind: "CaughtUp" }
   /** The user has left it, or the next snapshot has it as `disputed`. */
   | { readonly kind: "StreamRemoved"; readonly stream: Hash }
+  /**
+   * The group has gone on from a copy, by a declared loss. Whatever this stream has delivered in `start..end`, if
+   * anything, is no longer part of it. `Group.lost()` lists the user's own.
+   */
+  | { readonly kind: "Lost"; readonly stream: Hash; readonly start: bigint; readonly end: bigint }
   /** The group has a new authority: `chain.current`. */
   | { readonly kind: "Handoff"; readonly chain: Chain }
   /** The authority cannot be reached, by the home's word or for a spot check, or can again. The tail stays open. */
@@ -103,6 +109,10 @@ export class Follower {
   private readonly screen: Window;
   private readonly followed = new Map<Hash, StreamState>();
   private opened: Opened | null = null;
+  /** The directory's `breaks` at the last snapshot that was told. */
+  private breaks: number | null = null;
+  /** For each stream, the position after the last that was delivered. No rewind sets it back. */
+  private readonly delivered = new Map<Hash, bigint>();
   private announcedTenure: number | null = null;
 
   constructor(
@@ -113,6 +123,7 @@ export class Follower {
     if (reader.tailing) throw new Error("this group already has an open session");
     view.signal?.throwIfAborted();
     this.cursors = parts.cursors.openSession();
+    for (const [stream, { messages }] of this.cursors.saved().cursors) this.delivered.set(stream, messages);
     this.mode = view.mode ?? "Full";
     this.screen = newest(view.screen ?? 50);
     this.spotChecks = new SpotChecks(parts, () => this.wake());
@@ -176,7 +187,10 @@ export class Follower {
 
   private windowOf(stream: Hash): Window {
     const cursor = this.cursors.get(stream);
-    const window: Window = cursor ? { kind: "From", start: this.nextOf(cursor), count: GAP_SLOTS } : this.screen;
+    // A cursor that is lost asks for the wrong page, and the gap is then read from the loss slot.
+    const window: Window = cursor
+      ? { kind: "From", start: indexOf(this.nextOf(cursor)), count: GAP_SLOTS }
+      : this.screen;
     return this.mode === "Heads" ? { ...window, count: 0 } : window;
   }
 
@@ -187,7 +201,25 @@ export class Follower {
   /** Whether the stream's cursor is behind `start`, as after another call has given up a false history. */
   private wouldSkip(stream: Hash, start: bigint): boolean {
     const cursor = this.cursors.get(stream);
-    return this.mode !== "Heads" && cursor !== undefined && this.nextOf(cursor) < start;
+    if (this.breaks !== this.parts.directory.breaks) return true;
+    if (this.mode === "Heads" || cursor === undefined) return false;
+    return this.parts.requester.losses.numbering(stream).renumbered(this.nextOf(cursor)) < start;
+  }
+
+  /** What `snapshot` shows to be lost of all that was delivered, and each stream that has newly lost a commit of the user's. */
+  private *tellLost(snapshot: Snapshot, chain: Chain, breaks: number): Generator<Event> {
+    const own = breaks === this.breaks ? [] : this.parts.requester.losses.lost(chain);
+    const lost = new Map(own.map(({ addressed }) => [addressed.stream, { start: 0n, end: 0n }]));
+    // A branch that wins may have fewer tenures.
+    if (breaks !== this.breaks) this.announcedTenure = Math.min(this.announcedTenure ?? 0, chain.current.number);
+    for (const { state, numbering } of breaks > 0 || chain.current.loss > 0 ? snapshot.streams : []) {
+      const [{ stream }, end = 0n] = [state.head, this.delivered.get(state.head.stream)];
+      const start = numbering.keptBefore(smaller(end, this.cursors.get(stream)?.messages ?? end));
+      if (indexOf(start) !== indexOf(end)) lost.set(stream, { start, end });
+      this.delivered.set(stream, start);
+    }
+    this.breaks = breaks;
+    for (const [stream, range] of lost) yield { kind: "Lost", stream, ...range };
   }
 
   private async *handOver(events: AsyncIterable<Pending>): AsyncGenerator<Event, void> {
@@ -204,7 +236,7 @@ export class Follower {
         try {
           opened ??= yield* this.reopen(isAsked ? "Plain" : "Reopen");
           failures = 0;
-          const isWhole = yield* this.catchUp(opened.value.answer, opened.value.chain);
+          const isWhole = yield* this.catchUp(opened.value);
           if (this.followed.size === 0) return;
           if (isWhole) yield* this.tail(opened);
           opened.end();
@@ -259,13 +291,14 @@ export class Follower {
   }
 
   /** Returns false if a gap can no longer be read as the snapshot has it, so that a new one is needed. */
-  private async *catchUp(snapshot: Snapshot, chain: Chain): AsyncGenerator<Pending, boolean> {
+  private async *catchUp({ answer: snapshot, chain, breaks }: Reply<Snapshot>): AsyncGenerator<Pending, boolean> {
     const { cursors } = this;
     this.spotChecks.settle();
     this.isSilent = false;
     yield* this.setUpstreamDown(false);
     // The group may have moved on since the snapshot, which must not look like going back.
     yield* this.announce(chain);
+    yield* this.tellLost(snapshot, chain, breaks);
     this.followed.clear();
     for (const { state } of snapshot.streams) this.followed.set(state.head.stream, state);
     for (const [stream] of cursors.saved().cursors) if (!this.followed.has(stream)) yield () => this.remove(stream);
@@ -287,42 +320,50 @@ export class Follower {
     };
     yield* this.announce();
     for (const { view, cursor } of this.mode === "Heads" ? [] : starts) {
-      const { state } = view;
+      const { state, numbering } = view;
       let next = this.nextOf(cursor);
       for await (const commits of this.backlog(view, next)) {
         const [start, last] = [next, commits.at(-1)];
         if (!last || this.wouldSkip(last.stream, start)) return false;
         yield () => this.deliver(this.mode, commits, state, start, last);
-        next = last.position + 1n;
+        next = numbering.renumbered(last.position + 1n);
       }
-      if (next <= state.head.position) return false;
+      if (next < endOf(view)) return false;
     }
-    if (starts.some(({ view: { state } }) => this.wouldSkip(state.head.stream, state.head.position + 1n))) return false;
+    if (starts.some(({ view }) => this.wouldSkip(view.state.head.stream, endOf(view)))) return false;
     yield { kind: "CaughtUp" };
     return true;
   }
 
-  private start({ state: { head }, member, firstJoined: first }: StreamView): Start {
-    const { floor, joined } = member;
-    const [{ cursors }, { stream }, end] = [this, head, head.position + 1n];
-    const { start } = windowRange(this.screen, floor, end);
-    return startOf({ floor, first, joined, end }, cursors.progress(stream), cursors.isResumed, start);
+  private start(view: StreamView): Start {
+    const [{ cursors }, { member, numbering }, { stream, position }] = [this, view, view.state.head];
+    const at = (index: bigint) => numbering.position(index);
+    const screen = at(windowRange(this.screen, member.floor, position + 1n).start);
+    const admission = {
+      floor: at(member.floor),
+      first: at(view.firstJoined),
+      joined: at(member.joined),
+      end: endOf(view),
+    };
+    return startOf(admission, renumbered(cursors.progress(stream), numbering), cursors.isResumed, screen);
   }
 
   /**
    * From `start` to the head, of which `page` may be any part. It stops before a hole, which means that the user has
    * left and come back since the snapshot.
    */
-  private async *backlog({ state: { head }, page }: StreamView, start: bigint): AsyncGenerator<readonly Commit[]> {
+  private async *backlog(view: StreamView, start: bigint): AsyncGenerator<readonly Commit[]> {
+    const [{ head }, { page, numbering }] = [view.state, view];
     const read = (from: bigint, end: bigint) =>
       this.parts.reader.pages(head.stream, from, end, this.round.signal, true);
-    const [held, size] = [page.filter(({ position }) => position >= start), head.position + 1n];
-    const parts = [read(start, held[0]?.position ?? size), [held], read((held.at(-1) ?? head).position + 1n, size)];
+    const [held, size] = [page.filter(({ position }) => position >= start), endOf(view)];
+    const rest = numbering.position((held.at(-1)?.index ?? head.position) + 1n);
+    const parts = [read(start, held[0]?.position ?? size), [held], read(rest, size)];
     let next = start;
     for (const part of parts) {
       for await (const commits of part) {
         if (commits[0]?.position !== next) return;
-        next += BigInt(commits.length);
+        next = numbering.position(indexOf(next) + BigInt(commits.length));
         yield commits;
       }
     }
@@ -334,12 +375,14 @@ export class Follower {
     commits: readonly Commit[],
     state: StreamState,
     start: bigint,
-    through: Head = state.head,
+    through: Pick<Commit, "stream" | "position">,
   ): Event {
     const { stream, position } = through;
     const before = this.cursors.get(stream) ?? cursorAt(start);
     const after = cursorAfter(before, mode, start, position + 1n, commits);
     this.cursors.move(stream, after);
+    this.delivered.set(stream, after.messages);
+    this.parts.requester.losses.notePurges(commits);
     const due = commits.filter(({ position, header }) =>
       isDue(before, after, position, header.class === "Message" || header.class === "Purge"),
     );
@@ -394,6 +437,8 @@ export class Follower {
       if (frame.kind === "Renew") return;
       if (frame.kind === "Problem") throw new Declined(frame.value);
       if (frame.kind === "Chain") directory.learn(frame.value);
+      // No tail crosses a loss.
+      if (this.breaks !== directory.breaks) return;
       if (frame.kind === "Status") yield* this.setUpstreamDown(!["Waiting", "Idle"].includes(frame.value.kind));
       if (frame.kind === "Offers") yield { kind: "Offers" };
       yield* this.announce();
@@ -404,11 +449,15 @@ export class Follower {
       if (frame.kind === "Tail" && isSetAside(frame.statement.value.heads[0])) continue;
 
       const { statement, commits, state } = await verifyTail(chain, this.mode, this.followed, frame);
+      if (this.breaks !== directory.breaks) return;
       const { stream } = state.head;
       requester.ledger.record(chain, statement, commits);
       requester.ledger.hindsight.check(chain, commits);
       const from = (this.followed.get(stream) ?? state).head;
-      const start = from.position + 1n;
+      const [start, position] = [
+        positionIn(chain.current, from.position + 1n),
+        positionIn(chain.current, state.head.position),
+      ];
       this.followed.set(stream, state);
       reader.hold({ ...state.head, tenure: statement.value.tenure, statement }, from, commits);
       // A removal in the tail ends the stream, so nothing is left to a later session.
@@ -417,11 +466,16 @@ export class Follower {
       if (removal) {
         const last = commits.slice(0, commits.indexOf(removal) + 1);
         yield () => this.deliver("Full", last, state, start, removal);
-        this.spotChecks.noteRemoval(removal);
+        this.spotChecks.noteRemoval(headOfCommit(removal));
         yield () => this.remove(stream);
-      } else if (start <= state.head.position) yield () => this.deliver(this.mode, commits, state, start);
+      } else if (start <= position) yield () => this.deliver(this.mode, commits, state, start, { stream, position });
     }
   }
+}
+
+/** The position after the head. */
+function endOf({ state, numbering }: StreamView): bigint {
+  return numbering.position(state.head.position + 1n);
 }
 
 /** Whether no other tail would do better. */

@@ -1,5 +1,6 @@
 // Where a session starts a stream. `docs/protocol.md` has the rule, and `vectors/starts.json` holds both clients to it.
 
+import { indexOf } from "../rules/positions.js";
 import { type Cursor, capped, cursorAt, larger, type Progress, raised, smaller } from "./progress.js";
 
 /** The user's place in a stream, by a snapshot. `end` is the position after the head. */
@@ -26,7 +27,7 @@ export function startOf(
 ): Start {
   if (typeof progress === "object") {
     // A cursor at 0 has delivered nothing that a hole could follow.
-    const isHole = progress.commits > 0n && progress.commits < floor;
+    const isHole = indexOf(progress.commits) > 0n && progress.commits < floor;
     return { kind: isHole ? "Returned" : "Continued", cursor: capped(raised(progress, floor), end) };
   }
   if (progress !== undefined) return { kind: "Entered", cursor: cursorAt(larger(smaller(progress, joined), floor)) };

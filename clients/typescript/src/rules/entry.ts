@@ -3,6 +3,7 @@ import { FORMAT_1, FORMAT_3, FORMAT_VERSION, type Hash, type Key, type Policy, Z
 import { hash } from "./hashes.js";
 import { randomHex, type SecretKey } from "./keys.js";
 import { contentFits, LIMITS } from "./limits.js";
+import { indexOf, type Range } from "./positions.js";
 
 /** What the author signs. A circle is named after its `Create`, which therefore cannot name it. */
 export function entryDigest(group: Hash, stream: Hash, entry: Omit<Entry, "signature">): Hash {
@@ -54,7 +55,7 @@ export function classOf({ kind }: Content): Class {
 }
 
 export function isByAuthority({ kind }: Content): boolean {
-  return ["Removal", "Expire", "Seal", "HandoffAborted", "Upgrade", "Close", "Home"].includes(kind);
+  return ["Removal", "Expire", "Seal", "HandoffAborted", "Upgrade", "Close", "Home", "Loss"].includes(kind);
 }
 
 /** The home that this content gives its author. */
@@ -73,8 +74,12 @@ export function removedBy({ author, content }: Entry): Key | null {
 function isInFormat({ version, content, annex }: Entry): boolean {
   const { kind } = content;
   if ((annex.turn !== null) !== (version >= FORMAT_3 && takesTurn(content))) return false;
-  if (version < FORMAT_3 && ["Home", "SetName", "SetHome"].includes(kind)) return false;
+  if (version < FORMAT_3 && ["Home", "SetName", "SetHome", "Loss"].includes(kind)) return false;
   return !(version === FORMAT_1 ? ["Upgrade", "Offer", "Accept", "Decline", "Close"] : ["Add"]).includes(kind);
+}
+
+function isOrderly(ranges: readonly Range[]): boolean {
+  return ranges.length > 0 && ranges.every(({ start, end }, at) => start < end && start >= (ranges[at - 1]?.end ?? 0n));
 }
 
 /** Whether the fold could have taken this entry here and then, as far as that shows without the state. */
@@ -83,11 +88,8 @@ export function isWellFormed(group: Hash, entry: Entry, at: { stream: Hash; posi
   if (!isInFormat(entry) || !contentFits(content, entry.version)) return false;
   if (deadline < at.time || deadline > at.time + LIMITS.deadlineS) return false;
   if (content.kind === "Purge") {
-    const { ranges } = content;
-    return (
-      ranges.length > 0 &&
-      ranges.every(({ start, end }, index) => start < end && start >= (ranges[index - 1]?.end ?? 0n))
-    );
+    const indexes = content.ranges.map(({ start, end }) => ({ start: indexOf(start), end: indexOf(end) }));
+    return isOrderly(content.ranges) && isOrderly(indexes);
   }
   if (content.kind === "Create") {
     return at.position === 0n && (at.stream === group || at.stream === circleOf(group, entry));

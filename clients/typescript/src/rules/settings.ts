@@ -2,8 +2,8 @@
 
 import { check } from "../lie.js";
 import type { Content, Setting } from "../wire/entries.js";
-import type { Settings } from "../wire/state.js";
-import { keysFit } from "./limits.js";
+import { FORMAT_3, type Settings } from "../wire/state.js";
+import { keysFit, LIMITS } from "./limits.js";
 
 export function settingsAfter(settings: Settings, content: Content, position: bigint): Settings {
   switch (content.kind) {
@@ -15,6 +15,11 @@ export function settingsAfter(settings: Settings, content: Content, position: bi
       return { ...settings, seal: position };
     case "Upgrade":
       return { ...settings, format: settings.format + 1 };
+    case "Loss": {
+      const losses = [...settings.losses, content.first_lost];
+      check(losses.length <= LIMITS.records, "Settings");
+      return { ...settings, format: Math.max(settings.format, FORMAT_3), seal: null, losses };
+    }
     case "Close":
       return { ...settings, closed: content.value };
     default:

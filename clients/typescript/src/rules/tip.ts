@@ -68,7 +68,8 @@ export function append(tip: Tip, slot: Slot): { header: Header; tip: Tip } {
     position: tree.size,
     previous: tip.previous,
     tree: tree.root(),
-    tenure: tip.tenure,
+    // Unlike a seal, a loss slot is itself of the next tenure. Else it would take a lost position.
+    tenure: full && slot.entry.content.kind === "Loss" ? slot.entry.content.tenure : tip.tenure,
     time: slot.time,
     class: slotClass,
     // A server chooses an opening's count, which stays at the top of the range.

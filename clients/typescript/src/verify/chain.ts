@@ -15,6 +15,8 @@ export interface Tenure {
   readonly number: number;
   readonly server: Key;
   readonly key: Key;
+  /** The group's owner when it began. */
+  readonly owner: Key;
   /** The hash of the record that began it. Only this names it: a dishonest predecessor can make another with the same
    * number, and even with the same key. */
   readonly record: Hash;
@@ -62,7 +64,7 @@ export class Chain {
     const { version, owner, server } = charter.value;
     const provisions = { owner_key: owner, has_standing_order: version === STANDING_CHARTER_VERSION, standby: null };
     check(version === RECORD_VERSION || provisions.has_standing_order, "Chain.Version");
-    const first = { number: 0, server, key, record: group, loss: 0, copied: null };
+    const first = { number: 0, server, key, owner, record: group, loss: 0, copied: null };
     return new Chain(group, [genesis], owner, provisions, [first], first, [group]).extend(later, [
       () => signedBy(owner, hash.charter, charter) && signatureHolds(server, hash.founding([charter, key]), signature),
     ]);
@@ -84,6 +86,11 @@ export class Chain {
 
   has(record: Hash): boolean {
     return this.hashes.includes(record);
+  }
+
+  /** Whether it has the tenure that `record` began, and no loss after it. If so, all its commits are still the group's. */
+  continues(record: Hash): boolean {
+    return this.tenures.findLast((tenure) => tenure.record === record)?.loss === this.current.loss;
   }
 
   /** This chain and then `records`, if they verify. */
@@ -151,7 +158,7 @@ export class Chain {
     check(named.version === RECORD_VERSION, "Chain.Version");
     signatures.push(holds);
     const digest = hash.record(record);
-    const current = begins ? { ...begins, number: this.tenures.length, record: digest } : this.current;
+    const current = begins ? { ...begins, number: this.tenures.length, owner, record: digest } : this.current;
     const tenures = begins ? [...this.tenures, current] : this.tenures;
     const [records, hashes] = [
       [...this.records, record],

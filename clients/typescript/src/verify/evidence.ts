@@ -1,6 +1,7 @@
 import { check } from "../lie.js";
 import { entryDigest } from "../rules/entry.js";
 import { signatureHolds } from "../rules/keys.js";
+import { positionIn } from "../rules/positions.js";
 import { headNamedBy, sameHead } from "../rules/tip.js";
 import { decode } from "../wire/bcs.js";
 import type { Head } from "../wire/entries.js";
@@ -37,10 +38,12 @@ export function verifyEvidence(encoded: Uint8Array): Finding {
   if (evidence.kind === "Fork" || evidence.kind === "OtherPast") {
     const [first, second] = [verifyKept(chain, evidence.first), verifyKept(chain, evidence.second)];
     const head = evidence.kind === "Fork" ? rivalled(first, second) : leftOut(first, second, evidence.past);
-    check(head, "NoConflict");
+    // Across a loss, an index is used again with nobody at fault.
+    const [one, other] = [chain.tenures[first.value.tenure], chain.tenures[second.value.tenure]];
+    check(head && one && one.loss === other?.loss, "NoConflict");
     return verified({
       stream: head.stream,
-      position: head.position,
+      position: positionIn(one, head.position),
       tenures: [first.value.tenure, second.value.tenure] as const,
     });
   }
@@ -56,7 +59,8 @@ export function verifyEvidence(encoded: Uint8Array): Finding {
   );
   const head = vouched(statement).find((beyond) => beyond.stream === stream && beyond.position > seal.position);
   check(head, "NoConflict");
-  return verified({ stream, position: head.position, tenures: [tenure, tenure] as const });
+  const position = positionIn(chain.tenures[tenure] ?? chain.current, head.position);
+  return verified({ stream, position, tenures: [tenure, tenure] as const });
 }
 
 function rivalled(first: VerifiedStatement, second: VerifiedStatement): Head | undefined {

@@ -131,5 +131,9 @@ function apply(rights: Rights, entry: Entry): void {
   else if (content.kind === "SetRole") roles.set(content.user, content.role);
   if (content.kind === "PassOwnership" && roles.has(author)) roles.set(author, "Moderator");
   if (content.kind === "PassOwnership") roles.set(content.user, "Owner");
+  if (content.kind === "Loss" && content.owner) {
+    for (const user of roles.keys()) roles.set(user, "Moderator");
+    roles.set(content.owner.user, "Owner");
+  }
   if (content.kind === "Set" && content.value.kind === "RetentionS") rights.retentionS = content.value.value;
 }

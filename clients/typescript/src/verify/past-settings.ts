@@ -95,7 +95,7 @@ export class PastSettings {
         retentionS.claim(settings.retention_s);
         isFull.claim(settings.full_since !== null);
       }
-      if (commit.position === joined && joined > 0n) isFull.claim(floor < joined);
+      if (commit.index === joined && joined > 0n) isFull.claim(floor < joined);
       const known = this.edges.get(commit.id);
       retentionS.claim(known?.retentionS);
       isFull.claim(known?.isFull);

@@ -24,7 +24,7 @@ interface Step {
   readonly named: { readonly version: number; readonly group: Hash; readonly previous: Hash };
   /** Checks its signatures. */
   readonly holds: () => boolean;
-  readonly begins?: Omit<Tenure, "number" | "record">;
+  readonly begins?: Omit<Tenure, "number" | "owner" | "record">;
   readonly owner?: Key;
   readonly provisions: Provisions;
 }

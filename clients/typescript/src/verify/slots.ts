@@ -5,7 +5,8 @@ import { entryDigest, isByAuthority, isWellFormed } from "../rules/entry.js";
 import { hash } from "../rules/hashes.js";
 import { allHold, type Claim } from "../rules/keys.js";
 import { LIMITS } from "../rules/limits.js";
-import { append, headOf, openTip, type Tip } from "../rules/tip.js";
+import { positionIn } from "../rules/positions.js";
+import { append, openTip, type Tip } from "../rules/tip.js";
 import { decode, Reader } from "../wire/bcs.js";
 import { type Entry, type Head, type Header, Slot } from "../wire/entries.js";
 import type { Page, Span } from "../wire/frames.js";
@@ -15,13 +16,23 @@ import { type Verified, verified } from "./verified.js";
 import { checkWarrants } from "./warrants.js";
 
 /** A slot with the id that follows from it. Nothing vouches for it yet. */
-export type Linked = Head & { readonly header: Header; readonly settingsRoot: Hash } & (
-    | { readonly entry: Entry; readonly purge: null }
-    | { readonly entry: null; readonly purge: bigint }
-  );
+export type Linked = {
+  readonly stream: Hash;
+  /** No other commit of its stream ever has it. */
+  readonly position: bigint;
+  /** How many commits are before it. Headers, heads and state count so. It is `position` until a loss. */
+  readonly index: bigint;
+  readonly id: Hash;
+  readonly header: Header;
+  readonly settingsRoot: Hash;
+} & ({ readonly entry: Entry; readonly purge: null } | { readonly entry: null; readonly purge: bigint });
 
 /** A commit under a signed head. If it is withheld it has no `entry`, and `purge` is the position of the reason. */
 export type Commit = Verified<Linked>;
+
+export function headOfCommit({ stream, index, id }: Linked): Head {
+  return { stream, position: index, id };
+}
 
 /** Each slot's bytes, or null for a last one that is cut short. */
 function split(packed: Uint8Array, most: number): (Uint8Array | null)[] {
@@ -53,12 +64,19 @@ export class Linker {
       const slot = decode(Slot, bytes);
       const appended = append(tip, slot);
       const { header } = appended;
+      const [reached, tenure] = [this.chain.tenures[tip.tenure], this.chain.tenures[header.tenure]];
       tip = appended.tip;
-      check(this.chain.tenures[header.tenure], "Tenure");
-      const settingsRoot = tip.roots.settings;
-      if (slot.kind === "Withheld") return { ...headOf(tip), header, settingsRoot, entry: null, purge: slot.purge };
+      check(reached && tenure, "Tenure");
+      const [{ stream, position: index }, id, settingsRoot] = [header, tip.previous, tip.roots.settings];
+      const linked = { stream, position: positionIn(tenure, index), index, id, header, settingsRoot };
+      if (slot.kind === "Withheld") return { ...linked, entry: null, purge: positionIn(tenure, 0n) + slot.purge };
+      const { content } = slot.entry;
+      if (content.kind === "Loss") {
+        const follows = tenure.copied !== null && tenure.number > reached.number;
+        check(follows && content.first_lost === positionIn(reached, index), "Tenure");
+      }
       this.checkEntry(slot.entry, header);
-      return { ...headOf(tip), header, settingsRoot, entry: slot.entry, purge: null };
+      return { ...linked, entry: slot.entry, purge: null };
     });
     this.signed.push(...commits);
     return { tip, commits };
@@ -69,11 +87,13 @@ export class Linker {
     const { group, tenures } = this.chain;
     check(entry.version >= FORMAT_1 && entry.version <= FORMAT_VERSION, "Malformed");
     check(isWellFormed(group, entry, header), "Entry");
+    if (content.kind === "Loss" && content.owner)
+      check(header.stream === group && content.owner.user === tenures[header.tenure]?.owner, "Entry");
     check(!isByAuthority(content) || entry.author === tenures[header.tenure]?.key, "Author");
     if (content.kind !== "Seal") return;
     const next = tenures[header.tenure + 1];
     check(content.position === header.position && content.previous === header.previous, "Seal");
-    check(!next || content.server === next.server, "Seal");
+    check(!next || (content.server === next.server && next.copied === null), "Seal");
   }
 
   span(head: Tip, span: Span): Linked[] {
@@ -116,10 +136,10 @@ export class Linker {
 
 /** Each withheld slot needs its purge, among `commits` or `purges`. */
 export function checkWithheld(commits: readonly Linked[], purges: readonly Linked[] = []): void {
-  const byPosition = new Map([...commits, ...purges].map((commit) => [commit.position, commit]));
+  const byIndex = new Map([...commits, ...purges].map((commit) => [commit.index, commit]));
   for (const commit of commits) {
     if (commit.entry) continue;
-    const purge = byPosition.get(commit.purge);
+    const purge = byIndex.get(commit.purge - (commit.position - commit.index));
     check(purge && withholds(purge, commit), "Withheld");
   }
 }
@@ -136,6 +156,8 @@ export function applyPurges(commits: readonly Linked[]): Linked[] {
 /** Who signed `commit`, if it admits `user`. That is the user, but for a circle's `Add` of format 1. */
 export function admitterOf({ entry }: Linked, user: Key): Key | null {
   if (entry?.content.kind === "Add") return entry.content.user === user ? entry.author : null;
+  if (entry?.content.kind === "Loss")
+    return entry.content.owner?.is_admitted && entry.content.owner.user === user ? entry.author : null;
   return entry?.author === user && ["Create", "Join", "Accept"].includes(entry.content.kind) ? user : null;
 }
 
@@ -143,7 +165,7 @@ export function admitterOf({ entry }: Linked, user: Key): Key | null {
 export function withholds(purge: Linked, target: Linked): boolean {
   const { entry } = purge;
   const { position, header } = target;
-  if (!entry || purge.stream !== target.stream || purge.position <= position || header.class !== "Message")
+  if (!entry || purge.stream !== target.stream || purge.index <= target.index || header.class !== "Message")
     return false;
   const { content } = entry;
   switch (content.kind) {

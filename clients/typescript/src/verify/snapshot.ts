@@ -2,6 +2,7 @@ import { check } from "../lie.js";
 import { hash } from "../rules/hashes.js";
 import { LIMITS } from "../rules/limits.js";
 import { provenRows } from "../rules/map.js";
+import { indexOf, Numbering, positionIn } from "../rules/positions.js";
 import { headNamedBy, headOf, nextTenure, openTip, sameHead, type Tip, tipAfter } from "../rules/tip.js";
 import { Tree } from "../rules/tree.js";
 import type { Head, Header } from "../wire/entries.js";
@@ -36,6 +37,8 @@ export type StreamView = Verified<{
   readonly member: Member;
   /** Where their first stay began, or their floor if that is later. Only an open tells of an earlier stay. */
   readonly firstJoined: bigint;
+  /** The position of each index that the head, the settings or a row names. */
+  readonly numbering: Numbering;
   /** The commit that ended the previous tenure. A circle's comes only to a reader who held one of its heads. */
   readonly seal: Commit | null;
   readonly page: readonly Commit[];
@@ -98,6 +101,8 @@ export async function verifySnapshot(
     const { tip, commits } = checkHead(chain, linker, claimed, heads[index]);
     const want = wants.get(tip.stream);
     check(hash.settings(claimed.settings) === tip.roots.settings, "Settings");
+    const numbering = new Numbering(claimed.settings.losses, positionIn(chain.current, 0n));
+    check(numbering.fits(tip.tree.size), "Settings");
     const member = checkMembership(ask.user, tip, claimed);
     const first = returns.get(tip.stream);
     check(first === undefined || (member.floor <= first && first < member.joined), "Membership");
@@ -107,21 +112,25 @@ export async function verifySnapshot(
     const page = commits ?? (claimed.page ? linker.span(tip, claimed.page.span) : []);
     const purges = claimed.page ? linker.justify(tip, claimed.settings, claimed.page, page) : [];
     new Hindsight().checkPage(chain, { state: { tip, settings: claimed.settings }, member, page });
-    for (const commit of page) checkAgainstState(chain, commit, ask.user, member, claimed.settings);
+    for (const commit of page) {
+      checkAgainstState(chain, commit, ask.user, member, claimed.settings);
+      check(commit.position === numbering.position(commit.index), "Seal");
+    }
     if (claimed.page || weight < LIMITS.pagesWeight) checkWindow(page, want?.window, member.floor, tip.tree.size);
     linker.warrant(tip.stream, member.floor, [...page, ...purges], claimed.warrants);
     if (claimed.page) weight += weightOf(claimed.page);
-    return { tip, settings: claimed.settings, member, seal, page };
+    return { tip, settings: claimed.settings, member, numbering, seal, page };
   });
   check(hashOfPages(checked.map(({ page }) => page)) === signedPages, "Pages");
   const pass = await linker.finish();
-  const streams = checked.map(({ tip, settings, member, seal, page }) =>
+  const streams = checked.map(({ tip, settings, member, numbering, seal, page }) =>
     verified({
       state: streamState(tip, settings),
       member,
+      numbering,
       firstJoined: returns.get(tip.stream) ?? member.joined,
       seal: seal && pass(seal),
-      page: page.map(pass),
+      page: page.map((commit) => pass(withPurge(commit, numbering))),
     }),
   );
   const mayOmitCircles = streams.length === SNAPSHOT_STREAMS_MAX;
@@ -138,11 +147,16 @@ export function setAside(snapshot: Snapshot, isDisputed: (view: StreamView) => b
 function hashOfPages(pages: readonly (readonly Linked[])[]): Hash | null {
   const outlines = pages.map((page) => {
     const withheld = page.flatMap(({ purge }, index): [bigint, bigint][] =>
-      purge === null ? [] : [[BigInt(index), purge]],
+      purge === null ? [] : [[BigInt(index), indexOf(purge)]],
     );
-    return page[0] ? { start: page[0].position, count: BigInt(page.length), withheld } : null;
+    return page[0] ? { start: page[0].index, count: BigInt(page.length), withheld } : null;
   });
   return outlines.some(Boolean) ? hash.pages(outlines) : null;
+}
+
+/** A loss may lie between a page and its purges. */
+function withPurge(commit: Linked, numbering: Numbering): Linked {
+  return commit.entry ? commit : { ...commit, purge: numbering.position(indexOf(commit.purge)) };
 }
 
 function weightOf({ span, purges }: Page): number {
@@ -183,21 +197,25 @@ function checkMembership(user: Key, { roots, tree }: Tip, { settings, membership
 
 /** The row and the settings name some commits, which must be what they are said to be. */
 function checkAgainstState(chain: Chain, commit: Linked, user: Key, member: Member, { seal }: Settings): void {
-  const [{ position, header }, content, tenure] = [commit, commit.entry?.content, chain.current.number];
-  if (position === member.joined) check(admitterOf(commit, user), "Membership");
-  else if (position === member.floor) {
+  const [{ index, header }, content, tenure] = [commit, commit.entry?.content, chain.current.number];
+  if (index === member.joined) check(admitterOf(commit, user), "Membership");
+  else if (index === member.floor) {
     const set = content?.kind === "Set" && content.value.kind === "History" && content.value.value;
     check((content?.kind === "Create" ? content.history : set) === "Full", "Membership");
   }
-  // The last tenure begins just after the seal.
-  const [isPast, isReached] = [seal === null || position > seal, seal === null || position >= seal];
+  // The last tenure begins just after the seal, or with the loss slot.
+  const isSinceLoss = commit.position >= positionIn(chain.current, 0n);
+  const [isPast, isReached] = seal === null ? [isSinceLoss, isSinceLoss] : [index > seal, index >= seal];
   check(isPast === header.tenure >= tenure && isReached === nextTenure(header) >= tenure, "Seal");
 }
 
 function checkSeal(chain: Chain, linker: Linker, tip: Tip, { seal, settings }: StreamSnapshot): Linked | null {
   const tenure = chain.current.number;
   if (!seal) {
-    check(settings.seal === null && (tip.stream !== chain.group || tenure === 0), "Seal");
+    check(
+      settings.seal === null && (tip.stream !== chain.group || tenure === 0 || chain.current.copied !== null),
+      "Seal",
+    );
     return null;
   }
   const commit = linker.single(tip, seal);
@@ -228,7 +246,7 @@ export function windowRange(window: Window, floor: bigint, size: bigint): { star
 
 function checkWindow(page: readonly Linked[], window: Window | undefined, floor: bigint, size: bigint): void {
   const { start, end } = window ? windowRange(window, floor, size) : { start: 0n, end: 0n };
-  const [first, last] = [page[0]?.position, page.at(-1)?.position];
+  const [first, last] = [page[0]?.index, page.at(-1)?.index];
   if (first === undefined || last === undefined) {
     check(start === end, "Range");
     return;

@@ -2,6 +2,7 @@ import { check } from "../lie.js";
 import { authorHash, classOf, entryHash } from "../rules/entry.js";
 import { hash } from "../rules/hashes.js";
 import { signedBy } from "../rules/keys.js";
+import { positionIn } from "../rules/positions.js";
 import { headNamedBy } from "../rules/tip.js";
 import type { Head } from "../wire/entries.js";
 import { type Frame, type Refusal, refusalOf, type Statement, type Verdict } from "../wire/frames.js";
@@ -17,7 +18,7 @@ export interface Answer {
   readonly statement: VerifiedStatement;
 }
 
-/** The authority's signed word that an entry is saved, and where. */
+/** The authority's signed word that an entry is saved, and where. Its `position` is the commit's, and no index. */
 export type Receipt = Verified<Head>;
 
 export function verifySigned(chain: Chain, statement: Signed<Statement>, digest = hash.statement): VerifiedStatement {
@@ -58,7 +59,9 @@ export function verifyReceipts(
     check(header.stream === sent.stream && header.entry === entryHash(chain.group, sent), "Receipt");
     // A withheld slot can name any entry hash. These say what it counts as, and who may retract it.
     check(header.class === classOf(sent.entry.content) && header.author === authorHash(sent.entry), "Receipt");
-    return verified(headNamedBy(header));
+    const tenure = chain.tenures[header.tenure];
+    check(tenure, "Receipt");
+    return verified({ ...headNamedBy(header), position: positionIn(tenure, header.position) });
   });
   return verified({ statement, results });
 }

@@ -38,7 +38,7 @@ export async function verifyTail(
       const linked = linker.link(tip, step.value, LIMITS.slots - commits.length);
       for (const commit of linked.commits) {
         checkExpiry(commit, settings);
-        if (commit.entry) settings = settingsAfter(settings, commit.entry.content, commit.position);
+        if (commit.entry) settings = settingsAfter(settings, commit.entry.content, commit.index);
         lastTenure = commit.header.tenure;
         commits.push(commit);
       }

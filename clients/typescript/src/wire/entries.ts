@@ -72,6 +72,7 @@ export const Content = variants({
   Home: { home: Key, contacts: list(Contact, 4) },
   SetName: { value: string },
   SetHome: { value: option(Key) },
+  Loss: { tenure: u32, first_lost: u64, owner: option(struct({ user: Key, is_admitted: bool })) },
 });
 export type Content = Infer<typeof Content>;
 

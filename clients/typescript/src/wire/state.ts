@@ -9,6 +9,7 @@ import {
   fixed,
   type Hex,
   type Infer,
+  list,
   map,
   option,
   reshaped,
@@ -92,16 +93,17 @@ export const Settings = reshaped(
     retention_s: option(u32),
     keys_open: bool,
     keys: map(bytes, 128),
-    end: ending(u64, ending(Closing, struct({}))),
+    end: ending(u64, ending(Closing, list(u64, 1024))),
   }),
   ({ end: [seal, added], ...rest }) => ({
     ...rest,
     seal,
     format: added === undefined ? FORMAT_1 : added[1] === undefined ? FORMAT_2 : FORMAT_3,
     closed: added?.[0] ?? null,
+    losses: added?.[1] ?? [],
   }),
-  ({ seal, format, closed, ...rest }) => {
-    const added = [closed, format > FORMAT_2 ? {} : undefined] as const;
+  ({ seal, format, closed, losses, ...rest }) => {
+    const added = [closed, format > FORMAT_2 ? losses : undefined] as const;
     return { ...rest, end: [seal, format > FORMAT_1 ? added : undefined] as const };
   },
 );

@@ -141,7 +141,7 @@ pub async fn heed_owner(authority: &Arc<Authority>, word: &Signed<Endorsement>) 
 
 /// The copy's chain, which is not in the directory, with `part`.
 async fn continued(local: &LocalTenure, copy: &Arc<TenureState>, part: ChainPart) -> Option<Known> {
-    let (ours, group) = (Known { chain: copy.chain.clone(), card: None }, local.id.group);
+    let (ours, group) = (Known::from(copy.chain.clone()), local.id.group);
     local.replica().host.threads.bulk(move || Known::from_part(Some(&ours), group, &part)).await
 }
 

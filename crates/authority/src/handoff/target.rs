@@ -92,7 +92,7 @@ pub async fn offer(
     }
     let key = SecretKey::from_seed(authority.replica.host.random.bytes());
     let succession = config.key.sign(Succession { order, key: key.public() });
-    let known = Known { chain: Arc::new(chain), card: None };
+    let known = Known::from(Arc::new(chain));
     let incoming = Incoming { source, succession, ready: None };
     let step = match is_renewal {
         true => TargetStep::Accept { known, key, incoming },

@@ -35,7 +35,7 @@ const INVITES_READ: usize = 64;
 const GROUPS_AT_ONCE: usize = 32;
 
 /// The homes that are asked what has become of `group`.
-pub(super) fn homes(group: &Group) -> impl Iterator<Item = &Hint> {
+pub fn homes(group: &Group) -> impl Iterator<Item = &Hint> {
     group.homes.largest().take(HOMES_ASKED).flat_map(|home| group.homes.hints_of(home))
 }
 

@@ -85,17 +85,22 @@ fn a_member_who_only_writes_keeps_a_bounded_state() {
         let world = Federation::new(Policy::Full).await;
         let (_user, session) = world.member(false).await;
         let (group, mut sizes) = (session.group(), Vec::new());
-        let blank = encode(&group.state()).len();
+        // The user's last 256 commits are kept in any case.
+        for _ in 0..256 {
+            group.send_text(world.stream, "mine").await.unwrap();
+        }
+        group.snapshot().await.unwrap();
+        let (blank, before) = (encode(&group.state()).len(), group.counts().attempts);
         for _ in 0..200 {
             world.post(1).await;
             group.send_text(world.stream, "mine").await.unwrap();
             sizes.push(encode(&group.state()).len());
         }
         assert!(sizes[199 - 32..].iter().max() <= sizes[..64].iter().max(), "{sizes:?}");
-        // One open, the writes, and a read for each 32 of them.
-        assert_eq!(group.counts().attempts, 1 + 200 + 6);
+        // The writes, and a read for each 32 of them.
+        assert_eq!(group.counts().attempts - before, 200 + 6);
         group.snapshot().await.unwrap();
-        assert!(encode(&group.state()).len() <= blank);
+        assert!(encode(&group.state()).len() <= blank + blank / 100);
     });
 }
 

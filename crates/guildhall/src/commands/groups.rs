@@ -10,7 +10,7 @@ use crate::account::Account;
 use crate::commits::role_name;
 use crate::failure::{Failure, Outcome};
 use crate::names::short;
-use crate::output::{Output, quoted};
+use crate::output::{Output, quoted, timestamp};
 use crate::store::Hold;
 use crate::visit::{Visit, check_name};
 
@@ -39,6 +39,22 @@ pub enum GroupCommand {
         /// Another server to ask, when those that you know of have moved or gone
         #[arg(long)]
         server: Vec<Hint>,
+    },
+    /// As the owner, have a held group go on from its server's copy. What that lacks is declared lost
+    Reopen {
+        /// The group
+        group: String,
+        /// An earlier server of the group that holds a copy [default: its last]
+        #[arg(long)]
+        server: Option<Hint>,
+    },
+    /// As the owner, say whether the group's server may declare a loss without you. For a new group it may
+    StandingOrder {
+        /// The group
+        group: String,
+        /// Whether it may
+        #[arg(value_parser = ["give", "withdraw"])]
+        word: String,
     },
     /// Drop what this profile has verified of a group. It does not leave the group
     Forget {
@@ -98,6 +114,14 @@ impl GroupCommand {
                 check_name(&group, &visit.snapshot)?;
                 show(output, &visit)
             }
+            Self::Reopen { group, server } => super::lost::reopen(account, &group, server).await,
+            Self::StandingOrder { group, word } => {
+                let (group, is_given) = (account.visit_named(&group).await?.group, word == "give");
+                group.set_standing_order(is_given).await?;
+                let value = json!({ "group": group.id(), "standing_order": is_given });
+                output.done(value, standing_order(is_given));
+                Ok(())
+            }
             Self::Forget { group } => {
                 let joins = account.joins();
                 let id = match group.parse() {
@@ -142,6 +166,15 @@ impl CircleCommand {
     }
 }
 
+fn standing_order(is_given: bool) -> &'static str {
+    match is_given {
+        true => "After a restore, its server may reopen it without the owner",
+        false => {
+            "After a restore, only its owner can reopen it; see `guildhall group standing-order`"
+        }
+    }
+}
+
 fn show(output: Output, Visit { group, snapshot, .. }: &Visit) -> Outcome {
     let chain = group.chain().expect("a snapshot is verified by a chain");
     let mut card = group.card();
@@ -149,17 +182,20 @@ fn show(output: Output, Visit { group, snapshot, .. }: &Visit) -> Outcome {
     let mut lines = vec![format!("Group  {}", group.id()), format!("Owner  {}", chain.owner())];
     lines.extend(card.iter().map(|card| format!("Server {} {}", quoted(&card.name), card.hint)));
     lines.extend(chain.tenures().iter().map(|tenure| {
-        format!(
-            "Tenure {}: server {}, key {}",
-            tenure.number,
-            short(tenure.server),
-            short(tenure.key)
-        )
+        let (server, key) = (short(tenure.server), short(tenure.key));
+        let loss =
+            |copied| format!(", by loss {} from a copy of {}", tenure.loss, timestamp(copied));
+        let loss = tenure.copied.map(loss).unwrap_or_default();
+        format!("Tenure {}: server {server}, key {key}{loss}", tenure.number)
     }));
     lines.extend(snapshot.streams().iter().map(|stream| format!("Stream {}", stream_line(stream))));
+    if chain.owner() == group.client().user() && !chain.provisions().has_standing_order {
+        output.note(standing_order(false));
+    }
     let value = json!({
         "group": group.id(),
         "owner": chain.owner(),
+        "standing_order": chain.provisions().has_standing_order,
         "server": card.map(|card| card.hint.to_string()),
         "tenures": chain.tenures(),
         "streams": snapshot.streams().iter().map(stream_json).collect::<Vec<_>>(),
@@ -174,8 +210,8 @@ pub fn stream_json(stream: &VerifiedStream) -> Value {
         "name": stream.settings().name,
         "members": stream.tip().roots().members,
         "role": role_name(stream.member().role),
-        "floor": stream.member().floor,
-        "head": stream.head().position,
+        "floor": stream.readable().start,
+        "head": stream.readable().end - 1,
     })
 }
 
@@ -187,7 +223,7 @@ pub fn stream_line(stream: &VerifiedStream) -> String {
         quoted(&stream.settings().name),
         stream.tip().roots().members,
         role_name(stream.member().role),
-        stream.member().floor,
-        stream.head().position,
+        stream.readable().start,
+        stream.readable().end - 1,
     )
 }

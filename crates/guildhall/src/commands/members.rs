@@ -133,13 +133,14 @@ async fn roster(account: &mut Account, place: &Place) -> Outcome {
     }
     let mut members: Vec<_> = roster.members.iter().collect();
     members.sort_by_cached_key(|(_, member)| member.joined);
+    let position = |index| visit.state().numbering().position(index);
     for some in members.chunks(ROWS_PER_WRITE) {
         account.output.emit_each(some.iter().map(|&(user, member)| Row {
             user,
             name: if has_names { Some(&member.profile.name) } else { names.get(user) },
             role: role_name(member.role),
-            joined: member.joined,
-            floor: member.floor,
+            joined: position(member.joined),
+            floor: position(member.floor),
             home: member.profile.home,
             since: member.joined_at,
         }))?;

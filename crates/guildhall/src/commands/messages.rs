@@ -55,7 +55,7 @@ impl MessageCommand {
             }
             Self::Purge { place, positions } => {
                 let visit = account.visit(&place).await?;
-                let (ranges, head) = (disjoint(positions), visit.state().head().position);
+                let (ranges, head) = (disjoint(positions), visit.state().readable().end - 1);
                 // The last first, so that a position past the head is refused before anything is done.
                 for (done, ranges) in ranges.rchunks(PURGE_RANGES_MAX).enumerate() {
                     let receipt = match visit.group.purge(visit.stream, ranges.to_vec()).await {

@@ -8,10 +8,12 @@ mod groups;
 mod identity;
 mod invite_list;
 mod invites;
+mod lost;
 mod members;
 mod messages;
 mod offers;
 mod reading;
+mod reopen;
 mod server;
 mod settings;
 mod status;
@@ -76,7 +78,7 @@ enum Command {
     /// Check proof that an authority signed two histories
     #[command(subcommand)]
     Evidence(audit::EvidenceCommand),
-    /// Set a server up, or confirm its time or the state of its disks
+    /// Set a server up, confirm its time or the state of its disks, or reopen its held groups
     #[command(subcommand)]
     Server(server::ServerCommand),
     /// Run one replica of a server, until SIGTERM
@@ -109,7 +111,9 @@ enum UserCommand {
     Tail(reading::Tail),
     /// Export a verified range of a stream as JSON Lines
     History(reading::History),
-    /// Found, list and inspect groups
+    /// List your own commits that a declared loss has taken, and commit them again
+    Lost(lost::LostCommand),
+    /// Found, list, inspect and reopen groups
     #[command(subcommand)]
     Group(groups::GroupCommand),
     /// Create and list circles, which only their own members can see
@@ -187,6 +191,7 @@ impl UserCommand {
             Self::Messages(command) => command.run(account).await,
             Self::Tail(command) => command.run(account).await,
             Self::History(command) => command.run(account).await,
+            Self::Lost(command) => command.run(account).await,
             Self::Group(command) => command.run(account).await,
             Self::Circle(command) => command.run(account).await,
             Self::Invite(command) => command.run(account).await,
@@ -215,7 +220,7 @@ fn saved_about(output: Output, done: &str, user: &Found, receipt: Receipt) {
 
 fn receipt_json(receipt: &Receipt) -> serde_json::Value {
     let (header, id) = (receipt.header(), receipt.id());
-    json!({ "stream": header.stream, "position": header.position, "id": id, "tenure": header.tenure })
+    json!({ "stream": header.stream, "position": receipt.position(), "id": id, "tenure": header.tenure })
 }
 
 fn receipt_line(done: &str, receipt: &Receipt) -> String {

@@ -158,6 +158,21 @@ impl Screen {
                 json!({ "event": "removed", "stream": stream }),
                 [format!("-- you are no longer in {}", self.label(stream))],
             ),
+            Event::Lost { stream, positions } => output.text(
+                json!({ "event": "lost", "stream": stream, "from": positions.start, "before": positions.end }),
+                (!positions.is_empty()).then(|| {
+                    let (label, last) = (self.label(stream), positions.end - 1);
+                    format!("-- {label} has lost what it had from position {} to {last}", positions.start)
+                }),
+            ),
+            Event::Handoff(Tenure { number, server, copied: Some(copied), .. }) => output.text(
+                json!({ "event": "handoff", "tenure": number, "server": server, "copied": copied }),
+                [format!(
+                    "-- declared loss: {} governs tenure {number}, from a copy of {}",
+                    short(server),
+                    output::timestamp(copied)
+                )],
+            ),
             Event::Handoff(Tenure { number, server, .. }) => output.text(
                 json!({ "event": "handoff", "tenure": number, "server": server }),
                 [format!("-- handoff verified: {} governs tenure {number}", short(server))],

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use guildhall_host::{Clock, SystemClock};
-use guildhall_protocol::Time;
+use guildhall_protocol::{SecretKey, Time};
 use guildhall_server::Doubt;
 use serde_json::json;
 
@@ -33,6 +33,8 @@ pub enum ServerCommand {
     Begin(Recipient),
     /// Have a server go on from its one disk, and hold its groups. Only if the other two are lost
     ConfirmLoss(Recipient),
+    /// Have the groups that a restored server holds go on. What its copy lacks is declared lost
+    Reopen(super::reopen::Reopen),
 }
 
 #[derive(clap::Args)]
@@ -103,6 +105,7 @@ impl ServerCommand {
             Self::ConfirmCopies(recipient) => recipient.settle(Doubt::Copies, output),
             Self::Begin(recipient) => recipient.settle(Doubt::New, output),
             Self::ConfirmLoss(recipient) => recipient.settle(Doubt::Loss, output),
+            Self::Reopen(reopen) => reopen.run(output),
             Self::Show { config } => {
                 let config = Config::load(&config)?;
                 let hint = config.hint(files::read_key(&config.key_file())?.public());
@@ -137,15 +140,25 @@ impl Recipient {
                 )
             }
         };
+        let confirm = |port, key: &_| operator::confirm(port, key, matter, time);
+        let (replica, ()) = self.first_to_take(refused, next, confirm)?;
+        let done = format!("replica {replica} {done}, and tells the others");
+        output.done(json!({ "replica": replica, "confirmed": true }), done);
+        Ok(())
+    }
+
+    /// The first replica whose operator port takes a word that the server's key signs, and its answer.
+    pub(super) fn first_to_take<T>(
+        &self,
+        refused: &str,
+        next: &str,
+        tell: impl Fn(SocketAddr, &SecretKey) -> Result<T, String>,
+    ) -> Outcome<(usize, T)> {
         let config = Config::load(&self.config)?;
         let (key, mut reasons) = (files::read_key(&config.key_file())?, Vec::new());
         for replica in chosen_replicas(&config, self.replica)? {
-            match operator::confirm(operator_port(&config, replica)?, &key, matter, time) {
-                Ok(()) => {
-                    let done = format!("replica {replica} {done}, and tells the others");
-                    output.done(json!({ "replica": replica, "confirmed": true }), done);
-                    return Ok(());
-                }
+            match tell(operator_port(&config, replica)?, &key) {
+                Ok(answer) => return Ok((replica, answer)),
                 Err(reason) => reasons.push(format!("replica {replica}: {reason}")),
             }
         }

@@ -55,7 +55,7 @@ pub fn of_server<E>(answers: &[Result<Status, E>]) -> Outcome {
         (
             any(|it| it.held_groups > 0),
             "groups are held, and nobody can read or write them",
-            "see \"Reopen the groups\" in the manual",
+            "run `guildhall server reopen`; see \"Reopen the groups\" in the manual",
         ),
         (
             any(|it| it.disk.is_full),

@@ -11,8 +11,8 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use guildhall_host::{Clock, SystemClock};
 use guildhall_log::Role;
-use guildhall_protocol::{Claim, Hash, SecretKey, Signature, Tag, Time, hash};
-use guildhall_server::{Build, Doubt, Server, Status};
+use guildhall_protocol::{Claim, GroupId, Hash, SecretKey, Signature, Tag, Time, hash};
+use guildhall_server::{Build, Doubt, Reopening, Server, Status};
 use metrics::gauge;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use serde::{Deserialize, Serialize};
@@ -21,8 +21,11 @@ use tokio::net::TcpListener;
 use super::places::Places;
 use crate::failure::{OrFail, Outcome};
 
+/// Enough for a line on each group of a full directory.
+const ANSWER_BYTES_MAX: u64 = 1 << 30;
+const REOPEN_PATH: &str = "/reopen";
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
-/// How far a word on disks may be dated from this host's clock, so that none can be kept for later.
+/// How far a word on disks or losses may be dated from this host's clock, so that none can be kept for later.
 const SETTLED_WITHIN: Duration = Duration::from_secs(60);
 /// Samples wait in memory until upkeep or a scrape folds them into their histograms.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
@@ -77,10 +80,10 @@ struct Confirmation {
 }
 
 impl Confirmation {
-    /// Its time, if `server`'s key has signed it.
-    fn check(self, server: &Server, matter: Matter) -> Result<Time, (StatusCode, String)> {
-        let Self { time, signature } = self;
-        let claim = Claim { key: server.status().server, digest: matter.digest(time), signature };
+    /// Its time, if `server`'s key has signed `digest`.
+    fn check(&self, server: &Server, digest: Hash) -> Result<Time, (StatusCode, String)> {
+        let Self { time, signature } = *self;
+        let claim = Claim { key: server.status().server, digest, signature };
         let why = "that is not signed with this server's key\n";
         claim.holds().then_some(time).ok_or((StatusCode::FORBIDDEN, why.into()))
     }
@@ -117,6 +120,7 @@ pub fn serve(listener: TcpListener, opening: Opened) -> Outcome<impl Future<Outp
         .merge(settling(Doubt::Copies))
         .merge(settling(Doubt::New))
         .merge(settling(Doubt::Loss))
+        .route(REOPEN_PATH, post(reopen_groups))
         .layer(map_response(async |answer: axum::response::Response| {
             ([(header::CONNECTION, "close")], answer)
         }))
@@ -186,10 +190,16 @@ async fn confirm_time(
     Json(confirmation): Json<Confirmation>,
 ) -> Result<(), (StatusCode, String)> {
     let server = opening.opened()?;
-    let time = confirmation.check(server, Matter::Time)?;
+    let time = confirmation.check(server, Matter::Time.digest(confirmation.time))?;
     server.confirm_time(time).await.map_err(|why| (StatusCode::CONFLICT, format!("{why}\n")))?;
     tracing::info!(time, "the operator has confirmed the time");
     Ok(())
+}
+
+fn check_fresh(signed_at: Time) -> Result<(), (StatusCode, String)> {
+    let why = "that was not signed within a minute of this host's clock\n";
+    let age = SystemClock.wall().abs_diff(Duration::from_secs(signed_at.into()));
+    (age <= SETTLED_WITHIN).then_some(()).ok_or((StatusCode::FORBIDDEN, why.into()))
 }
 
 fn settling(doubt: Doubt) -> Router<Opened> {
@@ -203,17 +213,52 @@ async fn settle(
     confirmation: Confirmation,
 ) -> Result<(), (StatusCode, String)> {
     let server = opening.opened()?;
-    let signed_at = Duration::from_secs(confirmation.check(server, Matter::Disks(doubt))?.into());
-    if SystemClock.wall().abs_diff(signed_at) > SETTLED_WITHIN {
-        let why = "that was not signed within a minute of this host's clock\n";
-        return Err((StatusCode::FORBIDDEN, why.into()));
-    }
+    check_fresh(confirmation.check(server, Matter::Disks(doubt).digest(confirmation.time))?)?;
     if !server.awaits(doubt) {
         return Err((StatusCode::CONFLICT, "it is not waiting for that\n".into()));
     }
     server.settle(doubt);
     tracing::info!(?doubt, "the operator has given the word");
     Ok(())
+}
+
+/// The operator's word that held groups go on.
+#[derive(Serialize, Deserialize)]
+struct Reopen {
+    anyway: bool,
+    time: Time,
+    signature: Signature,
+}
+
+fn reopen_digest(anyway: bool, time: Time) -> Hash {
+    hash(Tag::Server, &("reopen", anyway, time))
+}
+
+async fn reopen_groups(
+    State(opening): State<Opened>,
+    Json(Reopen { anyway, time, signature }): Json<Reopen>,
+) -> Result<Json<Vec<(GroupId, Reopening)>>, (StatusCode, String)> {
+    let server = opening.opened()?;
+    let confirmation = Confirmation { time, signature };
+    check_fresh(confirmation.check(server, reopen_digest(anyway, time))?)?;
+    let unserved = |_| (StatusCode::SERVICE_UNAVAILABLE, "it is not serving\n".into());
+    server.reopen(anyway).await.map(Json).map_err(unserved)
+}
+
+/// Has a replica reopen the held groups, however long that takes. Returns what became of each.
+pub fn reopen(
+    port: SocketAddr,
+    key: &SecretKey,
+    anyway: bool,
+) -> Result<Vec<(GroupId, Reopening)>, String> {
+    let time = SystemClock.wall().as_secs() as Time;
+    let word = Reopen { anyway, time, signature: key.sign_digest(&reopen_digest(anyway, time)) };
+    let body = serde_json::to_string(&word).map_err(|error| error.to_string())?;
+    let request = agent(false).post(format!("http://{port}{REOPEN_PATH}"));
+    let request =
+        request.config().timeout_global(None).timeout_connect(Some(FETCH_TIMEOUT)).build();
+    let text = answer(request.content_type("application/json").send(body))?;
+    serde_json::from_str(&text).map_err(|error| error.to_string())
 }
 
 fn agent(is_status_an_error: bool) -> ureq::Agent {
@@ -250,7 +295,12 @@ pub fn confirm(
 /// The body of a success. That of any other answer is the reason.
 fn answer(response: Result<Response<ureq::Body>, ureq::Error>) -> Result<String, String> {
     let mut response = response.map_err(|error| error.to_string())?;
-    let text = response.body_mut().read_to_string().map_err(|error| error.to_string())?;
+    let text = response
+        .body_mut()
+        .with_config()
+        .limit(ANSWER_BYTES_MAX)
+        .read_to_string()
+        .map_err(|error| error.to_string())?;
     match response.status() {
         StatusCode::OK => Ok(text),
         status => Err(text.lines().next().map_or(status.to_string(), str::to_owned)),

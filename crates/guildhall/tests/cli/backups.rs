@@ -6,12 +6,12 @@ use rustix::process::Signal;
 
 use crate::fixture::*;
 
-fn config(server: &LocalServer) -> String {
+pub fn config(server: &LocalServer) -> String {
     format!("--config {}", server.config_file().display())
 }
 
 /// Kills the server, and removes all of its data.
-fn destroy(server: &mut LocalServer) {
+pub fn destroy(server: &mut LocalServer) {
     stop_all(server, Signal::KILL);
     for replica in 0..server.config.replicas.len() {
         std::fs::remove_dir_all(server.config.directory(replica)).unwrap();

@@ -10,6 +10,7 @@ mod governance;
 mod homes;
 mod late_names;
 mod light_tails;
+mod losses;
 mod members;
 mod moves;
 mod offline;

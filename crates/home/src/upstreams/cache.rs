@@ -113,6 +113,10 @@ impl Cache {
         blocks_wanted(want).for_each(|index| drop(self.0.remove(&(group, want.stream, index))));
     }
 
+    pub fn forget_group(&self, group: GroupId) {
+        self.0.retain(|(of, ..), _| *of != group);
+    }
+
     /// Keeps the blocks that lie within `positions` of `feed`, for as long as `lease` is renewed.
     pub fn keep_followed(&self, group: GroupId, feed: &Feed, positions: Positions, lease: &Lease) {
         for index in positions.start.div_ceil(BLOCK_SLOTS)..positions.end / BLOCK_SLOTS {

@@ -171,6 +171,10 @@ impl Screens {
         }
     }
 
+    pub fn forget_group(&self, group: GroupId) {
+        self.0.retain(|(of, _), _| *of != group);
+    }
+
     pub fn forget(&self, group: GroupId, stream: StreamId) {
         self.0.remove(&(group, stream));
     }

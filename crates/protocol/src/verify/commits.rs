@@ -27,6 +27,9 @@ impl AuthorCheck for CheckAll {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Commit {
     id: CommitId,
+    position: u64,
+    /// What is added to the index of the purge that withholds it.
+    purge_base: u64,
     header: Header,
     slot: Slot,
     /// The hash of the settings after it.
@@ -39,8 +42,13 @@ impl Commit {
         self.id
     }
 
-    /// Its position.
+    /// Its position, which no other commit of its stream ever has. See [`crate::Numbering`].
     pub fn position(&self) -> u64 {
+        self.position
+    }
+
+    /// How many commits are before it. Headers, heads and state count so.
+    pub fn index(&self) -> u64 {
         self.header.position
     }
 
@@ -52,6 +60,19 @@ impl Commit {
     /// Its slot, which names the purge if it is withheld.
     pub fn slot(&self) -> &Slot {
         &self.slot
+    }
+
+    /// The position of the purge that withholds it, if one does.
+    pub fn purged_by(&self) -> Option<u64> {
+        let Slot::Withheld { purge, .. } = self.slot else { return None };
+        Some(self.purge_base.saturating_add(purge))
+    }
+
+    /// A loss may lie between a page and its purges.
+    pub(super) fn number_purge(&mut self, numbering: &crate::Numbering) {
+        if let Slot::Withheld { purge, .. } = self.slot {
+            self.purge_base = numbering.position(purge) - purge;
+        }
     }
 
     /// Its entry, unless it is withheld.
@@ -86,7 +107,7 @@ impl Commit {
             }
             _ => true,
         };
-        entitled && purge.position() > self.position() && entry.content.purges(self.position())
+        entitled && purge.index() > self.index() && entry.content.purges(self.position)
     }
 }
 
@@ -100,13 +121,13 @@ pub(super) struct Linked {
 /// Checks that every withheld commit has its purge in `commits` or `purges`, both ascending.
 pub(super) fn check_withheld(commits: &[Commit], purges: &[Commit]) -> Result<(), Lie> {
     fn at(commits: &[Commit], position: u64) -> Option<&Commit> {
-        commits.binary_search_by_key(&position, Commit::position).ok().map(|index| &commits[index])
+        commits.binary_search_by_key(&position, Commit::index).ok().map(|index| &commits[index])
     }
     for commit in commits {
         if let Slot::Withheld { purge, .. } = commit.slot {
             let purge = at(commits, purge).or_else(|| at(purges, purge));
             let justified = purge.is_some_and(|purge| commit.is_purged_by(purge));
-            ensure(justified, Lie::Withheld(commit.position()))?;
+            ensure(justified, Lie::Withheld(commit.index()))?;
         }
     }
     Ok(())
@@ -118,13 +139,12 @@ pub(super) fn apply_purges(commits: &mut [Commit]) {
         let (earlier, purge) = commits.split_at_mut(index);
         let Some(entry) = purge[0].entry() else { continue };
         for range in entry.content.purged().iter() {
-            let first = earlier.partition_point(|commit| commit.position() < range.start);
-            for commit in earlier[first..].iter_mut().take_while(|it| it.position() < range.end) {
+            let first = earlier.partition_point(|commit| commit.index() < range.start);
+            for commit in earlier[first..].iter_mut().take_while(|it| it.index() < range.end) {
                 let Header { class, time, author, entry, .. } = commit.header;
                 let is_shown = class == Class::Message && commit.entry().is_some();
                 if is_shown && commit.is_purged_by(&purge[0]) {
-                    commit.slot =
-                        Slot::Withheld { time, author, entry, purge: purge[0].position() };
+                    commit.slot = Slot::Withheld { time, author, entry, purge: purge[0].index() };
                 }
             }
         }
@@ -148,14 +168,21 @@ impl Verifier<'_> {
         linked.claims.reserve(count as usize);
         for encoded in slots.encoded() {
             let slot = decode(encoded)?;
+            let reached = tip.tenure();
             let (header, hashes) = tip.append_decoded(&slot, Some(encoded))?;
-            let tenure = self.chain.tenure(header.tenure).ok_or(Lie::Tenure)?;
+            let tenure = match slot.entry() {
+                Some(entry) => self.chain.tenure_of(&entry.content, reached, header.position),
+                None => self.chain.tenure(reached),
+            };
+            let tenure = tenure.ok_or(Lie::Tenure)?;
             if let (Some(entry), Some(hashes)) = (slot.entry(), hashes) {
                 self.check_entry(entry, &header, tenure)?;
                 linked.claims.push(entry.author_claim(&hashes));
             }
             let settings_root = tip.roots().settings;
-            linked.commits.push(Commit { id: tip.previous(), header, slot, settings_root });
+            let position = tenure.position(header.position);
+            let (id, purge_base) = (tip.previous(), tenure.position(0));
+            linked.commits.push(Commit { id, position, purge_base, header, slot, settings_root });
         }
         Ok(())
     }
@@ -170,7 +197,10 @@ impl Verifier<'_> {
                 header.position == 0
                     && (header.stream == group.stream() || header.stream == entry.circle(group))
             }
-            Content::Purge { ranges } => ascending(ranges),
+            Content::Purge { ranges } => ascending(ranges) && ascending(&entry.content.purged()),
+            Content::Loss { owner, .. } => {
+                owner.is_none_or(|it| it.user == tenure.owner && header.stream == group.stream())
+            }
             Content::Add { .. } => header.stream != group.stream(),
             _ => true,
         };
@@ -180,7 +210,10 @@ impl Verifier<'_> {
             // A tail meets a seal before it hears of the record that follows it.
             let next = self.chain.tenure(header.next_tenure());
             let placed = (position, previous) == (header.position, header.previous);
-            ensure(placed && next.is_none_or(|next| next.server == server), Lie::Seal)?;
+            ensure(
+                placed && next.is_none_or(|next| next.server == server && next.copied.is_none()),
+                Lie::Seal,
+            )?;
         }
         Ok(())
     }
@@ -233,7 +266,7 @@ impl Verifier<'_> {
         ensure(page.purges.len() <= commits.len(), Lie::Shape)?;
         let purges = page.purges.iter().map(|span| self.single(head, span, claims));
         let mut purges = purges.collect::<Result<Vec<_>, _>>()?;
-        purges.sort_unstable_by_key(Commit::position);
+        purges.sort_unstable_by_key(Commit::index);
         check_withheld(commits, &purges)?;
         let mut recent = purges.iter().filter(|it| it.settings_root == head.roots().settings);
         recent.try_for_each(|purge| purge.check_expiry(settings))?;

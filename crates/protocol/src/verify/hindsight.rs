@@ -172,6 +172,10 @@ impl Rights {
                 self.roles.entry(entry.author).and_modify(|role| *role = Role::Moderator);
                 self.roles.insert(user, Role::Owner);
             }
+            Content::Loss { owner: Some(owner), .. } => {
+                self.roles.values_mut().for_each(|role| *role = Role::Moderator);
+                self.roles.insert(owner.user, Role::Owner);
+            }
             Content::Set(Setting::RetentionS(seconds)) => self.retention_s = seconds,
             _ => drop(entry.removes().and_then(|user| self.roles.remove(&user))),
         }

@@ -101,7 +101,7 @@ impl PastSettings {
                 retention_s.claim(Some(signed.retention_s))?;
                 policy.claim(Some(signed.policy()))?;
             }
-            if commit.position() == joined && joined > 0 {
+            if commit.index() == joined && joined > 0 {
                 policy.claim(Some(if floor < joined {
                     Policy::Full
                 } else {

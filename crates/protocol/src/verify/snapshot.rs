@@ -9,8 +9,8 @@ use crate::limits::{SNAPSHOT_PAGES_WEIGHT, SNAPSHOT_STREAMS_MAX};
 use crate::tree::Frontier;
 use crate::{
     Ask, Claim, Class, Content, Due, Head, HeadProof, Header, Inclusion, LinkFault, Member,
-    Operation, Policy, Positions, Refusal, Setting, Settings, Signed, Statement, StreamId,
-    StreamSnapshot, Tagged, Time, Tip, Verdict, Want, Window,
+    Numbering, Operation, Policy, Positions, Refusal, Setting, Settings, Signed, Statement,
+    StreamId, StreamSnapshot, Tagged, Time, Tip, Verdict, Want, Window,
 };
 
 /// One stream's state at a signed head, as one member may see it.
@@ -19,6 +19,7 @@ pub struct VerifiedStream {
     header: Header,
     tip: Tip,
     settings: Arc<Settings>,
+    numbering: Numbering,
     member: Member,
     first_joined: u64,
     seal: Option<Commit>,
@@ -62,8 +63,18 @@ impl VerifiedStream {
         &self.member
     }
 
-    /// From the reader's floor to the head.
+    /// The position of each index that the head, the settings or a row names.
+    pub fn numbering(&self) -> &Numbering {
+        &self.numbering
+    }
+
+    /// From the reader's floor to the head. It may span positions that are lost.
     pub fn readable(&self) -> Positions {
+        self.numbering.position(self.member.floor)..self.numbering.position(self.tip.size())
+    }
+
+    /// The same, as indexes.
+    pub fn indexes(&self) -> Positions {
         self.member.floor..self.tip.size()
     }
 
@@ -214,6 +225,7 @@ impl Verifier<'_> {
                 )?;
                 Hindsight::default().check_page(self.chain, &stream)?;
                 self.check_page_against_state(ask, &stream)?;
+                stream.page.iter_mut().for_each(|commit| commit.number_purge(&stream.numbering));
                 weight += page.weight();
             }
             if part.page.is_some() || weight < SNAPSHOT_PAGES_WEIGHT {
@@ -264,6 +276,8 @@ impl Verifier<'_> {
     ) -> Result<VerifiedStream, Lie> {
         let (header, tip, page) = self.head(head, part, claims)?;
         ensure(part.settings.digest() == tip.roots().settings, Lie::Settings)?;
+        let numbering = Numbering::new(&part.settings, self.chain.current());
+        ensure(numbering.fits(tip.size()), Lie::Settings)?;
         let member = part.membership.value(tip.roots().roster, &ask.user).ok().flatten();
         let placed = |&Member { floor, joined, .. }: &Member| {
             // Whoever joined during the present run of full history reads from its start.
@@ -276,6 +290,7 @@ impl Verifier<'_> {
             header,
             tip,
             settings,
+            numbering,
             first_joined: member.joined,
             member,
             seal: None,
@@ -300,11 +315,15 @@ impl Verifier<'_> {
                 );
                 ensure(opens_history, Lie::Membership)?;
             }
-            let side =
-                stream.settings.seal.map_or(Ordering::Greater, |it| header.position.cmp(&it));
-            // The last tenure begins just after the seal.
+            let side = match stream.settings.seal {
+                Some(seal) => header.position.cmp(&seal),
+                None if commit.position() < self.chain.current().position(0) => Ordering::Less,
+                None => Ordering::Greater,
+            };
+            // The last tenure begins just after the seal, or with the loss slot.
             let tenures = [header.tenure, header.next_tenure()].map(|it| it >= tenure);
-            ensure(tenures == [side.is_gt(), side.is_ge()], Lie::Seal)?;
+            let is_numbered = commit.position() == stream.numbering.position(header.position);
+            ensure(tenures == [side.is_gt(), side.is_ge()] && is_numbered, Lie::Seal)?;
         }
         Ok(())
     }
@@ -322,9 +341,11 @@ impl Verifier<'_> {
             part.seal.as_ref().map(|span| self.single(&stream.tip, span, claims)).transpose()?;
         let right = match seal.as_ref().map(Commit::header) {
             Some(header) => header.class == Class::Seal && header.next_tenure() == tenure,
-            None => tenure == 0 || !stream.tip.is_group_wide(),
+            None => {
+                tenure == 0 || self.chain.current().copied.is_some() || !stream.tip.is_group_wide()
+            }
         };
-        ensure(right && seal.as_ref().map(Commit::position) == stream.settings.seal, Lie::Seal)?;
+        ensure(right && seal.as_ref().map(Commit::index) == stream.settings.seal, Lie::Seal)?;
         Ok(seal)
     }
 }
@@ -352,10 +373,10 @@ fn check_descent(
 }
 
 fn check_range(stream: &VerifiedStream, window: Window) -> Result<(), Lie> {
-    let wanted = window.within(stream.readable());
+    let wanted = window.within(stream.indexes());
     let right = match (stream.page.first(), stream.page.last()) {
         (Some(first), Some(last)) => {
-            let (start, end) = (first.position(), last.position() + 1);
+            let (start, end) = (first.index(), last.index() + 1);
             match window {
                 Window::From { .. } => start == wanted.start && end <= wanted.end,
                 Window::Before { .. } => start >= wanted.start && end == wanted.end,

@@ -24,7 +24,7 @@ pub(super) fn statement_claim(chain: &Chain, signed: &Signed<Statement>) -> Resu
 
 /// Proof that an entry is saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Receipt(Header);
+pub struct Receipt(Header, u64);
 
 impl Receipt {
     /// The commit's header.
@@ -34,7 +34,7 @@ impl Receipt {
 
     /// The commit's position.
     pub fn position(&self) -> u64 {
-        self.0.position
+        self.1
     }
 
     /// The commit's id.
@@ -92,7 +92,7 @@ impl Verifier<'_> {
                 let sent = (*stream, hashes.entry, entry.content.class(), hashes.author);
                 let named = (header.stream, header.entry, header.class, header.author);
                 ensure(named == sent, Lie::Receipt)?;
-                Ok(Ok(Receipt(*header)))
+                Ok(Ok(Receipt(*header, self.chain.position(header).ok_or(Lie::Receipt)?)))
             }
             Verdict::Refused(refusal) => Ok(Err(*refusal)),
             _ => Err(Lie::Shape),

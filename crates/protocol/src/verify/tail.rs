@@ -150,7 +150,7 @@ impl Follower {
                     commit.check_expiry(&self.settings)?;
                     let content = commit.entry().map(|entry| &entry.content);
                     let after =
-                        content.and_then(|content| self.settings.after(content, commit.position()));
+                        content.and_then(|content| self.settings.after(content, commit.index()));
                     if let Some(after) = after {
                         // Nothing is proven yet, and each change copies the settings.
                         ensure(after.within_limits(), Lie::Settings)?;

@@ -46,7 +46,10 @@ impl Reader {
             (Request::Submit(submit), Frame::Verdicts(statement)) => {
                 let verdicts = verifier.verdicts(submit, &statement)?;
                 let results = verdicts.results().iter().map(|result| match result {
-                    Ok(receipt) => json!({ "receipt": receipt.header().head() }),
+                    Ok(receipt) => {
+                        let head = receipt.header().head();
+                        json!({ "receipt": guildhall_protocol::Head { position: receipt.position(), ..head } })
+                    }
                     Err(refusal) => json!({ "refused": refusal }),
                 });
                 Ok(json!({ "time": verdicts.time(), "results": results.collect::<Value>() }))

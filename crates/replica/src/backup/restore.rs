@@ -78,7 +78,7 @@ fn lay_out(
     let mut view = part.view.clone();
     view.time = label.time;
     view.keep_leaps(&label.leaps);
-    view.hold(&mut Changes::default());
+    view.hold_backup(&mut Changes::default());
     let mark = guildhall_log::lay_out(&*disk, &settings, view.time, label.name).map_err(failed)?;
     let (known_lost, write) = (part.archive.damaged(), || {
         let archive = Archive::new(Arc::new(PackStore::open(disk, &current, &sealed)?));

@@ -83,7 +83,7 @@ fn the_footprint_covers_chains() {
                 let record = Record::owner(key.sign(chain.owner_change(id)), &key);
                 chain = chain.appended(&[record]).unwrap();
             }
-            Known { chain: Arc::new(chain), card: None }
+            Known::from(Arc::new(chain))
         };
         let chains = Vec::from_iter((0..200).map(|salt| made_up([salt; 16])));
         let (mut rig, length) = (Rig::new(), footprint::Length::of(&chains[0]));

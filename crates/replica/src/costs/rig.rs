@@ -144,7 +144,7 @@ impl Rig {
         let (owner, server, salt) = (owner(), key(SERVER).public(), self.salt());
         let charter = key(OWNER).sign(Charter { version: RECORD_VERSION, owner, server, salt });
         let genesis = Genesis::sign(charter, key(TENURE).public(), &key(SERVER));
-        let known = Known { chain: Arc::new(Chain::found(genesis).unwrap()), card: None };
+        let known = Known::from(Arc::new(Chain::found(genesis).unwrap()));
         self.id = known.tenure();
         assert!(matches!(self.apply(&Command::Found { known, key: key(TENURE) }), Outcome::Done));
         let terms = InviteTerms { expires: Time::MAX, uses: None };

@@ -46,7 +46,7 @@ impl Target {
     pub fn offer(&mut self, from: &Source, attempt: u64) -> Outcome {
         let source = Hint { server: key(SERVER).public(), addresses: vec!["source:0".into()] };
         let incoming = Incoming { source, succession: from.succession(), ready: None };
-        let known = Known { chain: from.chain.clone(), card: None };
+        let known = Known::from(from.chain.clone());
         let step = TargetStep::Accept { known, key: key(SUCCESSOR), incoming };
         let tenure = TenureId::current(&from.chain).next();
         self.apply(&Command::Target { tenure, attempt, step })

@@ -255,7 +255,7 @@ fn an_offer_from_a_fork_of_the_chain_erases_no_ready_copy() {
 #[test]
 fn a_fork_that_is_filed_during_the_copy_cannot_halt_the_tenure() {
     let (mut source, mut target, [stream, _]) = copied();
-    let learn = |fork: &Source| Command::Learn(Known { chain: fork.chain.clone(), card: None });
+    let learn = |fork: &Source| Command::Learn(Known::from(fork.chain.clone()));
     let fork = forked(&source, OWNER);
     target.apply(&learn(&fork));
     assert!(target.takes(Vec::new(), source.ready()) && activate(&mut source, &mut target));

@@ -41,6 +41,7 @@ mod late_tails;
 mod leaps;
 mod long_handoffs;
 mod loopback;
+mod losses;
 mod lost_foundings;
 mod lost_handoffs;
 mod lost_links;

@@ -10,8 +10,9 @@ use std::sync::{Arc, OnceLock};
 
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{
-    Chain, Content, Entry, EntryHashes, Facts, GroupId, Hash, Header, Ledger, LinkFault, Owed,
-    Page, Positions, Refusal, Settings, Slot, Slots, State, StreamId, Time, Tip, Warrants,
+    Chain, Content, Entry, EntryHashes, Facts, GroupId, Hash, Header, Ledger, LinkFault, Numbering,
+    Owed, Page, Positions, Refusal, Settings, Slot, Slots, State, StreamId, Time, Tip, Warrants,
+    index_of,
 };
 use guildhall_store::{Key, Space};
 use imbl::OrdMap;
@@ -124,6 +125,11 @@ impl Stream {
 
     pub fn state(&self) -> &State {
         self.ledger.state()
+    }
+
+    /// Its positions, if `chain` has the tenure that it has come to.
+    pub fn numbering(&self, chain: &Chain) -> Option<Numbering> {
+        Some(Numbering::new(&self.state().settings, chain.tenure(self.tip().tenure())?))
     }
 
     pub fn size(&self) -> u64 {
@@ -394,7 +400,7 @@ fn note_purge(slot: &Slot, position: u64, purges: &mut Purges, expired: &mut u64
     let Some(Entry { content, .. }) = slot.entry() else { return };
     content.purged().iter().for_each(|range| purges.add(range, position));
     if let Content::Expire { before, .. } = *content {
-        *expired = before.max(*expired);
+        *expired = index_of(before).max(*expired);
     }
 }
 

@@ -73,7 +73,7 @@ pub(super) struct Known {
 
 impl From<Known> for now::Known {
     fn from(Known { chain, card }: Known) -> Self {
-        Self { chain, card }
+        Self { card, ..chain.into() }
     }
 }
 

@@ -4,6 +4,7 @@ mod chains;
 mod formats;
 mod hindsight;
 mod honest;
+pub mod losses;
 mod pages;
 mod snapshots;
 mod statements;
@@ -32,6 +33,7 @@ pub static CASES: LazyLock<Vec<Case>> = LazyLock::new(|| {
     formats::add(&mut cases);
     hindsight::add(&mut cases);
     warrants::add(&mut cases);
+    losses::add(&mut cases);
     cases.0
 });
 

@@ -160,6 +160,11 @@ fn contents(group: &Authority) -> Vec<Content> {
             home: hint().server,
             contacts: vec![Contact::Hint(hint()), Contact::Card(key("server 0").sign(card()))],
         },
+        Content::Loss {
+            tenure: 3,
+            first_lost: 1 << 41,
+            owner: Some(NewOwner { user, is_admitted: true }),
+        },
     ];
     written.into_iter().map(|entry| entry.content.clone()).chain(others).collect()
 }

@@ -190,6 +190,29 @@ fn histories(group: &Authority) -> Value {
     json!({ "group": group.group(), "records": records, "streams": streams.collect::<Value>() })
 }
 
+/// Streams with no loss, with one, with two, and one that began after a loss.
+fn positions() -> Value {
+    const ONE: u64 = 1 << 40;
+    let streams = [(0, vec![]), (1, vec![3]), (2, vec![5]), (3, vec![3, ONE + 5]), (1, vec![])];
+    let numbering = |(loss, losses): &(u32, Vec<u64>)| {
+        let settings = Settings { losses: losses.clone(), ..Settings::default() };
+        Numbering::new(&settings, &Tenure { loss: *loss, ..*early().chain.current() })
+    };
+    let bounds = (0..4).flat_map(|loss| [0, 3, 4, 5, 6].map(|index| loss * ONE + index));
+    let row = |stream: &(u32, Vec<u64>)| {
+        let ours = numbering(stream);
+        let bound = |at| json!([at, ours.index(at), ours.has(at)]);
+        json!({
+            "loss": stream.0, "losses": stream.1,
+            "positions": Vec::from_iter((0..7).map(|index| ours.position(index))),
+            "bounds": bounds.clone().map(bound).collect::<Value>(),
+            "survivors": Vec::from_iter(ours.survivors(2..ONE + 7)),
+            "partings": streams.each_ref().map(|other| ours.parting(&numbering(other))),
+        })
+    };
+    json!({ "streams": streams.iter().map(row).collect::<Value>() })
+}
+
 fn links() -> Value {
     let pastes = links::pastes()
         .into_iter()
@@ -208,7 +231,7 @@ fn evidence() -> Value {
 }
 
 fn answers() -> Value {
-    let chain = twice_handed_off().chain;
+    let chain = crate::cases::losses::reopened().chain;
     let case = |case: &Case| {
         let held = case.exchange.chain.records();
         let own = (!chain.records().starts_with(held)).then(|| {
@@ -225,7 +248,7 @@ fn answers() -> Value {
     json!({
         "group": chain.group(),
         "records": chain.records().iter().map(encoded).collect::<Value>(),
-        "tenure_seeds": ([0, 1, 2].map(tenure_key)),
+        "tenure_seeds": ([0, 1, 2, 3].map(tenure_key)),
         "cases": CASES.iter().map(case).collect::<Value>(),
     })
 }
@@ -255,6 +278,7 @@ fn the_committed_vectors_are_current() {
         ("histories", histories(&twice_handed_off())),
         ("links", links()),
         ("maps", maps()),
+        ("positions", positions()),
         ("signatures", signatures()),
         ("trees", trees()),
         ("upgrades", histories(&crate::formats::upgraded_and_closed())),

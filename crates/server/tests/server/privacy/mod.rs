@@ -98,6 +98,15 @@ fn a_group_with_250_busy_hidden_circles_looks_like_one_with_none() {
     assert_eq!(first_difference(&with, &without), None);
 }
 
+#[test]
+fn a_loss_shows_neither_the_hidden_circles_that_survive_it_nor_those_that_it_takes() {
+    use Visible::*;
+    let steps = [Post(0), BackUp, Post(1), Lose, Post(2)];
+    let growing = [1, 2, 4, 4, 3].map(|circles| busy(circles, 1).remove(0)).to_vec();
+    let [with, without] = [growing, busy(0, 5)].map(|it| run(transcript(&steps, &it, honest)));
+    assert_eq!(first_difference(&with, &without), None);
+}
+
 /// Writes how many submissions it has had where a verdict's time belongs. No length changes.
 struct Counting(Arc<Server>, AtomicU32);
 

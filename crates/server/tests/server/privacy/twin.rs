@@ -11,7 +11,7 @@ use guildhall_protocol::{
     Setting, StreamId, Verdict, decode_message, encode,
 };
 use guildhall_server::Server;
-use guildhall_testhost::{START_UNIX_SECONDS, World};
+use guildhall_testhost::{Image, START_UNIX_SECONDS, World};
 use parking_lot::Mutex;
 
 use crate::harness::*;
@@ -25,6 +25,8 @@ pub const OBSERVERS: [&str; 5] = ["outsider", "moderator", "removed", "owner", "
 const FORMER: usize = 0;
 /// The circle that the outsider and the moderator share with the insiders.
 pub const SHARED: usize = usize::MAX;
+/// The seconds that a restore is given.
+const RESTORE_S: u64 = 20;
 
 /// What was asked, and the bytes that came back.
 pub type Transcript = Vec<(String, Vec<u8>)>;
@@ -38,6 +40,9 @@ pub enum Visible {
     Rejoin(usize),
     Purge,
     HandOff,
+    BackUp,
+    /// The first server goes on from its backup.
+    Lose,
 }
 
 /// What a circle's creator does in it, having created it if need be.
@@ -71,6 +76,8 @@ pub struct Twin {
     /// An entry that the outsider saw committed before leaving the circle.
     pub keepsake: Option<Addressed>,
     pub transcript: Arc<Mutex<Transcript>>,
+    backup: Vec<Image>,
+    has_moved: bool,
     began: Instant,
 }
 
@@ -89,18 +96,21 @@ pub async fn transcript(
     }
     twin.at(10).await;
     twin.populate().await;
-    for (second, (step, hidden)) in (15..).step_by(4).zip(steps.iter().zip(hidden)) {
+    let mut second = 15;
+    for (step, hidden) in steps.iter().zip(hidden) {
         twin.at(second).await;
         twin.hide(hidden).await;
         twin.at(second + 1).await;
         twin.open_tails().await;
         twin.at(second + 2).await;
         twin.show(step).await;
+        second += if matches!(step, Visible::Lose) { RESTORE_S } else { 0 };
         twin.at(second + 3).await;
         twin.probe(second as usize % 3).await;
+        second += 4;
     }
     // Every tail stays for its idle statuses.
-    twin.at(15 + 4 * steps.len() as u64 + 4 + IDLE_STATUS_PERIOD.as_secs()).await;
+    twin.at(second + 4 + IDLE_STATUS_PERIOD.as_secs()).await;
     twin.transcript.lock().clone()
 }
 
@@ -126,6 +136,8 @@ impl Twin {
             secret,
             keepsake: None,
             transcript: <_>::default(),
+            backup: Vec::new(),
+            has_moved: false,
             began,
         }
     }
@@ -137,7 +149,7 @@ impl Twin {
     }
 
     pub fn authority(&self) -> &Site {
-        if self.wire.tenure == 0 { &self.scene.first } else { &self.second }
+        if self.has_moved { &self.second } else { &self.scene.first }
     }
 
     /// The entry that creates a circle, which names it whether or not it is ever submitted.
@@ -255,7 +267,16 @@ impl Twin {
                 self.scene.mandate(&self.scene.owner.chain().unwrap(), &self.second, 1).await;
                 self.record("the handoff", (self.authority(), 0), wire, &order).await;
                 self.scene.owner.locate().await.unwrap();
-                self.wire.tenure = 1;
+                (self.wire.tenure, self.has_moved) = (1, true);
+                return;
+            }
+            Visible::BackUp => return self.backup = vec![self.scene.first.back_up().remove(0); 3],
+            Visible::Lose => {
+                let second = self.began.elapsed().as_secs();
+                self.scene.first.restore(&self.backup).await;
+                self.at(second + RESTORE_S).await;
+                self.scene.first.server(0).reopen(false).await.unwrap();
+                self.wire.tenure = self.scene.owner.locate().await.unwrap().current().number;
                 return;
             }
         };

@@ -1,0 +1,61 @@
+// Committing a lost entry again, at most once.
+
+import { circleOf, entryHash } from "../rules/entry.js";
+import type { Receipt } from "../verify/statement.js";
+import type { Content } from "../wire/entries.js";
+import { errorForEntry, Refused } from "./errors.js";
+import type { Group } from "./group.js";
+import type { Losses, Lost } from "./losses.js";
+
+type Calls = Pick<Group, "id" | "chain" | "snapshot" | "submit" | "sign" | "pages">;
+
+export async function repeat(group: Calls, losses: Losses, listed: Lost): Promise<Receipt | null> {
+  await group.snapshot();
+  const lost = group.chain && losses.find(group.chain, listed);
+  if (!lost) return null;
+  // Until its deadline anyone can land the same bytes, so only their refusal frees the way.
+  const [result = "Misplaced"] = await group.submit([lost.addressed]);
+  if (result === "NotMember" || result === "Unsettled") throw errorForEntry(lost.addressed, result);
+  let receipt = typeof result === "string" ? null : result;
+  if (!receipt && !(result === "DeadlinePassed" && (await hasLanded(group, lost))))
+    receipt = await signAnew(group, losses, lost);
+  losses.dismiss(lost);
+  return receipt;
+}
+
+/** Whether the entry's own bytes are in the stream, after the loss. */
+async function hasLanded(group: Calls, { position, addressed }: Lost): Promise<boolean> {
+  const own = entryHash(group.id, addressed);
+  try {
+    for await (const page of group.pages(addressed.stream, position)) {
+      const end = page.find(({ header }) => header.entry === own || header.time > addressed.entry.deadline);
+      if (end) return end.header.entry === own;
+    }
+  } catch (error) {
+    if (!(error instanceof Refused && error.refusal === "NoAccess")) throw error;
+  }
+  return false;
+}
+
+async function signAnew(group: Calls, losses: Losses, lost: Lost): Promise<Receipt | null> {
+  const { stream, entry } = lost.addressed;
+  const content = surviving(losses, stream, entry.content);
+  if (!content) return null;
+  let anew = await group.sign(stream, content);
+  // A circle is named after its creation, so that is another one.
+  if (content.kind === "Create" && stream !== group.id) anew = { ...anew, stream: circleOf(group.id, anew.entry) };
+  // If the outcome stays unknown, the next call goes on with these bytes.
+  else losses.replace(lost, anew);
+  const [result = "Misplaced"] = await group.submit([anew]);
+  if (typeof result === "string") throw errorForEntry(anew, result);
+  return result;
+}
+
+/** `content` without the lost positions that it names, or null if it names no others. */
+export function surviving(losses: Losses, stream: string, content: Content): Content | null {
+  const numbering = losses.numbering(stream);
+  if (content.kind === "Retract") return numbering.has(content.position) ? content : null;
+  if (content.kind !== "Purge") return content;
+  const ranges = content.ranges.flatMap((range) => numbering.survivors(range));
+  return ranges.length > 0 ? { kind: "Purge", ranges } : null;
+}

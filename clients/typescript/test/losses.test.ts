@@ -1,0 +1,74 @@
+// The client against a real server that is restored from a backup, and goes on by a declared loss.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { Client, type Group, parseHint, SecretKey, type Session } from "../src/index.js";
+import { PinnedTransport } from "../src/net/pinned.js";
+import { type Cluster, startCluster } from "./cluster.js";
+
+const transport = new PinnedTransport();
+let cluster: Cluster;
+
+before(async () => {
+  cluster = await startCluster();
+});
+
+after(async () => {
+  transport.close();
+  await cluster.stop();
+});
+
+/** The position of index 0 after a first loss. */
+const ONE = 1n << 40n;
+
+/** What `session` delivers up to `last`, and what it says is lost on the way. */
+async function readTo(session: Session, last: bigint) {
+  const [delivered, lost]: [bigint[], bigint[][]] = [[], []];
+  while (delivered.at(-1) !== last) {
+    const { value: event, done } = await session[Symbol.asyncIterator]().next();
+    assert.ok(!done, "the session ended");
+    if (event.kind === "Commits")
+      delivered.push(...event.commits.map(({ position }: { position: bigint }) => position));
+    if (event.kind === "Lost") lost.push([event.start, event.end]);
+  }
+  return { delivered, lost };
+}
+
+const lostOf = (group: Group) => group.lost().map(({ position }) => position);
+
+test("one backup is restored twice, and each device is told what it lost", { timeout: 300_000 }, async ({ signal }) => {
+  const link = await cluster.found("Twice", "full");
+  const direct = new Client({ key: new SecretKey(), transport, name: "Tess" });
+  const housed = new Client({ key: new SecretKey(), transport, name: "Hugo", home: parseHint(cluster.hearth) });
+  await housed.register("hugo");
+  const [writer, reader] = [await direct.join(link, { signal }), await housed.join(link, { signal })];
+  const say = async (text: string) => (await writer.group.sendText(writer.group.id, text)).position;
+  const restore = await cluster.backUpEmber();
+  const said = await say("after the backup");
+  await Promise.all([readTo(writer.session, said), readTo(reader.session, said)]);
+  const asleep = writer.group.save();
+
+  await restore();
+  const first = await say("after the first loss");
+  assert.equal(first, ONE + said + 1n);
+  const told = { delivered: [first - 1n, first], lost: [[said, said + 1n]] };
+  for (const { session } of [writer, reader]) assert.deepEqual(await readTo(session, first), told);
+  assert.deepEqual([lostOf(writer.group), lostOf(reader.group)], [[said], []]);
+
+  await restore();
+  await writer.group.snapshot();
+  assert.deepEqual(lostOf(writer.group), [said, first]);
+  const repeated = [];
+  for (const lost of writer.group.lost()) repeated.push((await writer.group.repeat(lost))?.position);
+  const slot = 2n * ONE + said;
+  assert.deepEqual([repeated, lostOf(writer.group)], [[slot + 1n, slot + 2n], []]);
+  const delivered = [slot, slot + 1n, slot + 2n];
+  assert.deepEqual(await readTo(reader.session, slot + 2n), { delivered, lost: [[said, first + 1n]] });
+
+  // A device that slept through both finds that its commit has been repeated.
+  const woken = direct.restore(asleep);
+  assert.deepEqual(await readTo(await woken.resume({ signal }), slot + 2n), { delivered, lost: told.lost });
+  assert.equal((await woken.repeat(woken.lost()[0] ?? assert.fail()))?.position, slot + 1n);
+  const texts = (await cluster.lines("owner", "history", "Twice")).flatMap(({ text }) => text ?? []);
+  assert.deepEqual(texts, ["after the backup", "after the first loss"]);
+});

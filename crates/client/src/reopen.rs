@@ -1,0 +1,80 @@
+//! What an owner says about losses: the order to go on from a copy, and the standing order.
+
+use guildhall_protocol::verify::Lie;
+use guildhall_protocol::{Frame, Hint, Problem, Provision, Refusal, Request, Tenure};
+
+use crate::{Error, Group, Incident};
+
+impl Group {
+    /// As the owner, has a stopped group go on from the copy that `server` holds, by a declared loss.
+    /// That is any server that has governed it, and by default the last. Returns the tenure that
+    /// serves. If one does already, nothing is ordered.
+    ///
+    /// [`Error::Stopped`] means that no witness has answered that server. It then keeps the order
+    /// for its operator.
+    pub async fn reopen(&self, server: Option<&Hint>) -> Result<Tenure, Error> {
+        server.into_iter().for_each(|server| self.add_hint(server.clone()));
+        let stopped = match self.probe().await {
+            Ok(_) => return self.serving(),
+            Err(error) => error,
+        };
+        // It may show that the user has become the owner.
+        let _ = self.locate().await;
+        let link = server.map(|hint| self.client().link(hint));
+        let link = link.or_else(|| Some(self.location()?.1));
+        let Some((link, mut chain)) = link.zip(self.chain()) else { return Err(stopped) };
+        // The server may know of records that the order must come after.
+        loop {
+            if chain.provisions().owner_key != self.client().user() {
+                return Err(Refusal::NotAllowed.into());
+            }
+            let order = self.client().key().sign(chain.loss_order(link.server()));
+            let request = Request::Reopen { chain: chain.part(0, None), order };
+            self.order_at(&link, &request).await?;
+            let ordered = std::mem::replace(&mut chain, self.chain().ok_or(Error::NotMember)?);
+            if chain.last() == ordered.last() {
+                return Err(Error::Declined {
+                    server: link.server(),
+                    problem: Problem::NotAllowed,
+                });
+            }
+            if chain.current().copied.is_some() && !ordered.has(chain.current().record) {
+                return self.probe().await.and_then(|_| self.serving());
+            }
+        }
+    }
+
+    /// As the owner, gives or withdraws the standing order, by which the group's server can declare
+    /// a loss without them. New groups have it.
+    pub async fn set_standing_order(&self, is_given: bool) -> Result<(), Error> {
+        let chain = self.locate().await?;
+        if chain.provisions().owner_key != self.client().user() {
+            return Err(Refusal::NotAllowed.into());
+        }
+        let is_done =
+            || self.chain().is_some_and(|it| it.provisions().has_standing_order == is_given);
+        if let Some((_, link)) = self.location().filter(|_| !is_done()) {
+            let amendment =
+                crate::govern::with_room(&chain)?.amendment(Provision::StandingOrder(is_given));
+            self.order_at(&link, &Request::Amend(self.client().key().sign(amendment))).await?;
+        }
+        is_done().then_some(()).ok_or(Refusal::StaleChain.into())
+    }
+
+    /// Sends an order whose answer is the chain.
+    async fn order_at(
+        &self,
+        link: &std::sync::Arc<crate::Link>,
+        order: &Request,
+    ) -> Result<(), Error> {
+        let server = link.server();
+        let Frame::Chain(part) = self.client().call(link, order).await? else {
+            return Err(Error::Lied { server, lie: Lie::Shape });
+        };
+        Ok(self.learn(&part, link).map_err(|fault| Incident { server, fault })?)
+    }
+
+    fn serving(&self) -> Result<Tenure, Error> {
+        self.chain().map(|chain| *chain.current()).ok_or(Error::NotMember)
+    }
+}

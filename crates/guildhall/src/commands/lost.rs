@@ -1,0 +1,122 @@
+//! `lost`: the user's own commits that a declared loss has taken. Also the owner's `group reopen`.
+
+use guildhall_client::{Error, Group, Lost};
+use guildhall_protocol::{Hint, Problem};
+use serde_json::json;
+
+use super::reopen::UNDONE;
+use super::{receipt_json, receipt_line};
+use crate::account::Account;
+use crate::commits::content_json;
+use crate::failure::{Failure, Kind, Outcome};
+use crate::names::short;
+use crate::output::timestamp;
+
+#[derive(clap::Args)]
+pub struct LostCommand {
+    /// The group
+    group: String,
+    /// Commit them again, messages last. None lands twice
+    #[arg(long)]
+    repeat: bool,
+    /// Stop listing them
+    #[arg(long, conflicts_with = "repeat")]
+    dismiss: bool,
+    /// Only the commits at these positions
+    #[arg(long, value_name = "POSITION", value_delimiter = ',')]
+    only: Vec<u64>,
+}
+
+/// The group with no snapshot, which a user whose join is lost would not get, nor one of a held group.
+fn open(account: &mut Account, name: &str) -> Outcome<Group> {
+    let (id, client) = (account.find_group(name)?, account.client(None)?);
+    account.open(&client, id, || client.group(id, &[]))
+}
+
+impl LostCommand {
+    pub async fn run(self, account: &mut Account) -> Outcome {
+        let (group, output) = (open(account, &self.group)?, account.output);
+        match group.snapshot().await {
+            Ok(_) | Err(Error::NotMember) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let mut all = group.lost();
+        all.retain(|lost| self.only.is_empty() || self.only.contains(&lost.position));
+        let mut refused = 0;
+        for lost in &all {
+            let (mut value, line) = shown(lost);
+            if !self.repeat {
+                self.dismiss.then(|| group.dismiss(lost));
+                output.emit(value, line)?;
+                continue;
+            }
+            let outcome = group.repeat(lost).await;
+            // What was signed anew must outlast this process, or a second run would sign it again.
+            account.save()?;
+            match outcome {
+                Ok(receipt) => {
+                    value["repeated"] = json!(receipt.as_ref().map(receipt_json));
+                    let done = receipt.map(|it| receipt_line(&format!("Repeated {line}"), &it));
+                    output.done(value, done.unwrap_or(format!("No need to repeat {line}")));
+                }
+                Err(error @ (Error::Refused(_) | Error::NotMember | Error::InviteInvalid)) => {
+                    output.warn(format_args!("{line}: {}", Failure::from(error).cause));
+                    refused += 1;
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        if all.is_empty() {
+            output.note("None of the commits that this profile remembers making is lost.");
+        }
+        let kind = if refused < all.len() { Kind::PartlyDone } else { Kind::Refused };
+        let failure = Failure::new(kind, format!("lost commits that were refused: {refused}"));
+        let next = "repeat this once others have repeated theirs, or drop them with --dismiss";
+        if refused == 0 { Ok(()) } else { Err(failure.next(next)) }
+    }
+}
+
+fn shown(Lost { position, time, addressed, is_certain }: &Lost) -> (serde_json::Value, String) {
+    let (stream, (kind, fields)) = (addressed.stream, content_json(&addressed.entry.content));
+    let doubt = if *is_certain { "" } else { ", or only out of your sight" };
+    let line = format!("{position} {} {} {kind} {fields}{doubt}", timestamp(*time), short(stream));
+    let mut value = json!({
+        "stream": stream, "position": position, "time": time, "certain": is_certain, "kind": kind,
+    });
+    fields.as_object().into_iter().flatten().for_each(|(name, it)| value[name] = it.clone());
+    (value, line)
+}
+
+pub async fn reopen(account: &mut Account, name: &str, server: Option<Hint>) -> Outcome {
+    let group = open(account, name)?;
+    let before = group.chain().map(|chain| chain.current().record);
+    let tenure = group.reopen(server.as_ref()).await.map_err(|error| match error {
+        Error::Stopped { server } => Failure::new(
+            Kind::PartlyDone,
+            format!("server {server:.12} keeps your order, but no other server has confirmed the group's chain"),
+        )
+        .next("repeat this when its members' homes are up, or ask its operator for `guildhall server reopen --anyway`"),
+        Error::Declined { server, problem: Problem::NotAllowed } => Failure::new(
+            Kind::Refused,
+            format!("server {server:.12} holds no stopped copy that the group can go on from"),
+        )
+        .next("name one that has governed it and holds it, with --server"),
+        error => error.into(),
+    })?;
+    let value = json!({ "group": group.id(), "tenure": tenure });
+    match tenure.copied.filter(|_| before != Some(tenure.record)) {
+        Some(copied) => {
+            let line = format!(
+                "Reopened at {}, with all from before {}",
+                short(tenure.server),
+                timestamp(copied)
+            );
+            account.output.done(value, line);
+            account.output.warn(UNDONE);
+        }
+        None => {
+            account.output.done(value, format_args!("{} serves it already", short(tenure.server)))
+        }
+    }
+    Ok(())
+}

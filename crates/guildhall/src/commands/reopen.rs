@@ -1,0 +1,92 @@
+//! `server reopen`: the operator's word that held groups go on, each by a declared loss.
+
+use std::collections::BTreeMap;
+
+use guildhall_protocol::GroupId;
+use guildhall_server::Reopening;
+use serde_json::json;
+
+use super::server::Recipient;
+use crate::failure::{Failure, Kind, Outcome};
+use crate::names::short;
+use crate::output::{Output, timestamp};
+use crate::serve::operator;
+
+/// What every command that declares a loss says of it.
+pub const UNDONE: &str = "whatever was saved after the copy is lost: bans, kicks and purges are \
+    undone and spent invites work again, until their authors repeat them with `guildhall lost \
+    GROUP --repeat`";
+
+#[derive(clap::Args)]
+pub struct Reopen {
+    /// Go on even if no other server that knows a group answers. Only if no other copy of this server has been reopened since the backup, or positions are used twice
+    #[arg(long)]
+    anyway: bool,
+    #[command(flatten)]
+    recipient: Recipient,
+}
+
+impl Reopen {
+    pub fn run(self, output: Output) -> Outcome {
+        output.note("Asking each held group's other servers. If you interrupt this, repeat it.");
+        let next = "start all three replicas, and see `guildhall status`, on a replica's host";
+        let reopen = |port, key: &_| operator::reopen(port, key, self.anyway);
+        let (_, mut groups) = self.recipient.first_to_take("nothing was reopened", next, reopen)?;
+        groups.sort_by_key(|(group, _)| *group);
+        let mut steps = BTreeMap::<_, usize>::new();
+        for (group, outcome) in &groups {
+            let (words, step) = explain(outcome);
+            let mut value = json!(outcome);
+            value["group"] = json!(group);
+            output.done(value, format_args!("{group} {words}"));
+            step.into_iter().for_each(|step| *steps.entry(step).or_default() += 1);
+        }
+        let is_reopened = |(_, it): &&(GroupId, _)| matches!(it, Reopening::Reopened { .. });
+        let (reopened, left) = (groups.iter().filter(is_reopened).count(), steps.values().sum());
+        match reopened {
+            0 if groups.is_empty() => output.note("No group is held."),
+            0 => {}
+            _ => output.warn(format_args!("reopened {reopened} of {}; {UNDONE}", groups.len())),
+        }
+        let Some((step, _)) = steps.into_iter().max_by_key(|(_, count)| *count) else {
+            return Ok(());
+        };
+        let (left, kind): (usize, _) =
+            (left, if reopened > 0 { Kind::PartlyDone } else { Kind::Refused });
+        Err(Failure::new(kind, format!("groups that are still held: {left}")).next(step))
+    }
+}
+
+/// What became of a group, and the next step if it is still held.
+fn explain(outcome: &Reopening) -> (String, Option<&'static str>) {
+    let held = |why: &str, step| (format!("held: {why}"), Some(step));
+    match *outcome {
+        Reopening::Reopened { loss, copied } => {
+            (format!("reopened by loss {loss}, with all from before {}", timestamp(copied)), None)
+        }
+        Reopening::Elsewhere { server } => (format!("has gone on at {}", short(server)), None),
+        Reopening::NeedsOwner { owner } => held(
+            &format!("it needs the order of its owner, {owner}"),
+            "ask each owner to run `guildhall group reopen GROUP`",
+        ),
+        Reopening::NoAnswer => held(
+            "no other server that knows it has answered, or it has none",
+            "repeat this when its members' homes are up; or add --anyway, if no other copy of this \
+             server has been reopened since the backup",
+        ),
+        Reopening::Objections => held(
+            "other servers show a rival branch of its chain",
+            "stop any other copy of this server, and repeat this; --anyway overrules them",
+        ),
+        Reopening::OtherBranch => held(
+            "this copy is of a branch that the group did not go on with",
+            "restore a backup from before the branches part",
+        ),
+        Reopening::Torn => held(
+            "this copy was still arriving in a handoff",
+            "reopen the group at the server that it came from",
+        ),
+        Reopening::ChainFull => held("its chain is full", "have its owner found a new group"),
+        Reopening::Unsaved => held("the log may not have taken it", "repeat this"),
+    }
+}

@@ -1,0 +1,69 @@
+//! `server reopen`, `group reopen` and `lost`, as the manual gives them.
+
+use guildhall::failure::Kind;
+use rustix::process::Signal;
+
+use crate::backups::{config, destroy};
+use crate::fixture::*;
+use crate::released::servers;
+
+/// The position of index 0 after a first loss.
+const ONE: u64 = 1 << 40;
+
+#[test]
+fn a_restored_group_is_reopened_and_its_owner_repeats_a_ban_that_was_lost() {
+    let world = World::new();
+    let mut server = world.server("ember", 3);
+    let ((ada, link), operator, config) = (world.guild(&server), world.user("op"), config(&server));
+    let (bob, eve) = (world.member("bob", &link), world.member("eve", &link));
+    operator.ok(&format!("backup kept {config}"));
+    let said = ada.column("send Guild taken", "position")[0].as_u64().unwrap();
+    ada.ok("ban Guild eve");
+    assert_eq!(bob.messages("Guild"), ["taken"]);
+    destroy(&mut server);
+    operator.ok(&format!("restore kept {config} --replica 0"));
+    start(&mut server);
+
+    operator.fails(&format!("server reopen {config}"), Kind::Refused, "still held: 1");
+    assert_eq!(operator.column(&format!("server reopen {config} --anyway"), "loss"), [1]);
+    operator.ok(&format!("status {config}"));
+    assert_eq!(eve.column("send Guild back", "position"), [ONE + said + 1]);
+    assert!(ada.run("group show Guild", b"").2.contains("guildhall lost"));
+    assert_eq!(ada.column("lost Guild", "kind"), ["ban", "message"]);
+    ada.ok("lost Guild --repeat");
+    assert!(ada.json("lost Guild").is_empty());
+    assert_eq!(eve.run("send Guild again", b"").0, Kind::Refused as i32);
+    assert_eq!(bob.messages("Guild"), ["back", "taken"]);
+    bob.ok("audit Guild");
+}
+
+#[test]
+fn a_group_of_an_earlier_release_is_reopened_by_its_owner_who_can_then_give_the_standing_order() {
+    let world = World::new();
+    let [_ember, mut frost, _hearth] = servers::start(PROGRAM.as_ref(), "2b", world.path());
+    let (ada, operator, config) = (world.user("ada"), world.user("op"), config(&frost));
+    ada.ok(&format!("--direct group show Guild --server {}", frost.hint));
+    let lose_two_disks = |frost: &mut guildhall::local::LocalServer| {
+        stop_all(frost, Signal::TERM);
+        (1..3)
+            .for_each(|replica| std::fs::remove_dir_all(frost.config.directory(replica)).unwrap());
+        frost.start_all().unwrap();
+        let confirm = format!("server confirm-loss {config}");
+        eventually("the loss is confirmed", || operator.run(&confirm, b"").0 == 0);
+        start(frost);
+    };
+    let reopen = format!("server reopen {config} --anyway");
+
+    lose_two_disks(&mut frost);
+    operator.fails(&reopen, Kind::Refused, "group reopen");
+    // The fixture's other servers have new addresses, so the order waits for the operator.
+    ada.fails("--direct group reopen Guild", Kind::PartlyDone, "keeps your order");
+    operator.run(&reopen, b"");
+    assert!(ada.column("--direct send Guild onwards", "position")[0].as_u64() > Some(ONE));
+
+    ada.ok("--direct group standing-order Guild give");
+    lose_two_disks(&mut frost);
+    operator.run(&reopen, b"");
+    assert!(ada.column("--direct send Guild again", "position")[0].as_u64() > Some(2 * ONE));
+    ada.ok("--direct audit Guild");
+}

@@ -1,0 +1,132 @@
+//! Begins a new tenure on a copy that may lack commits, by a declared loss, and keeps the standing
+//! order for that.
+
+use std::sync::Arc;
+
+use guildhall_protocol::{
+    Amendment, Chain, Content, GroupId, Record, Salt, SecretKey, Signed, StreamId, Time,
+};
+
+use super::{Awaited, Changes, Group, Halt, Known, Outcome, Phase, TenureId, View};
+
+/// Why a server cannot go on from what it holds of a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NoCopy {
+    /// It serves the group, or holds no tenure of it that has stopped.
+    NotHeld,
+    /// The copy has commits of a branch that has lost, or is of a handoff that did not happen.
+    OtherBranch,
+    /// A handoff's copy that was caught between two of its source's cuts.
+    Torn,
+}
+
+impl Group {
+    /// A time before which nothing that was saved is missing here, in whole minutes. It must not
+    /// date a hidden circle's last commit, so only a backup's own time can stand for the log's.
+    pub fn copied(&self) -> Time {
+        let time = match self.tenure.phase {
+            Phase::Halted(Halt::Restored { copied, .. }) => copied,
+            _ => self.group_wide().map_or(0, |stream| stream.tip().time()),
+        };
+        time - time % 60
+    }
+
+    fn check_copy(&self, chain: &Chain) -> Result<(), NoCopy> {
+        let tenure = &self.tenure;
+        let key = chain.tenure(tenure.id.number).map(|it| it.key);
+        if !chain.has(tenure.chain.last()) || key != Some(tenure.key.public()) {
+            return Err(NoCopy::OtherBranch);
+        }
+        let is_whole = || {
+            self.streams.values().all(|stream| stream.is_settled())
+                && self
+                    .circles
+                    .users()
+                    .all(|user| self.circles_of(user).is_empty() || self.member(user).is_some())
+        };
+        if tenure.is_copy() && !is_whole() { Err(NoCopy::Torn) } else { Ok(()) }
+    }
+
+    /// What the first commit of `chain`'s last tenure says in `stream`.
+    fn loss_slot(&self, stream: StreamId, chain: &Chain) -> Option<Content> {
+        let held = &self.streams[&stream];
+        let owner = held.state().new_owner(held.tip(), chain.current());
+        let first_lost = chain.tenure(held.tip().tenure())?.position(held.size());
+        Some(Content::Loss { tenure: chain.current().number, first_lost, owner })
+    }
+}
+
+impl View {
+    /// The latest tenure of `group` that is held here and has stopped, unless another serves. A
+    /// released one counts, since its target may never begin.
+    pub fn stopped(&self, group: GroupId) -> Option<&Arc<Group>> {
+        let held = || self.groups.range(TenureId { group, number: 0 }.onwards()).map(|it| it.1);
+        let has_stopped = |held: &&Arc<Group>| {
+            matches!(held.tenure.phase, Phase::Halted(_) | Phase::Released { activated: false, .. })
+        };
+        held().rfind(has_stopped).filter(|_| !held().any(|held| held.tenure.governs()))
+    }
+
+    /// The copy from which a loss after `chain` would go on.
+    pub fn copy_for(&self, chain: &Chain) -> Result<&Arc<Group>, NoCopy> {
+        let copy = self.stopped(chain.group()).ok_or(NoCopy::NotHeld)?;
+        copy.check_copy(chain).map(|()| copy)
+    }
+
+    /// `None` during a handoff, whose order follows the present last record.
+    pub(super) fn amend(
+        &mut self,
+        id: TenureId,
+        amendment: Signed<Amendment>,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
+        let group = self.group_mut(id).filter(|it| matches!(it.tenure.phase, Phase::Serving))?;
+        let record = Record::amendment(amendment, None, &group.tenure.key);
+        let Ok(chain) = Chain::clone(&group.tenure.chain).appended(&[record]).map(Arc::new) else {
+            return Some(Outcome::Rejected);
+        };
+        Arc::make_mut(&mut group.tenure).chain = chain.clone();
+        group.homes.forget_telling();
+        changes.homes.insert(id);
+        Some(self.learn(chain.into(), changes))
+    }
+
+    /// Begins the last tenure of `known`, which is a loss, under `key`. `None` if anything that was
+    /// filed since it was signed speaks against it.
+    pub(super) fn reopen(
+        &mut self,
+        known: Known,
+        key: SecretKey,
+        salt: Salt,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
+        let (id, chain) = (known.tenure(), known.chain.clone());
+        let filed = self.directory.get(&id.group)?;
+        let known = filed.improved_by(&known).unwrap_or_else(|| Known::clone(filed));
+        let mut group = Group::clone(self.copy_for(&chain).ok()?);
+        let from = group.id();
+        if !known.is_unrivalled(&chain) || from >= id {
+            return None;
+        }
+        let slot = |stream: &StreamId| Some((*stream, group.loss_slot(*stream, &chain)?));
+        let slots = group.streams.keys().map(slot).collect::<Option<Vec<_>>>()?;
+        let latest = group.group_wide().map_or(self.time, |stream| stream.tip().time());
+        let tenure = Arc::make_mut(&mut group.tenure);
+        if tenure.is_copy() {
+            tenure.dating.begin(self.time, latest);
+        }
+        (tenure.chain, tenure.release_by, tenure.awaited) = (chain, Time::MAX, Awaited::default());
+        // A copy of a handoff to that number is of a rival, which has lost.
+        self.erase(id, changes);
+        self.succeed(group, id, key, changes);
+        let mut sequencer = self.sequencer(id, salt, changes)?;
+        for (stream, loss) in slots {
+            let format = sequencer.group.streams[&stream].state().settings.format;
+            sequencer.author(stream, loss, None).expect("every stream is in an earlier tenure");
+            if format < guildhall_protocol::FORMAT_3 {
+                sequencer.after_upgrade(stream);
+            }
+        }
+        Some(self.learn(known, changes))
+    }
+}

@@ -1,0 +1,284 @@
+//! A server is restored from its backups again and again while users write, and reopens its group.
+//!
+//! The shared checker holds every commit to be for ever, so these runs have a checker of their own:
+//! no position has two commits, each app ends up with the final history, and whatever had a receipt
+//! is there once after its author has repeated what the library calls lost.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use guildhall_client::{Error, Event, Group, View};
+use guildhall_host::Task;
+use guildhall_protocol::verify::Commit;
+use guildhall_protocol::{CommitId, Content, Refusal};
+use guildhall_server::Reopening;
+use guildhall_testhost::Image;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use crate::cast::NO_TAIL;
+use crate::dice::{Dice, ms, seconds};
+use crate::faults::{self, Fault};
+use crate::operator::Operator;
+use crate::plan::Plan;
+use crate::{Cast, Report, Rule, Stage};
+
+const ROUNDS: usize = 4;
+
+struct Run {
+    cast: Cast,
+    /// The machines that have had the authority's key. The last is the one that its operator means.
+    sites: Mutex<Vec<Arc<Operator>>>,
+    /// Every commit that anyone was told of.
+    commits: Mutex<BTreeMap<u64, CommitId>>,
+    receipted: Mutex<Vec<String>>,
+    /// What each app holds, having dropped what it was told is lost.
+    views: Mutex<Vec<BTreeMap<u64, CommitId>>>,
+}
+
+/// Runs the restores that `seed` stands for, on this thread.
+pub fn restores(seed: u64) -> Report {
+    guildhall_testhost::run(async {
+        let dice = Dice::new(seed);
+        let delay_max = ms(dice.pick(&[1, 8, 25]));
+        let plan = Plan { authorities: 1, circles: 0, delay_max, ..Plan::calm(&dice) };
+        let mut cast = Cast::new(&Stage::new(dice, plan));
+        cast.populate().await.expect("nothing has failed yet");
+        let run = Arc::new(Run {
+            sites: Mutex::new(vec![cast.operators[0].clone()]),
+            cast,
+            commits: Mutex::default(),
+            receipted: Mutex::default(),
+            views: Mutex::default(),
+        });
+        let record = &run.cast.stage.record;
+        match timeout(seconds(3600), run.clone().play()).await {
+            Ok(Ok(())) => {}
+            Ok(Err(error)) => record.violate(Rule::Live, error.to_string()),
+            Err(_) => record.violate(Rule::Live, "the run did not end".into()),
+        }
+        // A server and the world that it runs in hold each other.
+        for site in run.sites.lock().iter().chain([run.cast.home()]) {
+            site.replicas().for_each(|replica| site.kill(replica));
+        }
+        record.report()
+    })
+}
+
+impl Run {
+    async fn play(self: Arc<Self>) -> Result<(), Error> {
+        let (cast, guild) = (&self.cast, &self.cast.groups[0]);
+        let Stage { dice, record, .. } = &*cast.stage;
+        // Its home is the witness without which numbers could be used twice.
+        let lodger = cast.client("lodger", &dice.key(), Some(cast.home().hint()), None);
+        lodger.register("lodger").await?;
+        let handles = [&guild.handles[..], &[lodger.invited(&guild.link)]].concat();
+        for handle in &handles {
+            handle.join(&guild.link, &NO_TAIL).await?;
+        }
+        self.views.lock().resize(handles.len(), BTreeMap::new());
+        let each = || handles.iter().cloned().enumerate();
+        let _apps = Vec::from_iter(each().map(|it| Task::spawn(self.clone().follow(it))));
+        cast.stage.set_stormy(true);
+        let writers = Vec::from_iter(each().map(|it| tokio::spawn(self.clone().write(it))));
+
+        let mut backups = Vec::new();
+        for _ in 0..ROUNDS {
+            dice.pause(1000..3000).await;
+            if backups.is_empty() || dice.one_in(2) {
+                backups.push(self.site().node(dice.index(3)).disk().image());
+            }
+            dice.pause(0..3000).await;
+            let former = if dice.one_in(3) { self.pass_ownership().await } else { None };
+            self.restore(&dice.pick(&backups), former).await;
+        }
+        cast.stage.set_stormy(false);
+        futures::future::join_all(writers).await;
+        sleep(seconds(120)).await;
+
+        let stream = guild.id.stream();
+        for handle in &handles {
+            cast.stage.vet(handle, handle.snapshot().await)?;
+            self.repeat(handle).await?;
+        }
+        let mut history = Vec::new();
+        let mut pages =
+            handles[0].pages(stream, 0..u64::MAX, guildhall_client::Direction::Forwards, 500);
+        while let Some(page) = pages.next().await? {
+            history.extend(page);
+        }
+        handles[0].audit(stream, 1, |_| {}).await?;
+        sleep(seconds(10)).await;
+        record.add("commits", history.len() as u64);
+        self.judge(&history);
+        Ok(())
+    }
+
+    fn site(&self) -> Arc<Operator> {
+        self.sites.lock().last().expect("there is the first").clone()
+    }
+
+    /// Returns the former owner's handle as it was, once the witness has had time to hear.
+    async fn pass_ownership(&self) -> Option<Group> {
+        let (owner, keepers) = (self.cast.owner(0)?, &self.cast.groups[0].handles[..2]);
+        let heir = keepers.iter().find(|it| it.client().user() != owner.client().user())?;
+        let former = owner.client().restore(owner.state());
+        owner.pass_ownership(owner.id().stream(), heir.client().user()).await.ok()?;
+        sleep(seconds(15)).await;
+        Some(former)
+    }
+
+    async fn restore(&self, backup: &Image, former: Option<Group>) {
+        let (cast, Stage { dice, record, .. }) = (&self.cast, &*self.cast.stage);
+        let old = self.site();
+        if dice.one_in(3) {
+            record.count("restore: while the old authority runs");
+            let twin = old.twin(&format!("twin{}-", self.sites.lock().len()));
+            self.sites.lock().push(twin);
+        }
+        let site = self.site();
+        site.replicas().for_each(|replica| site.kill(replica));
+        for replica in site.replicas() {
+            site.node(replica).disk().restore(backup);
+            site.start(replica);
+        }
+        while site.replicas().any(|replica| site.trouble(replica).is_some()) {
+            sleep(ms(50)).await;
+        }
+        if let Some(former) = former {
+            record.count("restore: a former owner orders it");
+            match former.reopen(Some(&site.hint())).await {
+                Err(Error::Refused(Refusal::NotAllowed)) => record.count("restore: refused"),
+                Ok(tenure) => record.violate(Rule::Authority, format!("it began {tenure:?}")),
+                Err(_) => {}
+            }
+        }
+        loop {
+            let strike = async {
+                dice.pause(0..150).await;
+                let victim = dice.pick(&[&site, &site, cast.home()]);
+                use Fault::*;
+                let fault = dice.pick(&[Restart, PowerLoss, Blackout, CutServers, Pause]);
+                if dice.one_in(2) {
+                    faults::inflict(cast, victim, dice.index(victim.replicas().end), fault);
+                }
+            };
+            let reopen = async {
+                match cast.owner(0).filter(|_| dice.one_in(3)) {
+                    Some(owner) => drop(owner.reopen(Some(&site.hint())).await),
+                    None => drop(site.reopen(dice.index(3)).await),
+                }
+            };
+            futures::future::join(strike, timeout(seconds(30), reopen)).await.1.ok();
+            faults::mend(cast);
+            site.replicas().for_each(|replica| site.node(replica).resume());
+            dice.pause(0..1000).await;
+            match site.reopen(0).await.as_deref() {
+                Some([] | [Reopening::Reopened { .. }]) => {
+                    return record.count("restore: reopened");
+                }
+                Some(outcomes) => record.count(&format!("restore: {outcomes:?}")),
+                None => {}
+            }
+        }
+    }
+
+    fn see(&self, position: u64, id: CommitId) {
+        if *self.commits.lock().entry(position).or_insert(id) != id {
+            self.cast.stage.record.violate(Rule::OneHistory, format!("two commits at {position}"));
+        }
+    }
+
+    async fn write(self: Arc<Self>, (user, handle): (usize, Group)) {
+        let stage = &self.cast.stage;
+        // The library keeps 256 of a user's commits.
+        for number in (0..120).take_while(|_| stage.is_stormy()) {
+            stage.dice.pause(0..1500).await;
+            let text = format!("{user}/{number}");
+            let sent = handle.send_text(handle.id().stream(), &text).await;
+            if let Ok(receipt) = stage.vet(&handle, sent) {
+                self.see(receipt.position(), receipt.id());
+                self.receipted.lock().push(text);
+            }
+            if stage.dice.one_in(8) {
+                self.repeat(&handle).await.ok();
+            }
+        }
+    }
+
+    async fn repeat(&self, handle: &Group) -> Result<(), Error> {
+        let stage = &self.cast.stage;
+        for lost in handle.lost() {
+            if !matches!(lost.addressed.entry.content, Content::Message { .. }) {
+                handle.dismiss(&lost);
+            } else if let Some(receipt) = stage.vet(handle, handle.repeat(&lost).await)? {
+                stage.record.count("repeated");
+                self.see(receipt.position(), receipt.id());
+            }
+        }
+        Ok(())
+    }
+
+    async fn follow(self: Arc<Self>, (user, handle): (usize, Group)) {
+        let stage = &self.cast.stage;
+        loop {
+            stage.dice.pause(50..2000).await;
+            let Ok(mut session) = stage.vet(&handle, handle.resume(&View::default()).await) else {
+                continue;
+            };
+            while !(stage.is_stormy() && stage.dice.one_in(40)) {
+                match stage.vet(&handle, session.next().await) {
+                    Ok(Some(event)) => self.take(user, event),
+                    Ok(None) => break,
+                    Err(_) => stage.dice.pause(100..500).await,
+                }
+            }
+        }
+    }
+
+    fn take(&self, user: usize, event: Event) {
+        let (record, view) = (&self.cast.stage.record, &mut self.views.lock()[user]);
+        match event {
+            Event::Lost { positions, .. } => {
+                record.count("told of a lost cursor");
+                view.retain(|position, _| !positions.contains(position));
+            }
+            Event::Commits { commits, .. } => {
+                for commit in commits {
+                    self.see(commit.position(), commit.id());
+                    if view.last_key_value().is_some_and(|(last, _)| *last >= commit.position()) {
+                        let detail = format!("user {user} goes back to {}", commit.position());
+                        record.violate(Rule::NoGaps, detail);
+                    }
+                    view.insert(commit.position(), commit.id());
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn judge(&self, history: &[Commit]) {
+        let record = &self.cast.stage.record;
+        let mut counts = BTreeMap::<&[u8], usize>::new();
+        for commit in history {
+            self.see(commit.position(), commit.id());
+            if let Some(Content::Message { body, .. }) = commit.entry().map(|it| &it.content) {
+                *counts.entry(body).or_default() += 1;
+            }
+        }
+        for (body, _) in counts.iter().filter(|(_, count)| **count > 1) {
+            record.violate(Rule::Once, format!("{} is there twice", String::from_utf8_lossy(body)));
+        }
+        for text in self.receipted.lock().iter().filter(|it| !counts.contains_key(it.as_bytes())) {
+            record.violate(Rule::Saved, format!("{text} is gone, and was not called lost"));
+        }
+        for (user, view) in self.views.lock().iter().enumerate() {
+            let first = view.keys().next().copied().unwrap_or(0);
+            let due = history.iter().map(Commit::position).filter(|it| *it >= first);
+            if !due.clone().eq(view.keys().copied()) {
+                let (has, due) = (Vec::from_iter(view.keys()), Vec::from_iter(due));
+                record.violate(Rule::NoGaps, format!("user {user} has {has:?}, not {due:?}"));
+            }
+        }
+    }
+}
