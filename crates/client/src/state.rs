@@ -1,5 +1,7 @@
 //! What is kept of a group between runs.
 
+mod form;
+
 use std::sync::Arc;
 
 use guildhall_protocol::verify::check_statement;
@@ -18,7 +20,7 @@ use crate::progress::{Cursor, Progress};
 #[serde(remote = "Self")]
 pub struct GroupState {
     pub(crate) id: GroupId,
-    #[serde(with = "crate::state_form")]
+    #[serde(with = "form")]
     pub(crate) least_tenure: u32,
     pub(crate) chain: Option<Chain>,
     pub(crate) card: Option<Signed<Card>>,

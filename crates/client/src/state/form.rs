@@ -9,7 +9,7 @@ use serde::de::value::MapAccessDeserializer;
 use serde::de::{Error, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::GroupState;
+use super::GroupState;
 
 const HAS_LOSSES: u32 = 1 << 31;
 const FIELDS: &[&str] =
