@@ -3,8 +3,8 @@
 //! The authority's check of a signature is no substitute: it may be a former one that lies, and it
 //! has seen every ask that the user sent through this home.
 
-use guildhall_protocol::{Ask, Claim, GroupId, Lookup, PublicKey, Secret, Signed};
-use guildhall_replica::{Answer, Load, bad_request};
+use guildhall_protocol::{Ask, Claim, GroupId, Lookup, Problem, PublicKey, Secret, Signed};
+use guildhall_serving::{Answer, Load, bad_request};
 
 use crate::Home;
 
@@ -58,16 +58,30 @@ impl Home {
 
     /// A lookup needs no secret, because no other server ever sees it.
     pub(crate) async fn caller_of_lookup(&self, lookup: &Signed<Lookup>) -> Answer<Caller> {
-        if lookup.value.home != self.replica.config.key.public() {
+        if lookup.value.home != self.base.server() {
             return Err(bad_request("the lookup names another home"));
         }
         self.caller(lookup.value.group, lookup.claim(lookup.value.user)).await
     }
 
+    /// Ends the request unless all of `users` are registered here.
+    pub(crate) async fn check_registered(
+        &self,
+        users: impl Iterator<Item = PublicKey> + Clone,
+    ) -> Answer<()> {
+        let directory = &self.base.directory;
+        let all_in = || users.clone().all(|user| directory.has_account(&user));
+        if !all_in() {
+            directory.confirm_accounts(users.clone().collect()).await?;
+            all_in().then_some(()).ok_or(Problem::NotRegistered)?;
+        }
+        Ok(())
+    }
+
     async fn caller(&self, group: GroupId, claim: Claim) -> Answer<Caller> {
-        let (user, _ticket) = (claim.key, self.replica.admission.admit(vec![Load::Replica])?);
+        let (user, _ticket) = (claim.key, self.base.serving.admission.admit(vec![Load::Replica])?);
         self.check_registered([user].into_iter()).await?;
-        match self.replica.signatures.holds(group, claim).await {
+        match self.base.serving.signatures.holds(group, claim).await {
             true => Ok(Caller(user)),
             false => Err(bad_request("the request is not signed by its user")),
         }

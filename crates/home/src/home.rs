@@ -1,4 +1,4 @@
-//! What a home keeps in memory, beside its replica's logs.
+//! What a home keeps in memory.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,10 +8,12 @@ use futures::future::{BoxFuture, Shared};
 use guildhall_flow::Quotas;
 use guildhall_machine::TenureId;
 use guildhall_protocol::{Ask, Hash, PublicKey, Signed, Submit, Wanted};
-use guildhall_replica::{Answer, Replica};
+use guildhall_serving::{Answer, Serving};
 use parking_lot::Mutex;
 
+use crate::base::Base;
 use crate::upstreams::Upstreams;
+use crate::{Directory, Place};
 
 /// The authority in the home's own process, to which it needs no trunk.
 pub trait LocalAuthority: Send + Sync + 'static {
@@ -26,7 +28,7 @@ pub(crate) type Asking = Shared<oneshot::Receiver<()>>;
 
 /// One replica, as the home of its server's users.
 pub struct Home {
-    pub(crate) replica: Arc<Replica>,
+    pub(crate) base: Arc<Base>,
     pub(crate) local: Box<dyn LocalAuthority>,
     /// Hints that are being asked for a chain, or just were, by the hash of the question.
     pub(crate) asking: Mutex<BTreeMap<Hash, Asking>>,
@@ -39,20 +41,23 @@ pub struct Home {
 
 /// Inquiries may call half of the addresses that a replica can at once, so that trunks have the rest.
 /// Each of the replicas can pass its own to the same one. A user has an eighth.
-fn dials(replica: &Replica) -> Quotas<PublicKey> {
-    let places = (replica.host.net.links_max() / 2 / replica.config.replicas.len()).max(16);
+fn dials(Base { serving, place, .. }: &Base) -> Quotas<PublicKey> {
+    let places = (serving.host.net.links_max() / 2 / place.replicas.len()).max(16);
     Quotas::new(places, places / 8)
 }
 
 impl Home {
-    /// Its tasks end with the replica.
-    pub fn start(replica: Arc<Replica>, local: impl LocalAuthority) -> Arc<Self> {
-        let (upstreams, local) = (Upstreams::new(replica.clone()), Box::new(local));
+    /// Its tasks end with those of `serving`.
+    pub fn start(
+        serving: Arc<Serving>,
+        place: Place,
+        directory: impl Directory,
+        local: impl LocalAuthority,
+    ) -> Arc<Self> {
+        let base = Arc::new(Base { serving, place, directory: Box::new(directory) });
+        let (upstreams, local) = (Upstreams::start(base.clone()), Box::new(local));
         let (asking, introduced) = Default::default();
-        let dials = dials(&replica);
-        let home = Arc::new(Self { replica, local, asking, dials, introduced, upstreams });
-        home.replica.spawn(home.upstreams.clone().sweep());
-        home
+        Arc::new(Self { dials: dials(&base), base, local, asking, introduced, upstreams })
     }
 
     /// Sends every reader, and the replicas that share a trunk, to another replica.

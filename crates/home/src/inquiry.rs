@@ -10,10 +10,9 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use guildhall_flow::{Quota, WAIT_LIMIT};
 use guildhall_host::{Lane, Net, Route};
-use guildhall_link::Link;
+use guildhall_link::{Link, decode_frame};
 use guildhall_protocol::{Frame, Hash, Hint, Problem, PublicKey, Request, Tag, hash};
-use guildhall_replica::peer::Heard;
-use guildhall_replica::{Answer, Load};
+use guildhall_serving::{Answer, Load};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::home::Asking;
@@ -34,7 +33,7 @@ impl Home {
     /// Learns what the hint has of the chain. If it does not answer, a second replica asks, since
     /// the first may have lost its link. `Busy` if the turn of `user` to call out does not come.
     pub(crate) async fn inquire(self: &Arc<Self>, user: PublicKey, inquiry: Inquiry) -> Answer<()> {
-        let own = &*self.replica.config;
+        let own = &self.base.place;
         let (owner, _) = ends_of_trunk(own, &inquiry.hint);
         for asker in (0..own.replicas.len()).cycle().skip(owner).take(own.replicas.len().min(2)) {
             let sibling = Some(asker).filter(|asker| *asker != own.replica);
@@ -43,7 +42,7 @@ impl Home {
                 Some(asking) => asking,
                 None => {
                     let dials = self.dials.take(user, inquiry.hint.addresses.len().max(1) as u32);
-                    let refuse = |_| self.replica.admission.refuse(Load::Lookups(user));
+                    let refuse = |_| self.base.serving.admission.refuse(Load::Lookups(user));
                     let dials = timeout(WAIT_LIMIT, dials).await.map_err(refuse)?;
                     self.inquire_by(sibling, inquiry.clone(), Some(dials))
                 }
@@ -62,7 +61,7 @@ impl Home {
         if self.inquire_by(None, inquiry, None).await.is_err() {
             return Frame::Renew;
         }
-        let part = self.replica.known(group).map(|known| self.replica.chain_part(&known, 0));
+        let part = self.base.directory.known(group).map(|known| self.base.chain_part(&known, 0));
         part.map_or(Frame::Problem(Problem::UnknownGroup), Frame::Chain)
     }
 
@@ -75,15 +74,15 @@ impl Home {
     ) -> Asking {
         let question = inquiry.question(sibling);
         let ask = || {
-            let (group, own) = (inquiry.group, &*self.replica.config);
+            let (group, own) = (inquiry.group, &self.base.place);
             let (hint, first, route, body) = match sibling {
                 Some(owner) => {
                     let siblings =
-                        Hint { server: own.key.public(), addresses: own.replicas.clone() };
+                        Hint { server: own.hint.server, addresses: own.replicas.clone() };
                     (siblings, owner, Route::Sibling, SiblingRequest::Inquiry(inquiry).to_bytes())
                 }
                 None => {
-                    let chain = self.replica.known(group).map(|known| known.chain.clone());
+                    let chain = self.base.directory.known(group).map(|known| known.chain.clone());
                     let known = chain.as_ref().map_or(0, |chain| chain.records().len() as u32);
                     let request = Request::Chain { group, known, last: chain.map(|it| it.last()) };
                     let (_, first) = ends_of_trunk(own, &inquiry.hint);
@@ -92,22 +91,24 @@ impl Home {
             };
             // A sibling's fellows are heard from all the time.
             let watched = sibling.map_or(hint.ways(), |it| vec![own.replicas[it].clone()]);
-            let (net, random) = (self.replica.host.net.clone(), self.replica.host.random.clone());
+            let (net, random) =
+                (self.base.serving.host.net.clone(), self.base.serving.host.random.clone());
             let link = Link::starting_at(&hint, net, random, first);
             let ((done, answered), home) = (oneshot::channel(), self.clone());
-            self.replica.spawn(async move {
+            self.base.serving.spawn(async move {
                 let until = Instant::now() + LOOKUP_WAIT;
-                let (net, call) = (&*home.replica.host.net, link.errand(route, Lane::Live, body));
+                let (net, call) =
+                    (&*home.base.serving.host.net, link.errand(route, Lane::Live, body));
                 let answer = match timeout(WAIT_LIMIT, unless_silent(net, &watched, call)).await {
-                    Ok(Some(Ok((frame, _)))) => Heard::from_prefixed(&frame),
+                    Ok(Some(Ok((frame, _)))) => decode_frame(&frame).ok(),
                     _ => None,
                 };
                 drop(dials);
-                if let Some(Heard::Client(Frame::Chain(part))) = &answer {
-                    let _ = home.replica.hear(hint.server, group, part).await;
+                if let Some(Frame::Chain(part)) = &answer {
+                    let _ = home.base.directory.hear(hint.server, group, part).await;
                 }
                 match answer {
-                    None | Some(Heard::Client(Frame::Renew)) => drop(done),
+                    None | Some(Frame::Renew) => drop(done),
                     Some(_) => _ = done.send(()),
                 }
                 sleep_until(until).await;

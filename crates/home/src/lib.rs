@@ -1,10 +1,12 @@
 //! A server as its users' home: an untrusted directory, proxy and relay. It reaches an authority
-//! only over a trunk, or as a [`LocalAuthority`].
+//! only over a trunk, or as a [`LocalAuthority`], and what its server stores only as a [`Directory`].
+//! So it has no log and no disk.
 //!
 //! | Module | Job |
 //! |---|---|
 //! | `home` | What it keeps in memory |
-//! | `accounts`, `caller` | Who its users are, and which of them is calling |
+//! | `base`, `directory` | What it is given to stand on |
+//! | `caller` | Which of its users is calling |
 //! | `lookup`, `inquiry` | Finds a group's chain |
 //! | `proxy` | Carries a request to the authority |
 //! | `upstreams` | The authorities that this replica has a trunk to, which groups cross each, and what it keeps of them |
@@ -14,8 +16,9 @@
 //! | `way` | The candidates for a trunk, and a call to one of them |
 //! | `siblings`, `message` | Shares the trunks with the server's other replicas |
 
-mod accounts;
+mod base;
 mod caller;
+mod directory;
 mod home;
 mod inquiry;
 mod lookup;
@@ -26,8 +29,9 @@ mod scout;
 mod siblings;
 mod upstream;
 mod upstreams;
-mod vouching;
 mod way;
 
+pub use base::Place;
+pub use directory::Directory;
 pub use home::{Home, LocalAuthority};
 pub use message::{Inquiry, SiblingRequest};

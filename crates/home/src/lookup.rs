@@ -6,9 +6,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use guildhall_machine::Known;
 use guildhall_protocol::{
-    ChainPart, Entry, Frame, GroupId, Hash, Hint, Lookup, Problem, PublicKey, Signed, Tagged,
+    ChainPart, Entry, Frame, GroupId, Hash, Hint, Lookup, Problem, PublicKey, Signed,
 };
-use guildhall_replica::{Answer, Load};
+use guildhall_serving::{Answer, Load};
 
 use crate::{Home, Inquiry};
 
@@ -17,9 +17,9 @@ impl Home {
     pub async fn chain(&self, group: GroupId, had: u32, last: Option<Hash>) -> Answer<Frame> {
         // A replica that lags may not have the group yet, or the records that the caller has.
         let is_enough = |known: Arc<Known>| known.chain.records().len() >= had as usize;
-        if had > 0 || self.replica.known(group).is_none() {
-            let confirmed = self.replica.shard(group).log.confirm().await;
-            if !self.replica.known(group).is_some_and(is_enough) {
+        if had > 0 || self.base.directory.known(group).is_none() {
+            let confirmed = self.base.directory.confirm_group(group).await;
+            if !self.base.directory.known(group).is_some_and(is_enough) {
                 confirmed?;
             }
         }
@@ -27,27 +27,18 @@ impl Home {
     }
 
     fn chain_frame(&self, group: GroupId, had: u32, last: Option<Hash>) -> Answer<Frame> {
-        let known = self.replica.known(group).ok_or(Problem::UnknownGroup)?;
-        Ok(Frame::Chain(self.replica.chain_part(&known, known.chain.shared_with(had, last))))
-    }
-
-    /// What is filed of `group` beyond `told`. The teller takes it for good, so a chain that is
-    /// only in memory does not count.
-    pub fn filed_beyond(&self, group: GroupId, told: &ChainPart) -> Answer<Frame> {
-        let filed = self.replica.filed(group).ok_or(Problem::UnknownGroup)?;
-        let had = told.skipped.saturating_add(told.records.len() as u32);
-        let shared = filed.chain.shared_with(had, told.records.last().map(Tagged::digest));
-        Ok(Frame::Chain(self.replica.chain_part(&filed, shared)))
+        let known = self.base.directory.known(group).ok_or(Problem::UnknownGroup)?;
+        Ok(Frame::Chain(self.base.chain_part(&known, known.chain.shared_with(had, last))))
     }
 
     /// What is known of the group, if it is on the user's branch, has reached the tenure `least`,
     /// and its server can be called.
     pub(crate) fn leading_somewhere(&self, lookup: &Lookup, least: u32) -> Option<Arc<Known>> {
-        self.replica.known(lookup.group).filter(|known| {
+        self.base.directory.known(lookup.group).filter(|known| {
             let authority = known.chain.current();
             authority.number >= least
                 && lookup.last.is_none_or(|last| known.chain.has(last))
-                && (known.card.is_some() || authority.server == self.replica.config.key.public())
+                && (known.card.is_some() || authority.server == self.base.server())
         })
     }
 
@@ -61,20 +52,20 @@ impl Home {
         let found = || self.leading_somewhere(&lookup.value, least);
         // Another replica may have filed it a moment ago.
         if found().is_some()
-            || self.replica.shard(group).log.confirm().await.is_ok() && found().is_some()
+            || self.base.directory.confirm_group(group).await.is_ok() && found().is_some()
         {
             // The chain is public, so only a lookup that makes this server call out is checked.
             return Ok(found());
         }
-        let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
+        let _ticket = self.base.serving.admission.admit(vec![Load::Errands])?;
         let user = self.caller_of_lookup(lookup).await?.user();
-        let _share = self.replica.admission.admit(vec![Load::Lookups(user)])?;
+        let _share = self.base.serving.admission.admit(vec![Load::Lookups(user)])?;
         // Counted first, because the chain is filed even if the user goes away.
-        let is_new = self.replica.known(group).is_none();
+        let is_new = self.base.directory.known(group).is_none();
         if is_new {
             self.introduce(user, 1)?;
         }
-        let stored = self.replica.known(group).and_then(|known| known.hint().cloned());
+        let stored = self.base.directory.known(group).and_then(|known| known.hint().cloned());
         // An authority that is down is already being probed, by its trunk.
         let is_probed =
             |hint: &Hint| Some(hint) == stored.as_ref() && self.outage(hint.server).is_some();
@@ -89,7 +80,7 @@ impl Home {
         {
             asked = asked.and(answer);
         }
-        if is_new && self.replica.known(group).is_none() {
+        if is_new && self.base.directory.known(group).is_none() {
             self.introduce(user, -1)?;
         }
         // A hint that was not asked may know the group.
@@ -116,13 +107,14 @@ impl Home {
         if joins.is_empty() {
             return Ok(());
         }
-        let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
-        let accounts = self.replica.shards[0].confirmed_view().await?.accounts.clone();
-        let Some(join) = joins.iter().find(|join| accounts.has(&join.author)) else {
+        let _ticket = self.base.serving.admission.admit(vec![Load::Errands])?;
+        let directory = &self.base.directory;
+        directory.confirm_accounts(joins.iter().map(|join| join.author).collect()).await?;
+        let Some(join) = joins.iter().find(|join| directory.has_account(&join.author)) else {
             return Ok(());
         };
         let claim = join.author_claim(&join.hashes(group, group.stream()));
-        if self.replica.signatures.holds(GroupId::ZERO, claim).await {
+        if self.base.serving.signatures.holds(GroupId::ZERO, claim).await {
             let records = Vec::from_iter(chain.records.first().cloned());
             self.learn_for(join.author, group, &ChainPart { skipped: 0, records, card: None })?;
         }
@@ -131,12 +123,12 @@ impl Home {
 
     /// A group that is new here counts against `user`.
     fn learn_for(&self, user: PublicKey, group: GroupId, chain: &ChainPart) -> Answer<()> {
-        let is_new = self.replica.known(group).is_none();
+        let is_new = self.base.directory.known(group).is_none();
         if is_new {
             self.introduce(user, 1)?;
         }
-        self.replica.learn(group, chain);
-        if is_new && self.replica.known(group).is_none() {
+        self.base.directory.learn(group, chain);
+        if is_new && self.base.directory.known(group).is_none() {
             self.introduce(user, -1)?;
         }
         Ok(())
@@ -147,7 +139,7 @@ impl Home {
         let mut introduced = self.introduced.lock();
         match introduced.get(&user).copied().unwrap_or(0).saturating_add_signed(change) {
             0 => introduced.remove(&user),
-            count if change < 0 || count <= self.replica.memory.introductions_max() => {
+            count if change < 0 || count <= self.base.directory.introductions_max() => {
                 introduced.insert(user, count)
             }
             _ => return Err(Problem::NotAllowed),

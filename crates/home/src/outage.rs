@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use guildhall_machine::TenureId;
 use guildhall_protocol::limits::STATUS_PERIOD;
 use guildhall_protocol::{Attestation, Frame, Hint, Lookup, PublicKey, Signed, Status};
-use guildhall_replica::{Answer, Load};
+use guildhall_serving::{Answer, Load};
 use guildhall_trunk::Event;
 use tokio::time::sleep;
 
@@ -32,7 +32,7 @@ impl Home {
         let Attestation { server, nonce } = signed.value;
         let is_asked = |it: &Upstream| it.outage() == Some(Status::Check(signed.value));
         if let Some(upstream) = self.upstreams.get(server).filter(|it| is_asked(it)) {
-            let _ticket = self.replica.admission.admit(vec![Load::Replica])?;
+            let _ticket = self.base.serving.admission.admit(vec![Load::Replica])?;
             if signed.claim(server).holds() {
                 upstream.report(Event::Reached(nonce));
             }

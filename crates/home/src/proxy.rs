@@ -10,7 +10,7 @@ use guildhall_machine::Known;
 use guildhall_protocol::{
     Frame, Lookup, Operation, Problem, PublicKey, Relayed, Request, Signed, Submit, Wanted,
 };
-use guildhall_replica::{Answer, Load, Reader, Reply, Ticket, one, parts_of_text};
+use guildhall_serving::{Answer, Load, Reader, Reply, Ticket, one, parts_of_text};
 use guildhall_tail::Tail;
 use guildhall_trunk::{Class, Up};
 use tokio::time::Instant;
@@ -62,7 +62,7 @@ impl Home {
         let request = match request {
             Relayed::Submit(submit) => Carried::Submit(submit),
             Relayed::Ask { ask, secret } => {
-                Carried::Ask(OwnAsk::new(ask, &secret, self.replica.config.key.public())?)
+                Carried::Ask(OwnAsk::new(ask, &secret, self.base.server())?)
             }
         };
         let Lookup { group, known: mut had, tenure: mut least, mut last, .. } = lookup.value;
@@ -71,13 +71,13 @@ impl Home {
         loop {
             // A chain with no card yet is sent again once it leads somewhere.
             if self.leading_somewhere(&lookup.value, least).is_none()
-                && let Some(known) = self.replica.known(group)
+                && let Some(known) = self.base.directory.known(group)
                 // A user who is on a branch that has lost may be in a later tenure than the winner.
                 && (known.tenure().number >= least || known.rival_loss > 0)
                 && let had = known.chain.shared_with(had, last)
                 && known.chain.records().len() > had as usize
             {
-                ahead(Frame::Chain(self.replica.chain_part(&known, had)));
+                ahead(Frame::Chain(self.base.chain_part(&known, had)));
             }
             let Some(known) = Box::pin(self.find(&lookup, least)).await? else {
                 return Err(failure);
@@ -86,11 +86,11 @@ impl Home {
             if known.chain.records().len() > had as usize
                 || self.has_other_addresses(&lookup.value, &known)
             {
-                ahead(Frame::Chain(self.replica.chain_part(&known, had)));
+                ahead(Frame::Chain(self.base.chain_part(&known, had)));
                 (had, last) = (known.chain.records().len() as u32, Some(known.chain.last()));
             }
             let id = known.tenure();
-            let answer = if known.chain.current().server == self.replica.config.key.public() {
+            let answer = if known.chain.current().server == self.base.server() {
                 match request.clone() {
                     Carried::Ask(ask) => self.local.ask(id, ask.into_ask(), wanted.clone()).await,
                     Carried::Submit(submit) => self.local.submit(id, submit, wanted.clone()).await,
@@ -114,7 +114,10 @@ impl Home {
                 Err(reply) if is_elsewhere(&reply.0) && !request.is_order() => {
                     *has_moved = true;
                     if let Ok(Frame::Chain(part)) = decode_frame(&reply.0) {
-                        self.replica.hear(known.chain.current().server, group, &part).await?;
+                        self.base
+                            .directory
+                            .hear(known.chain.current().server, group, &part)
+                            .await?;
                     }
                     (least, failure) = (id.number + 1, reply);
                 }
@@ -125,10 +128,10 @@ impl Home {
 
     /// Whether the user takes the authority to be elsewhere. No answer would tell them.
     fn has_other_addresses(&self, lookup: &Lookup, known: &Known) -> bool {
-        let config = &self.replica.config;
+        let own = &self.base.place.hint;
         let server = known.chain.current().server;
         let addresses = match known.hint() {
-            _ if server == config.key.public() => &config.addresses,
+            _ if server == own.server => &own.addresses,
             Some(hint) => &hint.addresses,
             None => return false,
         };
@@ -158,7 +161,7 @@ impl Home {
         let Carried::Submit(submit) = request else { return Ok(None) };
         let parts @ 1.. = parts_of_text(submit.entries.iter()) else { return Ok(None) };
         let user = Box::pin(self.caller_of_lookup(lookup)).await?.user();
-        self.replica.admission.admit(vec![Load::CarriedWrites(user); parts]).map(Some)
+        self.base.serving.admission.admit(vec![Load::CarriedWrites(user); parts]).map(Some)
     }
 
     async fn forward(
@@ -170,14 +173,15 @@ impl Home {
     ) -> Answer {
         let pass = async |class, request: Request| {
             let time_left_ms = deadline.duration_since(Instant::now()).as_millis() as u32;
-            let is_named = request.names_home(self.replica.config.key.public());
-            let card = is_named.then(|| Box::new(self.replica.card()));
+            let is_named = request.names_home(self.base.server());
+            let card = is_named.then(|| Box::new(self.base.directory.card()));
             let (tenure, request) = (known.tenure().number, wanted.added_to(request.to_bytes()));
             let record = Some(known.chain.current().record);
             let up =
                 Up::Pass { tenure, record, time_left_ms, request, held: None, opening: None, card };
             let answer = self.upstreams.call(upstream, class, up).await?;
-            let version = self.replica.versions.check_answer(known.chain.current().server, &answer);
+            let version =
+                self.base.serving.versions.check_answer(known.chain.current().server, &answer);
             let is_end = Frame::is_chain(&answer) || Frame::problem(&answer).is_some();
             if version.is_err() || is_end { Err(Reply(answer)) } else { Ok(answer) }
         };
@@ -191,12 +195,13 @@ impl Home {
         match &ask.operation {
             Operation::Open(open) => {
                 if open.tail.is_some() {
-                    self.replica.admission.check(&[Load::Tails(user)])?;
+                    self.base.serving.admission.check(&[Load::Tails(user)])?;
                 }
                 let answer = pass(Class::Join(user), request).await?;
                 // Not `Busy`, which would say that nothing was done.
                 let answer = self
-                    .replica
+                    .base
+                    .serving
                     .admission
                     .hold_snapshot(known.tenure().group, Reader { user, relay: None }, answer)
                     .or(Err(Problem::Unavailable))?;
@@ -205,7 +210,8 @@ impl Home {
                 let heads = open.tail.and_then(|_| Frame::snapshot_heads(&answer));
                 let Some((mode, heads)) = open.tail.zip(heads) else { return Ok(one(answer)) };
                 let ticket = self
-                    .replica
+                    .base
+                    .serving
                     .admission
                     .admit_tail(user, heads.len())
                     .or(Err(Problem::Unavailable))?;
@@ -223,7 +229,8 @@ impl Home {
                 let page = pass(Class::History(user), request).await?;
                 // Not `Busy`, which would keep the user from going direct.
                 Ok(one(self
-                    .replica
+                    .base
+                    .serving
                     .admission
                     .hold_page(user, page)
                     .or(Err(Problem::Unavailable))?))

@@ -7,11 +7,12 @@ use guildhall_flow::WAIT_LIMIT;
 use guildhall_host::{Call, Frames, Host, Lane, Route};
 use guildhall_link::Link;
 use guildhall_protocol::{Hint, Problem, encode_versioned};
-use guildhall_replica::{Answer, Replica, one};
+use guildhall_serving::{Answer, one};
 use guildhall_trunk::{Down, FRAME_BYTES_MAX, Up};
 use tokio::time::timeout;
 
 use crate::SiblingRequest;
+use crate::base::Base;
 
 /// To another replica of this home: does this authority answer it?
 pub(crate) struct Scout(pub Hint);
@@ -23,17 +24,17 @@ impl Scout {
     }
 
     /// Whether any fellow says so.
-    pub(crate) async fn send(self, replica: &Replica) -> bool {
-        let (config, body) = (&*replica.config, SiblingRequest::Scout(self.0).to_bytes());
+    pub(crate) async fn send(self, Base { serving, place, .. }: &Base) -> bool {
+        let body = SiblingRequest::Scout(self.0).to_bytes();
         let ask = async |fellow: usize| {
-            let (server, address) =
-                (config.key.public().0, config.replicas[fellow].as_str().into());
+            let (server, address) = (place.hint.server.0, place.replicas[fellow].as_str().into());
             let (lane, route, body) = (Lane::Live, Route::Sibling, body.clone());
-            let reply = replica.host.net.call(Call { server, address, lane, route, body });
+            let reply = serving.host.net.call(Call { server, address, lane, route, body });
             let mut frames = Frames::new(reply.await.ok()?, FRAME_BYTES_MAX);
             Down::from_prefixed(&frames.next_prefixed().await.ok()??)
         };
-        let mut answers = FuturesUnordered::from_iter(config.peers().map(ask));
+        let fellows = (0..place.replicas.len()).filter(|fellow| *fellow != place.replica);
+        let mut answers = FuturesUnordered::from_iter(fellows.map(ask));
         let any = async {
             while let Some(answer) = answers.next().await {
                 if answer == Some(Down::Done) {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
 use guildhall_protocol::{GroupId, Problem, PublicKey};
-use guildhall_replica::{Answer, one};
+use guildhall_serving::{Answer, one};
 use guildhall_tail::{Found, Groups};
 use guildhall_trunk::{Change, Down, End, Ending, Event, Up, ViaReplica};
 
@@ -21,7 +21,7 @@ impl Groups for Relayed {
     fn hub(&self, group: GroupId, tenure: u32) -> BoxFuture<'static, Found> {
         // A sibling that is still on a rival branch means another tenure by that number.
         let server =
-            self.0.replica.known(group).and_then(|it| Some(it.chain.tenure(tenure)?.server));
+            self.0.base.directory.known(group).and_then(|it| Some(it.chain.tenure(tenure)?.server));
         let is_known = server == Some(self.1);
         let hub = is_known.then(|| self.0.upstreams.hub(group));
         Box::pin(ready(hub.map(Some).ok_or(Ending::Group(End::Renew))))
@@ -36,7 +36,9 @@ impl Home {
             SiblingRequest::Inquiry(inquiry) => {
                 Ok(one(self.inquire_for_sibling(inquiry).await.to_bytes()))
             }
-            SiblingRequest::Scout(hint) => Box::pin(Scout(hint).answer(&self.replica.host)).await,
+            SiblingRequest::Scout(hint) => {
+                Box::pin(Scout(hint).answer(&self.base.serving.host)).await
+            }
         }
     }
 
@@ -57,7 +59,7 @@ impl Home {
                     (key, trunk),
                     None,
                     Relayed(self.clone(), key),
-                    self.replica.fanout.clone(),
+                    self.base.serving.fanout.clone(),
                 );
                 let accepted = stream::iter([Down::Accepted(upstream.card())]);
                 let outages = upstream.outages().map(|outage| Some(Down::Outage(outage)));
@@ -69,7 +71,7 @@ impl Home {
             Up::Change { trunk, serial, mut changes } => {
                 changes.retain(|(group, _, change)| {
                     let Change::Chain(part) = change else { return true };
-                    self.replica.learn(*group, part);
+                    self.base.directory.learn(*group, part);
                     false
                 });
                 trunks.change((key, trunk), serial, changes).await

@@ -9,7 +9,7 @@ use futures::stream::{self, BoxStream, StreamExt};
 use guildhall_flow::{Turn, Turns};
 use guildhall_host::Net;
 use guildhall_protocol::{Card, Frame, GroupId, Problem, PublicKey, Signed, Status};
-use guildhall_replica::{Admission, Replica};
+use guildhall_serving::{Admission, Serving};
 use guildhall_trunk::{Change, Class, Dictionary, Event, RequestId, Up};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -100,11 +100,11 @@ pub(crate) fn unless_busy(answer: Bytes) -> Result<Bytes, Problem> {
 }
 
 impl Upstream {
-    pub(crate) fn new(replica: &Replica, card: Signed<Card>) -> (Self, UnboundedReceiver<Command>) {
+    pub(crate) fn new(serving: &Serving, card: Signed<Card>) -> (Self, UnboundedReceiver<Command>) {
         let (commands, received) = mpsc::unbounded();
         let upstream = Self {
-            net: replica.host.net.clone(),
-            admission: replica.admission.clone(),
+            net: serving.host.net.clone(),
+            admission: serving.admission.clone(),
             commands,
             state: watch::Sender::new(TrunkState {
                 card,

@@ -9,10 +9,10 @@ use futures::future::BoxFuture;
 use guildhall_host::{Call, Frames, Lane, Net, NetError, Reply, Route, ServerKey};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{Card, Hint, PublicKey, Signed, encode_versioned};
-use guildhall_replica::{Config, Replica};
 use guildhall_trunk::{Class, Links, Up, ViaReplica};
 
-use crate::SiblingRequest;
+use crate::base::Base;
+use crate::{Place, SiblingRequest};
 
 /// The peers of one trunk, best first.
 ///
@@ -38,15 +38,15 @@ pub(crate) struct Way {
 }
 
 impl Ways {
-    pub fn new(replica: &Replica, card: Signed<Card>) -> Self {
-        let (own, hint) = (&*replica.config, &card.value.hint);
+    pub fn new(base: &Base, card: Signed<Card>) -> Self {
+        let (own, hint) = (&base.place, &card.value.hint);
         let (owner, first) = ends_of_trunk(own, hint);
         let ranked = rotated(&own.replicas, owner).take_while(|(index, _)| *index != own.replica);
         let ways = hint.ways();
         let all = ranked.chain(rotated(&ways, first));
         let addresses = Vec::from_iter(all.map(|(_, address)| address.as_str().into()));
-        let (net, siblings) = (replica.host.net.clone(), addresses.len() - ways.len());
-        Self { net, home: own.key.public(), card: Arc::new(card), addresses, siblings }
+        let (net, siblings) = (base.serving.host.net.clone(), addresses.len() - ways.len());
+        Self { net, home: base.server(), card: Arc::new(card), addresses, siblings }
     }
 
     pub fn authority(&self) -> PublicKey {
@@ -149,8 +149,8 @@ impl Way {
 /// Which replica of this home has the trunk to `authority` while all is well, and to which of its
 /// replicas. Both follow from keys, so nobody need agree on them. The first is the same for every
 /// authority, so what that replica keeps of a group is still in the right place after a handoff.
-pub(crate) fn ends_of_trunk(own: &Config, authority: &Hint) -> (usize, usize) {
-    let (ours, theirs) = (own.key.public().0, authority.server.0);
+pub(crate) fn ends_of_trunk(own: &Place, authority: &Hint) -> (usize, usize) {
+    let (ours, theirs) = (own.hint.server.0, authority.server.0);
     let pick = |byte: u8, count: usize| usize::from(byte) % count.max(1);
     (pick(ours[0], own.replicas.len()), pick(ours[2] ^ theirs[3], authority.addresses.len()))
 }

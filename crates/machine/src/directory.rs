@@ -52,6 +52,23 @@ impl Known {
         TenureId::current(&self.chain)
     }
 
+    /// The records after the first `had`, with the authority's card. If the authority is the `own`
+    /// server, that is its present one.
+    pub fn part(
+        &self,
+        had: u32,
+        own: PublicKey,
+        own_card: impl FnOnce() -> Signed<Card>,
+    ) -> ChainPart {
+        let is_own = self.chain.current().server == own;
+        self.chain.part(had, if is_own { Some(own_card()) } else { self.card.clone() })
+    }
+
+    /// How many records end with the one that began `id`, if that tenure is over.
+    pub fn records_of_past(&self, id: TenureId) -> Option<u32> {
+        (self.tenure() > id).then(|| self.chain.tenures()[id.number as usize].records)
+    }
+
     pub fn hint(&self) -> Option<&Hint> {
         self.card.as_ref().map(|card| &card.value.hint)
     }

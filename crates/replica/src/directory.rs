@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use crate::disk::Floor;
 use crate::space::COMMAND_BYTES;
-use crate::{Replica, Shard};
+use crate::{Notice, Replica, Shard};
 
 /// What is still to be filed, unless the log has come to a better chain meanwhile.
 fn best(filed: Option<Arc<Known>>, unfiled: Option<Arc<Known>>) -> Option<Arc<Known>> {
@@ -35,14 +35,13 @@ impl Replica {
 
     /// The records after the first `had`, with the authority's card.
     pub fn chain_part(&self, known: &Known, had: u32) -> ChainPart {
-        let is_own = known.chain.current().server == self.config.key.public();
-        known.chain.part(had, if is_own { Some(self.card()) } else { known.card.clone() })
+        known.part(had, self.config.key.public(), || self.card())
     }
 
     /// The rest of the chain, if the tenure is known to be over.
     pub fn chain_after(&self, id: TenureId) -> Option<ChainPart> {
-        let known = self.known(id.group).filter(|known| known.tenure() > id)?;
-        Some(self.chain_part(&known, known.chain.tenures()[id.number as usize].records))
+        let known = self.known(id.group)?;
+        Some(self.chain_part(&known, known.records_of_past(id)?))
     }
 
     /// Verifies `part`, and files what is new in it. Everyone here sees it at once.
@@ -84,7 +83,7 @@ impl Replica {
     }
 
     /// Files `card` with `group`, if it is the latest of that group's authority.
-    pub fn learn_card(self: &Arc<Self>, group: GroupId, card: Signed<Card>) {
+    fn learn_card(self: &Arc<Self>, group: GroupId, card: Signed<Card>) {
         self.learn(group, &ChainPart { skipped: 0, records: Vec::new(), card: Some(card) });
     }
 
@@ -162,12 +161,8 @@ impl Replica {
         self.shard(group).view().groups.range(tenures).any(|(_, held)| is_behind(held))
     }
 
-    /// Has `listener` told of each group whose chain or card has changed. Only the first counts.
-    pub fn listen_for_chains(&self, listener: impl Fn(GroupId) + Send + Sync + 'static) {
-        let _ = self.chain_listener.set(Box::new(listener));
-    }
-
+    /// Tells the server's own home that the group's chain or card has changed.
     pub fn announce_chain(&self, group: GroupId) {
-        self.chain_listener.get().inspect(|listener| listener(group));
+        let _ = self.notices.send(Notice::Chain(group));
     }
 }

@@ -1,16 +1,17 @@
 //! A running replica: the parts that its home and its authority share.
 
 use std::ops::Deref;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
 use guildhall_flow::UPKEEP_PERIOD;
 use guildhall_host::Host;
 use guildhall_machine::TenureId;
 use guildhall_protocol::{Card, GroupId, Signed};
-use guildhall_serving::Serving;
+use guildhall_serving::{Notice, Serving};
 use guildhall_tail::Trunks;
 use parking_lot::{Mutex, RwLock};
+use tokio::sync::broadcast;
 
 use crate::disk::Volumes;
 use crate::fitness::Finding;
@@ -21,7 +22,8 @@ use crate::space::Space;
 use crate::unfiled::Unfiled;
 use crate::{Config, OpenError};
 
-type SuccessorListener = Box<dyn Fn(TenureId, &Signed<Card>, u64) + Send + Sync>;
+/// A home that falls further behind than this looks at all its groups again.
+const NOTICES_MAX: usize = 1024;
 
 /// See the module.
 pub struct Replica {
@@ -34,8 +36,7 @@ pub struct Replica {
     /// Those that homes have opened to this replica.
     pub trunks: Trunks,
     pub(crate) unfiled: RwLock<Unfiled>,
-    pub(crate) chain_listener: OnceLock<Box<dyn Fn(GroupId) + Send + Sync>>,
-    successor_listener: OnceLock<SuccessorListener>,
+    pub notices: broadcast::Sender<Notice>,
     card: Mutex<Signed<Card>>,
 }
 
@@ -59,19 +60,11 @@ impl Replica {
             let has_members = |home: &_| group.homes.members_at(home) > 0;
             self.trunks.announce((id.group, id.number), successor, has_members);
             let members = group.homes.members_at(&self.config.key.public());
-            if let Some(listener) = self.successor_listener.get().filter(|_| members > 0) {
-                listener(id, successor, members);
+            if members > 0 {
+                let successor = Box::new(successor.clone());
+                let _ = self.notices.send(Notice::Successor { tenure: id, successor, members });
             }
         }
-    }
-
-    /// This server's own home has no trunk to hear of a successor on. `listener` is told instead,
-    /// with how many members it has in the group. Only the first counts.
-    pub fn listen_for_successors(
-        &self,
-        listener: impl Fn(TenureId, &Signed<Card>, u64) + Send + Sync + 'static,
-    ) {
-        let _ = self.successor_listener.set(Box::new(listener));
     }
 
     /// Opens the data. If damage makes the opening wait, `report` is told in words.
@@ -125,8 +118,7 @@ impl Replica {
             fitness: Mutex::default(),
             trunks: Trunks::default(),
             unfiled: RwLock::default(),
-            chain_listener: OnceLock::new(),
-            successor_listener: OnceLock::new(),
+            notices: broadcast::Sender::new(NOTICES_MAX),
             card: Mutex::new(card),
         });
         replica.start_tasks();

@@ -132,16 +132,16 @@ impl Server {
             }
             Request::Amend(signed) => Box::pin(self.authority.amend(signed)).await?,
             Request::Lookup(lookup) => self.home.lookup(lookup).await?,
-            Request::Register(registration) => Box::pin(self.home.register(registration)).await?,
+            Request::Register(registration) => Box::pin(self.register(registration)).await?,
             Request::Found(charter) => Box::pin(self.authority.found(charter)).await?,
             Request::Witness { group, chain, statement } => {
                 Box::pin(self.authority.witness(group, chain, statement)).await?
             }
-            Request::Vouch { servers, root } => Box::pin(self.home.vouch(servers, root)).await?,
+            Request::Vouch { servers, root } => Box::pin(self.vouch(servers, root)).await?,
             Request::Tell { group, chain, joins } => {
                 Box::pin(self.home.take_genesis(group, &chain, joins)).await?;
                 Box::pin(self.authority.witness(group, chain.clone(), None)).await?;
-                self.home.filed_beyond(group, &chain)?
+                self.filed_beyond(group, &chain)?
             }
         };
         Ok(one(frame.to_bytes()))

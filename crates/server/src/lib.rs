@@ -5,16 +5,20 @@
 //! |---|---|
 //! | `server`, `operate`, `status` | Starting and stopping, and what an operator asks and sees |
 //! | `dispatch`, `status_frames` | Where a call goes, and what its caller hears meanwhile |
+//! | `directory`, `accounts`, `vouching` | The replica's logs as its home reads them, and the requests that only they can answer |
 //! | [`seed`] | Builds a replica's data offline |
 //! | [`backup`] | Writes, checks and restores a server's backup |
 //! | [`legacy`] | Upgrades files from before 0.4.0 |
 
+mod accounts;
+mod directory;
 mod dispatch;
 mod operate;
 mod server;
 mod standing;
 mod status;
 mod status_frames;
+mod vouching;
 
 pub use guildhall_authority::Reopening;
 pub use guildhall_log::Doubt;

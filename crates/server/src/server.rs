@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
 use guildhall_authority::Authority;
-use guildhall_home::{Home, LocalAuthority};
+use guildhall_home::{Home, LocalAuthority, Place};
 use guildhall_host::Host;
 use guildhall_log::Doubt;
 use guildhall_machine::TenureId;
 use guildhall_protocol::{Ask, Signed, Submit, Wanted};
 use guildhall_replica::{Answer, Config, OpenError, Replica, upkeep};
+
+use crate::directory::Logs;
 
 /// How long requests that are under way get to finish at a shutdown.
 const DRAIN: Duration = Duration::from_millis(200);
@@ -55,7 +57,11 @@ impl Server {
     ) -> Result<Arc<Self>, OpenError> {
         let replica = Replica::open(host, config, report).await?;
         let authority = Authority::new(replica.clone());
-        let home = Home::start(replica.clone(), Local(authority.clone()));
+        let Config { replicas, replica: index, .. } = &*replica.config;
+        let place =
+            Place { hint: replica.config.hint(), replicas: replicas.clone(), replica: *index };
+        let (directory, local) = (Logs(replica.clone()), Local(authority.clone()));
+        let home = Home::start(replica.serving.clone(), place, directory, local);
         for shard in &replica.shards {
             authority.start(shard);
             upkeep::start(&replica, shard);

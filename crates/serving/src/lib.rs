@@ -6,11 +6,13 @@
 //! | `serving` | These parts together, and the tasks that end with them |
 //! | `admission`, `signatures` | Limits on work in progress, and signatures checked in batches |
 //! | `answer`, `versions` | How a call ends, and the peers that speak another version |
+//! | `notice` | What a server tells its own home |
 
 #![allow(missing_docs, reason = "a part of guildhall-server, which may change in any release")]
 
 mod admission;
 mod answer;
+mod notice;
 mod serving;
 mod signatures;
 mod versions;
@@ -20,6 +22,7 @@ pub use admission::{
     content_bytes, parts_of_text,
 };
 pub use answer::{Answer, Reply, bad_request, one, respond};
+pub use notice::Notice;
 pub use serving::Serving;
 pub use signatures::BATCH_CLAIMS;
 pub use versions::{Build, Mismatches};

@@ -87,7 +87,7 @@ impl Upstreams {
     /// Keeps feeds, and their screens, for readers who will follow them within `spell`.
     pub(super) fn hold(&self, guards: Vec<FeedGuard>, spell: Duration) {
         if !guards.is_empty() {
-            self.replica.spawn(async move {
+            self.base.serving.spawn(async move {
                 tokio::time::sleep(spell).await;
                 drop(guards);
             });
@@ -97,7 +97,7 @@ impl Upstreams {
     /// Whether the tenure that is asked is over, or on a branch that this replica has left. What the
     /// home holds may then be another's, so it is neither shown to that server nor changed on its word.
     pub(super) fn is_past(&self, Passing { ask, tenure, up, .. }: &Passing) -> bool {
-        let Some(known) = self.replica.known(ask.group) else { return false };
+        let Some(known) = self.base.directory.known(ask.group) else { return false };
         let current = known.chain.current();
         let is_rival = matches!(up, Up::Pass { record: Some(it), .. } if *it != current.record);
         current.number > *tenure || current.number == *tenure && is_rival
@@ -128,7 +128,8 @@ impl Upstreams {
     ) -> Result<Option<Bytes>, Problem> {
         let turn = passing.upstream.turn(passing.class).await?;
         let (group, tenure) = (passing.ask.group, passing.tenure);
-        let is_current = self.replica.known(group).is_some_and(|it| it.tenure().number == tenure);
+        let is_current =
+            self.base.directory.known(group).is_some_and(|it| it.tenure().number == tenure);
         let hub = match open.tail {
             Some(_) if is_current => Some(self.hub(group)),
             _ => self.hubs.get(&group).filter(|_| is_current),

@@ -70,9 +70,9 @@ impl Connection {
         upstream: Arc<Upstream>,
         commands: UnboundedReceiver<Command>,
     ) -> Self {
-        let replica = &upstreams.replica;
-        let ways = Ways::new(replica, upstream.card());
-        let (seed, now) = (replica.host.random.bytes(), Instant::now().into_std());
+        let base = &upstreams.base;
+        let ways = Ways::new(base, upstream.card());
+        let (seed, now) = (base.serving.host.random.bytes(), Instant::now().into_std());
         let machine = HomeEnd::new(ways.authority(), ways.counts(), seed, now);
         let (upstream, lingering) = (Arc::downgrade(&upstream), Some(upstream));
         let (probes, trunk, scouting, requests) = Default::default();
@@ -188,9 +188,8 @@ impl Connection {
         }
         let progress = self.ways.direct_progress();
         if std::mem::replace(&mut self.scouting.progress, progress) == progress && round > 0 {
-            let (replica, scout) =
-                (self.upstreams.replica.clone(), Scout(upstream.card().value.hint));
-            self.scouting.call.get_or_insert(async move { scout.send(&replica).await }.boxed());
+            let (base, scout) = (self.upstreams.base.clone(), Scout(upstream.card().value.hint));
+            self.scouting.call.get_or_insert(async move { scout.send(&base).await }.boxed());
         }
     }
 
@@ -225,7 +224,7 @@ impl Connection {
             return;
         }
         if card.value.hint != ours.value.hint {
-            self.ways = Ways::new(&self.upstreams.replica, card.clone());
+            self.ways = Ways::new(&self.upstreams.base, card.clone());
             self.probes.clear();
             let (siblings, replicas) = self.ways.counts();
             self.handle(Event::Moved { siblings, replicas });
@@ -250,7 +249,7 @@ impl Connection {
             }
             other => {
                 let (versions, authority) =
-                    (&self.upstreams.replica.versions, self.ways.authority());
+                    (&self.upstreams.base.serving.versions, self.ways.authority());
                 let refusal = other.map(|(_, first, _)| first);
                 let refusal =
                     refusal.filter(|frame| versions.check_answer(authority, frame).is_err());
@@ -273,7 +272,9 @@ impl Connection {
             Action::Open { peer, trunk } => {
                 let upstreams = &self.upstreams;
                 let (card, seen) = match self.ways.is_direct(peer) {
-                    true => (Some(Box::new(upstreams.replica.card())), upstreams.seen(upstream)),
+                    true => {
+                        (Some(Box::new(upstreams.base.directory.card())), upstreams.seen(upstream))
+                    }
                     false => (None, Vec::new()),
                 };
                 metrics::counter!("guildhall_trunk_openings_total").increment(1);
@@ -288,7 +289,7 @@ impl Connection {
             }
             Action::Disconnect(peer) => {
                 self.probes.remove(&peer);
-                self.upstreams.replica.host.net.close(&self.ways.address(peer));
+                self.upstreams.base.serving.host.net.close(&self.ways.address(peer));
             }
             Action::Remind(round) => {
                 self.publish(upstream);

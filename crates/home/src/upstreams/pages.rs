@@ -134,12 +134,12 @@ impl Upstreams {
             let hits = gaps.fold(0, |sum: u64, it| sum.wrapping_add(it.end.wrapping_sub(it.start)));
             let (statement, streams) = thin.fill([(want.stream, kept)].into())?;
             counter!("guildhall_cached_slots_served_total").increment(hits);
-            if let Some(known) = this.replica.known(ask.group) {
+            if let Some(known) = this.base.directory.known(ask.group) {
                 this.cache.keep(&known.chain, (&ask, want.stream), &statement, &streams);
             }
             drop(claim);
             Some(Frame::Snapshot { statement, streams }.to_bytes())
         };
-        self.replica.host.threads.history(fill).await
+        self.base.serving.host.threads.history(fill).await
     }
 }

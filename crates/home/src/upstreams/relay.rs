@@ -35,7 +35,7 @@ impl Relay for GroupRelay {
                 let up = Up::Backfill { group, tenure, stream, user, from };
                 let answer = upstreams.insist(&upstream, user, &up).await;
                 let Ok(Frame::Chain(part)) = decode_frame(&answer) else { break (tenure, answer) };
-                upstreams.replica.learn(group, &part);
+                upstreams.base.directory.learn(group, &part);
                 least = tenure + 1;
             };
             let Down::Batch(sent) = Down::from_prefixed(&answer)? else { return None };
@@ -58,7 +58,7 @@ impl Relay for GroupRelay {
     }
 
     fn chain_after(&self, tenure: u32) -> Option<ChainPart> {
-        self.upstreams.replica.chain_after(TenureId { group: self.group, number: tenure })
+        self.upstreams.base.chain_after(TenureId { group: self.group, number: tenure })
     }
 
     fn forget(&self, stream: StreamId) {
@@ -83,7 +83,8 @@ impl Upstreams {
                 return answer;
             }
             failures += 1;
-            sleep(backoff(failures, RETRY_MAX, self.replica.host.random.below(u64::MAX))).await;
+            sleep(backoff(failures, RETRY_MAX, self.base.serving.host.random.below(u64::MAX)))
+                .await;
         }
     }
 
@@ -110,7 +111,7 @@ impl Upstreams {
                 hub.end(Ending::Group(End::Renew));
             }
         }
-        self.replica.fanout.wake(wakes);
+        self.base.serving.fanout.wake(wakes);
     }
 
     /// Passes on what the hub's own tenure has sent. `None` if its readers cannot go on.
@@ -133,7 +134,7 @@ impl Upstreams {
             }
         }
         if let Some(End::Moved(part)) = &end {
-            self.replica.learn(group, part);
+            self.base.directory.learn(group, part);
             self.follow_chain(group);
         }
         if is_linked && end == Some(End::Renew) && hub.take_newcomers() {

@@ -7,12 +7,12 @@ use guildhall_protocol::limits::VOUCHED_GROUPS_MAX;
 use guildhall_protocol::{Frame, Hash, PublicKey, Vouch, VouchTree};
 use guildhall_replica::{Answer, Load, Shard};
 
-use crate::Home;
+use crate::Server;
 
-impl Home {
+impl Server {
     /// A vouch for the groups that `servers` govern, with its leaves unless the caller has that `root`.
     /// Anyone may ask, since the leaves name no group.
-    pub async fn vouch(&self, servers: Vec<PublicKey>, root: Hash) -> Answer<Frame> {
+    pub(crate) async fn vouch(&self, servers: Vec<PublicKey>, root: Hash) -> Answer<Frame> {
         let replica = self.replica.clone();
         let _ticket = replica.admission.admit(vec![Load::Errands])?;
         // The time comes first, so every chain that was filed by then is in the views.

@@ -1,14 +1,14 @@
-//! Registration, and the check that a home serves only its own users.
+//! Registration.
 
 use guildhall_machine::{Command, Outcome};
-use guildhall_protocol::{Frame, GroupId, Problem, PublicKey, Registration, Signed};
+use guildhall_protocol::{Frame, GroupId, Problem, Registration, Signed};
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
 
-use crate::Home;
+use crate::Server;
 
-impl Home {
+impl Server {
     /// Gives a user an account, if the operator lets them have one.
-    pub async fn register(&self, registration: Signed<Registration>) -> Answer<Frame> {
+    pub(crate) async fn register(&self, registration: Signed<Registration>) -> Answer<Frame> {
         let claim = registration.claim(registration.value.user);
         let Registration { user, home, handle } = registration.value;
         if handle.is_empty()
@@ -45,17 +45,5 @@ impl Home {
             Outcome::Done => Ok(Frame::Done),
             _ => Err(Problem::HandleTaken.into()),
         }
-    }
-
-    /// Ends the request unless all of `users` are registered here.
-    pub(crate) async fn check_registered(
-        &self,
-        users: impl Iterator<Item = PublicKey> + Clone,
-    ) -> Answer<()> {
-        let shard = &self.replica.shards[0];
-        let all_in =
-            |view: &guildhall_machine::View| users.clone().all(|user| view.accounts.has(&user));
-        let registered = all_in(&shard.view()) || all_in(&*shard.confirmed_view().await?);
-        Ok(registered.then_some(()).ok_or(Problem::NotRegistered)?)
     }
 }
