@@ -12,12 +12,13 @@ use guildhall_protocol::{
 };
 use guildhall_serving::{Answer, Load, Reader, Reply, Ticket, one, parts_of_text};
 use guildhall_tail::Tail;
-use guildhall_trunk::{Class, Up};
+use guildhall_trunk::{Class, Passed, Up};
 use tokio::time::Instant;
 
 use crate::Home;
 use crate::caller::OwnAsk;
 use crate::upstream::{Upstream, unless_busy};
+use crate::upstreams::Answered;
 
 /// A request that is known to be for this home.
 #[derive(Clone)]
@@ -175,20 +176,23 @@ impl Home {
             let time_left_ms = deadline.duration_since(Instant::now()).as_millis() as u32;
             let is_named = request.names_home(self.base.server());
             let card = is_named.then(|| Box::new(self.base.directory.card()));
-            let (tenure, request) = (known.tenure().number, wanted.added_to(request.to_bytes()));
+            let request = Arc::new(Passed { request, wanted: wanted.clone() });
+            let tenure = known.tenure().number;
             let record = Some(known.chain.current().record);
             let up =
                 Up::Pass { tenure, record, time_left_ms, request, held: None, opening: None, card };
-            let answer = self.upstreams.call(upstream, class, up).await?;
+            let answer = self.upstreams.call(upstream, class, &up).await?;
+            let frame = &answer.frame;
             let version =
-                self.base.serving.versions.check_answer(known.chain.current().server, &answer);
-            let is_end = Frame::is_chain(&answer) || Frame::problem(&answer).is_some();
-            if version.is_err() || is_end { Err(Reply(answer)) } else { Ok(answer) }
+                self.base.serving.versions.check_answer(known.chain.current().server, frame);
+            let is_end = Frame::is_chain(frame) || Frame::problem(frame).is_some();
+            if version.is_err() || is_end { Err(Reply(answer.frame)) } else { Ok(answer) }
         };
+        let respond = |answer: Answered| one(answer.frame);
         let signed = match request {
             Carried::Ask(ask) => ask.as_ask(),
             Carried::Submit(submit) => {
-                return pass(Class::Live(user), Request::Submit(submit.clone())).await.map(one);
+                return pass(Class::Live(user), Request::Submit(submit.clone())).await.map(respond);
             }
         };
         let (ask, request) = (&signed.value, Request::Ask(signed.clone()));
@@ -197,7 +201,7 @@ impl Home {
                 if open.tail.is_some() {
                     self.base.serving.admission.check(&[Load::Tails(user)])?;
                 }
-                let answer = pass(Class::Join(user), request).await?;
+                let Answered { frame: answer, heads } = pass(Class::Join(user), request).await?;
                 // Not `Busy`, which would say that nothing was done.
                 let answer = self
                     .base
@@ -207,7 +211,6 @@ impl Home {
                     .or(Err(Problem::Unavailable))?;
                 let (id, upstreams) = (known.tenure(), self.upstreams.clone());
                 // The snapshot is this tenure's grant of each stream, from its head on.
-                let heads = open.tail.and_then(|_| Frame::snapshot_heads(&answer));
                 let Some((mode, heads)) = open.tail.zip(heads) else { return Ok(one(answer)) };
                 let ticket = self
                     .base
@@ -220,13 +223,15 @@ impl Home {
                 let tail = self.clone().unless_branch_is_left(known.clone(), tail);
                 Ok(one(answer).chain(ticket.keep_with(tail)).boxed())
             }
-            Operation::Heads | Operation::Homes => pass(Class::Live(user), request).await.map(one),
-            Operation::HandOff { .. } => pass(Class::Control, request).await.map(one),
+            Operation::Heads | Operation::Homes => {
+                pass(Class::Live(user), request).await.map(respond)
+            }
+            Operation::HandOff { .. } => pass(Class::Control, request).await.map(respond),
             Operation::Read(_)
             | Operation::List { .. }
             | Operation::Offers { .. }
             | Operation::Seal { .. } => {
-                let page = pass(Class::History(user), request).await?;
+                let page = pass(Class::History(user), request).await?.frame;
                 // Not `Busy`, which would keep the user from going direct.
                 Ok(one(self
                     .base

@@ -82,7 +82,7 @@ impl Home {
                 true
             }
             Up::Pass { .. } | Up::Backfill { .. } => {
-                return Ok(one(self.upstreams.call(&upstream, class, up).await?));
+                return Ok(one(self.upstreams.call(&upstream, class, &up).await?.frame));
             }
         };
         Ok(one(done.then_some(Down::Done).ok_or(Problem::Unavailable)?.to_bytes()))

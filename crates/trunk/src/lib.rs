@@ -13,6 +13,7 @@
 mod dictionary;
 mod home_end;
 mod message;
+mod passed;
 mod section;
 mod seen;
 mod subscriptions;
@@ -21,6 +22,7 @@ mod thin;
 pub use dictionary::{Dictionary, PackedBatch};
 pub use home_end::{Action, Event, HomeEnd, LINGER, Links, RequestId};
 pub use message::{CHANGES_MAX, Change, Class, Down, FLUSH_BYTES, FRAME_BYTES_MAX, Up, ViaReplica};
+pub use passed::Passed;
 pub use section::{Batch, End, Ending, Grant, Section};
 pub use seen::{SEEN_MAX, Seen};
 pub use subscriptions::{Cursor, Subscriptions};

@@ -11,7 +11,7 @@ use guildhall_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, Held, PackedBatch, Section, Thin};
+use crate::{Batch, Held, PackedBatch, Passed, Section, Thin};
 
 /// The first byte of a [`Down`], which no client frame starts with.
 const DOWN_TAG: u8 = 0x7e;
@@ -41,7 +41,7 @@ pub enum Up {
         tenure: u32,
         record: Option<Hash>,
         time_left_ms: u32,
-        request: Bytes,
+        request: Arc<Passed>,
         held: Option<Held>,
         opening: Option<u64>,
         /// The home's, if an entry names it. The trunk's replica has it from the opening instead.

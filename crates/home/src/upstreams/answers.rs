@@ -8,9 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use guildhall_protocol::limits::SNAPSHOT_STREAMS_MAX;
 use guildhall_protocol::{
-    Ask, Frame, Open, Operation, Problem, Request, Signed, Statement, StreamId, StreamSnapshot,
-    Want, Window,
+    Ask, Frame, Head, Open, Operation, Problem, Request, Signed, Statement, StreamId,
+    StreamSnapshot, Want, Window,
 };
 use guildhall_tail::{FeedGuard, Hub};
 use guildhall_trunk::{Class, Down, Held, Kept, Thin, Up};
@@ -26,12 +27,25 @@ const TAIL_EXPECTED_FOR: Duration = Duration::from_secs(1);
 type Snapshot = (Signed<Statement>, Vec<StreamSnapshot>);
 type Guards = BTreeMap<StreamId, FeedGuard>;
 
+/// A whole answer.
+pub(crate) struct Answered {
+    pub frame: Bytes,
+    /// Unverified, if it is the snapshot of an open with a tail.
+    pub heads: Option<Vec<Head>>,
+}
+
+impl From<Bytes> for Answered {
+    fn from(frame: Bytes) -> Self {
+        Self { frame, heads: None }
+    }
+}
+
 /// One ask on its way up.
 pub(super) struct Passing<'a> {
     pub upstream: &'a Upstream,
     pub class: Class,
-    up: Up,
-    pub ask: Ask,
+    up: &'a Up,
+    pub ask: &'a Ask,
     /// The one that is asked.
     pub tenure: u32,
     began: Instant,
@@ -60,18 +74,22 @@ impl Upstreams {
         self: &Arc<Self>,
         upstream: &Upstream,
         class: Class,
-        up: Up,
-    ) -> Result<Bytes, Problem> {
-        let Some((tenure, ask)) = ask_in(class, &up) else {
-            return upstream.call(class, &up).await;
+        up: &Up,
+    ) -> Result<Answered, Problem> {
+        let as_it_is = async || upstream.call(class, up).await.map(Answered::from);
+        let Up::Pass { tenure, ref request, .. } = *up else { return as_it_is().await };
+        let Request::Ask(Signed { value: ask, .. }) = &request.request else {
+            return as_it_is().await;
         };
         let began = Instant::now();
         let mut passing = Passing { upstream, class, up, ask, tenure, began, is_repeated: false };
         loop {
-            let whole = match &passing.ask.operation {
+            let whole = match &ask.operation {
                 Operation::Open(open) => self.open(&passing, open).await,
-                Operation::Read(want) => self.read(&passing, *want).await,
-                _ => return upstream.call(class, &passing.up).await,
+                Operation::Read(want) => {
+                    self.read(&passing, *want).await.map(|it| it.map(Answered::from))
+                }
+                _ => return as_it_is().await,
             };
             match whole {
                 Ok(Some(whole)) => return Ok(whole),
@@ -125,7 +143,7 @@ impl Upstreams {
         self: &Arc<Self>,
         passing: &Passing<'_>,
         open: &Open,
-    ) -> Result<Option<Bytes>, Problem> {
+    ) -> Result<Option<Answered>, Problem> {
         let turn = passing.upstream.turn(passing.class).await?;
         let (group, tenure) = (passing.ask.group, passing.tenure);
         let is_current =
@@ -155,7 +173,9 @@ impl Upstreams {
             Held { trunk: passing.upstream.trunk(), streams: kept.iter().map(held).collect() };
         let answer = passing.send(turn, held).await?;
         let Some((Down::Thin(thin), additions)) = Down::with_additions(&answer) else {
-            return Ok(Some(answer));
+            // A sibling has made it whole, or it is no snapshot.
+            let heads = open.tail.and_then(|_| Frame::snapshot_heads(&answer));
+            return Ok(Some(Answered { frame: answer, heads }));
         };
         count_answer(open, u64::from(!passing.is_repeated), answer.len() as u64);
         let Some((statement, streams)) = fill(*thin, tenure, kept, &guards).await else {
@@ -174,7 +194,9 @@ impl Upstreams {
         if open.tail.is_some() {
             self.hold(unfollowed, TAIL_EXPECTED_FOR);
         }
-        Ok(Some(additions.added_to(Frame::Snapshot { statement, streams }.to_bytes())))
+        let heads = open.tail.map(|_| statement.value.heads.clone());
+        let frame = additions.added_to(Frame::Snapshot { statement, streams }.to_bytes());
+        Ok(Some(Answered { frame, heads: heads.filter(|it| it.len() <= SNAPSHOT_STREAMS_MAX) }))
     }
 }
 
@@ -185,15 +207,6 @@ fn count_answer(open: &Open, answers: u64, bytes: u64) {
         counter!("guildhall_trunk_join_answers_total").increment(answers);
         counter!("guildhall_trunk_join_answer_bytes_total").increment(bytes);
     }
-}
-
-/// The tenure that is asked, and the ask, if `up` may pass on an open or a read.
-fn ask_in(class: Class, up: &Up) -> Option<(u32, Ask)> {
-    let (Class::Join(_) | Class::History(_), Up::Pass { tenure, request, .. }) = (class, up) else {
-        return None;
-    };
-    let Request::Ask(ask) = Request::from_bytes(request).ok()? else { return None };
-    Some((*tenure, ask.value))
 }
 
 /// Waits for the batches that `tenure` sent before the answer. `None` if they will not come, or if

@@ -56,7 +56,7 @@ fn large_requests_that_wait_are_capped_and_hold_up_no_small_one() {
         let (wire, at) = (scene.wire(Some(key_of("fresh").public())), (&scene.first, 0));
         let (owner, body) = (key_of("owner"), "x".repeat(60_000));
         let entries = |count| (0..count).map(|_| wire.entry(&owner, scene.stream, text(&body)));
-        let large = wire.submit(entries(17).collect()).to_bytes();
+        let large = passed(&wire.submit(entries(17).collect()));
         let large = encode_versioned(&Up::Pass {
             tenure: 0,
             record: None,

@@ -97,7 +97,7 @@ fn a_sibling_that_lags_shows_neither_a_former_authority_nor_a_rival_what_the_hom
 
         let mut wire = scene.wire(Some(home.key()));
         wire.via = Some(home.key());
-        let request = wire.ask(&user.key, open(vec![whole(scene.stream)], None)).to_bytes();
+        let request = passed(&wire.ask(&user.key, open(vec![whole(scene.stream)], None)));
         let [past, present] = [0, 1].map(|it| scene.owner.chain().unwrap().tenures()[it].record);
         let mut named = Vec::new();
         for (site, tenure, record) in

@@ -30,7 +30,8 @@ impl Liar {
             Route::Trunk => match decode_versioned(body).ok()? {
                 mut up @ Up::Pass { .. } if !self.stage().dice.one_in(4) => {
                     if let Up::Pass { request, .. } = &mut up {
-                        *request = self.request_with_other_field(Route::Client, request)?;
+                        std::sync::Arc::make_mut(request).request =
+                            self.changed(&request.request)?;
                     }
                     Some(encode_versioned(&up))
                 }

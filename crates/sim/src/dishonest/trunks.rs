@@ -16,7 +16,7 @@ fn up(route: Route, body: &Bytes) -> Option<Up> {
 /// The user's request that a home passes on in `body`, and the tenure that it is for.
 pub fn passed(route: Route, body: &Bytes) -> Option<(Request, u32)> {
     match up(route, body)? {
-        Up::Pass { tenure, request, .. } => Some((Request::from_bytes(&request).ok()?, tenure)),
+        Up::Pass { tenure, request, .. } => Some((request.request.clone(), tenure)),
         _ => None,
     }
 }

@@ -35,7 +35,7 @@ impl Called {
     /// A user's request, whether they sent it or their home did.
     pub fn request(&self) -> Option<Request> {
         match self.up() {
-            Some(Up::Pass { request, .. }) => Request::from_bytes(&request).ok(),
+            Some(Up::Pass { request, .. }) => Some(request.request.clone()),
             _ => Request::from_bytes(&self.body).ok().filter(|_| self.route == Route::Client),
         }
     }

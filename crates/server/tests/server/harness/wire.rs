@@ -163,7 +163,7 @@ impl Wire {
             _ => Vec::new(),
         };
         let streams = streams.into_iter().map(|stream| (stream, held.clone())).collect();
-        let (request, held) = (request.to_bytes(), Some(Held { trunk: Some(1), streams }));
+        let (request, held) = (passed(request), Some(Held { trunk: Some(1), streams }));
         encode_versioned(&Up::Pass {
             tenure: self.tenure,
             record: None,
@@ -245,7 +245,7 @@ impl Wire {
                     tenure: self.tenure,
                     record: None,
                     time_left_ms: u32::MAX,
-                    request: request.to_bytes(),
+                    request: passed(request),
                     held: None,
                     opening: None,
                     card: self.card.clone().map(Box::new),
@@ -297,4 +297,9 @@ pub fn is_bad_request(frame: &Frame) -> bool {
 
 pub fn is_busy(frame: &Frame) -> bool {
     matches!(frame, Frame::Problem(Problem::Busy { retry_after_ms: 1.. }))
+}
+
+/// A request as a home passes it on.
+pub fn passed(request: &Request) -> std::sync::Arc<guildhall_trunk::Passed> {
+    std::sync::Arc::new(request.clone().into())
 }

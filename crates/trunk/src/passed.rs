@@ -1,0 +1,36 @@
+//! A user's request on its way up a trunk.
+
+use bytes::Bytes;
+use guildhall_protocol::{Request, Wanted};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// On the wire it is the body of the call that its user would make. So it has its own room for
+/// additions, and one that breaks a rule of requests does not decode.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Passed {
+    /// A `Submit` or an `Ask`.
+    pub request: Request,
+    /// What is to be stapled to the answer.
+    pub wanted: Wanted,
+}
+
+impl From<Request> for Passed {
+    fn from(request: Request) -> Self {
+        Self { request, wanted: Wanted::default() }
+    }
+}
+
+impl Serialize for Passed {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.wanted.added_to(self.request.to_bytes()).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Passed {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let body = Bytes::deserialize(deserializer)?;
+        let (request, _, wanted) = Request::weighed(&body).map_err(D::Error::custom)?;
+        Ok(Self { request, wanted })
+    }
+}
