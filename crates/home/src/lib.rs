@@ -27,6 +27,8 @@ mod outage;
 mod proxy;
 mod scout;
 mod siblings;
+#[cfg(test)]
+mod tests;
 mod upstream;
 mod upstreams;
 mod way;
