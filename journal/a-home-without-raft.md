@@ -22,7 +22,7 @@ needs *fronts*: processes with no disk and no vote. But `home` used 21 members o
 | Choice | Other option | Why not |
 |---|---|---|
 | Lookups never wait, and a miss is followed by `confirm_*` | An async `known` | It is called in every flush and under locks. A replica's own view already lags, so every caller had the retry. |
-| `Replica` dereferences to its `Serving` | Rename each use | About 200 lines of the authority would have changed for nothing. |
+| `Replica` dereferences to its `Serving` | Rename each use | Some 80 lines of other crates would have changed for nothing. |
 | `Passed` keeps the wire's form, a whole request inside a string of bytes | Nest the request in `Up` | It would lose its own room for additions, and the rules of requests would need a second check. |
 | The sibling with the trunk decodes writes too, which it used to pass on unread | Decode lazily | That is the old second parse with a cache in front. If a profile of fronts shows it, keep the received bytes in `Passed`. |
 | Logs keep the path `/v1/replica` | A path that matches the route's name | A replica of an earlier release calls there, and must not pass for dead. |
@@ -41,7 +41,7 @@ needs *fronts*: processes with no disk and no vote. But `home` used 21 members o
 | Adding one | The card lists the fronts as its addresses for users. Today one list serves users and servers, and homes choose a trunk's end by it, so the card needs a second. That is the only change of format. |
 | Draining one | Leave the card or the balancer, answer new calls `Unavailable`, let joins under way finish, and then end tails with `Renew` over some seconds. |
 
-**Filling answers in must move to the front.** The replica with the trunk now decodes, fills and encodes every join's answer for its siblings, which is why it takes 0.39 of a home's 0.82 cores. Four fronts behind it would gain at most twofold.
+**Filling answers in must move to the front.** The replica with the trunk now decodes, fills and encodes every join's answer for its siblings. At 600 joins a second, 0.4.0's three replicas took 0.21, 0.22 and 0.39 cores. Whatever the busiest does for all bounds the gain from fronts.
 So a front should name what *it* holds, and the replica should pass the `Thin` on as bytes. Whether a batch has been sent is judged by the authority for the replica's trunk, so the front waits for its own feed to reach the answer's head, as `fill` does now. That is the part to prototype first.
 
 **Then spread the trunks.** `ends_of_trunk` gives one replica all of them, so that its screens outlast a handoff. Once screens live at the fronts, the owner can follow from the authority's key.

@@ -5,11 +5,9 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use guildhall_home::Directory;
 use guildhall_machine::Known;
-use guildhall_protocol::{Card, ChainPart, Frame, GroupId, Problem, PublicKey, Signed, Tagged};
-use guildhall_replica::{Answer, Notice, Replica, Shard};
+use guildhall_protocol::{Card, ChainPart, GroupId, Problem, PublicKey, Signed};
+use guildhall_replica::{Notice, Replica, Shard};
 use tokio::sync::broadcast;
-
-use crate::Server;
 
 pub(crate) struct Logs(pub Arc<Replica>);
 
@@ -61,16 +59,5 @@ impl Directory for Logs {
 
     fn notices(&self) -> broadcast::Receiver<Notice> {
         self.0.notices.subscribe()
-    }
-}
-
-impl Server {
-    /// What is filed of `group` beyond `told`. The teller takes it for good, so a chain that is
-    /// only in memory does not count.
-    pub(crate) fn filed_beyond(&self, group: GroupId, told: &ChainPart) -> Answer<Frame> {
-        let filed = self.replica.filed(group).ok_or(Problem::UnknownGroup)?;
-        let had = told.skipped.saturating_add(told.records.len() as u32);
-        let shared = filed.chain.shared_with(had, told.records.last().map(Tagged::digest));
-        Ok(Frame::Chain(self.replica.chain_part(&filed, shared)))
     }
 }

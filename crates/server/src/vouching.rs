@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
 use guildhall_protocol::limits::VOUCHED_GROUPS_MAX;
-use guildhall_protocol::{Frame, Hash, PublicKey, Vouch, VouchTree};
+use guildhall_protocol::{
+    ChainPart, Frame, GroupId, Hash, Problem, PublicKey, Tagged, Vouch, VouchTree,
+};
 use guildhall_replica::{Answer, Load, Shard};
 
 use crate::Server;
@@ -31,5 +33,14 @@ impl Server {
             Frame::Vouch { vouch, leaves: (tree.root() != root).then(|| tree.leaves().to_vec()) }
         };
         Ok(self.replica.host.threads.read(sign).await)
+    }
+
+    /// What is filed of `group` beyond `told`. The teller takes it for good, so a chain that is
+    /// only in memory does not count.
+    pub(crate) fn filed_beyond(&self, group: GroupId, told: &ChainPart) -> Answer<Frame> {
+        let filed = self.replica.filed(group).ok_or(Problem::UnknownGroup)?;
+        let had = told.skipped.saturating_add(told.records.len() as u32);
+        let shared = filed.chain.shared_with(had, told.records.last().map(Tagged::digest));
+        Ok(Frame::Chain(self.replica.chain_part(&filed, shared)))
     }
 }
