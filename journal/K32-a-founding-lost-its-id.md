@@ -18,7 +18,7 @@ for applications that must outlast a restart. A first commit that is refused bec
 
 The library's test was seen to fail without the fix.
 
-**Script.** `field/3` still exits 1, and its control passes. It wants the id after the failed command. Its cut is meant to follow the founding's answer, but comes before it, when no client can know
+**Script.** `field/3` shows the limit, so it still exits 1, and its control passes. It wants the id after the failed command. Its cut is meant to follow the founding's answer, but comes before it, when no client can know
 the id: that is a hash over a key which the server draws. A copy that cuts 0.4 s later passes. So does one that keeps the cut, repeats the command, and requires that the server has one group, which works.
 Both copies fail on 0.3.0, and their controls pass.
 

@@ -46,6 +46,9 @@ In the state machine alone, the home then said that it was cut off after 8.7 s, 
 | Always the shorter of connection and handshake | It comes a round trip later. From about 500 ms a new trunk would take all three replicas for silent meanwhile. |
 | The shortest connection ever | A new process has only the one |
 
+On real processes, a home was restarted in a cut, a `send` made it dial, and the cut ended 0.8 s later. In the next cut, 70 s on, `send` took 12.1 and 13.6 s on 0.4.0, and 2.2 and 1.6 s with the fix, in a debug build.
+Without that `send` both passed. So did both when one of the home's replicas was killed after a cut, once for each replica, so the table's first row was not reproduced. The rows of an idle home were not run again.
+
 The tests are `the_wait_of_a_connection_for_a_cut_to_end_is_no_round_trip`, in `net/tests/loopback/failures.rs`, on real sockets, and
 `connections_that_waited_out_an_outage_do_not_hide_the_next_from_a_new_trunk`. That was the expected failure, which gave the state machine a false round trip. It now lets the first calls wait out the outage.
 
