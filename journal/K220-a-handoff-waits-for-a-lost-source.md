@@ -1,6 +1,10 @@
 # K220: `handoff` waits without end for a source that is lost at the release
 
-**Open. No fix has been tried.** Found by the model that tested [K201](K201-a-waiting-handoff-gave-up.md)'s fix, on real processes. Release 0.3.0 has it too.
+**Closed.** The wait judged the source by how its one patient request failed, and a silence never fails. Beside that request the owner now asks the source for the attempt's number, each second, with the
+usual time limit. That begins nothing and needs a quorum, so it shows that the source works however long the copy takes. The wait ends once none has been answered for the time limit. The sum of outages went, and the
+first question of an order, which had no limit either, has one. Both expected failures pass, within 25 s of a limit of 20 where they allowed two minutes.
+
+Found by the model that tested [K201](K201-a-waiting-handoff-gave-up.md)'s fix, on real processes. Release 0.3.0 has it too.
 
 **How it showed.** The two servers lost contact at the release, and the source then went away for good. The command had `--timeout 20s`.
 
@@ -15,9 +19,7 @@ The wait itself loses nothing. The owner can interrupt the command and repeat it
 **Cause,** by reading. An order has no deadline (`Routing::Patient`), since a copy may take any time. `await_end` counts an outage only when the router gives the request up.
 `Route::give_up` does so only once every server has refused or lied and the home cannot help, so a silence never counts. Which of those conditions fails for an owner with a home was not traced.
 
-`docs/client.md` suggested a bound on the wait. It now says when there is none.
-
-**Expected failures,** on simulated time, in `crates/server/tests/server/parcels.rs`. Each allows two minutes.
+**The tests,** on simulated time, in `crates/server/tests/server/parcels.rs`.
 
 - `a_waiting_owner_who_has_a_home_learns_that_the_source_is_gone`
 - `a_waiting_owner_learns_that_the_source_is_silent`

@@ -33,7 +33,7 @@ impl Routing {
             Self::Routine | Self::Reopen | Self::Gap | Self::History => Some(Purpose::Upkeep),
             Self::Check { is_first: true } => Some(Purpose::FirstCheck),
             Self::Check { is_first: false } => Some(Purpose::Check),
-            Self::Patient => None,
+            Self::Order | Self::Patient => None,
         }
     }
 }

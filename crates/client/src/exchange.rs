@@ -66,7 +66,7 @@ impl<'a> Exchange<'a> {
             // authority, and a crowd that goes direct fetches what its homes would share.
             Routing::Gap => (Kind::Gap, limit.map(|limit| limit.saturating_add(limit / 2))),
             Routing::Reopen => (Kind::Reopen, limit),
-            Routing::Direct => (Kind::Direct, limit),
+            Routing::Direct | Routing::Order => (Kind::Direct, limit),
             // An order takes as long as its copy does.
             Routing::Patient => (Kind::Direct, None),
         };

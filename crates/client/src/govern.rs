@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use guildhall_flow::RETRY_MAX;
+use guildhall_flow::{RETRY_MAX, UPKEEP_PERIOD};
 use guildhall_protocol::limits::CHAIN_RECORDS_MAX;
 use guildhall_protocol::verify::{Lie, Receipt, Verifier};
 use guildhall_protocol::{
     Ask, Chain, Content, Endorsement, Frame, HandoffOutcome, Hint, Operation, Order, PublicKey,
     Refusal, Request, Signed, StreamId, Tenure, Terms, Verdict,
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::ask::{Asker, is_correction};
 use crate::mandate::Mandated;
@@ -66,7 +66,11 @@ impl Question for HandOff<'_> {
     type Answer = u64;
 
     fn routing(&self) -> Routing {
-        if self.order.value.server == NOBODY { Routing::Direct } else { Routing::Patient }
+        match self.attempt {
+            Some(_) => Routing::Patient,
+            None if self.order.value.server == NOBODY => Routing::Direct,
+            None => Routing::Order,
+        }
     }
 
     fn request(
@@ -244,7 +248,7 @@ impl Group {
             return End::Other(outcome.await);
         }
         // Whatever comes of the mandate, the source is asked for the outcome: the attempt may be under
-        // way already, and a target of an earlier release needs none.
+        // way already.
         let mut mandate = Mandated::give(self, chain, target, attempt, terms.clone()).await;
         if start == Start::After {
             let _ = mandate.answer().await;
@@ -256,10 +260,6 @@ impl Group {
             // As the source would say, if it could hear from the target.
             () = self.see_through(chain.current().number + 1, target) => Refusal::StaleChain.into(),
         };
-        // The source may have released the group, and be back already.
-        if error.is_passing() && self.successor(chain, target).is_none() {
-            let _ = self.locate().await;
-        }
         if self.successor(chain, target).is_some() || !is_verdict(&error) {
             return End::Other(error);
         }
@@ -277,20 +277,46 @@ impl Group {
         end
     }
 
-    /// What ends the wait for an attempt. A source that is down may have released the group, and
-    /// need the owner to carry it when it is back.
+    /// What ends the wait for an attempt. The copy may take any time, so only the source's absence counts.
     async fn await_end(&self, question: &mut HandOff<'_>) -> Error {
-        let options = self.client().options();
-        // Only outages count, each for the least that it has lasted. The copy may take any time.
-        let mut time_left = options.time_limit;
-        loop {
-            let error = self.exchange(question).await.expect_err("an attempt has no answer");
-            time_left = time_left.saturating_sub(options.outage_limit).saturating_sub(RETRY_MAX);
-            let may_be_released = self.has_promised(question.order.value.tenure, question.target);
-            if !error.is_passing() || time_left.is_zero() || !may_be_released.await {
-                return error;
+        let (order, target) = (question.order.clone(), question.target);
+        let tenure = order.value.tenure;
+        let wait = async {
+            loop {
+                let error = self.exchange(question).await.expect_err("an attempt has no answer");
+                if !error.is_passing() {
+                    return error;
+                }
+                // A source that is down may have released the group, and need the owner to carry it.
+                if !self.has_promised(tenure, target).await {
+                    // Or it has done all, and is back already.
+                    let _ = self.locate().await;
+                    return error;
+                }
+                sleep(RETRY_MAX).await;
             }
-            sleep(RETRY_MAX).await;
+        };
+        let probe = HandOff { order, target, attempt: None, asker: Asker::default() };
+        tokio::select! {
+            biased;
+            error = wait => error,
+            error = self.until_unanswered(probe) => error,
+        }
+    }
+
+    /// Asks again and again, until no answer has come for the time limit.
+    async fn until_unanswered(&self, mut probe: HandOff<'_>) -> Error {
+        let mut answered = Instant::now();
+        loop {
+            sleep(UPKEEP_PERIOD).await;
+            match self.exchange(&mut probe).await {
+                Err(error) if error.is_passing() => {
+                    if answered.elapsed() >= self.client().options().time_limit {
+                        return error;
+                    }
+                }
+                _ => answered = Instant::now(),
+            }
         }
     }
 

@@ -24,7 +24,9 @@ pub(crate) enum Routing {
     Gap,
     /// Direct if possible, because a home's copy may be old.
     Direct,
-    /// As `Direct`, and the answer may take any time.
+    /// As `Direct`, for a question about an order. Only the authority knows, so nobody else is asked.
+    Order,
+    /// As `Order`, and the answer may take any time.
     Patient,
 }
 

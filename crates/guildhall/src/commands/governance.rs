@@ -129,6 +129,10 @@ async fn hand_off(
             let cause = format!("the group is handed off, but its new server has not served you: {}", failure.cause);
             Failure { cause, ..failure }
         }
+        Error::HandoffUnknown { .. } => Failure::from(error).next(
+            "`guildhall group show GROUP` says who governs; repeat this once the group's server is back. \
+             If that is gone for good, its operator can restore a backup, and the group is reopened",
+        ),
         Error::HandoffFailed(HandoffOutcome::Stalled) => {
             Failure { kind: Kind::Unreachable, ..error.into() }
         }

@@ -112,7 +112,7 @@ fn expect_report_of_a_lost_source(has_home: bool, lose: fn(&Site)) {
         }
         let (_target, wait) = strand(&scene).await;
         lose(&scene.first);
-        let ended = timeout(seconds(120), wait).await.expect("K220: the owner still waits");
+        let ended = timeout(seconds(25), wait).await.expect("the wait ends at the time limit");
         assert!(matches!(ended.unwrap(), Err(guildhall_client::Error::HandoffUnknown { .. })));
     });
 }
@@ -123,13 +123,11 @@ fn a_waiting_owner_learns_that_the_source_is_gone() {
 }
 
 #[test]
-#[should_panic(expected = "K220: the owner still waits")]
 fn a_waiting_owner_who_has_a_home_learns_that_the_source_is_gone() {
     expect_report_of_a_lost_source(true, Site::crash_all);
 }
 
 #[test]
-#[should_panic(expected = "K220: the owner still waits")]
 fn a_waiting_owner_learns_that_the_source_is_silent() {
     expect_report_of_a_lost_source(false, |source| source.each(|node| node.pause()));
 }
