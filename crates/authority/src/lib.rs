@@ -13,6 +13,7 @@ mod founding;
 mod handoff;
 mod local_tenure;
 mod openings;
+mod peers;
 #[cfg(feature = "planted")]
 mod planted;
 mod polling;

@@ -10,7 +10,6 @@ use std::time::Duration;
 use futures::future::{join_all, select_all};
 use guildhall_flow::CALL_LIMIT;
 use guildhall_host::{Lane, Task};
-use guildhall_link::Link;
 use guildhall_machine::{Phase, View};
 use guildhall_protocol::limits::VOUCHED_SERVERS_MAX;
 use guildhall_protocol::{Chain, Frame, Hash, Hint, PublicKey, Request, Signed, Vouch, VouchTree};
@@ -21,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Authority;
 use crate::handoff::witnesses_of;
+use crate::peers::Peer;
 
 /// A reader takes a vouch for 10 s, so two in a row can be lost.
 const PERIOD: Duration = Duration::from_secs(3);
@@ -94,8 +94,7 @@ fn witnessed(views: &[Arc<View>], own: PublicKey, now: u32) -> BTreeMap<Hint, Wi
 }
 
 async fn poll(authority: Arc<Authority>, hint: Hint, mut witnessed: watch::Receiver<Witnessed>) {
-    let host = &authority.replica.host;
-    let link = Link::new(&hint, host.net.clone(), host.random.clone());
+    let link = Peer::new(&authority.replica, &hint);
     let (mut pause, mut compared) = (PERIOD, BTreeSet::new());
     if witnessed.changed().await.is_err() {
         return;
@@ -124,7 +123,7 @@ async fn poll(authority: Arc<Authority>, hint: Hint, mut witnessed: watch::Recei
 /// it has next vouched for it.
 async fn compare(
     authority: &Authority,
-    link: &Link,
+    link: &Peer,
     (chains, tree): (&Witnessed, &VouchTree),
     compared: &mut BTreeSet<Hash>,
 ) {
@@ -149,7 +148,7 @@ async fn compare(
 
 impl Authority {
     /// Gets a vouch for `chains` from the witness at `link`, for all replicas.
-    async fn fetch_vouch(&self, link: &Link, chains: &Witnessed) -> Option<Arc<VouchTree>> {
+    async fn fetch_vouch(&self, link: &Peer, chains: &Witnessed) -> Option<Arc<VouchTree>> {
         let held = self.vouches.tree(&link.server());
         // Until it is told of a handoff, the witness has the group under the server before.
         let servers = chains.iter().flat_map(|chain| {

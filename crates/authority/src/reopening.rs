@@ -13,7 +13,6 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use guildhall_flow::{RETRY_MAX, WAIT_LIMIT, backoff};
 use guildhall_host::Lane;
-use guildhall_link::Link;
 use guildhall_machine::{Command, Group, Known, NoCopy, Outcome, Phase};
 use guildhall_protocol::{
     Amendment, Chain, ChainPart, Contest, Frame, GroupId, Hint, LossOrder, Problem, Provision,
@@ -24,6 +23,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
+use crate::peers::Peer;
 use crate::{Authority, handoff};
 
 /// Groups that are reopened at once.
@@ -68,7 +68,7 @@ enum Heard {
 
 /// A server that is asked, about any number of groups.
 struct Witness {
-    link: Link,
+    link: Peer,
     /// It has let a whole wait pass, so it costs the other groups none.
     is_silent: AtomicBool,
 }
@@ -278,8 +278,7 @@ impl Run<'_> {
     }
 
     fn witness(&self, hint: &Hint) -> Arc<Witness> {
-        let host = &self.authority.replica.host;
-        let link = || Link::new(hint, host.net.clone(), host.random.clone());
+        let link = || Peer::new(&self.authority.replica, hint);
         let new = || Arc::new(Witness { link: link(), is_silent: false.into() });
         self.witnesses.lock().entry(guildhall_protocol::encode(hint)).or_insert_with(new).clone()
     }
@@ -312,6 +311,6 @@ impl Run<'_> {
 
 impl Drop for Witness {
     fn drop(&mut self) {
-        self.link.close(None);
+        self.link.close();
     }
 }

@@ -2,14 +2,12 @@
 //! chain, so one that does not know the group, or has lost it, is also shown that its own users have joined.
 
 use guildhall_flow::CALL_LIMIT;
-use guildhall_host::{Lane, Route};
-use guildhall_link::Link;
+use guildhall_host::Lane;
 use guildhall_machine::history::Reader;
 use guildhall_protocol::limits::INTRODUCED_JOINS_MAX;
 use guildhall_protocol::{Chain, ChainPart, Entry, Frame, Problem, PublicKey, Request, Slot};
-use guildhall_replica::peer::Heard;
-use tokio::time::timeout;
 
+use crate::peers::Peer;
 use crate::{Authority, LocalTenure};
 
 /// What a server has said to a chain.
@@ -31,17 +29,13 @@ impl Authority {
     /// handshake gives way to joins, and the connection closes after the answer.
     pub(crate) async fn call_home(
         &self,
-        link: &Link,
+        link: &Peer,
         lane: Lane,
         request: &Request,
     ) -> Option<Frame> {
-        let call = link.errand(Route::Client, lane, request.to_bytes());
-        let (frame, _) = timeout(CALL_LIMIT, call).await.ok()?.ok()?;
-        self.replica.versions.check_answer(link.server(), &frame).ok()?;
-        match Heard::from_prefixed(&frame)? {
-            Heard::Client(Frame::Problem(Problem::Busy { .. } | Problem::Unavailable)) => None,
-            Heard::Client(frame) => Some(frame),
-            _ => None,
+        match link.request(request, lane, CALL_LIMIT).await? {
+            Frame::Problem(Problem::Busy { .. } | Problem::Unavailable) => None,
+            frame => Some(frame),
         }
     }
 }
@@ -49,7 +43,7 @@ impl Authority {
 impl LocalTenure {
     /// Has the server at `link` file `chain` with this server's card, and learns any later records
     /// that it has. The tenure need not be held here. `None` as for [`Authority::call_home`].
-    pub(crate) async fn show_chain(&self, chain: &Chain, link: &Link) -> Option<Shown> {
+    pub(crate) async fn show_chain(&self, chain: &Chain, link: &Peer) -> Option<Shown> {
         let (group, told) = (self.id.group, chain.part(0, Some(self.replica().card())));
         let tell = |joins| Request::Tell { group, chain: told.clone(), joins };
         let mut answer = self.authority.call_home(link, Lane::History, &tell(Vec::new())).await?;

@@ -16,7 +16,6 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use guildhall_flow::{Quotas, SWEEP_PERIOD, backoff};
 use guildhall_host::Task;
-use guildhall_link::Link;
 use guildhall_machine::TenureId;
 use guildhall_protocol::Hint;
 use guildhall_replica::Shard;
@@ -26,6 +25,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 use self::owed::Unannounced;
 use self::queues::{Payment, Queues, Round};
 use crate::Authority;
+use crate::peers::Peer;
 
 /// Creditors that one log calls at once.
 const CREDITORS_AT_ONCE: usize = 64;
@@ -86,7 +86,7 @@ async fn lead(authority: Arc<Authority>, shard: Shard) {
             sleep(backoff(step, PAUSE_MAX, host.random.below(u64::MAX))).await;
         }
         let _place = places.take(round.debts[0].tenure, 1).await;
-        let link = Link::new(creditor, host.net.clone(), host.random.clone());
+        let link = Peer::new(replica, creditor);
         let payments = join_all(round.debts.iter().map(|it| it.pay(&authority, creditor, &link)));
         let payments = payments.await;
         (round, payments)

@@ -4,14 +4,13 @@ use std::sync::Arc;
 
 use guildhall_flow::CALL_LIMIT;
 use guildhall_host::{Lane, Route};
-use guildhall_link::Link;
 use guildhall_machine::{Command, HomeStep};
 use guildhall_protocol::{Frame, Hint, Problem};
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
-use tokio::time::timeout;
 
 use super::queues::Payment;
 use super::{Debt, Kind, owed};
+use crate::peers::Peer;
 use crate::showing::Shown;
 use crate::{Authority, LocalTenure};
 
@@ -21,7 +20,7 @@ impl Debt {
         self,
         authority: &Arc<Authority>,
         creditor: &Hint,
-        link: &Link,
+        link: &Peer,
     ) -> Payment {
         let local = authority.tenure(self.tenure);
         let payment = match self.kind {
@@ -32,7 +31,7 @@ impl Debt {
     }
 }
 
-async fn tell_chain(local: &LocalTenure, home: &Hint, link: &Link) -> Option<Payment> {
+async fn tell_chain(local: &LocalTenure, home: &Hint, link: &Peer) -> Option<Payment> {
     let owed = || {
         let group = local.glance()?.group;
         let is_told = group.homes.contact_at(home)?.is_told;
@@ -51,7 +50,7 @@ async fn tell_chain(local: &LocalTenure, home: &Hint, link: &Link) -> Option<Pay
     Some(Payment::Settled)
 }
 
-async fn announce_card(local: &LocalTenure, authority: &Hint, link: &Link) -> Option<Payment> {
+async fn announce_card(local: &LocalTenure, authority: &Hint, link: &Peer) -> Option<Payment> {
     let (replica, tenure) = (local.replica(), local.id);
     let has_moved = || !owed::is_governed_at(replica, tenure, authority);
     if has_moved() {
@@ -73,17 +72,14 @@ impl Authority {
     /// Asks the server at `link`, which may be this one. `None` if it does not answer.
     pub(crate) async fn call_peer(
         self: &Arc<Self>,
-        link: &Link,
+        link: &Peer,
         request: PeerRequest,
     ) -> Option<Heard> {
         let own = self.replica.config.key.public();
-        let frame = if link.server() == own {
-            let answer = Box::pin(self.clone().answer_whole(own, request)).await;
-            answer.map_or_else(|reply| reply.0, |frame| frame.to_bytes())
-        } else {
-            let call = link.errand(Route::Server, Lane::History, request.to_bytes());
-            timeout(CALL_LIMIT, call).await.ok()?.ok()?.0
-        };
-        Heard::from_prefixed(&frame)
+        if link.server() != own {
+            return link.hear((Route::Server, Lane::History), request.to_bytes(), CALL_LIMIT).await;
+        }
+        let answer = Box::pin(self.clone().answer_whole(own, request)).await;
+        Heard::from_prefixed(&answer.map_or_else(|reply| reply.0, |frame| frame.to_bytes()))
     }
 }

@@ -4,16 +4,15 @@
 use std::sync::Arc;
 
 use guildhall_flow::CALL_LIMIT;
-use guildhall_host::{Lane, Route};
-use guildhall_link::Link;
+use guildhall_host::Lane;
 use guildhall_machine::history::{ReadError, Reader, Stream};
 use guildhall_machine::{Group, Known, TenureId};
 use guildhall_protocol::{Head, PublicKey, Time};
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
 use guildhall_replica::{Answer, Load, bad_request};
-use tokio::time::timeout;
 
 use crate::LocalTenure;
+use crate::peers::Peer;
 
 /// Commits in one question. Each may cost the read of a block.
 const COMMITS_MAX: usize = 256;
@@ -96,11 +95,10 @@ impl LocalTenure {
                 has_commits(&self.authority.tenure(tenure), own, earlier, commits).await.ok()?,
             )
         } else {
-            let link =
-                Link::new(known.hint()?, replica.host.net.clone(), replica.host.random.clone());
-            let request = PeerRequest::HasCommits { tenure, earlier, commits }.to_bytes();
-            let call = link.errand(Route::Server, Lane::History, request);
-            Heard::from_prefixed(&timeout(CALL_LIMIT, call).await.ok()?.ok()?.0)?
+            let request = PeerRequest::HasCommits { tenure, earlier, commits };
+            Heard::Peer(
+                Peer::new(replica, known.hint()?).ask(&request, Lane::History, CALL_LIMIT).await?,
+            )
         };
         match answer {
             Heard::Peer(PeerFrame::Commits { held, sealed }) if held.len() == count => {

@@ -6,13 +6,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use guildhall_flow::{UPKEEP_PERIOD, WAIT_LIMIT, backoff};
 use guildhall_host::{Lane, Route};
-use guildhall_link::Link;
 use guildhall_machine::{Command, Known, TargetStep, TenureId, TenureState};
 use guildhall_protocol::{Chain, ChainPart, Endorsement, Frame, Hint, Record, Request, Signed};
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
 use guildhall_replica::{Answer, Floor, Load};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
+use crate::peers::Peer;
 use crate::{Authority, LocalTenure};
 
 /// A copy that is not ready is dropped when its source has neither answered nor added to it for this long.
@@ -31,12 +31,12 @@ pub async fn await_fate(local: LocalTenure, attempt: u64, source: Hint) {
 
 async fn ask_source(local: &LocalTenure, attempt: u64, source: &Hint) {
     let (replica, id) = (local.replica(), local.id);
-    let link = Link::new(source, replica.host.net.clone(), replica.host.random.clone());
+    let source = Peer::new(replica, source);
     let (mut heard, mut slots) = (Instant::now(), 0);
     loop {
         sleep(UPKEEP_PERIOD).await;
         let request = PeerRequest::Fate { tenure: id, attempt }.to_bytes();
-        let answer = timeout(WAIT_LIMIT, link.errand(Route::Server, Lane::Live, request)).await;
+        let answer = source.hear((Route::Server, Lane::Live), request, WAIT_LIMIT).await;
         let Some(group) = local.glance().map(|cut| cut.group) else { return };
         // A source that takes no calls from here may well be sending.
         let held: u64 = group.streams.values().map(|stream| stream.size()).sum();
@@ -46,7 +46,7 @@ async fn ask_source(local: &LocalTenure, attempt: u64, source: &Hint) {
         let tenure = group.tenure.clone();
         drop(group);
         let (mut is_dead, mut shown) = (false, None);
-        match answer.ok().and_then(Result::ok).and_then(|(frame, _)| Heard::from_prefixed(&frame)) {
+        match answer {
             Some(Heard::Peer(PeerFrame::Yes)) => heard = Instant::now(),
             Some(Heard::Peer(PeerFrame::No)) => is_dead = true,
             Some(Heard::Client(Frame::Chain(part))) => {
@@ -86,7 +86,6 @@ async fn ask_homes(local: &LocalTenure, attempt: u64) {
 /// Drops the copy if one of those homes shows within `limit` that the group has gone on without it.
 /// Only signed records count, so a dead or lying one stops nothing.
 pub(super) async fn heed_homes(local: &LocalTenure, attempt: u64, limit: Duration) -> Answer<()> {
-    let host = &local.replica().host;
     let Some(tenure) = local.glance().map(|cut| cut.group.tenure.clone()) else { return Ok(()) };
     let (known, last) = (tenure.chain.records().len() as u32, Some(tenure.chain.last()));
     let own = local.replica().config.key.public();
@@ -100,12 +99,11 @@ pub(super) async fn heed_homes(local: &LocalTenure, attempt: u64, limit: Duratio
         if home.server == own {
             return judge(&local.replica().known(local.id.group)?.chain);
         }
-        let link = Link::new(home, host.net.clone(), host.random.clone());
-        let request = Request::Chain { group: local.id.group, known, last }.to_bytes();
-        let answer = timeout(limit, link.errand(Route::Client, Lane::History, request)).await;
-        link.close(None);
-        let (frame, _) = answer.ok()?.ok()?;
-        let Heard::Client(Frame::Chain(part)) = Heard::from_prefixed(&frame)? else { return None };
+        let home = Peer::new(local.replica(), home);
+        let request = Request::Chain { group: local.id.group, known, last };
+        let answer = home.request(&request, Lane::History, limit).await;
+        home.close();
+        let Frame::Chain(part) = answer? else { return None };
         judge(&continued(local, &tenure, part).await?.chain)
     };
     // The source may be a home too, and has nothing to add to its own request.

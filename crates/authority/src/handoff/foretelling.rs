@@ -7,17 +7,17 @@ use std::time::Duration;
 
 use guildhall_copy::{CHUNK_BYTES, Sizes};
 use guildhall_flow::CALL_LIMIT;
-use guildhall_host::{Lane, Route};
-use guildhall_link::Link;
+use guildhall_host::Lane;
 use guildhall_machine::history::{ReadError, Reader};
 use guildhall_machine::{Command, FORETOLD_MAX, Foretold, Group, Outcome, TargetStep, footprint};
 use guildhall_protocol::{Hint, PublicKey};
-use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
+use guildhall_replica::peer::{PeerFrame, PeerRequest};
 use guildhall_replica::{Answer, Floor, Load, bad_request};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::import::{book_memory, incoming};
 use crate::LocalTenure;
+use crate::peers::Peer;
 
 /// A pass that ends sooner needs none of this.
 const PERIOD: Duration = Duration::from_secs(2);
@@ -44,11 +44,10 @@ impl Foreteller {
 
     /// It must be dropped before a view is taken for a promise, which fails if a purge is still owed.
     pub async fn run(&mut self, local: &LocalTenure, attempt: u64, target: &Hint) -> Infallible {
-        let host = &local.replica().host;
-        let link = Link::new(target, host.net.clone(), host.random.clone());
+        let target = Peer::new(local.replica(), target);
         loop {
             sleep(PERIOD).await;
-            // What fails is tried again. An earlier release refuses the request, and waits for the purge.
+            // What fails is tried again.
             let _ = self.search(local).await;
             // Of those that begin beyond what it is known to have, one asks how much that is now.
             let size = |row: &Foretold| self.sizes.get(&row.stream).copied().unwrap_or(0);
@@ -60,10 +59,8 @@ impl Foreteller {
             for rows in rows.chunks(FORETOLD_MAX) {
                 let request =
                     PeerRequest::Foretold { tenure: local.id.next(), attempt, rows: rows.to_vec() };
-                let call = link.errand(Route::Server, Lane::Live, request.to_bytes());
-                let answer = timeout(CALL_LIMIT, call).await.ok().and_then(Result::ok);
-                match answer.and_then(|(frame, _)| Heard::from_prefixed(&frame)) {
-                    Some(Heard::Peer(PeerFrame::Sizes(sizes))) => self.note(rows, &sizes),
+                match target.ask(&request, Lane::Live, CALL_LIMIT).await {
+                    Some(PeerFrame::Sizes(sizes)) => self.note(rows, &sizes),
                     _ => break,
                 }
             }

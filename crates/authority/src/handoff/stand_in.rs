@@ -6,18 +6,18 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use guildhall_flow::{RETRY_MAX, WAIT_LIMIT, backoff};
-use guildhall_host::{Lane, Route};
-use guildhall_link::Link;
+use guildhall_host::Lane;
 use guildhall_machine::{Attempt, Phase};
 use guildhall_protocol::Hint;
 use guildhall_protocol::limits::ADDRESSES_MAX;
 use guildhall_replica::Answer;
-use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest, ReplicaRequest, ask_replica};
-use tokio::time::{sleep, timeout};
+use guildhall_replica::peer::{PeerFrame, PeerRequest, ReplicaRequest, ask_replica};
+use tokio::time::sleep;
 
 use super::courier::Courier;
 use super::{renewal, shares, source};
 use crate::LocalTenure;
+use crate::peers::Peer;
 
 /// The attempt `number`, while it is the tenure's present one.
 struct Errand {
@@ -111,16 +111,11 @@ pub async fn lead(local: LocalTenure, attempt: u64) {
 
 /// Whether the attempt's target answers this replica.
 pub async fn reaches(local: LocalTenure, attempt: u64) -> PeerFrame {
-    let (host, tenure) = (local.replica().host.clone(), local.id.next());
+    let (replica, ping) =
+        (local.replica().clone(), PeerRequest::Ping { tenure: local.id.next(), attempt });
     let Some(target) = (Errand { local, number: attempt }).target() else { return PeerFrame::No };
-    let link = Link::new(&target, host.net, host.random);
-    let ping =
-        link.errand(Route::Server, Lane::Live, PeerRequest::Ping { tenure, attempt }.to_bytes());
-    let frame = timeout(WAIT_LIMIT, ping).await.ok().and_then(Result::ok);
-    match frame.and_then(|(frame, _)| Heard::from_prefixed(&frame)) {
-        Some(Heard::Peer(_)) => PeerFrame::Yes,
-        _ => PeerFrame::No,
-    }
+    let answer = Peer::new(&replica, &target).ask(&ping, Lane::Live, WAIT_LIMIT).await;
+    answer.map_or(PeerFrame::No, |_| PeerFrame::Yes)
 }
 
 /// Takes the steps for as long as the leader's call is open. If the target falls silent here too, it

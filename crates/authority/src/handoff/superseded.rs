@@ -8,15 +8,15 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use guildhall_flow::{CALL_LIMIT, backoff};
-use guildhall_host::{Lane, Route};
-use guildhall_link::Link;
+use guildhall_host::Lane;
 use guildhall_machine::{Command, Known, SourceStep, TenureId};
 use guildhall_protocol::Hint;
-use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
-use tokio::time::{sleep, timeout};
+use guildhall_replica::peer::{PeerFrame, PeerRequest};
+use tokio::time::sleep;
 
 use super::witnesses;
 use crate::LocalTenure;
+use crate::peers::Peer;
 
 /// The longest wait between two looks.
 const LOOK_PAUSE_MAX: Duration = Duration::from_secs(10);
@@ -77,11 +77,8 @@ impl LocalTenure {
             return self.shard().view().groups.get(&tenure).is_some_and(|it| !it.tenure.is_copy());
         }
         let Some(hint) = known.hint() else { return false };
-        let link = Link::new(hint, replica.host.net.clone(), replica.host.random.clone());
-        let call =
-            link.errand(Route::Server, Lane::History, PeerRequest::Settled { tenure }.to_bytes());
-        let Ok(Ok((frame, _))) = timeout(CALL_LIMIT, call).await else { return false };
-        matches!(Heard::from_prefixed(&frame), Some(Heard::Peer(PeerFrame::Yes)))
+        let (peer, request) = (Peer::new(replica, hint), PeerRequest::Settled { tenure });
+        matches!(peer.ask(&request, Lane::History, CALL_LIMIT).await, Some(PeerFrame::Yes))
             && self.ends_at(hint, tenure).await
     }
 

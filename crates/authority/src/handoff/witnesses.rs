@@ -12,15 +12,14 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use guildhall_host::{Lane, Route};
-use guildhall_link::Link;
+use guildhall_host::Lane;
 use guildhall_machine::{Group, Phase, TenureState};
 use guildhall_protocol::limits::LINK_HOMES_MAX;
 use guildhall_protocol::{ChainPart, Frame, Hint, Problem, Request, Time};
 use guildhall_replica::Shard;
-use guildhall_replica::peer::{Heard, ReplicaRequest, all_replicas_say};
-use tokio::time::timeout;
+use guildhall_replica::peer::{ReplicaRequest, all_replicas_say};
 
+use crate::peers::Peer;
 use crate::{Authority, LocalTenure};
 
 /// How long a group's first answer waits for them, or a target's promise.
@@ -104,19 +103,17 @@ impl LocalTenure {
         }
         let chain = self.glance()?.group.tenure.chain.clone();
         let (known, last) = (chain.records().len() as u32, Some(chain.last()));
-        let link = Link::new(hint, replica.host.net.clone(), replica.host.random.clone());
-        let request = Request::Chain { group, known, last }.to_bytes();
-        let call = link.errand(Route::Client, Lane::Live, request);
-        let answer = timeout(WITNESS_WAIT, call).await;
+        let peer = Peer::new(replica, hint);
+        let answer =
+            peer.request(&Request::Chain { group, known, last }, Lane::Live, WITNESS_WAIT).await;
         // Hundreds of servers may be asked, and most of them nothing more.
-        link.close(None);
-        let (frame, _) = answer.ok()?.ok()?;
-        match Heard::from_prefixed(&frame)? {
-            Heard::Client(Frame::Chain(part)) => {
+        peer.close();
+        match answer? {
+            Frame::Chain(part) => {
                 replica.learn(group, &part);
                 Some(Some(part))
             }
-            Heard::Client(Frame::Problem(Problem::UnknownGroup)) => Some(None),
+            Frame::Problem(Problem::UnknownGroup) => Some(None),
             _ => None,
         }
     }

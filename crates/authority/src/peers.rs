@@ -1,0 +1,68 @@
+//! The one way in which an authority asks another server a single question.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use guildhall_host::{Lane, Route};
+use guildhall_link::Link;
+use guildhall_protocol::{Frame, Hint, PublicKey, Request};
+use guildhall_replica::Replica;
+use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
+use tokio::time::timeout;
+
+/// Another server, reached through whichever of its replicas works. Each call gives `None` if no
+/// answer of the right kind has come within its `limit`.
+pub struct Peer {
+    link: Link,
+    replica: Arc<Replica>,
+}
+
+impl Peer {
+    pub fn new(replica: &Arc<Replica>, hint: &Hint) -> Self {
+        let link = Link::new(hint, replica.host.net.clone(), replica.host.random.clone());
+        Self { link, replica: replica.clone() }
+    }
+
+    pub fn server(&self) -> PublicKey {
+        self.link.server()
+    }
+
+    /// Asks as the other side of a handoff.
+    pub async fn ask(
+        &self,
+        request: &PeerRequest,
+        lane: Lane,
+        limit: Duration,
+    ) -> Option<PeerFrame> {
+        match self.hear((Route::Server, lane), request.to_bytes(), limit).await? {
+            Heard::Peer(frame) => Some(frame),
+            Heard::Client(_) => None,
+        }
+    }
+
+    /// Asks what anyone may.
+    pub async fn request(&self, request: &Request, lane: Lane, limit: Duration) -> Option<Frame> {
+        match self.hear((Route::Client, lane), request.to_bytes(), limit).await? {
+            Heard::Client(frame) => Some(frame),
+            Heard::Peer(_) => None,
+        }
+    }
+
+    /// For a caller who expects either kind of answer.
+    pub async fn hear(
+        &self,
+        (route, lane): (Route, Lane),
+        body: Bytes,
+        limit: Duration,
+    ) -> Option<Heard> {
+        let (frame, _) = timeout(limit, self.link.errand(route, lane, body)).await.ok()?.ok()?;
+        self.replica.versions.check_answer(self.server(), &frame).ok()?;
+        Heard::from_prefixed(&frame)
+    }
+
+    /// Closes the connections, for a server that will be asked nothing more for long.
+    pub fn close(&self) {
+        self.link.close(None);
+    }
+}
