@@ -21,6 +21,7 @@ use anyhow::{Context, bail};
 use cores::Cores;
 use disk::DiskControl;
 use guildhall_protocol::{Hint, SecretKey};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use process::Process;
 use rustix::process::Signal;
@@ -237,10 +238,13 @@ impl Cluster {
     /// How a replica's present life ended, if it has, with the end of its log.
     fn crash(&self, id: ReplicaId) -> Option<String> {
         let status = self.replicas.get(&id)?.lock().process.as_mut()?.exit_status()?;
+        Some(format!("{id} ended by itself ({status}):{}", self.end_of_log(id)))
+    }
+
+    fn end_of_log(&self, id: ReplicaId) -> String {
         let log = fs::read_to_string(self.log(id)).unwrap_or_default();
-        let lines = Vec::from_iter(log.lines().map(|line| line.replace(char::is_control, " ")));
-        let last = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n    ");
-        Some(format!("{id} ended by itself ({status}):\n    {last}"))
+        let lines = log.lines().tail(LOG_LINES_SHOWN);
+        lines.map(|line| format!("\n    {}", line.replace(char::is_control, " "))).collect()
     }
 
     /// Waits until each of `ids` says that it serves.
@@ -255,7 +259,7 @@ impl Cluster {
                 if let Some(crash) = self.crash(*id) {
                     bail!("{crash}");
                 } else if Instant::now() > due {
-                    bail!("{id} did not come to serve within {limit:?}");
+                    bail!("{id} did not come to serve within {limit:?}:{}", self.end_of_log(*id));
                 }
                 sleep(POLL).await;
             }
