@@ -21,6 +21,7 @@ mod operator_port;
 mod outages;
 mod profiles;
 mod released;
+mod restored_twice;
 mod resuming;
 mod route_times;
 mod serving;
