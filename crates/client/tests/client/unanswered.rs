@@ -112,7 +112,7 @@ fn a_late_entry_about_the_users_own_place_never_undoes_a_later_one() {
         let user = world.resident().await;
         let group = user.client.invited(&world.link);
         let contents = || {
-            let home = Content::SetHome(Some(world.second.server));
+            let home = Content::SetHome(None);
             [Content::Leave, Content::SetName("late".into()), home]
         };
         let sign_all = async || {
