@@ -1,5 +1,7 @@
 # K42: a circle could lose its owner, and a purged name is still shown
 
+**Outcome: both are fixed, the name by [a new format](hashed-names.md).** Names from before it are a [stated limit](../docs/promises.md#old-names). The rest is as it was written before that.
+
 **The circle is fixed, and the name is open.** Found by an earlier tester, a model, with the scripts `older/36` and `older/39`.
 
 ## A circle with no owner

@@ -18,7 +18,8 @@ import {
   type Transport,
 } from "guildhall";
 import { PinnedTransport } from "guildhall/node";
-import { firstTurn } from "../../clients/typescript/src/rules/entry.js";
+import { circleOf, entryDigest, firstTurn } from "../../clients/typescript/src/rules/entry.js";
+import { newCovers } from "../../clients/typescript/src/rules/text.js";
 import { NO_ANNEX } from "../../clients/typescript/src/wire/entries.js";
 import { must } from "./program.js";
 import { now } from "./record.js";
@@ -78,12 +79,15 @@ export class Founder {
   /** A `Create` gets the stream that it names. */
   sign(content: Content, stream = this.id, author = this.key, lifetimeS = LIFETIME_S): Addressed {
     const deadline = Math.floor(Date.now() / 1000) + lifetimeS;
-    const [salt, annex] = [randomBytes(16).toString("hex"), { ...NO_ANNEX, turn: firstTurn(content) }];
+    const [salt, annex] = [
+      randomBytes(16).toString("hex"),
+      { ...NO_ANNEX, turn: firstTurn(content), covers: newCovers(content) },
+    ];
     const entry = { version: 3, author: author.public, salt, deadline, content, annex };
     const creates = content.kind === "Create";
-    const digest = hash.entry({ ...entry, group: this.id, stream: creates ? "00".repeat(32) : stream });
+    const digest = entryDigest(this.id, creates ? "00".repeat(32) : stream, entry);
     return {
-      stream: creates ? hash.circle(digest) : stream,
+      stream: creates ? circleOf(this.id, entry) : stream,
       entry: { ...entry, signature: signQuickly(author, digest) },
     };
   }

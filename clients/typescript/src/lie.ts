@@ -21,7 +21,7 @@ export type Failure =
   | "Skipped"
   | "Warrant"
   | "NoConflict"
-  | `Link.${"Peaks" | "Time" | "Roots"}`
+  | `Link.${"Peaks" | "Time" | "Roots" | "Text"}`
   | `Chain.${"TooLong" | "Genesis" | "Link" | "Version" | "Signature" | "Conflict"}`;
 
 /** Something from a server failed a check. */

@@ -19,7 +19,7 @@ export const [reader, puppet] = [new SecretKey(), new SecretKey()];
 
 const EMPTY: Settings = {
   ...{ name: "", topic: "", full_since: null, retention_s: null, keys_open: false },
-  ...{ keys: new Map(), seal: null, format: 1, closed: null, losses: [] },
+  ...{ keys: new Map(), seal: null, format: 1, closed: null, losses: [], namings: [null, null] as const },
 };
 
 export function text(body: string): Content {
@@ -67,13 +67,13 @@ export class Stream {
   admit(key = reader, content: Content = { kind: "Accept" }, from = this.settings.full_since): this {
     const joined = this.tip.tree.size;
     const [floor, profile] = [from ?? joined, { name: "", home: null }];
-    this.row = { role: "Member", joined, joined_at: 0, floor, profile, demoted: null };
+    this.row = { role: "Member", joined, joined_at: 0, floor, profile, demoted: null, naming: null };
     const root = hash.mapLeaf(Row)([reader.public, this.row]);
     return this.commit(this.sign(key, content), [{ kind: "Roster", root, members: 1n }]);
   }
 
   commit(entry: Entry, roster: readonly RootChange[] = []): this {
-    this.settings = settingsAfter(this.settings, entry.content, this.tip.tree.size);
+    this.settings = settingsAfter(this.settings, entry, this.tip.tree.size);
     const value = hash.settings(this.settings);
     const changes = value === this.tip.roots.settings ? roster : [{ kind: "Settings", value } as const, ...roster];
     const slot = { kind: "Full", time: 0, entry, changes } as const;

@@ -11,6 +11,7 @@ import { formatLink, parseHint, parseLink } from "../src/rules/link.js";
 import { LAST_PATH, provenRows } from "../src/rules/map.js";
 import { Numbering, positionIn } from "../src/rules/positions.js";
 import { settingsAfter } from "../src/rules/settings.js";
+import { settingsHash } from "../src/rules/text.js";
 import { append, openTip } from "../src/rules/tip.js";
 import { cover, Tree } from "../src/rules/tree.js";
 import { Chain, verifyCard } from "../src/verify/chain.js";
@@ -93,7 +94,7 @@ inEachFormat(["hashes"], ({ entries, values }) => {
   }
   const byTag: Json = {
     5: hash.commit,
-    11: hash.settings,
+    11: settingsHash,
     12: hash.state,
     15: hash.record,
     23: hash.statement,
@@ -220,9 +221,9 @@ inEachFormat(["histories", "upgrades"], async ({ group, records, streams }, same
       ids,
     );
     settings = { ...settings, format: commits[0]?.entry?.version ?? 0 };
-    for (const { entry, position } of commits) if (entry) settings = settingsAfter(settings, entry.content, position);
+    for (const { entry, position } of commits) if (entry) settings = settingsAfter(settings, entry, position);
     same(shown(settings), state.settings);
-    assert.deepEqual([tip.roots.settings, tip.roots.members], [hash.settings(settings), BigInt(state.roster.length)]);
+    assert.deepEqual([tip.roots.settings, tip.roots.members], [settingsHash(settings), BigInt(state.roster.length)]);
   }
 });
 

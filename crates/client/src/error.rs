@@ -226,11 +226,11 @@ pub enum Unretractable {
     /// It has been retracted or purged, or has expired.
     #[error("is withheld already; there is nothing to do")]
     Withheld,
-    /// Only messages can be withheld.
-    #[error("is no message; name one that is")]
+    /// Only messages can be withheld, and the names and topics of format 3.
+    #[error("is no message, and holds no name or topic that can be taken back; name one that is")]
     NoMessage,
     /// Someone else wrote it.
-    #[error("is someone else's message; a moderator can purge it")]
+    #[error("is someone else's message or name; a moderator can purge it")]
     NotOwn,
 }
 

@@ -6,7 +6,7 @@ use futures::Stream;
 use guildhall_protocol::limits::{MESSAGE_BYTES_MAX, PAGE_SLOTS_MAX, READS_MAX};
 use guildhall_protocol::verify::{AuthorCheck, Commit, Lie, VerifiedStream, Verifier};
 use guildhall_protocol::{
-    Ask, Frame, Numbering, Operation, Positions, PublicKey, Refusal, Request, Slot, StreamId, Want,
+    Ask, Frame, Numbering, Operation, Positions, PublicKey, Refusal, Request, StreamId, Want,
     Window,
 };
 use tokio::time::Instant;
@@ -152,7 +152,7 @@ impl Question for Read<'_> {
             heads.receipts.confirm(self.stream, &stream.page()[..fixed]);
             // Only the answer's own head vouches for a later purge, so the authority is held to it.
             let mut slots = stream.page().iter().map(Commit::slot);
-            if slots.any(|it| matches!(*it, Slot::Withheld { purge, .. } if purge > head.position))
+            if slots.any(|it| it.purge().is_some_and(|purge| purge > head.position))
                 && heads.has(self.stream)
             {
                 heads.receipts.insert(SignedHead { head: stream.head(), statement });

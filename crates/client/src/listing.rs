@@ -1,5 +1,6 @@
 //! Rosters, bans and invites.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -147,7 +148,9 @@ impl Group {
         if breaks != self.knowledge().breaks {
             return Err(guildhall_protocol::Refusal::StaleChain.into());
         }
-        commits?.iter().for_each(|commit| repeat(&mut members, &mut settings, commit));
+        let commits = commits?;
+        commits.iter().for_each(|commit| repeat(&mut members, &mut settings, commit));
+        clear_purged_names(&mut members, &commits);
         if members.root() != root {
             return Err(self.authority_lied(Lie::Rows));
         }
@@ -192,11 +195,21 @@ impl Group {
     }
 }
 
+fn clear_purged_names(members: &mut MerkleMap<Member>, commits: &[Commit]) {
+    let entries = commits.iter().filter_map(Commit::entry);
+    let purged = BTreeSet::from_iter(entries.flat_map(|entry| entry.content.singles()));
+    for (user, member) in members.clone().iter().take_while(|_| !purged.is_empty()) {
+        if member.naming.is_some_and(|it| purged.contains(&it.position)) {
+            members.update(user, Member::clear_name);
+        }
+    }
+}
+
 /// Repeats a commit's effect on a roster whose rows may show it already. The fold cannot do this:
 /// it needs the exact state before the commit.
 fn repeat(members: &mut MerkleMap<Member>, settings: &mut Settings, commit: &Commit) {
     let (Some(entry), joined) = (commit.entry(), commit.index()) else { return };
-    if let Some(after) = settings.after(&entry.content, joined) {
+    if let Some(after) = settings.after(entry, joined) {
         *settings = after;
     }
     if let Some(user) = entry.removes() {
@@ -207,12 +220,20 @@ fn repeat(members: &mut MerkleMap<Member>, settings: &mut Settings, commit: &Com
         let profile = Profile::default();
         members.insert(
             user,
-            Member { role: Role::Member, joined, joined_at, floor, profile, demoted: None },
+            Member {
+                role: Role::Member,
+                joined,
+                joined_at,
+                floor,
+                profile,
+                demoted: None,
+                naming: None,
+            },
         );
     }
     match &entry.content {
         content if content.changes_profile() || matches!(content, Content::Join { .. }) => {
-            members.update(&entry.author, |member| member.profile.take_on(content));
+            members.update(&entry.author, |member| member.take_on(entry, joined));
         }
         Content::SetRole { user, role } => {
             members.update(user, |member| member.set_role(*role, entry, joined))

@@ -43,8 +43,10 @@ impl Group {
         turn: Option<u32>,
     ) -> Addressed {
         let (key, salt) = (self.client().key(), self.client().random().bytes());
-        let entry =
-            Entry { annex: Annex { turn }, ..Entry::unsigned(key, salt, deadline, content) };
+        let entry = Entry {
+            annex: Annex { turn, ..Annex::default() },
+            ..Entry::unsigned(key, salt, deadline, content)
+        };
         Addressed { stream, entry: entry.signed(key, self.id(), stream) }
     }
 
@@ -187,7 +189,7 @@ impl Group {
         Ok(receipt)
     }
 
-    /// Purges the user's own message at `position`.
+    /// Purges the user's own message, name or topic at `position`.
     pub async fn retract(&self, stream: StreamId, position: u64) -> Result<Receipt, Error> {
         self.write_once_known(stream, self.clone().retraction(stream, position)).await
     }
@@ -199,7 +201,10 @@ impl Group {
             None if position < read.stream.readable().start => Unretractable::BelowFloor,
             None => Unretractable::PastHead,
             Some(None) => Unretractable::Withheld,
-            Some(Some(entry)) if entry.content.class() != Class::Message => {
+            Some(Some(entry)) if entry.is_stripped() => Unretractable::Withheld,
+            Some(Some(entry))
+                if entry.content.class() != Class::Message && entry.stripped().is_none() =>
+            {
                 Unretractable::NoMessage
             }
             Some(Some(entry)) if entry.author != self.client().user() => Unretractable::NotOwn,
@@ -210,7 +215,8 @@ impl Group {
         Err(Error::NotRetracted { position, reason })
     }
 
-    /// Purges the messages in ascending, disjoint `ranges`, which may span lost positions.
+    /// Purges the messages in ascending, disjoint `ranges`, which may span lost positions, and the names
+    /// and topics there that are no longer in use. A range of one position also takes one that is.
     pub async fn purge(&self, stream: StreamId, ranges: Vec<Positions>) -> Result<Receipt, Error> {
         let position = ranges.last().map_or(0, |range| range.end.saturating_sub(1));
         let mut outcome = self.write(stream, Content::Purge { ranges: ranges.clone() }).await;

@@ -49,6 +49,11 @@ pub fn to_json(commit: &Commit) -> impl serde::Serialize {
     }
     let (kind, fields) = match commit.slot() {
         Slot::Full { entry, .. } => content_json(&entry.content),
+        Slot::Stripped { entry, .. } => {
+            let (kind, mut fields) = content_json(&entry.content);
+            fields["purge"] = json!(commit.purged_by());
+            (kind, fields)
+        }
         Slot::Withheld { .. } => ("withheld", json!({ "purge": commit.purged_by() })),
     };
     let guildhall_protocol::Header { stream, tenure, time, .. } = *commit.header();
@@ -163,7 +168,7 @@ impl Names {
     pub fn describe(&mut self, commit: &Commit) -> Vec<String> {
         let lead = format!("{:>6} {}", commit.position(), timestamp(commit.header().time));
         let entry = match commit.slot() {
-            Slot::Full { entry, .. } => entry,
+            Slot::Full { entry, .. } | Slot::Stripped { entry, .. } => entry,
             Slot::Withheld { .. } => {
                 let purge = commit.purged_by().unwrap_or_default();
                 return vec![format!("{lead} * a message, withheld by the purge at {purge}")];
@@ -182,7 +187,12 @@ impl Names {
             let first = format!("{lead} {author}: {}", lines.next().unwrap_or_default());
             return [first].into_iter().chain(lines.map(|line| format!("     | {line}"))).collect();
         }
-        vec![format!("{lead} * {author} {}", self.action(&entry.content))]
+        let reason = commit.purged_by().map(|at| format!(" (text withheld by the purge at {at})"));
+        vec![format!(
+            "{lead} * {author} {}{}",
+            self.action(&entry.content),
+            reason.unwrap_or_default()
+        )]
     }
 
     fn action(&self, content: &Content) -> String {
@@ -232,7 +242,7 @@ impl Names {
             }
             Content::Invite { key, .. } => format!("made the invite {}", short(key)),
             Content::Revoke { key } => format!("revoked the invite {}", short(key)),
-            Content::Retract { position, .. } => format!("retracted their message at {position}"),
+            Content::Retract { position, .. } => format!("retracted their text at {position}"),
             Content::Purge { ranges } => {
                 let ranges = ranges
                     .iter()

@@ -168,7 +168,7 @@ impl<'a> StreamModel<'a> {
                 state.breaches.push((position, Breach::RepeatedEntry));
             }
             match slot.fact {
-                Fact::Message | Fact::Purge(_) => {}
+                Fact::Message => {}
                 Fact::Expire { before } => {
                     let kept_s = state.settings.retention_s;
                     let newest = before.checked_sub(1).and_then(|newest| self.slot(newest));

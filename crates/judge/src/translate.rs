@@ -1,7 +1,9 @@
 //! Turns the product's types into the record's, without judging them.
 
 use guildhall_protocol::verify::{Commit, Receipt, VerifiedStream};
-use guildhall_protocol::{self as protocol, Content, Entry, Member, Policy, PublicKey, TailMode};
+use guildhall_protocol::{
+    self as protocol, Content, Cover, Entry, Member, Policy, PublicKey, TailMode,
+};
 
 use crate::fold::{self, Row};
 use crate::record::{self, *};
@@ -27,18 +29,36 @@ pub fn profile(protocol::Profile { name, home }: &protocol::Profile) -> Profile 
     Profile { name: name.clone(), home: home.map(|home| home.0) }
 }
 
-fn stated(names: &impl Names, user: UserNumber, given: &protocol::Profile) -> Stated {
-    match profile(given) {
-        given if given == Profile::default() => Stated::Blank,
-        given if given == names.usual_profile(user) => Stated::Usual,
-        given => Stated::Other(given.into()),
+/// The hash of a text that has a cover, which is the same once it is stripped.
+fn hashed(given: &str, cover: Option<Cover>) -> Option<[u8; 32]> {
+    cover.map(|cover| match cover {
+        Cover::Salt(salt) => fold::text_hash(&salt, given),
+        Cover::Hash(hash) => hash.0,
+    })
+}
+
+fn covered(given: &str, cover: Option<Cover>) -> u64 {
+    hashed(given, cover).map_or_else(|| text(given), text)
+}
+
+fn stated(
+    names: &impl Names,
+    user: UserNumber,
+    given: &protocol::Profile,
+    cover: Option<Cover>,
+) -> Stated {
+    match (profile(given), hashed(&given.name, cover)) {
+        (given, Some(hash)) => Stated::Hashed((hash, given.home).into()),
+        (given, _) if given == Profile::default() => Stated::Blank,
+        (given, _) if given == names.usual_profile(user) => Stated::Usual,
+        (given, _) => Stated::Other(given.into()),
     }
 }
 
-fn setting(setting: &protocol::Setting) -> Setting {
+fn setting(setting: &protocol::Setting, cover: Option<Cover>) -> Setting {
     match setting {
-        protocol::Setting::Name(name) => Setting::Name(text(name)),
-        protocol::Setting::Topic(topic) => Setting::Topic(text(topic)),
+        protocol::Setting::Name(name) => Setting::Name(covered(name, cover)),
+        protocol::Setting::Topic(topic) => Setting::Topic(covered(topic, cover)),
         protocol::Setting::History(policy) => Setting::FullHistory(*policy == Policy::Full),
         protocol::Setting::RetentionS(seconds) => Setting::RetentionS(*seconds),
         protocol::Setting::KeysOpen(open) => Setting::KeysOpen(*open),
@@ -50,17 +70,28 @@ fn setting(setting: &protocol::Setting) -> Setting {
 
 /// What an entry does. Only a message can be withheld, so a missing entry was one.
 pub fn fact(users: &mut impl Numbering, entry: Option<&Entry>) -> Fact {
-    let Some(Entry { author, content, version, .. }) = entry else { return Fact::Message };
+    let Some(Entry { author, content, version, annex, .. }) = entry else { return Fact::Message };
+    let [first, last] = [annex.covers.first(), annex.covers.last()].map(|it| it.copied().flatten());
     match content {
         Content::Message { .. } => Fact::Message,
         Content::Create { name, history, profile } => {
             let (owner, full_history) = (users.number(author), *history == Policy::Full);
-            let profile = stated(users, owner, profile);
-            Fact::Create { owner, name: text(name), full_history, format: *version, profile }
+            let profile = stated(users, owner, profile, last);
+            Fact::Create {
+                owner,
+                name: covered(name, first),
+                full_history,
+                format: *version,
+                profile,
+            }
         }
         Content::Join { invite, profile, .. } => {
             let user = users.number(author);
-            Fact::Join { user, invite: digest(&invite.0), profile: stated(users, user, profile) }
+            Fact::Join {
+                user,
+                invite: digest(&invite.0),
+                profile: stated(users, user, profile, last),
+            }
         }
         Content::Add { user } => Fact::Add(users.number(user)),
         Content::Offer { user } => {
@@ -76,24 +107,24 @@ pub fn fact(users: &mut impl Numbering, entry: Option<&Entry>) -> Fact {
         Content::SetRole { user, role: given } => Fact::SetRole(users.number(user), role(*given)),
         Content::SetProfile(profile) => {
             let user = users.number(author);
-            Fact::SetProfile(user, stated(users, user, profile))
+            Fact::SetProfile(user, stated(users, user, profile, last))
         }
         Content::SetName(name) => {
             let (user, profile) = (
                 users.number(author),
                 guildhall_protocol::Profile { name: name.clone(), home: None },
             );
-            Fact::SetName(user, stated(users, user, &profile))
+            Fact::SetName(user, stated(users, user, &profile, last))
         }
         &Content::SetHome(home) => {
             let (user, profile) =
                 (users.number(author), guildhall_protocol::Profile { name: String::new(), home });
-            Fact::SetHome(user, stated(users, user, &profile))
+            Fact::SetHome(user, stated(users, user, &profile, last))
         }
         Content::PassOwnership { user, .. } => {
             Fact::PassOwnership { from: users.number(author), to: users.number(user) }
         }
-        Content::Set(given) => Fact::Set(setting(given)),
+        Content::Set(given) => Fact::Set(setting(given, first)),
         Content::Invite { key, terms } => {
             let (key, maker) = (key.0, users.number(author));
             Fact::Invite(Invite { key, maker, expires: terms.expires, uses: terms.uses }.into())
@@ -137,8 +168,19 @@ pub fn mode(mode: TailMode) -> Mode {
 }
 
 fn row(member: &Member) -> Row {
-    let Member { role: given, joined, joined_at, floor, profile: ref stated, demoted } = *member;
-    Row { role: role(given), joined, joined_at, floor, profile: profile(stated), demoted }
+    let Member { role: given, joined, joined_at, floor, profile: ref stated, demoted, naming } =
+        *member;
+    let naming = naming.and_then(|it| Some((it.position, hashed(&stated.name, Some(it.cover))?)));
+    let name = if naming.is_some() { String::new() } else { stated.name.clone() };
+    Row {
+        role: role(given),
+        joined,
+        joined_at,
+        floor,
+        profile: Profile { name, ..profile(stated) },
+        demoted,
+        naming,
+    }
 }
 
 /// The root of a roster with these rows.
@@ -158,9 +200,11 @@ fn settings(settings: &protocol::Settings) -> fold::Settings {
         format,
         closed,
         losses: _,
+        namings,
     } = *settings;
     let keys = keys.iter().map(|(name, value)| (text(name), text(value))).collect();
-    let (name, topic) = (text(name), text(topic));
+    let [of_name, of_topic] = namings.map(|naming| naming.map(|it| it.cover));
+    let (name, topic) = (covered(name, of_name), covered(topic, of_topic));
     let closed = closed.map(|closing| (closing.user.0, closing.time));
     fold::Settings { name, topic, full_since, retention_s, keys_open, keys, seal, format, closed }
 }
@@ -188,4 +232,22 @@ impl RunBuilder {
     pub fn push_commit(&mut self, starting: &StartingStream, commit: &Commit) {
         self.push(starting, commit.position(), digest(&commit.id().0), commit.entry().is_none());
     }
+}
+
+/// Each warrant in `frame`, as a [`Disclosure`] lists it.
+pub fn warrants(frame: &protocol::Frame) -> Vec<(u64, bool)> {
+    let lists = match frame {
+        protocol::Frame::Snapshot { streams, .. } => {
+            streams.iter().map(|it| &it.warrants).collect()
+        }
+        protocol::Frame::Tail(tail) => vec![&tail.warrants],
+        _ => Vec::new(),
+    };
+    let Some(statement) = frame.statement().map(|it| &it.value) else { return Vec::new() };
+    let note = |stream, entry: &Entry| {
+        let has_text = matches!(&entry.content, Content::Create { name, profile, .. } if !(name.is_empty() && profile.name.is_empty()));
+        (long_digest(&entry.hashes(statement.group, stream).entry.0), has_text)
+    };
+    let lists = statement.heads.iter().zip(lists);
+    lists.flat_map(|(head, list)| list.iter().map(move |entry| note(head.stream, entry))).collect()
 }

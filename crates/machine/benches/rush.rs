@@ -56,7 +56,7 @@ impl Crowd {
             author,
             salt,
             deadline,
-            annex: Annex { turn: content.first_turn() },
+            annex: Annex { turn: content.first_turn(), covers: content.covers(|_| [7; 16]) },
             content,
             ..self.template.clone()
         }

@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | Root | The format, the log's mark, the time and the mandates | Tenures, the directory, offers, accounts |
 //! | Tenure | Its state, with the key | Its streams, its refusals, its homes |
-//! | Stream | The head, the settings and the open block | Roster, bans, invites, purged ranges, warrants, turns |
+//! | Stream | The head, the settings and the open block | Roster, bans, invites, purged ranges, warrants, turns, slots with names |
 
 mod save;
 mod table;
@@ -52,8 +52,15 @@ type RefusalRows = Rows<(Time, Hash), (Refusal, PublicKey)>;
 /// The roster, the bans, the invites, and the ends of purged ranges.
 type StreamChanges =
     (Rows<PublicKey, Member>, Rows<PublicKey, u64>, Rows<PublicKey, Invite>, Rows<u64, u64>);
-/// What follows those since format 4: the warrants, the blocks that were not read for them, and the turns.
-type IndexChanges = (Rows<Right, Source>, Rows<u64, ()>, Rows<PublicKey, Turns>);
+/// What follows those since format 4: the warrants, the blocks that were not read for them, the turns,
+/// and the two maps of [`guildhall_protocol::Names`] that no row shows.
+type IndexChanges = (
+    Rows<Right, Source>,
+    Rows<u64, ()>,
+    Rows<PublicKey, Turns>,
+    Rows<u64, ()>,
+    Rows<(u64, u64), ()>,
+);
 
 fn tenure_table(id: TenureId, arrival: u64) -> Space {
     let digest = hash(Tag::Server, &("tenure", id, arrival));
@@ -178,8 +185,10 @@ fn load_stream(
         })?,
         _ => table::load(store, space)?,
     };
-    let (changes, (warrants, unread, turns)): (Vec<_>, (Vec<_>, Vec<_>, Vec<_>)) =
-        changes.into_iter().collect();
+    let (changes, (warrants, unread, turns, former, awaited)): (
+        Vec<_>,
+        (Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>),
+    ) = changes.into_iter().collect();
     (saved.warrants.0, saved.unread) = (fold(warrants).collect(), fold(unread).collect());
     let (roster, bans, invites, purged): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
         changes.into_iter().collect();
@@ -187,6 +196,8 @@ fn load_stream(
     saved.state.bans = fold(bans).collect();
     saved.state.invites = fold(invites).collect();
     saved.state.turns = fold(turns).collect();
+    saved.state.names.former = fold(former).collect();
+    saved.state.names.awaited = fold(awaited).collect();
     saved.purged = fold(purged).collect();
     restore(archive, tenure, (saved, format), time)
 }

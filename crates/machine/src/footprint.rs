@@ -56,7 +56,7 @@ impl Stream {
         let (state, keys) = (self.state(), &self.state().settings.keys);
         let small_rows = keys.len() + self.owed.runs();
         let (retries, deadlines) = self.retry_counts();
-        let indexed = retries + self.covered().len() + self.pending_ranges();
+        let indexed = retries + self.covered().len() + self.pending_ranges() + state.names.rows();
         STREAM_BYTES
             + (state.rows() + (deadlines + self.warrants.0.len()) as u64) * ROW_BYTES
             + small_rows as u64 * SMALL_ROW_BYTES

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use guildhall_protocol::{GroupId, Head, MerkleMap, Owed, Time, Turns, Warrants};
+use guildhall_protocol::{GroupId, Head, MerkleMap, Names, Owed, Time, Turns, Warrants};
 use guildhall_store::{Space, StoreError};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -95,7 +95,14 @@ impl Manifest {
 
 /// A stream as a checkpoint has it, with the rows that no root covers.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Folded(SavedStream, OrdMap<u64, u64>, Warrants, OrdMap<u64, ()>, MerkleMap<Turns>);
+pub struct Folded(
+    SavedStream,
+    OrdMap<u64, u64>,
+    Warrants,
+    OrdMap<u64, ()>,
+    MerkleMap<Turns>,
+    Names,
+);
 
 impl Folded {
     pub fn of(stream: &Stream) -> Self {
@@ -105,6 +112,7 @@ impl Folded {
             stream.warrants.clone(),
             stream.unread.clone(),
             stream.state().turns.clone(),
+            stream.state().names.clone(),
         )
     }
 
@@ -120,9 +128,9 @@ impl Folded {
         tenure: &TenureState,
         time: Time,
     ) -> Result<Stream, StoreError> {
-        let Self(saved, purged, warrants, unread, turns) = self;
+        let Self(saved, purged, warrants, unread, turns, names) = self;
         let mut saved = SavedStream { purged, warrants, unread, ..saved };
-        saved.state.turns = turns;
+        (saved.state.turns, saved.state.names) = (turns, names);
         restore(archive, tenure, (saved, FORMAT.into()), time)
     }
 }

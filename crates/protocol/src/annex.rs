@@ -3,13 +3,16 @@
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Entry, FORMAT_3};
+use crate::{Cover, Entry, FORMAT_3};
 
 /// Signed with the content, and encoded after it. Earlier formats have none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Annex {
     /// The author's [turn](crate::State::turn), exactly if the content [takes one](crate::Content::takes_turn).
     pub turn: Option<u32>,
+    /// One for each of the content's names and topics, absent where that is empty.
+    #[serde(deserialize_with = "crate::bounded::list::<2, _, _>")]
+    pub covers: Vec<Option<Cover>>,
 }
 
 impl Serialize for Entry {

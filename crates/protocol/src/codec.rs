@@ -104,6 +104,9 @@ pub enum Tag {
     Delivery = 37,
     Head = 80,
     Heads = 81,
+    Text = 82,
+    /// Only an author computes it.
+    TextSalt = 83,
     Vouch = 50,
     VouchLeaf = 51,
     VouchNode = 52,

@@ -54,6 +54,7 @@ impl State {
             floor,
             profile: profile.clone(),
             demoted: None,
+            naming: entry.author_naming(position),
         };
         let origin = |is_offer| {
             (entry.version > FORMAT_1).then_some(Origin { maker: entry.author, position, is_offer })
@@ -62,6 +63,7 @@ impl State {
             self.makers.note(entry, position);
         }
         self.count_turns(entry);
+        self.note_names(entry, position);
         // A place is offered once: whoever has been in, or is banned, needs a new offer.
         if let Some(user) = entry.ends_offer()
             && self.invites.get(&user).is_some_and(Invite::is_offer)
@@ -94,7 +96,7 @@ impl State {
                 self.roster.update(user, |member| member.set_role(*role, entry, position))
             }
             content if content.changes_profile() => {
-                self.roster.update(&entry.author, |member| member.profile.take_on(content));
+                self.roster.update(&entry.author, |member| member.take_on(entry, position));
             }
             &Content::Invite { key, terms: InviteTerms { expires, uses } } => {
                 self.invites.insert(key, Invite { expires, uses, origin: origin(false) });

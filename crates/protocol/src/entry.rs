@@ -49,7 +49,7 @@ pub enum Content {
     Invite { key: PublicKey, terms: InviteTerms },
     /// A moderator withdraws an invite.
     Revoke { key: PublicKey },
-    /// An author purges their own message, by opening its slot's author hash.
+    /// An author purges their own message, name or topic, by opening its slot's author hash.
     Retract { position: u64, salt_hash: Hash },
     /// A moderator purges the messages in ascending, disjoint ranges.
     Purge { ranges: Vec<Positions> },
@@ -274,12 +274,13 @@ impl Entry {
     /// What [`Self::sign`] signs, for a caller who changes it first.
     pub fn unsigned(author: &SecretKey, salt: Salt, deadline: Time, content: Content) -> Self {
         let (version, author, signature) = (FORMAT_VERSION, author.public(), Signature::ZERO);
-        let annex = Annex { turn: content.first_turn() };
+        let annex = Annex { turn: content.first_turn(), ..Annex::default() };
         Self { version, author, salt, deadline, content, annex, signature }
     }
 
-    /// The entry with its signature.
-    pub fn signed(self, author: &SecretKey, group: GroupId, stream: StreamId) -> Self {
+    /// The entry with its covers and its signature.
+    pub fn signed(mut self, author: &SecretKey, group: GroupId, stream: StreamId) -> Self {
+        self.annex.covers = self.new_covers(author);
         Self { signature: author.sign_digest(&self.digest(group, stream)), ..self }
     }
 
@@ -293,7 +294,9 @@ impl Entry {
     /// What the author signs.
     fn digest(&self, group: GroupId, stream: StreamId) -> Hash {
         let stream = self.signed_for(group, stream);
-        let Self { version, author, salt, deadline, content, annex, .. } = self;
+        let stripped = self.stripped();
+        let Self { version, author, salt, deadline, content, annex, .. } =
+            stripped.as_ref().unwrap_or(self);
         // The same bytes, in one write instead of sixteen.
         let salt = u128::from_le_bytes(*salt);
         let fields = (group, stream, version, author, salt, deadline, content);
@@ -315,6 +318,9 @@ impl Entry {
         group: GroupId,
         stream: StreamId,
     ) -> EntryHashes {
+        if self.annex.covers.iter().any(Option::is_some) {
+            return self.hashes(group, stream);
+        }
         let (stream, signed) =
             (self.signed_for(group, stream), encoded.len() - size_of::<Signature>());
         self.hashes_from(hash_parts(Tag::Entry, [&group.0, &stream.0, &encoded[..signed]]))
@@ -337,7 +343,11 @@ impl Entry {
 
     /// The circle that this entry creates, if it is a [`Content::Create`].
     pub fn circle(&self, group: GroupId) -> StreamId {
-        StreamId(hash(Tag::Circle, &self.digest(group, StreamId::ZERO)).0)
+        let mut id = hash(Tag::Circle, &self.digest(group, StreamId::ZERO)).0;
+        if let (FORMAT_3.., Content::Create { history, .. }) = (self.version, &self.content) {
+            crate::warrant::mark(&mut id, *history);
+        }
+        StreamId(id)
     }
 
     /// The author's signature, to be checked.

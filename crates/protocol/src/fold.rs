@@ -1,7 +1,5 @@
 //! The fold: who may write what, and what it does to a stream's state.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -54,6 +52,10 @@ impl crate::MapValue for crate::Member {
         const POSITIONS: u64 = 1 << 62;
         self.role as u64 * POSITIONS + (POSITIONS - 1).saturating_sub(self.joined)
     }
+
+    fn stripped(&self) -> Option<Self> {
+        self.without_name()
+    }
 }
 
 impl State {
@@ -75,7 +77,7 @@ impl State {
         }
         if let Some(settings) = self.settings_after(entry, place.position) {
             require(settings.within_limits(), Refusal::TooLarge)?;
-            self.settings = Arc::new(settings);
+            self.set_settings(settings);
         }
         if let Some((user, member)) = self.update_maps(entry, place.position, place.time) {
             self.roster.insert(user, member);
@@ -91,13 +93,13 @@ impl State {
         for (position, time, entry) in entries {
             let settings = self.settings_after(entry, position);
             if let Some(settings) = settings.filter(Settings::within_limits) {
-                self.settings = Arc::new(settings);
+                self.set_settings(settings);
             }
             let needs_no_row = matches!(
                 entry.content,
                 Content::Join { .. } | Content::Add { .. } | Content::Set(_)
             );
-            if entry.content.class() == Class::State && !needs_no_row {
+            if entry.content.class() != Class::Message && !needs_no_row {
                 self.roster.merge(admitted.drain(..).collect());
             }
             admitted.extend(self.update_maps(entry, position, time));
@@ -115,7 +117,7 @@ impl State {
     }
 
     fn settings_after(&self, entry: &Entry, position: u64) -> Option<Settings> {
-        let settings = self.settings.after(&entry.content, position)?;
+        let settings = self.settings.after(entry, position)?;
         let creates = matches!(entry.content, Content::Create { .. });
         Some(if creates { Settings { format: entry.version, ..settings } } else { settings })
     }
@@ -226,7 +228,10 @@ impl State {
             Content::Retract { position, salt_hash } => {
                 // One answer for every miss, so that nothing shows of a slot below the floor.
                 let author = Entry::author_hash(entry.author, *salt_hash);
-                let own = |facts: Facts| facts.class == Class::Message && facts.author == author;
+                let has_text = entry.content.cites().is_some_and(|it| self.has_text_at(it));
+                let own = |facts: Facts| {
+                    (facts.class == Class::Message || has_text) && facts.author == author
+                };
                 let is_held = self.holds(*position..position.saturating_add(1), place);
                 require(is_held && place.cited.is_some_and(own), NoSuchTarget)
             }

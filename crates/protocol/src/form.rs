@@ -57,6 +57,7 @@ impl Entry {
         require(self.content.formats().contains(&self.version), Refusal::Misplaced)?;
         let takes_turn = self.version >= FORMAT_3 && self.content.takes_turn();
         require(self.annex.turn.is_some() == takes_turn, Refusal::Misplaced)?;
+        require(self.covers_fit(), Refusal::Misplaced)?;
         self.content.check_size_in(self.version)?;
         crate::request::check_deadline(self.deadline, time)
     }

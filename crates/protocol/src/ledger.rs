@@ -53,11 +53,9 @@ impl Refold<'_> {
             Slot::Full { entry, .. } if entry.content.class() == Class::Message => {
                 self.authors.push(Authorship { version: entry.version, author: entry.author });
             }
-            Slot::Full { time, entry, changes } => {
+            Slot::Full { changes, .. } | Slot::Stripped { changes, .. } => {
                 self.judge_messages()?;
-                if self.ledger.fold(self.chain, self.end, entry, *time, cited)? != *changes {
-                    return Err(LinkFault::Roots.into());
-                }
+                self.ledger.fold_again(self.chain, self.end, slot, cited)?;
                 self.end.1 = self.end.1.with(changes);
             }
         }
@@ -135,6 +133,7 @@ impl Ledger {
         time: Time,
         cited: Option<Facts>,
     ) -> Result<(Slot, Header), Refusal> {
+        crate::fold::require(!entry.is_stripped(), Refusal::Misplaced)?;
         let time = time.max(self.tip.time());
         let changes = self.fold(chain, self.end(), &entry, time, cited)?;
         let facts = Facts { class: entry.content.class(), time, author: hashes.author };
@@ -151,12 +150,27 @@ impl Ledger {
         slot: &Slot,
         cited: Option<Facts>,
     ) -> Result<(Header, Option<EntryHashes>), ReplayError> {
-        if let Slot::Full { time, entry, changes } = slot
-            && self.fold(chain, self.end(), entry, *time, cited)? != *changes
-        {
+        self.fold_again(chain, self.end(), slot, cited)?;
+        Ok(self.tip.append(slot)?)
+    }
+
+    fn fold_again(
+        &mut self,
+        chain: &Chain,
+        end: (u64, Roots),
+        slot: &Slot,
+        cited: Option<Facts>,
+    ) -> Result<(), ReplayError> {
+        let Some(entry) = slot.entry() else { return Ok(()) };
+        if self.fold(chain, end, entry, slot.time(), cited)? != slot.changes() {
             return Err(LinkFault::Roots.into());
         }
-        Ok(self.tip.append(slot)?)
+        self.state.settle_names((entry, end.0), slot.purge())
+    }
+
+    /// The slots whose text has been purged since the last call, each with its purge.
+    pub fn take_stripped(&mut self) -> imbl::OrdMap<u64, u64> {
+        std::mem::take(&mut self.state.names.stripped)
     }
 
     /// Begins to replay slots that [`Tip::link`] has already taken on from this ledger's tip.

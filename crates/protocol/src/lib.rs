@@ -31,6 +31,7 @@ mod makers;
 mod mandate;
 mod map;
 mod message;
+mod names;
 mod owed;
 mod parcel;
 mod past;
@@ -42,6 +43,7 @@ mod settings;
 mod sha256;
 mod slot;
 mod state;
+mod text;
 mod tip;
 pub mod tree;
 mod turns;
@@ -83,6 +85,7 @@ pub use message::{
     Additions, Mismatch, WIRE_VERSION, decode_message, decode_versioned, decode_weighed,
     decode_with_additions, encode_versioned,
 };
+pub use names::Names;
 pub use owed::Owed;
 pub use parcel::{Delivery, Parcel};
 pub use past::Past;
@@ -96,6 +99,7 @@ pub use rows::{Invite, InviteTerms, Member, Origin, Profile, Role};
 pub use settings::{Closing, Policy, Setting, Settings};
 pub use slot::{Authorship, Header, Slot, Slots};
 pub use state::{RootChange, Roots, State};
+pub use text::{Cover, Naming};
 pub use tip::{LinkFault, Opening, Tip};
 pub use turns::{NO_TURN, Turns};
 pub use vouch::{Staple, Staples, Vouch, VouchTree, Wanted};

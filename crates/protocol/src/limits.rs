@@ -89,3 +89,5 @@ pub const STATUS_PERIOD: Duration = Duration::from_secs(1);
 pub const IDLE_STATUS_PERIOD: Duration = Duration::from_secs(30);
 /// This release repeats it sooner, so that a reader need not ask whether the replica lives.
 pub const IDLE_STATUS_REPEAT: Duration = Duration::from_secs(6);
+/// Owners of a circle in a line, each of whom first had it from the one before.
+pub const CIRCLE_OWNERS_MAX: usize = 32;

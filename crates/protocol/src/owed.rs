@@ -53,7 +53,7 @@ impl Owed {
                 return Err(ReplayError::Unjustified(uncovered));
             }
         }
-        if let Slot::Withheld { purge, .. } = *slot {
+        if let Some(purge) = slot.purge() {
             if purge <= position {
                 return Err(ReplayError::Unjustified(position));
             }

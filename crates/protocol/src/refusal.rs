@@ -23,7 +23,7 @@ pub enum Refusal {
     #[error("your role does not allow this, or does not outrank that user")]
     NotAllowed,
     /// The entry names a member, ban, invite or position that does not exist.
-    #[error("what it names is no member, ban or invite there, and no message of yours")]
+    #[error("what it names is no member, ban or invite there, and no message or name of yours")]
     NoSuchTarget,
     /// The entry breaks a size limit.
     #[error("it would pass a limit on size, or on the number of circles, bans, invites or keys")]

@@ -289,6 +289,7 @@ impl Ask {
             entry.author == self.user && matches!(entry.content, Content::Join { .. })
         };
         over(open.joins.len(), ENTRIES_MAX, "joins")
+            .or_else(|| stripped(&open.joins))
             .or_else(|| over(open.wants.len(), SNAPSHOT_STREAMS_MAX, "wanted streams"))
             .or_else(|| {
                 let mut named = BTreeSet::new();
@@ -391,7 +392,8 @@ impl Request {
             return Some(rule);
         }
         if let Some(submit) = self.submit() {
-            return over(submit.entries.len(), ENTRIES_MAX, "entries");
+            return over(submit.entries.len(), ENTRIES_MAX, "entries")
+                .or_else(|| stripped(&submit.entries));
         }
         match self {
             Self::Register(Signed { value, .. }) => {
@@ -413,6 +415,12 @@ impl Request {
 
 fn over(count: usize, most: usize, what: &str) -> Option<String> {
     (count > most).then(|| format!("{count} {what}, but the limit is {most}"))
+}
+
+/// Anyone can strip an entry, and it keeps its hash. So it must not be refused
+/// as an entry, which would be final for the true one.
+fn stripped(entries: &[Addressed]) -> Option<String> {
+    entries.iter().any(|it| it.entry.is_stripped()).then(|| "an entry without its text".to_owned())
 }
 
 fn broken_hint(hints: &[Hint]) -> Option<String> {

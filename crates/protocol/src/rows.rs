@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::extension::{Ending, extended};
-use crate::{PublicKey, Time};
+use crate::{Naming, PublicKey, Time};
 
 /// A member's rank in one stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -41,9 +41,21 @@ pub struct Member {
     pub profile: Profile,
     /// The position of the last commit of format 2 that made them a plain member.
     pub demoted: Option<u64>,
+    /// Of their name, if it was set in format 3 and is not empty.
+    #[serde(default)]
+    pub naming: Option<Naming>,
 }
 
-type PackedMember<Name> = (Role, u64, Time, u64, Name, Ending<PublicKey, u64>);
+/// An [`Ending`] of the home and the demotion, with one more case for format 3.
+#[derive(Serialize, Deserialize)]
+enum RowEnding {
+    Homeless,
+    Home(PublicKey),
+    Demoted(Option<PublicKey>, u64),
+    Named(Option<PublicKey>, Option<u64>, Naming),
+}
+
+type PackedMember<Name> = (Role, u64, Time, u64, Name, RowEnding);
 
 impl Member {
     /// Whether they have had the right to invite ever since they used it at `position`.
@@ -52,13 +64,23 @@ impl Member {
     }
 
     fn packed(&self) -> PackedMember<&str> {
-        let Self { role, joined, joined_at, floor, ref profile, demoted } = *self;
-        (role, joined, joined_at, floor, &profile.name, Ending::new(profile.home, demoted))
+        let Self { role, joined, joined_at, floor, ref profile, demoted, naming } = *self;
+        let ending = match (profile.home, demoted, naming) {
+            (home, demoted, Some(naming)) => RowEnding::Named(home, demoted, naming),
+            (home, Some(demoted), None) => RowEnding::Demoted(home, demoted),
+            (home, None, None) => home.map_or(RowEnding::Homeless, RowEnding::Home),
+        };
+        (role, joined, joined_at, floor, &profile.name, ending)
     }
 
     fn unpacked((role, joined, joined_at, floor, name, ending): PackedMember<String>) -> Self {
-        let (home, demoted) = ending.split();
-        Self { role, joined, joined_at, floor, profile: Profile { name, home }, demoted }
+        let (home, demoted, naming) = match ending {
+            RowEnding::Homeless => (None, None, None),
+            RowEnding::Home(home) => (Some(home), None, None),
+            RowEnding::Demoted(home, demoted) => (home, Some(demoted), None),
+            RowEnding::Named(home, demoted, naming) => (home, demoted, Some(naming)),
+        };
+        Self { role, joined, joined_at, floor, profile: Profile { name, home }, demoted, naming }
     }
 }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize, Serializer};
 
 use crate::extension::{Ending, extended};
 use crate::limits::{CHAIN_RECORDS_MAX, KEYS_BYTES_MAX, KEYS_MAX};
-use crate::{Content, FORMAT_1, FORMAT_2, FORMAT_3, PublicKey, Time};
+use crate::{Content, Entry, FORMAT_1, FORMAT_2, FORMAT_3, Naming, PublicKey, Time};
 
 /// How much history a new member may read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +60,9 @@ pub struct Settings {
     /// For each loss slot, the first position that was lost. Its index is that slot's.
     #[serde(default)]
     pub losses: Vec<u64>,
+    /// Of the name and of the topic, each if it was set in format 3 and is not empty.
+    #[serde(default)]
+    pub namings: [Option<Naming>; 2],
 }
 
 /// How a circle came to be empty.
@@ -97,8 +100,11 @@ struct Losses(
     #[serde(deserialize_with = "crate::bounded::list::<CHAIN_RECORDS_MAX, _, _>")] Vec<u64>,
 );
 
+/// What format 3 adds.
+type Added = (Losses, [Option<Naming>; 2]);
+
 type Packed<Text, Keys> =
-    (Text, Text, Option<u64>, Option<u32>, bool, Keys, Ending<u64, Ending<Closing, Losses>>);
+    (Text, Text, Option<u64>, Option<u32>, bool, Keys, Ending<u64, Ending<Closing, Added>>);
 
 extended!(Settings);
 
@@ -124,9 +130,10 @@ impl Settings {
         self.full_since.map_or(Policy::SinceJoin, |_| Policy::Full)
     }
 
-    /// The settings after `content` at `position`, or `None` if it leaves them alone. A
+    /// The settings after `entry` at `position`, or `None` if it leaves them alone. A
     /// creation also gives them its entry's format, which is left to the fold.
-    pub fn after(&self, content: &Content, position: u64) -> Option<Self> {
+    pub fn after(&self, entry: &Entry, position: u64) -> Option<Self> {
+        let (content, naming) = (&entry.content, entry.setting_naming(position));
         let full_since =
             |policy| (policy == Policy::Full).then(|| self.full_since.unwrap_or(position));
         let changed = |change: &dyn Fn(&mut Self)| {
@@ -136,7 +143,7 @@ impl Settings {
         };
         match content {
             Content::Create { name, history, .. } => changed(&|settings| {
-                settings.name = name.clone();
+                (settings.name, settings.namings[0]) = (name.clone(), naming);
                 settings.full_since = full_since(*history);
             }),
             Content::Seal { .. } => changed(&|settings| settings.seal = Some(position)),
@@ -149,8 +156,12 @@ impl Settings {
             }),
             Content::Close(closing) => changed(&|settings| settings.closed = Some(*closing)),
             Content::Set(setting) => changed(&|settings| match setting {
-                Setting::Name(name) => settings.name = name.clone(),
-                Setting::Topic(topic) => settings.topic = topic.clone(),
+                Setting::Name(name) => {
+                    (settings.name, settings.namings[0]) = (name.clone(), naming)
+                }
+                Setting::Topic(topic) => {
+                    (settings.topic, settings.namings[1]) = (topic.clone(), naming)
+                }
                 Setting::History(policy) => settings.full_since = full_since(*policy),
                 Setting::RetentionS(seconds) => settings.retention_s = *seconds,
                 Setting::KeysOpen(open) => settings.keys_open = *open,
@@ -159,7 +170,7 @@ impl Settings {
                 }
                 Setting::Key { name, value: None } => drop(settings.keys.remove(name)),
             }),
-            _ => None,
+            _ => self.purged_by(content),
         }
     }
 
@@ -173,7 +184,10 @@ impl Settings {
 
     fn packed(&self) -> Packed<&str, BorrowedKeys<'_>> {
         let Self { full_since, retention_s, keys_open, seal, format, closed, .. } = *self;
-        let added = Ending::new(closed, (format > FORMAT_2).then(|| Losses(self.losses.clone())));
+        let added = Ending::new(
+            closed,
+            (format > FORMAT_2).then(|| (Losses(self.losses.clone()), self.namings)),
+        );
         let ending = Ending::new(seal, (format > FORMAT_1).then_some(added));
         let keys = BorrowedKeys(&self.keys);
         (&self.name, &self.topic, full_since, retention_s, keys_open, keys, ending)
@@ -182,12 +196,26 @@ impl Settings {
     fn unpacked(packed: Packed<String, Keys>) -> Self {
         let (name, topic, full_since, retention_s, keys_open, Keys(keys), ending) = packed;
         let (seal, added) = ending.split();
-        let (format, closed, losses) = match added.map(Ending::split) {
-            None => (FORMAT_1, None, Vec::new()),
-            Some((closed, None)) => (FORMAT_2, closed, Vec::new()),
-            Some((closed, Some(Losses(losses)))) => (FORMAT_3, closed, losses),
+        let (format, closed, (losses, namings)) = match added.map(Ending::split) {
+            None => (FORMAT_1, None, Default::default()),
+            Some((closed, None)) => (FORMAT_2, closed, Default::default()),
+            Some((closed, Some((Losses(losses), namings)))) => {
+                (FORMAT_3, closed, (losses, namings))
+            }
         };
-        Self { name, topic, full_since, retention_s, keys_open, keys, seal, format, closed, losses }
+        Self {
+            name,
+            topic,
+            full_since,
+            retention_s,
+            keys_open,
+            keys,
+            seal,
+            format,
+            closed,
+            losses,
+            namings,
+        }
     }
 }
 

@@ -32,6 +32,17 @@ pub enum Slot {
         /// The position of a purge that covers it.
         purge: u64,
     },
+    /// A commit whose names or topic have been purged.
+    Stripped {
+        /// When it was committed.
+        time: Time,
+        /// What was committed, [stripped](Entry::stripped).
+        entry: Entry,
+        /// The parts of the state root that it changed.
+        changes: Vec<RootChange>,
+        /// The position of a purge that covers it.
+        purge: u64,
+    },
 }
 
 /// All that the fold needs of a message whose form is right.
@@ -47,22 +58,46 @@ impl Slot {
     /// When it was committed.
     pub fn time(&self) -> Time {
         match self {
-            Self::Full { time, .. } | Self::Withheld { time, .. } => *time,
+            Self::Full { time, .. } | Self::Withheld { time, .. } | Self::Stripped { time, .. } => {
+                *time
+            }
         }
     }
 
     /// The entry, unless it is withheld.
     pub fn entry(&self) -> Option<&Entry> {
         match self {
-            Self::Full { entry, .. } => Some(entry),
+            Self::Full { entry, .. } | Self::Stripped { entry, .. } => Some(entry),
             Self::Withheld { .. } => None,
         }
+    }
+
+    /// The parts of the state root that it changed.
+    pub fn changes(&self) -> &[RootChange] {
+        match self {
+            Self::Full { changes, .. } | Self::Stripped { changes, .. } => changes,
+            Self::Withheld { .. } => &[],
+        }
+    }
+
+    /// The purge that it names, if it is withheld or stripped.
+    pub fn purge(&self) -> Option<u64> {
+        match *self {
+            Self::Withheld { purge, .. } | Self::Stripped { purge, .. } => Some(purge),
+            Self::Full { .. } => None,
+        }
+    }
+
+    /// This slot as `purge` leaves it, if it holds a name or a topic that can go.
+    pub fn stripped(&self, purge: u64) -> Option<Self> {
+        let (entry, changes) = (self.entry()?.stripped()?, self.changes().to_vec());
+        Some(Self::Stripped { time: self.time(), entry, changes, purge })
     }
 
     /// What a purge that cites this slot is judged by.
     pub fn facts(&self) -> Facts {
         match self {
-            Self::Full { time, entry, .. } => {
+            Self::Full { time, entry, .. } | Self::Stripped { time, entry, .. } => {
                 let author = Entry::author_hash(entry.author, entry.salt_hash());
                 Facts { class: entry.content.class(), time: *time, author }
             }
@@ -91,7 +126,7 @@ impl Slot {
     /// The time of a well-formed encoded slot, if it holds a message or is withheld. Cheaper than
     /// decoding it.
     pub fn message_time(encoded: &[u8]) -> Option<Time> {
-        let is_message = Self::purge_of(encoded).is_some() || holds(encoded, MESSAGE);
+        let is_message = encoded.first() == Some(&WITHHELD) || holds(encoded, MESSAGE);
         time_of(encoded).filter(|_| is_message)
     }
 
@@ -123,14 +158,16 @@ impl Slot {
             .map(|key| Authorship { version: encoded[AUTHOR_OFFSET - 1], author: PublicKey(*key) })
     }
 
-    /// The purge that an encoded slot names, if it is withheld. Cheaper than decoding it.
+    /// The purge that an encoded slot names, if any. Cheaper than decoding it.
     pub fn purge_of(encoded: &[u8]) -> Option<u64> {
-        const WITHHELD: u8 = 1;
-        let purge = encoded.last_chunk().filter(|_| encoded[0] == WITHHELD)?;
+        let purge = encoded.last_chunk().filter(|_| matches!(encoded[0], WITHHELD | STRIPPED))?;
         Some(u64::from_le_bytes(*purge))
     }
 }
 
+/// Variants of [`Slot`].
+const WITHHELD: u8 = 1;
+const STRIPPED: u8 = 2;
 /// After the slot's variant and time.
 const ENTRY_OFFSET: usize = 1 + 4;
 /// After the entry's version.

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{hash_parts, tagged};
+use crate::codec::hash_parts;
 use crate::{
-    FORMAT_1, Hash, Invite, Makers, Member, MerkleMap, PublicKey, Settings, Tag, Tagged, Time,
-    Turns,
+    FORMAT_1, Hash, Invite, Makers, Member, MerkleMap, Names, PublicKey, Settings, Tag, Tagged,
+    Time, Turns,
 };
 
 /// The parts of a state root.
@@ -24,8 +24,6 @@ pub struct Roots {
     /// The root of the invites.
     pub invites: Hash,
 }
-
-tagged!(Settings => Settings);
 
 impl Tagged for Roots {
     const TAG: Tag = Tag::State;
@@ -97,6 +95,9 @@ pub struct State {
     /// See [`State::turn`]. It is stored beside the rest.
     #[serde(skip)]
     pub turns: MerkleMap<Turns>,
+    /// Stored beside the rest too.
+    #[serde(skip)]
+    pub names: Names,
     /// Not stored: see [`Self::needs_makers`].
     #[serde(skip)]
     pub(crate) makers: Makers,

@@ -37,7 +37,9 @@ impl Opening {
         } else if let Some((time, changes)) = Slot::join_changes(encoded) {
             (class, self.time) = (Class::State, time);
             self.roots = self.roots.with(&crate::decode::<Vec<_>>(changes)?);
-        } else if let Slot::Full { time, entry, changes } = crate::decode(encoded)? {
+        } else if let Slot::Full { time, entry, changes }
+        | Slot::Stripped { time, entry, changes, .. } = crate::decode(encoded)?
+        {
             (class, self.time) = (entry.content.class(), time);
             self.roots = self.roots.with(&changes);
             self.tenure = entry.content.begins().unwrap_or(self.tenure);
@@ -62,6 +64,9 @@ pub enum LinkFault {
     /// Time fell.
     #[error("a slot is earlier than the one before it")]
     Time,
+    /// An entry is stripped with no purge named, or names one and is not.
+    #[error("a slot's text is missing without a reason")]
+    Text,
 }
 
 /// See the module.
@@ -143,11 +148,13 @@ impl Tip {
         }
         match slot {
             Slot::Withheld { entry, .. } => Ok((self.push(slot.facts(), *entry, &[]), None)),
-            Slot::Full { time, entry, changes } => {
+            Slot::Full { time, entry, changes } | Slot::Stripped { time, entry, changes, .. } => {
+                if entry.is_stripped() != slot.purge().is_some() {
+                    return Err(LinkFault::Text);
+                }
                 let class = entry.content.class();
                 let possible = changes.is_empty()
-                    || matches!(class, Class::State | Class::Seal)
-                        && self.roots.can_change_by(changes);
+                    || class != Class::Message && self.roots.can_change_by(changes);
                 if !possible {
                     return Err(LinkFault::Roots);
                 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+use crate::limits::CIRCLE_OWNERS_MAX;
 use crate::{
     Chain, Charter, Content, Entry, GroupId, Policy, PublicKey, Role, Salt, Setting, Slots,
     StreamId,
@@ -18,7 +19,7 @@ use crate::{
 /// out of an authority's hands, so it cannot say of such a stream that its creation is too old to show.
 const MARK: [u8; 3] = *b"gh3";
 
-fn mark(bytes: &mut [u8], policy: Policy) {
+pub(crate) fn mark(bytes: &mut [u8], policy: Policy) {
     let [a, b, c] = MARK;
     *bytes.last_chunk_mut().expect("salts and ids are longer") = [a, b, c, policy as u8];
 }
@@ -147,12 +148,24 @@ impl Warrants {
         warrants
     }
 
-    /// Takes one of the stream's entries, in any order.
+    /// Whether `entry` would make a circle's line of owners too long to send with each purge.
+    pub fn overflow(&self, due: Due, entry: &Entry) -> bool {
+        let Content::PassOwnership { user, .. } = entry.content else { return false };
+        let line = || self.select(due, &[Right::Owner(entry.author)], u64::MAX).0.len();
+        due.is_circle
+            && due.for_purges
+            && !self.0.contains_key(&Right::Owner(user))
+            && line() >= CIRCLE_OWNERS_MAX
+    }
+
+    /// Takes one of the stream's entries, in any order. It keeps none of a creation's names that can go.
     pub fn note(&mut self, entry: &Entry, position: u64) {
         let mut source = None;
         for right in entry.grants() {
             if self.0.get(&right).is_none_or(|first| position < first.0) {
-                let source = source.get_or_insert_with(|| Arc::new((position, entry.clone())));
+                let source = source.get_or_insert_with(|| {
+                    Arc::new((position, entry.stripped().unwrap_or_else(|| entry.clone())))
+                });
                 self.0.insert(right, source.clone());
             }
         }

@@ -23,7 +23,7 @@ pub fn conclude(
     watched: &BTreeMap<String, Vec<PublicKey>>,
 ) {
     let at = record.tick();
-    let Notes { answers, numbers, markers, received, .. } = &mut *record.notes();
+    let Notes { answers, numbers, markers, received, warrants, .. } = &mut *record.notes();
     // A stream that nobody could read at the end was never created.
     for (stream, (_, id)) in (0..).zip(numbers.streams.clone()) {
         let commits = histories.get(&id).into_iter().flat_map(|history| &history.commits);
@@ -31,12 +31,14 @@ pub fn conclude(
         answers.final_streams.push(FinalStream { stream, slots });
     }
     for (address, users) in watched {
-        let Some(received) = received.get(address) else { continue };
-        let entries = markers.iter().filter(|(_, marker)| received.contains(marker));
+        let received = received.get(address);
+        let entries =
+            markers.iter().filter(|(_, marker)| received.is_some_and(|it| it.contains(marker)));
         answers.disclosures.push(Disclosure {
             to: address.clone(),
             users: users.iter().map(|user| numbers.number(user)).collect(),
             entries: entries.map(|(entry, _)| long_digest(&entry.0)).collect(),
+            warrants: warrants.get(address).into_iter().flatten().copied().collect(),
             at,
         });
     }

@@ -75,6 +75,8 @@ pub struct Notes {
     pub entries: Vec<(GroupId, Addressed)>,
     /// The markers in all that each address was sent in replies.
     pub received: BTreeMap<String, BTreeSet<Marker>>,
+    /// The same of the entries that came as warrants.
+    pub warrants: BTreeMap<String, BTreeSet<(u64, bool)>>,
     /// Every draw of a key's size, so that tenure keys can be looked for on the disks.
     pub secrets: Vec<[u8; 32]>,
     last_tick: Tick,

@@ -7,7 +7,8 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use guildhall_host::{Call, Expected, Host, Lane, Net, NetError, Random, Reply, Route, ServerKey};
-use guildhall_protocol::WIRE_VERSION;
+use guildhall_judge::translate;
+use guildhall_protocol::{WIRE_VERSION, decode_message};
 
 use crate::Stage;
 use crate::marker::Marker;
@@ -129,6 +130,13 @@ impl Wire {
 
     fn hear(&self, chunk: &[u8]) {
         self.stage.record.trace(&self.address, chunk);
+        if let Some(Ok(frame)) = chunk.get(4..).map(decode_message) {
+            let warrants = &mut self.stage.record.notes().warrants;
+            warrants
+                .entry(self.address.to_string())
+                .or_default()
+                .extend(translate::warrants(&frame));
+        }
         let spilled = &self.stage.suspects.lock().spilled;
         let mut markers = Marker::all_in(chunk).filter(|it| !spilled.contains(it)).peekable();
         if markers.peek().is_some() {

@@ -1,5 +1,6 @@
 //! Consecutive commits under one signed head, encoded once for all their readers.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -188,11 +189,15 @@ impl Batch {
     fn light_steps(&self, mode: TailMode) -> Option<Vec<Step>> {
         let mut tip = (mode != TailMode::Full).then(|| self.tip())?;
         let mut commits: Vec<(bool, Header, Hash, Roots)> = Vec::new();
+        let mut owed = BTreeSet::new();
         for slot in self.slots.iter() {
             let slot = slot.ok()?;
             let (header, _) = tip.append(&slot).ok()?;
-            let settings = matches!(&slot, Slot::Full { changes, .. } if matches!(changes.first(), Some(RootChange::Settings(_))));
-            let delivered = settings || mode == TailMode::Messages && header.class.is_counted();
+            let settings = matches!(slot.changes().first(), Some(RootChange::Settings(_)));
+            let delivered = settings
+                || owed.remove(&header.position)
+                || mode == TailMode::Messages && header.class.is_counted();
+            owed.extend(slot.purge().filter(|_| delivered));
             commits.push((delivered, header, tip.previous().into(), *tip.roots()));
         }
         let step = |run: &[(bool, Header, Hash, Roots)]| {

@@ -162,7 +162,9 @@ impl<'a> Coder<'a> {
                 let home = self.length()?.min(1) * KEY_BYTES;
                 self.known(home)?;
                 // The annex of a first join.
-                self.known(1 + 4)?;
+                self.known(1 + 4 + 1)?;
+                let cover = self.length()?.min(1) * (1 + 16);
+                self.copy(cover)?;
                 // The signature and the roster's root. Of its count, only the low byte is news.
                 self.copy(64 + 2 + 32 + 1)?;
                 self.known(7)

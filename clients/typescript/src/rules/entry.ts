@@ -4,16 +4,19 @@ import { hash } from "./hashes.js";
 import { randomHex, type SecretKey } from "./keys.js";
 import { contentFits, LIMITS } from "./limits.js";
 import { indexOf, type Range } from "./positions.js";
+import { coversFit, newCovers, strippedEntry } from "./text.js";
 
 /** What the author signs. A circle is named after its `Create`, which therefore cannot name it. */
 export function entryDigest(group: Hash, stream: Hash, entry: Omit<Entry, "signature">): Hash {
   const createsCircle = entry.content.kind === "Create" && stream !== group;
-  return hash.entry({ ...entry, group, stream: createsCircle ? ZERO : stream });
+  return hash.entry({ ...strippedEntry(entry), group, stream: createsCircle ? ZERO : stream });
 }
 
 /** The circle that a `Create` makes. */
 export function circleOf(group: Hash, entry: Omit<Entry, "signature">): Hash {
-  return hash.circle(entryDigest(group, ZERO, entry));
+  const id = hash.circle(entryDigest(group, ZERO, entry));
+  if (entry.version < FORMAT_3 || entry.content.kind !== "Create") return id;
+  return `${id.slice(0, -8)}${MARK}${entry.content.history === "Full" ? "01" : "00"}`;
 }
 
 export function entryHash(group: Hash, { stream, entry }: Addressed): Hash {
@@ -45,7 +48,14 @@ export function signEntry(
   deadline: number,
   annex: Annex = { ...NO_ANNEX, turn: firstTurn(content) },
 ): Addressed {
-  const unsigned = { version: FORMAT_VERSION, author: key.public, salt: randomHex(16), deadline, content, annex };
+  const unsigned = {
+    version: FORMAT_VERSION,
+    author: key.public,
+    salt: randomHex(16),
+    deadline,
+    content,
+    annex: { ...annex, covers: newCovers(content) },
+  };
   return { stream, entry: { ...unsigned, signature: key.sign(entryDigest(group, stream, unsigned)) } };
 }
 
@@ -85,7 +95,7 @@ function isOrderly(ranges: readonly Range[]): boolean {
 /** Whether the fold could have taken this entry here and then, as far as that shows without the state. */
 export function isWellFormed(group: Hash, entry: Entry, at: { stream: Hash; position: bigint; time: number }): boolean {
   const { content, deadline } = entry;
-  if (!isInFormat(entry) || !contentFits(content, entry.version)) return false;
+  if (!isInFormat(entry) || !coversFit(entry) || !contentFits(content, entry.version)) return false;
   if (deadline < at.time || deadline > at.time + LIMITS.deadlineS) return false;
   if (content.kind === "Purge") {
     const indexes = content.ranges.map(({ start, end }) => ({ start: indexOf(start), end: indexOf(end) }));

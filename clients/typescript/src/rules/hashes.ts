@@ -1,6 +1,6 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { bytes, type Codec, joined, list, option, pair, struct, u32, u64, Writer } from "../wire/bcs.js";
+import { bytes, type Codec, joined, list, option, pair, string, struct, u32, u64, Writer } from "../wire/bcs.js";
 import { Head, Header, Unsigned } from "../wire/entries.js";
 import { Statement, Verdict } from "../wire/frames.js";
 import {
@@ -73,6 +73,7 @@ export const hash = {
     81,
     struct({ group: Hash, tenure: u32, time: u32, request: option(Hash), root: Hash, verdicts: list(Verdict) }),
   ),
+  text: tagged(82, pair(Salt, string)),
   vouch: tagged(50, Vouch),
   vouchLeaf: tagged(51, Hash),
   vouchNode: tagged(52, twoHashes),

@@ -20,6 +20,7 @@ export function provenRows<V>(
   tokens: readonly Token<V>[],
   root: Hash,
   range: { first: Hash; last: Hash },
+  hashed = (row: V) => row,
 ): Row<V>[] | null {
   const [first, last] = [pathNumber(range.first), pathNumber(range.last)];
   const leafHash = hash.mapLeaf(value);
@@ -39,7 +40,7 @@ export function provenRows<V>(
         const path = pathNumber(hash.mapPath(token.key));
         if (path < low || path > high) return null;
         if (path >= first && path <= last) rows.push([token.key, token.value]);
-        return leafHash([token.key, token.value]);
+        return leafHash([token.key, hashed(token.value)]);
       }
       case "Branch": {
         if (low === high) return null;

@@ -1,11 +1,20 @@
 // The part of the fold that a reader runs.
 
 import { check } from "../lie.js";
-import type { Content, Setting } from "../wire/entries.js";
+import type { Entry, Setting } from "../wire/entries.js";
 import { FORMAT_3, type Settings } from "../wire/state.js";
 import { keysFit, LIMITS } from "./limits.js";
+import { singlesOut } from "./text.js";
 
-export function settingsAfter(settings: Settings, content: Content, position: bigint): Settings {
+export function settingsAfter(before: Settings, { content, annex }: Entry, position: bigint): Settings {
+  const [cover, [ofName, ofTopic]] = [annex.covers[0], before.namings];
+  const [naming, set] = [cover ? { position, cover } : null, content.kind === "Set" ? content.value.kind : null];
+  let settings = before;
+  if (content.kind === "Create" || set === "Name") settings = { ...settings, namings: [naming, ofTopic] };
+  if (set === "Topic") settings = { ...settings, namings: [ofName, naming] };
+  if (ofName && singlesOut(content, ofName.position)) settings = { ...settings, name: "", namings: [null, ofTopic] };
+  if (ofTopic && singlesOut(content, ofTopic.position))
+    settings = { ...settings, topic: "", namings: [settings.namings[0], null] };
   switch (content.kind) {
     case "Create":
       return withSetting({ ...settings, name: content.name }, { kind: "History", value: content.history }, position);

@@ -5,6 +5,7 @@ import type { Head, Header, Opening, Slot } from "../wire/entries.js";
 import type { Hash, RootChange, Roots } from "../wire/state.js";
 import { authorHash, classOf, entryHash } from "./entry.js";
 import { hash } from "./hashes.js";
+import { isStripped } from "./text.js";
 import { Tree } from "./tree.js";
 
 /** Where a stream has got to. Its next position is the size of its tree. */
@@ -57,11 +58,12 @@ export function tipAfter(group: Hash, header: Header, before: Tree | null, roots
 export function append(tip: Tip, slot: Slot): { header: Header; tip: Tip } {
   check(slot.time >= tip.time, "Link.Time");
   const { group, stream, tree } = tip;
-  const full = slot.kind === "Full";
+  const full = slot.kind !== "Withheld";
+  check(!full || isStripped(slot.entry) === (slot.kind === "Stripped"), "Link.Text");
   const slotClass = full ? classOf(slot.entry.content) : "Message";
   const counted = slotClass === "Message" || slotClass === "Purge";
   const changes = full ? slot.changes : [];
-  check(!counted || changes.length === 0, "Link.Roots");
+  check(slotClass !== "Message" || changes.length === 0, "Link.Roots");
   const roots = changedRoots(tip.roots, changes);
   const header: Header = {
     stream,

@@ -1,6 +1,7 @@
 import { check } from "../lie.js";
 import { hash } from "../rules/hashes.js";
 import { LAST_PATH, pathAfter, provenRows, type Row } from "../rules/map.js";
+import { isWhole, strippedRow } from "../rules/text.js";
 import { headNamedBy, sameHead } from "../rules/tip.js";
 import { u64 } from "../wire/bcs.js";
 import type { Head } from "../wire/entries.js";
@@ -36,11 +37,15 @@ export function verifyListing<Name extends MapName>(chain: Chain, ask: Ask, map:
   const range = { first: operation.from, last: through };
   const rows =
     proof.kind === "Roster"
-      ? provenRows(Member, proof.value, roots.roster, range)
+      ? whole(provenRows(Member, proof.value, roots.roster, range, strippedRow))
       : proof.kind === "Bans"
         ? provenRows(u64, proof.value, roots.bans, range)
         : provenRows(Invite, proof.value, roots.invites, range);
   check(rows, "Rows");
   check(rows.length > 0 || through === LAST_PATH, "Range");
   return verified({ statement, head, rows: rows as Row<MapValues[Name]>[], next: pathAfter(through) });
+}
+
+function whole(rows: Row<Member>[] | null): Row<Member>[] | null {
+  return rows?.every(([, row]) => isWhole(row.naming)) ? rows : null;
 }

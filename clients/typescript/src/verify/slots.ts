@@ -25,9 +25,12 @@ export type Linked = {
   readonly id: Hash;
   readonly header: Header;
   readonly settingsRoot: Hash;
-} & ({ readonly entry: Entry; readonly purge: null } | { readonly entry: null; readonly purge: bigint });
+} & ({ readonly entry: Entry; readonly purge: bigint | null } | { readonly entry: null; readonly purge: bigint });
 
-/** A commit under a signed head. If it is withheld it has no `entry`, and `purge` is the position of the reason. */
+/**
+ * A commit under a signed head. If it is withheld it has no `entry`, and `purge` is the position of the reason. One
+ * that has both has lost only its names or its topic.
+ */
 export type Commit = Verified<Linked>;
 
 export function headOfCommit({ stream, index, id }: Linked): Head {
@@ -76,7 +79,7 @@ export class Linker {
         check(follows && content.first_lost === positionIn(reached, index), "Tenure");
       }
       this.checkEntry(slot.entry, header);
-      return { ...linked, entry: slot.entry, purge: null };
+      return { ...linked, entry: slot.entry, purge: slot.kind === "Full" ? null : positionIn(tenure, 0n) + slot.purge };
     });
     this.signed.push(...commits);
     return { tip, commits };
@@ -138,9 +141,9 @@ export class Linker {
 export function checkWithheld(commits: readonly Linked[], purges: readonly Linked[] = []): void {
   const byIndex = new Map([...commits, ...purges].map((commit) => [commit.index, commit]));
   for (const commit of commits) {
-    if (commit.entry) continue;
+    if (commit.purge === null) continue;
     const purge = byIndex.get(commit.purge - (commit.position - commit.index));
-    check(purge && withholds(purge, commit), "Withheld");
+    check(purge && covers(purge, commit), "Withheld");
   }
 }
 
@@ -163,10 +166,13 @@ export function admitterOf({ entry }: Linked, user: Key): Key | null {
 
 /** Whether `purge` takes the message `target` away. An application uses it to drop text that it already shows. */
 export function withholds(purge: Linked, target: Linked): boolean {
+  return target.header.class === "Message" && covers(purge, target);
+}
+
+function covers(purge: Linked, target: Linked): boolean {
   const { entry } = purge;
   const { position, header } = target;
-  if (!entry || purge.stream !== target.stream || purge.index <= target.index || header.class !== "Message")
-    return false;
+  if (!entry || purge.stream !== target.stream || purge.index <= target.index) return false;
   const { content } = entry;
   switch (content.kind) {
     case "Retract":
@@ -174,6 +180,7 @@ export function withholds(purge: Linked, target: Linked): boolean {
     case "Purge":
       return content.ranges.some(({ start, end }) => start <= position && position < end);
     case "Expire":
+      if (header.class !== "Message") return false;
       return position < content.before && Math.min(header.time + content.retention_s, 2 ** 32 - 1) <= purge.header.time;
     default:
       return false;

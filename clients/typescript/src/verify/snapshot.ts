@@ -3,6 +3,7 @@ import { hash } from "../rules/hashes.js";
 import { LIMITS } from "../rules/limits.js";
 import { provenRows } from "../rules/map.js";
 import { indexOf, Numbering, positionIn } from "../rules/positions.js";
+import { isWhole, settingsHash, strippedRow } from "../rules/text.js";
 import { headNamedBy, headOf, nextTenure, openTip, sameHead, type Tip, tipAfter } from "../rules/tip.js";
 import { Tree } from "../rules/tree.js";
 import type { Head, Header } from "../wire/entries.js";
@@ -100,7 +101,7 @@ export async function verifySnapshot(
   const checked = frame.streams.map((claimed, index) => {
     const { tip, commits } = checkHead(chain, linker, claimed, heads[index]);
     const want = wants.get(tip.stream);
-    check(hash.settings(claimed.settings) === tip.roots.settings, "Settings");
+    check(settingsHash(claimed.settings) === tip.roots.settings && isWhole(...claimed.settings.namings), "Settings");
     const numbering = new Numbering(claimed.settings.losses, positionIn(chain.current, 0n));
     check(numbering.fits(tip.tree.size), "Settings");
     const member = checkMembership(ask.user, tip, claimed);
@@ -156,7 +157,7 @@ function hashOfPages(pages: readonly (readonly Linked[])[]): Hash | null {
 
 /** A loss may lie between a page and its purges. */
 function withPurge(commit: Linked, numbering: Numbering): Linked {
-  return commit.entry ? commit : { ...commit, purge: numbering.position(indexOf(commit.purge)) };
+  return commit.purge === null ? commit : { ...commit, purge: numbering.position(indexOf(commit.purge)) };
 }
 
 function weightOf({ span, purges }: Page): number {
@@ -188,8 +189,8 @@ function checkHead(
 
 function checkMembership(user: Key, { roots, tree }: Tip, { settings, membership }: StreamSnapshot): Member {
   const path = hash.mapPath(user);
-  const member = provenRows(Member, membership, roots.roster, { first: path, last: path })?.[0]?.[1];
-  check(member && member.floor <= member.joined && member.joined < tree.size, "Membership");
+  const member = provenRows(Member, membership, roots.roster, { first: path, last: path }, strippedRow)?.[0]?.[1];
+  check(member && isWhole(member.naming) && member.floor <= member.joined && member.joined < tree.size, "Membership");
   const fullSince = settings.full_since;
   check(fullSince === null || fullSince > member.joined || member.floor === fullSince, "Membership");
   return member;

@@ -1,7 +1,7 @@
 import { check } from "../lie.js";
-import { hash } from "../rules/hashes.js";
 import { LIMITS } from "../rules/limits.js";
 import { settingsAfter } from "../rules/settings.js";
+import { isWhole, settingsHash } from "../rules/text.js";
 import { headOf, sameHead, type Tip, tipAfter } from "../rules/tip.js";
 import type { Frame, Step } from "../wire/frames.js";
 import type { TailMode } from "../wire/requests.js";
@@ -38,7 +38,7 @@ export async function verifyTail(
       const linked = linker.link(tip, step.value, LIMITS.slots - commits.length);
       for (const commit of linked.commits) {
         checkExpiry(commit, settings);
-        if (commit.entry) settings = settingsAfter(settings, commit.entry.content, commit.index);
+        if (commit.entry) settings = settingsAfter(settings, commit.entry, commit.index);
         lastTenure = commit.header.tenure;
         commits.push(commit);
       }
@@ -48,11 +48,12 @@ export async function verifyTail(
       settings = step.settings ?? settings;
       lastTenure = step.header.tenure;
     }
-    check(hash.settings(settings) === tip.roots.settings, "Settings");
+    check(settingsHash(settings) === tip.roots.settings, "Settings");
   }
   check(heads.length === 1 && sameHead(headOf(tip), heads[0]), "Head");
   check(tenure >= lastTenure, "Tenure");
   checkWithheld(commits);
+  check(isWhole(...settings.namings), "Settings");
   new Hindsight().check(chain, commits);
   linker.warrant(tip.stream, null, commits, frame.warrants);
   const pass = await linker.finish();

@@ -19,6 +19,7 @@ import {
 import { Contact, OwnerChange } from "./records.js";
 import {
   Closing,
+  Cover,
   FORMAT_3,
   Hash,
   InviteTerms,
@@ -77,9 +78,9 @@ export const Content = variants({
 export type Content = Infer<typeof Content>;
 
 /** What format 3 adds to an entry. Earlier formats encode none, and read as having `NO_ANNEX`. */
-export const Annex = struct({ turn: option(u32) });
+export const Annex = struct({ turn: option(u32), covers: list(option(Cover), 2) });
 export type Annex = Infer<typeof Annex>;
-export const NO_ANNEX: Annex = { turn: null };
+export const NO_ANNEX: Annex = { turn: null, covers: [] };
 
 const firstFields = struct({ version: u8, author: Key, salt: Salt, deadline: u32, content: Content });
 
@@ -107,6 +108,7 @@ export type Class = Infer<typeof Class>;
 export const Slot = variants({
   Full: { time: u32, entry: Entry, changes: list(RootChange) },
   Withheld: { time: u32, author: Hash, entry: Hash, purge: u64 },
+  Stripped: { time: u32, entry: Entry, changes: list(RootChange), purge: u64 },
 });
 export type Slot = Infer<typeof Slot>;
 

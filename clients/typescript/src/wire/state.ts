@@ -12,6 +12,7 @@ import {
   list,
   map,
   option,
+  pair,
   reshaped,
   string,
   struct,
@@ -58,14 +59,32 @@ export type Policy = Infer<typeof Policy>;
 export const Profile = struct({ name: string, home: option(Key) });
 export type Profile = Infer<typeof Profile>;
 
+/** What rides with a name or a topic that is not empty: its salt, or its salted hash once it is stripped. */
+export const Cover = variants({ Salt: { value: Salt }, Hash: { value: Hash } });
+export type Cover = Infer<typeof Cover>;
+
+/** Where a name or a topic in the state came from. */
+export const Naming = struct({ position: u64, cover: Cover });
+export type Naming = Infer<typeof Naming>;
+
+const RowEnding = variants({
+  Homeless: {},
+  Home: { home: Key },
+  Demoted: { home: option(Key), demoted: u64 },
+  Named: { home: option(Key), demoted: option(u64), naming: Naming },
+});
+
 export const Member = reshaped(
-  struct({ role: Role, joined: u64, joined_at: u32, floor: u64, name: string, end: ending(Key, u64) }),
-  ({ name, end: [home, demoted], ...rest }) => ({ ...rest, profile: { name, home }, demoted: demoted ?? null }),
-  ({ profile, demoted, ...rest }) => ({
-    ...rest,
-    name: profile.name,
-    end: [profile.home, demoted ?? undefined] as const,
-  }),
+  struct({ role: Role, joined: u64, joined_at: u32, floor: u64, name: string, end: RowEnding }),
+  ({ name, end, ...rest }) => {
+    const { home, demoted, naming } = { home: null, demoted: null, naming: null, ...end };
+    return { ...rest, profile: { name, home }, demoted, naming };
+  },
+  ({ profile: { name, home }, demoted, naming, ...rest }) => {
+    const plain = home === null ? ({ kind: "Homeless" } as const) : ({ kind: "Home", home } as const);
+    const old = demoted === null ? plain : ({ kind: "Demoted", home, demoted } as const);
+    return { ...rest, name, end: naming ? ({ kind: "Named", home, demoted, naming } as const) : old };
+  },
 );
 export type Member = Infer<typeof Member>;
 
@@ -93,17 +112,21 @@ export const Settings = reshaped(
     retention_s: option(u32),
     keys_open: bool,
     keys: map(bytes, 128),
-    end: ending(u64, ending(Closing, list(u64, 1024))),
+    end: ending(
+      u64,
+      ending(Closing, struct({ losses: list(u64, 1024), namings: pair(option(Naming), option(Naming)) })),
+    ),
   }),
   ({ end: [seal, added], ...rest }) => ({
     ...rest,
     seal,
     format: added === undefined ? FORMAT_1 : added[1] === undefined ? FORMAT_2 : FORMAT_3,
     closed: added?.[0] ?? null,
-    losses: added?.[1] ?? [],
+    losses: added?.[1]?.losses ?? [],
+    namings: added?.[1]?.namings ?? ([null, null] as const),
   }),
-  ({ seal, format, closed, losses, ...rest }) => {
-    const added = [closed, format > FORMAT_2 ? losses : undefined] as const;
+  ({ seal, format, closed, losses, namings, ...rest }) => {
+    const added = [closed, format > FORMAT_2 ? { losses, namings } : undefined] as const;
     return { ...rest, end: [seal, format > FORMAT_1 ? added : undefined] as const };
   },
 );

@@ -172,7 +172,6 @@ fn a_circle_passes_to_its_earliest_moderator_and_then_to_its_earliest_member() {
 }
 
 #[test]
-#[should_panic(expected = "K42: a newcomer is shown the purged name")]
 fn a_purged_name_is_not_shown_to_a_newcomer() {
     run(async {
         let world = Federation::new(Policy::Full).await;
@@ -180,15 +179,11 @@ fn a_purged_name_is_not_shown_to_a_newcomer() {
         join(&world, &troll).await;
         let banned = world.owner.ban(world.stream, troll.client.user()).await.unwrap().position();
         world.owner.purge(world.stream, Vec::from_iter(Some(0..banned))).await.unwrap();
-        assert!(
-            !is_shown_to_a_newcomer(&world, "abuse").await,
-            "K42: a newcomer is shown the purged name"
-        );
+        assert!(!is_shown_to_a_newcomer(&world, "abuse").await);
     });
 }
 
 #[test]
-#[should_panic(expected = "K42: a newcomer is shown the name that its owner gave up")]
 fn a_member_can_take_their_name_back_before_they_leave() {
     run(async {
         let world = Federation::new(Policy::Full).await;
@@ -197,12 +192,9 @@ fn a_member_can_take_their_name_back_before_they_leave() {
         let group = leaver.client.invited(&world.link);
         let rename = Content::SetProfile(<_>::default());
         let renamed = group.write(world.stream, rename).await.unwrap().position();
-        let _refused = group.retract(world.stream, renamed - 1).await;
+        group.retract(world.stream, renamed - 1).await.unwrap();
         group.leave(world.stream).await.unwrap();
-        assert!(
-            !is_shown_to_a_newcomer(&world, "private").await,
-            "K42: a newcomer is shown the name that its owner gave up"
-        );
+        assert!(!is_shown_to_a_newcomer(&world, "private").await);
     });
 }
 

@@ -24,14 +24,15 @@ pub enum MessageCommand {
         #[arg(value_parser = values::label)]
         content_type: String,
     },
-    /// Purge one of your own messages
+    /// Purge a message, a name or a topic of your own
     Retract {
         /// GROUP or GROUP/CIRCLE
         place: Place,
         /// The message's position
         position: u64,
     },
-    /// As a moderator, purge the messages at some positions. It cannot be undone
+    /// As a moderator, purge the messages and former names at some positions. A name or a topic
+    /// that is in use goes only if its position is given by itself. It cannot be undone
     Purge {
         /// GROUP or GROUP/CIRCLE
         place: Place,
@@ -95,7 +96,9 @@ fn body(words: &[String]) -> Outcome<Vec<u8>> {
 fn disjoint(mut ranges: Vec<Positions>) -> Vec<Positions> {
     ranges.sort_by_key(|range| range.start);
     ranges.dedup_by(|later, kept| {
-        let touches = later.start <= kept.end;
+        // A position by itself also takes a name that is in use, so it joins no neighbour.
+        let has_single = [&*later, kept].iter().any(|it| it.end - it.start == 1);
+        let touches = later.start < kept.end || later.start == kept.end && !has_single;
         if touches {
             kept.end = kept.end.max(later.end);
         }
@@ -106,5 +109,5 @@ fn disjoint(mut ranges: Vec<Positions>) -> Vec<Positions> {
 
 #[test]
 fn ranges_are_sorted_and_joined() {
-    assert_eq!(disjoint(vec![9..10, 1..6, 2..3, 6..7]), [1..7, 9..10]);
+    assert_eq!(disjoint(vec![9..10, 1..6, 2..3, 6..8, 8..9]), [1..8, 8..9, 9..10]);
 }

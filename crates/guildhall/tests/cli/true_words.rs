@@ -18,13 +18,14 @@ fn a_retraction_that_fails_says_what_is_at_that_position() {
     let bob = world.member("bob", &link);
     let position = |line: &str| bob.json(line)[0]["position"].as_u64().unwrap();
     let earlier = position("send Guild my address");
-    let left = position("leave Guild");
+    bob.ok("leave Guild");
     bob.ok(&format!("join {link}"));
     let later = position("send Guild oops");
     bob.ok(&format!("retract Guild {later}"));
+    let setting = ada.json("settings Guild --history full")[0]["position"].as_u64().unwrap();
     for (position, cause) in [
         (earlier, "before you last joined"),
-        (left + 1, "is no message"),
+        (setting, "is no message"),
         (later, "withheld already"),
         (900, "past the stream's head"),
     ] {

@@ -160,6 +160,11 @@ impl Screens {
             cache.keep_followed(group, feed, unkept..end, &lease);
             (old.start..end, lease)
         });
+        // A purge may have taken a name or a topic that the settings held when they were last seen.
+        let state = match purged_end(batch.slots()) {
+            0 => state,
+            _ => Arc::new(Kept { settings: None, ..(*state).clone() }),
+        };
         let run = run.merged(Run::of_batch(batch.start, batch.slots()));
         self.put(key, Screen { run, state, followed, vouched: Instant::now() });
     }

@@ -10,10 +10,15 @@ pub type Hash = [u8; 32];
 const PATH: u8 = 8;
 const LEAF: u8 = 9;
 const BRANCH: u8 = 10;
+const TEXT: u8 = 82;
 
 fn hash(tag: u8, value: impl Serialize) -> Hash {
     let bytes = bcs::to_bytes(&(tag, value)).expect("rows hold nothing that BCS refuses");
     digest(&SHA256, &bytes).as_ref().try_into().expect("SHA-256 has 32 bytes")
+}
+
+pub fn text_hash(salt: &[u8; 16], text: &str) -> Hash {
+    hash(TEXT, (salt, text))
 }
 
 pub fn leaf(key: &Key, value: &impl Serialize) -> Hash {

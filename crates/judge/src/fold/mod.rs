@@ -7,6 +7,7 @@ mod rows;
 use std::collections::BTreeMap;
 
 use map::MapRoot;
+pub use map::text_hash;
 use rows::Admission;
 pub use rows::{Row, Settings, roster_root};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -14,6 +15,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::Rule;
 use crate::record::{
     Digest, Fact, Invite, Names, Profile, Role, Setting, Stated, UserNumber, Values, digest,
+    text_digest,
 };
 
 /// How long the offer of a place in a circle stands.
@@ -46,6 +48,9 @@ pub struct State<'a> {
     names: &'a dyn Names,
     pub settings: Settings,
     roster: FxHashMap<UserNumber, Row>,
+    /// Who was named at each position in format 3, and where the name and the topic were last set in it.
+    named: FxHashMap<u64, UserNumber>,
+    texts_at: [Option<u64>; 2],
     bans: FxHashSet<UserNumber>,
     invites: BTreeMap<Digest, Admission>,
     roster_root: MapRoot,
@@ -65,6 +70,8 @@ impl<'a> State<'a> {
             names,
             settings,
             roster,
+            named: FxHashMap::default(),
+            texts_at: [None; 2],
             bans,
             invites,
             roster_root,
@@ -95,11 +102,11 @@ impl<'a> State<'a> {
         match *fact {
             Fact::Create { owner, name, full_history, format, ref profile } => {
                 self.settings.format = format;
-                self.settings.set(Setting::Name(name), position);
+                self.set(Setting::Name(name), position);
                 self.settings.set(Setting::FullHistory(full_history), position);
                 self.admit(owner, Role::Owner, profile, place);
             }
-            Fact::Set(setting) => self.settings.set(setting, position),
+            Fact::Set(setting) => self.set(setting, position),
             Fact::Join { user, invite, ref profile } => {
                 self.use_invite(invite, false, place);
                 self.admit(user, Role::Member, profile, place);
@@ -134,12 +141,14 @@ impl<'a> State<'a> {
                 });
             }
             Fact::SetProfile(user, ref stated) => {
-                let profile = self.profile(user, stated);
-                self.change_row(user, |row| row.profile = profile);
+                let (profile, naming) =
+                    (self.profile(user, stated), self.name(user, stated, position));
+                self.change_row(user, |row| (row.profile, row.naming) = (profile, naming));
             }
             Fact::SetName(user, ref stated) => {
-                let name = self.profile(user, stated).name;
-                self.change_row(user, |row| row.profile.name = name);
+                let (name, naming) =
+                    (self.profile(user, stated).name, self.name(user, stated, position));
+                self.change_row(user, |row| (row.profile.name, row.naming) = (name, naming));
             }
             Fact::SetHome(user, ref stated) => {
                 let home = self.profile(user, stated).home;
@@ -162,7 +171,47 @@ impl<'a> State<'a> {
             Fact::Upgrade => self.upgrade(time),
             Fact::Close(user) => self.settings.closed = Some((self.names.key(user), time)),
             Fact::Seal => self.settings.seal = Some(position),
-            Fact::Message | Fact::Purge(_) | Fact::Expire { .. } | Fact::Notice => {}
+            Fact::Purge(ref ranges) => {
+                ranges
+                    .iter()
+                    .filter(|it| it.end - it.start == 1)
+                    .for_each(|it| self.unname(it.start));
+            }
+            Fact::Message | Fact::Expire { .. } | Fact::Notice => {}
+        }
+    }
+
+    fn set(&mut self, setting: Setting, position: u64) {
+        self.settings.set(setting, position);
+        if let Setting::Name(_) | Setting::Topic(_) = setting {
+            let index = usize::from(matches!(setting, Setting::Topic(_)));
+            self.texts_at[index] = (self.settings.format > 2).then_some(position);
+        }
+    }
+
+    fn name(
+        &mut self,
+        user: UserNumber,
+        stated: &Stated,
+        position: u64,
+    ) -> Option<(u64, [u8; 32])> {
+        let Stated::Hashed(hashed) = stated else { return None };
+        self.named.insert(position, user);
+        Some((position, hashed.0))
+    }
+
+    /// A purge of one position takes whatever was set there and is still in use.
+    fn unname(&mut self, position: u64) {
+        if let Some(user) = self.named.remove(&position) {
+            self.change_row(user, |row| _ = row.naming.take_if(|it| it.0 == position));
+        }
+        let none = text_digest(b"");
+        for (at, blank) in
+            self.texts_at.into_iter().zip([Setting::Name(none), Setting::Topic(none)])
+        {
+            if at == Some(position) {
+                self.settings.set(blank, position);
+            }
         }
     }
 
@@ -171,6 +220,7 @@ impl<'a> State<'a> {
             Stated::Blank => Profile::default(),
             Stated::Usual => self.names.usual_profile(user),
             Stated::Other(profile) => (**profile).clone(),
+            Stated::Hashed(hashed) => Profile { name: String::new(), home: hashed.1 },
         }
     }
 
@@ -184,7 +234,8 @@ impl<'a> State<'a> {
         }
         let (floor, profile) =
             (self.settings.full_since.unwrap_or(joined), self.profile(user, stated));
-        self.set_row(user, Some(Row { role, joined, joined_at, floor, profile, demoted: None }));
+        let (demoted, naming) = (None, self.name(user, stated, joined));
+        self.set_row(user, Some(Row { role, joined, joined_at, floor, profile, demoted, naming }));
         self.end_offer(user);
     }
 

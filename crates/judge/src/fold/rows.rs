@@ -56,6 +56,9 @@ impl Settings {
 
 /// Stands before a row's last option if fields of format 2 follow it.
 const EXTENDED: u8 = 2;
+/// The same for a member whose name is hashed, and the kind of cover that a leaf has.
+const NAMED: u8 = 3;
+const STRIPPED: u8 = 1;
 
 fn leaf(
     key: &Key,
@@ -78,12 +81,25 @@ pub struct Row {
     pub floor: u64,
     pub profile: Profile,
     pub demoted: Option<u64>,
+    /// Where a name of format 3 was set, and its hash. The profile then has none.
+    pub naming: Option<(u64, Hash)>,
 }
 
 impl Row {
     pub(super) fn leaf(&self, key: &Key) -> Hash {
-        let Self { role, joined, joined_at, floor, profile: Profile { name, home }, demoted } =
-            self;
+        let Self {
+            role,
+            joined,
+            joined_at,
+            floor,
+            profile: Profile { name, home },
+            demoted,
+            naming,
+        } = self;
+        if let Some((position, hash)) = naming {
+            let first = (role, joined, joined_at, floor, name);
+            return map::leaf(key, &(first, NAMED, home, demoted, position, STRIPPED, hash));
+        }
         leaf(key, (role, joined, joined_at, floor, name), home, *demoted)
     }
 

@@ -39,6 +39,8 @@ pub enum Stated {
     Blank,
     Usual,
     Other(Box<Profile>),
+    /// The salted hash of a name, which is all that a purge leaves of it, and the home.
+    Hashed(Box<([u8; 32], Option<Key>)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

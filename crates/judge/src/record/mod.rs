@@ -134,6 +134,9 @@ pub struct Disclosure {
     /// It may have whatever one of these could read: a client's user, or a home's users.
     pub users: Vec<UserNumber>,
     pub entries: Vec<u64>,
+    /// The entries that came as warrants, each with whether it held a name, a topic or a message.
+    #[serde(default)]
+    pub warrants: Vec<(u64, bool)>,
     pub at: Micros,
 }
 

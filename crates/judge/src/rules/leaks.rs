@@ -4,7 +4,17 @@ use rustc_hash::FxHashMap;
 
 use super::{Judge, Subject};
 use crate::Rule;
-use crate::record::Disclosure;
+use crate::record::{Disclosure, Fact, Role, Setting};
+
+fn gives_a_right(fact: &Fact) -> bool {
+    matches!(
+        fact,
+        Fact::Create { .. }
+            | Fact::PassOwnership { .. }
+            | Fact::SetRole(_, Role::Moderator)
+            | Fact::Set(Setting::RetentionS(Some(_)) | Setting::FullHistory(false))
+    )
+}
 
 impl Judge<'_> {
     pub(super) fn check_sightings(&mut self) {
@@ -34,8 +44,17 @@ impl Judge<'_> {
             let slots = (model.starting.length..).zip(model.slots.unwrap_or_default());
             places.extend(slots.map(|(position, slot)| (slot.entry, (stream, position))));
         }
-        for Disclosure { to, users, entries, at } in &evidence.record.disclosures {
-            for &(stream, position) in entries.iter().filter_map(|entry| places.get(entry)) {
+        for Disclosure { to, users, entries, warrants, at } in &evidence.record.disclosures {
+            // The one exception to a floor: what gave a right, if it holds no text.
+            let is_exempt = |&&(entry, has_text): &&(u64, bool)| {
+                let slot =
+                    places.get(&entry).and_then(|&(stream, at)| evidence.stream(stream).slot(at));
+                !has_text && slot.is_some_and(|slot| gives_a_right(&slot.fact))
+            };
+            let others = warrants.iter().filter(|it| !is_exempt(it)).map(|(entry, _)| entry);
+            for &(stream, position) in
+                entries.iter().chain(others).filter_map(|entry| places.get(entry))
+            {
                 let (model, group) = (evidence.stream(stream), evidence.context.group_of(stream));
                 let mut stays = users.iter().flat_map(|user| model.stays(*user));
                 let may = stays.any(|stay| stay.covers(&(position..position + 1)));

@@ -129,6 +129,8 @@ impl Saver<'_> {
         let mut header = new.save();
         let State { roster, bans, invites, .. } = &mut header.state;
         drop((take(roster), take(bans), take(invites)));
+        // The base holds a row until the next base, however long ago the row was replaced.
+        let old = old.filter(|_| !new.has_purged_names());
         table::save(self.output(), space, &header, old, |old| stream_changes(old, new));
         Ok(())
     }
@@ -150,6 +152,8 @@ fn stream_changes(old: Option<&Arc<Stream>>, new: &Stream) -> Vec<u8> {
         rows(old.map_or(&OrdMap::new(), |old| &old.warrants.0), &new.warrants.0),
         rows(old.map_or(&OrdMap::new(), |old| &old.unread), &new.unread),
         new.state().turns.changes_from(&state.turns),
+        rows(&state.names.former, &new.state().names.former),
+        rows(&state.names.awaited, &new.state().names.awaited),
     ))
 }
 

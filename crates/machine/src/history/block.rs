@@ -113,15 +113,17 @@ impl Block {
         longer.with_slots(0, Slots(packed.into()))
     }
 
-    /// This block with the messages that have a pending purge withheld, if it still holds any.
+    /// This block with its pending purges applied, if it still holds any of their text.
     pub fn purged(&self, group: GroupId, stream: StreamId, purges: &Purges) -> Option<Self> {
         let positions = self.start() + self.left_out..self.start() + BLOCK_SLOTS;
         if !purges.meet(positions.clone()) {
             return None;
         }
-        let withhold = |(position, encoded): (u64, &[u8])| {
-            let purge = purges.pending_at(position)?;
-            stored_slot(encoded).withheld(group, stream, purge)
+        let withhold = |(position, encoded): (u64, &[u8])| match purges.stripped().get(&position) {
+            Some(&purge) => stored_slot(encoded).stripped(purge),
+            None => purges
+                .pending_at(position)
+                .and_then(|purge| stored_slot(encoded).withheld(group, stream, purge)),
         };
         let withheld: Vec<_> = positions.zip(self.slots.encoded()).map(withhold).collect();
         withheld.iter().find(|slot| slot.is_some())?;

@@ -15,6 +15,8 @@ pub struct Purges {
     /// The ranges that stored blocks may not reflect yet, by start: each one's end, and the first
     /// purge to cover it. They are disjoint, and within `covered`.
     pending: OrdMap<u64, (u64, u64)>,
+    /// The slots whose names or topic stored blocks may still hold, each with its purge.
+    stripped: OrdMap<u64, u64>,
     /// No later purge has covered anything new.
     latest: u64,
 }
@@ -22,7 +24,7 @@ pub struct Purges {
 impl Purges {
     /// The purges of a stream that was saved at `head`, whose blocks reflect `covered`.
     pub fn restore(covered: OrdMap<u64, u64>, head: u64) -> Self {
-        Self { covered, pending: OrdMap::new(), latest: head }
+        Self { covered, latest: head, ..Self::default() }
     }
 
     /// Whether a purged range is remembered once it is stored.
@@ -39,7 +41,17 @@ impl Purges {
     }
 
     pub fn pending_ranges(&self) -> usize {
-        self.pending.len()
+        self.pending.len() + self.stripped.len()
+    }
+
+    /// Notes the slots whose text the fold has purged.
+    pub fn strip(&mut self, slots: OrdMap<u64, u64>) {
+        self.latest = slots.values().copied().fold(self.latest, u64::max);
+        self.stripped.extend(slots);
+    }
+
+    pub fn stripped(&self) -> &OrdMap<u64, u64> {
+        &self.stripped
     }
 
     /// Notes one range of the purge at `position`. Each earlier range that it meets is merged into
@@ -80,13 +92,18 @@ impl Purges {
     /// Whether any of `positions`, which are not empty, has a pending purge.
     pub fn meet(&self, positions: Positions) -> bool {
         self.pending.get_prev(&(positions.end - 1)).is_some_and(|(_, run)| run.0 > positions.start)
+            || self.stripped.range(positions).next().is_some()
     }
 
     /// The indices of the blocks that have a pending purge, ascending, each once.
     pub fn pending_blocks(&self) -> impl Iterator<Item = u64> {
+        let texts = self.stripped.keys().map(|slot| (*slot, slot + 1));
+        let mut ranges =
+            Vec::from_iter(self.pending.iter().map(|(start, it)| (*start, it.0)).chain(texts));
+        ranges.sort_unstable();
         let mut next = 0;
-        self.pending.iter().flat_map(move |(start, (end, _))| {
-            let blocks = (start / BLOCK_SLOTS).max(next)..end.div_ceil(BLOCK_SLOTS);
+        ranges.into_iter().flat_map(move |(start, end)| {
+            let blocks = (start / BLOCK_SLOTS).max(next)..end.div_ceil(BLOCK_SLOTS).max(next);
             next = blocks.end;
             blocks
         })
@@ -94,6 +111,7 @@ impl Purges {
 
     /// Lets go of what `saved`, an earlier version, has put in the store.
     pub fn forget(&mut self, saved: &Self) {
+        saved.stripped.keys().for_each(|slot| _ = self.stripped.remove(slot));
         for start in saved.pending.keys() {
             self.pending.remove(start);
             // A range that has grown since holds a later purge, which is still pending.

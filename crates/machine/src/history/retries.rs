@@ -69,7 +69,7 @@ impl Retries {
             let new = || Bucket { first_position: position, entries: OrdMap::new() };
             let bucket = self.buckets.entry(deadline.unwrap_or(coarse(latest))).or_insert_with(new);
             let key = match slot {
-                Slot::Full { .. } => key(&entry()),
+                Slot::Full { .. } | Slot::Stripped { .. } => key(&entry()),
                 Slot::Withheld { entry, author, .. } => withheld_key(entry, author),
             };
             let is_new = bucket.entries.insert(key, (position, latest)).is_none();

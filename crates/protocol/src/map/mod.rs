@@ -44,6 +44,11 @@ pub trait MapValue: Clone + Serialize {
     fn rank(&self) -> u64 {
         0
     }
+
+    /// What is hashed in its place, if it has a [text that can be erased](crate::Cover).
+    fn stripped(&self) -> Option<Self> {
+        None
+    }
 }
 
 impl MapValue for u64 {}
@@ -75,8 +80,8 @@ fn path_of(key: &PublicKey) -> Hash {
     hash(Tag::MapPath, key)
 }
 
-fn leaf_hash<V: Serialize>(key: &PublicKey, value: &V) -> Hash {
-    hash(Tag::MapLeaf, &(key, value))
+fn leaf_hash<V: MapValue>(key: &PublicKey, value: &V) -> Hash {
+    hash(Tag::MapLeaf, &(key, value.stripped().as_ref().unwrap_or(value)))
 }
 
 fn bit(path: &Hash, depth: usize) -> usize {

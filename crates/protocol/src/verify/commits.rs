@@ -57,20 +57,19 @@ impl Commit {
         &self.header
     }
 
-    /// Its slot, which names the purge if it is withheld.
+    /// Its slot, which names the purge if it is withheld or stripped.
     pub fn slot(&self) -> &Slot {
         &self.slot
     }
 
     /// The position of the purge that withholds it, if one does.
     pub fn purged_by(&self) -> Option<u64> {
-        let Slot::Withheld { purge, .. } = self.slot else { return None };
-        Some(self.purge_base.saturating_add(purge))
+        Some(self.purge_base.saturating_add(self.slot.purge()?))
     }
 
     /// A loss may lie between a page and its purges.
     pub(super) fn number_purge(&mut self, numbering: &crate::Numbering) {
-        if let Slot::Withheld { purge, .. } = self.slot {
+        if let Some(purge) = self.slot.purge() {
             self.purge_base = numbering.position(purge) - purge;
         }
     }
@@ -103,7 +102,8 @@ impl Commit {
                 Entry::author_hash(entry.author, salt_hash) == self.header.author
             }
             Content::Expire { retention_s, .. } => {
-                self.header.time.saturating_add(retention_s) <= purge.header.time
+                self.header.class == Class::Message
+                    && self.header.time.saturating_add(retention_s) <= purge.header.time
             }
             _ => true,
         };
@@ -124,7 +124,7 @@ pub(super) fn check_withheld(commits: &[Commit], purges: &[Commit]) -> Result<()
         commits.binary_search_by_key(&position, Commit::index).ok().map(|index| &commits[index])
     }
     for commit in commits {
-        if let Slot::Withheld { purge, .. } = commit.slot {
+        if let Some(purge) = commit.slot.purge() {
             let purge = at(commits, purge).or_else(|| at(purges, purge));
             let justified = purge.is_some_and(|purge| commit.is_purged_by(purge));
             ensure(justified, Lie::Withheld(commit.index()))?;

@@ -74,7 +74,9 @@ impl Verifier<'_> {
         let paths = from..=through;
         let rows = match (map, rows) {
             (MapName::Roster, Listing::Roster(proof)) => {
-                proof.rows(roots.roster, paths).map(Rows::Roster)
+                let rows = proof.rows(roots.roster, paths);
+                ensure(rows.iter().flatten().all(|(_, row)| !row.is_stripped()), Lie::Rows)?;
+                rows.map(Rows::Roster)
             }
             (MapName::Bans, Listing::Bans(proof)) => proof.rows(roots.bans, paths).map(Rows::Bans),
             (MapName::Invites, Listing::Invites(proof)) => {

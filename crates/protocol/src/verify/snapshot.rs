@@ -277,14 +277,14 @@ impl Verifier<'_> {
         let (header, tip, page) = self.head(head, part, claims)?;
         ensure(part.settings.digest() == tip.roots().settings, Lie::Settings)?;
         let numbering = Numbering::new(&part.settings, self.chain.current());
-        ensure(numbering.fits(tip.size()), Lie::Settings)?;
+        ensure(numbering.fits(tip.size()) && !part.settings.is_stripped(), Lie::Settings)?;
         let member = part.membership.value(tip.roots().roster, &ask.user).ok().flatten();
         let placed = |&Member { floor, joined, .. }: &Member| {
             // Whoever joined during the present run of full history reads from its start.
             let run = part.settings.full_since.filter(|&start| start <= joined);
             floor <= joined && joined <= head.position && run.is_none_or(|start| floor == start)
         };
-        let member = member.filter(placed).ok_or(Lie::Membership)?;
+        let member = member.filter(|it| placed(it) && !it.is_stripped()).ok_or(Lie::Membership)?;
         let settings = part.settings.clone();
         Ok(VerifiedStream {
             header,

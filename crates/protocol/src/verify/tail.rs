@@ -118,6 +118,7 @@ impl Follower {
         // A tenure signs nothing beyond its seal, and no empty frame once it has sealed.
         ensure(statement.tenure >= last_tenure, Lie::Tenure)?;
         check_withheld(&linked.commits, &[])?;
+        ensure(!next.settings.is_stripped(), Lie::Settings)?;
         Hindsight::default().check(verifier.chain, &linked.commits)?;
         let due = (self.tip.stream(), Due::in_tail(self.tip.group(), self.tip.stream()));
         verifier.warrant(due, &linked.commits, &frame.0.warrants, &mut linked.claims)?;
@@ -148,9 +149,8 @@ impl Follower {
                 for commit in &linked.commits[first..] {
                     tenure = commit.header().tenure;
                     commit.check_expiry(&self.settings)?;
-                    let content = commit.entry().map(|entry| &entry.content);
                     let after =
-                        content.and_then(|content| self.settings.after(content, commit.index()));
+                        commit.entry().and_then(|entry| self.settings.after(entry, commit.index()));
                     if let Some(after) = after {
                         // Nothing is proven yet, and each change copies the settings.
                         ensure(after.within_limits(), Lie::Settings)?;

@@ -33,6 +33,8 @@ pub struct Stream {
     pub states: Vec<State>,
     pub slots: Vec<Slot>,
     pub headers: Vec<Header>,
+    /// The purge of each slot that has lost its names.
+    stripped: BTreeMap<u64, u64>,
 }
 
 impl Stream {
@@ -86,7 +88,10 @@ impl Stream {
         let covers = |slot: &Slot| slot.entry().is_some_and(|entry| entry.content.purges(position));
         let purge = self.slots.iter().position(covers);
         let withheld = purge.and_then(|purge| self.withheld(position, purge as u64));
-        withheld.unwrap_or_else(|| self.slots[position as usize].clone())
+        let stripped = || {
+            self.stripped.get(&position).and_then(|at| self.slots[position as usize].stripped(*at))
+        };
+        withheld.or_else(stripped).unwrap_or_else(|| self.slots[position as usize].clone())
     }
 
     pub fn span(&self, positions: Positions) -> Span {
@@ -234,6 +239,7 @@ impl Authority {
             states: vec![State::default()],
             slots: Vec::new(),
             headers: Vec::new(),
+            stripped: BTreeMap::new(),
         })
     }
 
@@ -248,6 +254,7 @@ impl Authority {
             assert_eq!(encode(ledger.state()), encode(stream.state()), "a refusal changed state");
             return outcome.map(|(_, header)| header);
         };
+        stream.stripped.extend(ledger.take_stripped());
         stream.push(slot, ledger.state().clone());
         assert_eq!((stream.header(), stream.tip()), (header, ledger.tip()));
         self.streams.insert(id, stream);

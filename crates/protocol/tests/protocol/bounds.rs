@@ -179,10 +179,11 @@ fn a_relay_cannot_make_a_tail_do_unbounded_work() {
         let entry = group.entry(&key("mallory"), stream, message(""));
         let mut settings = (*group.wide().state().settings).clone();
         let slot = |content| {
-            let after = settings.after(&content, 0);
+            let entry = Entry { content, ..entry.clone() };
+            let after = settings.after(&entry, 0);
             let changes = after.iter().map(|after| RootChange::Settings(after.digest())).collect();
             settings = after.unwrap_or(settings.clone());
-            Slot::Full { time, entry: Entry { content, ..entry.clone() }, changes }
+            Slot::Full { time, entry, changes }
         };
         let slots: Vec<_> = contents.into_iter().map(slot).collect();
         let Frame::Tail(mut frame) = group.tail(stream, EARLY, TailMode::Full) else {

@@ -14,6 +14,8 @@ pub struct Model {
     pub bans: BTreeMap<PublicKey, u64>,
     pub invites: BTreeMap<PublicKey, Invite>,
     pub settings: Settings,
+    /// The commits that still hold a name or a topic which can be purged.
+    pub texts: BTreeSet<u64>,
     /// Each commit's entry and time, and whether history was full after it.
     pub log: Vec<(Entry, Time, bool)>,
 }
@@ -36,8 +38,15 @@ impl Model {
     fn admit(&mut self, user: PublicKey, role: Role, profile: &Profile, joined_at: Time) {
         let joined = self.log.len() as u64;
         let floor = joined - self.log.iter().rev().take_while(|commit| commit.2).count() as u64;
-        let member =
-            Member { role, joined, joined_at, floor, profile: profile.clone(), demoted: None };
+        let member = Member {
+            role,
+            joined,
+            joined_at,
+            floor,
+            profile: profile.clone(),
+            demoted: None,
+            naming: None,
+        };
         self.end_offer(user);
         self.roster.insert(user, member);
     }
@@ -167,8 +176,40 @@ impl Model {
             };
             next.turns.insert(*user, turn);
         }
+        next.follow_texts(entry);
         next.log.push((entry.clone(), time, next.full()));
         Ok(next)
+    }
+
+    fn follow_texts(&mut self, entry: &Entry) {
+        let (position, covers) = (self.log.len() as u64, &entry.annex.covers);
+        let naming = |index: usize| Some(Naming { position, cover: (*covers.get(index)?)? });
+        let (namings, row) = (&mut self.settings.namings, self.roster.get_mut(&entry.author));
+        match entry.content {
+            Content::Create { .. } => (namings[0], row.unwrap().naming) = (naming(0), naming(1)),
+            Content::Join { .. } | Content::SetProfile(_) | Content::SetName(_) => {
+                row.unwrap().naming = naming(0)
+            }
+            Content::Set(Setting::Name(_)) => namings[0] = naming(0),
+            Content::Set(Setting::Topic(_)) => namings[1] = naming(0),
+            _ => {}
+        }
+        self.texts.extend(covers.iter().flatten().map(|_| position));
+        let ranges = match &entry.content {
+            Content::Retract { position, .. } => Vec::from_iter(Some(*position..position + 1)),
+            Content::Purge { ranges } => ranges.clone(),
+            _ => return,
+        };
+        let Settings { name, topic, namings: [of_name, of_topic], .. } = &mut self.settings;
+        let rows = self.roster.values_mut().map(|row| (&mut row.profile.name, &mut row.naming));
+        let mut in_use = BTreeSet::new();
+        for (text, naming) in rows.chain([(name, of_name), (topic, of_topic)]) {
+            if naming.take_if(|it| ranges.contains(&(it.position..it.position + 1))).is_some() {
+                text.clear();
+            }
+            in_use.extend(naming.map(|it| it.position));
+        }
+        self.texts.retain(|at| in_use.contains(at) || !ranges.iter().any(|it| it.contains(at)));
     }
 
     fn by_member(&mut self, entry: &Entry, time: Time) -> Result<(), Refusal> {
@@ -248,7 +289,8 @@ impl Model {
             }
             Content::Retract { position, salt_hash } => {
                 let own = self.log.get(*position as usize).is_some_and(|(old, ..)| {
-                    matches!(old.content, Content::Message { .. })
+                    (matches!(old.content, Content::Message { .. })
+                        || self.texts.contains(position))
                         && (old.author, old.salt_hash()) == (author, *salt_hash)
                 });
                 check(own, NoSuchTarget)?;

@@ -107,7 +107,7 @@ fn stream(stream: &VerifiedStream) -> Value {
         "head": stream.head(),
         "members": stream.tip().roots().members,
         "settings": plain(stream.settings()),
-        "member": stream.member(),
+        "member": plain(stream.member()),
         "seal": stream.seal().map(Commit::position),
         "page": commits(stream.page()),
     })
@@ -156,7 +156,7 @@ fn spell_salts(value: &mut Value) {
         Value::Object(fields) => {
             for (name, field) in fields {
                 match name.as_str() {
-                    "salt" | "nonce" | "secret" | "Attest" if field.is_array() => {
+                    "salt" | "Salt" | "nonce" | "secret" | "Attest" if field.is_array() => {
                         let bytes: Vec<u8> = serde_json::from_value(field.take()).unwrap();
                         *field = hex::encode(bytes).into();
                     }

@@ -19,7 +19,7 @@ fn circle_of(rig: &mut Rig, messages: u64) -> StreamId {
 
 fn purge_named(rig: &Rig, circle: StreamId, position: u64) -> Option<u64> {
     match rig.slot(circle, position) {
-        Slot::Withheld { purge, .. } => Some(purge),
+        Slot::Withheld { purge, .. } | Slot::Stripped { purge, .. } => Some(purge),
         Slot::Full { .. } => None,
     }
 }

@@ -159,7 +159,7 @@ impl Rig {
             author,
             salt: self.salt(),
             deadline: self.now + self.lifetime_s,
-            annex: Annex { turn: content.first_turn() },
+            annex: Annex { turn: content.first_turn(), covers: content.covers(|_| [7; 16]) },
             content,
             ..self.template.clone()
         }

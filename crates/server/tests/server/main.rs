@@ -52,6 +52,7 @@ mod memory;
 mod missed_handoffs;
 mod moved_homes;
 mod moves;
+mod names;
 mod open_tails;
 mod ordering;
 mod outages;

@@ -3,7 +3,8 @@
 use guildhall_client::Error;
 use guildhall_host::Route;
 use guildhall_protocol::{
-    Content, Entry, Frame, HandoffOutcome, Hash, Policy, Problem, Refusal, Slot, Slots, StreamId,
+    Content, Entry, Frame, HandoffOutcome, Hash, Ledger, Policy, Problem, Refusal, Slot, Slots,
+    StreamId,
 };
 use guildhall_server::peers::{NextStep, PeerFrame, PeerRequest, Refused, Run, TenureId};
 
@@ -110,14 +111,20 @@ fn a_source_that_hides_its_circles_is_stopped_and_its_copy_is_gone_at_the_next_s
         let (small, maker) = (small_site(&scene).await, scene.member().await);
         let circle = make(&scene, &maker, 1, &[]).await[0];
         let model = history(&maker.group, circle).await[0].slot().clone();
+        let chain = scene.owner.chain().unwrap();
         let circles = |tenure: TenureId, count: u64| {
             let run = |number: u64| {
-                let Slot::Full { time, entry, changes } = model.clone() else { unreachable!() };
+                let Slot::Full { time, entry, .. } = model.clone() else { unreachable!() };
                 let (salt, group) = (u128::from(100 * count + number).to_le_bytes(), tenure.group);
                 let (deadline, content): (_, Content) = (entry.deadline, entry.content);
                 let entry = Entry::sign(&maker.key, group, StreamId::ZERO, salt, deadline, content);
                 let stream = entry.circle(group);
-                let slots = Slots::from_iter([&Slot::Full { time, entry, changes }]);
+                let (mut ledger, hashes) =
+                    (Ledger::start(group, stream, 0), entry.hashes(group, stream));
+                let slots = Slots::from_iter([&ledger
+                    .commit(&chain, entry, &hashes, time, None)
+                    .unwrap()
+                    .0]);
                 (Run { stream, born: 0, start: 0, slots }, None)
             };
             let runs = (0..100).map(run).collect();

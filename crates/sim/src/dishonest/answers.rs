@@ -237,7 +237,7 @@ impl Answer {
             (Move::CensorMessage, _) => {
                 let purge = dice.within(0..200);
                 forgery::with_slots(frame, |group, stream, slot| {
-                    slot.withheld(group, stream, purge)
+                    slot.withheld(group, stream, purge).or_else(|| slot.stripped(purge))
                 })
             }
             (Move::ShortenChain, Frame::Chain(part)) => {

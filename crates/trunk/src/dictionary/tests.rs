@@ -39,7 +39,7 @@ fn what_a_message_or_a_join_repeats_is_sent_as_a_number() {
         let members = 60_000 + u64::from(joiner);
         slot(joiner, content, vec![RootChange::Roster { root: Hash([joiner; 32]), members }])
     };
-    assert_eq!(saved(join(1), join(2)), 30 + 4 - 1 + 4 + 30 + 30 + 4 + 6);
+    assert_eq!(saved(join(1), join(2)), 30 + 4 - 1 + 4 + 30 + 30 + 5 + 6);
 }
 
 #[test]

@@ -146,6 +146,22 @@ fn an_entry_that_was_refused_and_saved_is_caught() {
 }
 
 #[test]
+fn only_what_gave_a_right_and_holds_no_text_may_come_from_below_a_floor() {
+    let send = |fact: Fact, has_text| {
+        move |history: &mut History| {
+            let position = history.append(CIRCLE, fact);
+            let warrants = vec![(id(CIRCLE, position).into(), has_text)];
+            let disclosure = Disclosure { users: vec![JOINER], warrants, ..Disclosure::default() };
+            history.record.answers.disclosures.push(disclosure);
+        }
+    };
+    let strict = || Fact::Set(Setting::FullHistory(false));
+    plant(&[Fold], send(strict(), false));
+    plant(&[Fold, Allowed], send(strict(), true));
+    plant(&[Fold, Allowed], send(Fact::Set(Setting::Topic(1)), false));
+}
+
+#[test]
 fn text_may_be_sent_only_for_someone_who_could_read_it() {
     let send = |users: Vec<UserNumber>| {
         move |history: &mut History| {

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use bytes::Buf;
 use guildhall_protocol::limits::DEADLINE_S_MAX;
-use guildhall_protocol::{Chain, Entry, Facts, Owed, ReplayError, Slot, Slots, Time, Tip, decode};
+use guildhall_protocol::{
+    Chain, Due, Entry, Facts, Owed, Refusal, ReplayError, Slot, Slots, Time, Tip, Warrants, decode,
+};
 
 use super::{Stream, entry_hash, note_purge};
 use crate::history::links::{BlockLink, Links};
@@ -17,6 +19,11 @@ pub enum ImportError {
     Malformed,
     #[error(transparent)]
     Replay(#[from] ReplayError),
+}
+
+fn check_line(warrants: &Warrants, due: Due, slot: &Slot) -> Result<(), ReplayError> {
+    let is_too_long = slot.entry().is_some_and(|entry| warrants.overflow(due, entry));
+    if is_too_long { Err(Refusal::TooLarge.into()) } else { Ok(()) }
 }
 
 impl Stream {
@@ -51,6 +58,7 @@ impl Stream {
             let mut offset = 0;
             for encoded in piece.encoded() {
                 let (facts, slot) = read(&mut self.owed, self.ledger.tip().size(), encoded)?;
+                check_line(&self.warrants, self.shared_warrants(), &slot)?;
                 let (header, _) = self.ledger.replay(chain, &slot, facts)?;
                 let end = offset + 2 + encoded.len();
                 self.push(&slot, &piece.0[offset..end], header, now);
@@ -76,6 +84,7 @@ impl Stream {
         let end = Tip::open(self.tip().group(), self.tip().stream(), &link.to);
         let end = end.map_err(ReplayError::from)?;
         let is_old = end.time().saturating_add(DEADLINE_S_MAX) < now;
+        let due = self.shared_warrants();
         let mut refold = self.ledger.refold(chain);
         let mut awaits_purge = self.owed.awaits(block.start()..end.size());
         for (position, encoded) in (block.start()..).zip(block.slots.encoded()) {
@@ -86,12 +95,14 @@ impl Stream {
             }
             let (facts, slot) = read(&mut self.owed, position, encoded)?;
             awaits_purge |= Slot::purge_of(encoded).is_some_and(|purge| purge < end.size());
+            check_line(&self.warrants, due, &slot)?;
             refold.slot(&slot, facts)?;
             self.retries.note(&slot, position, now, || entry_hash(&slot, &end));
             slot.entry().inspect(|entry| self.warrants.note(entry, position));
             note_purge(&slot, position, &mut self.purges, &mut self.expired);
         }
         refold.finish(end)?;
+        self.purges.strip(self.ledger.take_stripped());
         self.move_head(link.head);
         self.close_block(block);
         Ok(())

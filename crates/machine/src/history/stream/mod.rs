@@ -11,8 +11,8 @@ use std::sync::{Arc, OnceLock};
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{
     Chain, Content, Entry, EntryHashes, Facts, GroupId, Hash, Header, Ledger, LinkFault, Numbering,
-    Owed, Page, Positions, Refusal, Settings, Slot, Slots, State, StreamId, Time, Tip, Warrants,
-    index_of,
+    Owed, Page, Positions, Refusal, Role, Settings, Slot, Slots, State, StreamId, Time, Tip,
+    Warrants, index_of,
 };
 use guildhall_store::{Key, Space};
 use imbl::OrdMap;
@@ -173,6 +173,11 @@ impl Stream {
         time: Time,
         cited: Option<Facts>,
     ) -> Result<Header, Refusal> {
+        let role = || self.state().roster.get(&entry.author).map(|member| member.role);
+        // Anyone else gets the fold's answer, which does not show that the circle exists.
+        if self.warrants.overflow(self.shared_warrants(), &entry) && role() == Some(Role::Owner) {
+            return Err(Refusal::TooLarge);
+        }
         let (slot, header) = self.ledger.commit(chain, entry, hashes, time, cited)?;
         let mut packed = Vec::with_capacity(512);
         Slots::pack(&mut packed, &slot);
@@ -189,6 +194,7 @@ impl Stream {
         self.retries.note(slot, header.position, now, || header.entry);
         slot.entry().inspect(|entry| self.warrants.note(entry, header.position));
         note_purge(slot, header.position, &mut self.purges, &mut self.expired);
+        self.purges.strip(self.ledger.take_stripped());
         if self.purges.latest() == header.position {
             self.purge_open_block();
         }
@@ -234,6 +240,11 @@ impl Stream {
 
     pub fn has_purges(&self) -> bool {
         self.pending_ranges() > 0
+    }
+
+    /// Whether the next checkpoint has a name to erase, which stored rows may hold too.
+    pub(crate) fn has_purged_names(&self) -> bool {
+        !self.purges.stripped().is_empty()
     }
 
     /// How many purged ranges the next checkpoint has to store.
@@ -320,8 +331,10 @@ impl Stream {
         group: GroupId,
         saved: SavedStream,
     ) -> Result<Self, RestoreError> {
-        let SavedStream { state, mut open, head, expired, owed, purged, warrants, unread, .. } =
-            saved;
+        let SavedStream {
+            mut state, mut open, head, expired, owed, purged, warrants, unread, ..
+        } = saved;
+        state.index_names();
         open.left_out = head.position + 1 - open.start() - open.slots.count();
         let stored =
             || archive.load(Key { space, index: open.start() / BLOCK_SLOTS }).map(Arc::new);
@@ -406,7 +419,9 @@ fn note_purge(slot: &Slot, position: u64, purges: &mut Purges, expired: &mut u64
 
 fn entry_hash(slot: &Slot, tip: &Tip) -> Hash {
     match slot {
-        Slot::Full { entry, .. } => entry.hashes(tip.group(), tip.stream()).entry,
+        Slot::Full { entry, .. } | Slot::Stripped { entry, .. } => {
+            entry.hashes(tip.group(), tip.stream()).entry
+        }
         Slot::Withheld { entry, .. } => *entry,
     }
 }

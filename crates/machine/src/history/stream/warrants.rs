@@ -16,6 +16,10 @@ fn note_all(warrants: &mut Warrants, block: u64, slots: &Slots) {
 }
 
 impl Stream {
+    pub(super) fn shared_warrants(&self) -> Due {
+        Due::in_tail(self.tip().group(), self.tip().stream())
+    }
+
     /// Builds the index in one pass over the history. A damaged block must not keep the server from
     /// starting, so it is left until a warrant cannot be found without it.
     pub fn recall_warrants(&mut self, archive: &Archive) {

@@ -56,7 +56,7 @@ pub(super) fn add(cases: &mut Cases) {
 
     let forced = |mut group: Authority, author, content: Content| {
         let (entry, index) = (group.entry(&key(author), main, content), group.wide().size());
-        let settings = group.wide().state().settings.after(&entry.content, index);
+        let settings = group.wide().state().settings.after(&entry, index);
         group.force(main, entry, |state| {
             settings.into_iter().for_each(|settings| state.settings = settings.into());
         });

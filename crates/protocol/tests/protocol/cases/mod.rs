@@ -5,6 +5,7 @@ mod formats;
 mod hindsight;
 mod honest;
 pub mod losses;
+mod names;
 mod pages;
 mod snapshots;
 mod statements;
@@ -34,6 +35,7 @@ pub static CASES: LazyLock<Vec<Case>> = LazyLock::new(|| {
     hindsight::add(&mut cases);
     warrants::add(&mut cases);
     losses::add(&mut cases);
+    names::add(&mut cases);
     cases.0
 });
 
