@@ -89,7 +89,7 @@ fn a_profile_that_cannot_be_written_holds_back_no_warning() {
     bo.ok(&format!("join {link} --as bo"));
     stop_all(&mut home, Signal::TERM);
     fs::remove_dir_all(home.config_file().with_file_name("data")).unwrap();
-    start(&mut home);
+    start_on_word(&mut home, "begin");
     fs::remove_file(bo.profile.join("lock")).unwrap();
     fs::create_dir(bo.profile.join("lock")).unwrap();
     let (code, _, errors) = bo.run("send Guild hello", b"");

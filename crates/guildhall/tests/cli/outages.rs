@@ -29,7 +29,7 @@ fn a_user_whose_home_has_lost_their_account_is_told_to_register_again() {
     bo.ok(&format!("join {link} --as bo"));
     stop_all(&mut home, Signal::TERM);
     std::fs::remove_dir_all(home.config_file().with_file_name("data")).unwrap();
-    start(&mut home);
+    start_on_word(&mut home, "begin");
     let (code, _, errors) = bo.run("send Guild hello", b"");
     assert!(code == 0 && errors.contains("register again"), "{code}: {errors}");
 }
@@ -46,7 +46,7 @@ fn a_user_whose_home_has_a_new_key_is_told_so() {
     std::fs::remove_dir_all(beside(&home, "data")).unwrap();
     let fresh = world.stopped_server("fresh", 1);
     std::fs::copy(beside(&fresh, "server.key"), beside(&home, "server.key")).unwrap();
-    start(&mut home);
+    start_on_word(&mut home, "begin");
     let (code, _, errors) = bo.run("send Guild hello", b"");
     assert!(code == 0 && errors.contains("another key answers"), "{code}: {errors}");
 }
