@@ -1,5 +1,7 @@
 # K158: a home announces its new addresses only once
 
+**Outcome: closed by [the home's debt](cards-in-the-stream.md#debts), and its three expected failures pass.** The rest is as it was written before that.
+
 **Open. Found by** the tester of the homes' third fixes, a model.
 
 **How it shows.** All of a home's addresses change, as in any move of a home of one replica. A group is handed on, and its old server is retired. The home is never told, so a member's `send` exits 3

@@ -1,5 +1,7 @@
 # K168: two requests around a handoff show something of hidden circles
 
+**Outcome: the first is closed, since [no circle is compared](erasing-former-copies.md). The second is a [stated limit](../docs/promises.md#stated-limits).** The rest is as it was written before that.
+
 **Open, and no fix was tried.** Found by a second reader, a model, among the promises: each had been written there as an exception. Shown on simulated time only.
 
 | Who learns what | Cause | Why the fix that brought it stays |

@@ -1,5 +1,7 @@
 # K202: a member whose join went around their home is stranded by a retirement
 
+**Outcome: closed by [cards in the stream](cards-in-the-stream.md), and its expected failures pass.** The rest is as it was written before that.
+
 **Partly fixed.** Found by the tester of the clients, a model, on real processes. Release 0.3.0 has it too.
 
 **How it showed.** The first member from a home joined while it was down, or with `--direct`, and stayed away. After a retirement that home did not lead to the group.

@@ -1,5 +1,7 @@
 # K204: a join during a handoff's notice lost its home's card
 
+**Outcome: closed by [cards in the stream](cards-in-the-stream.md), and its expected failures pass.** The rest is as it was written before that.
+
 **Fixed, but for one case.** Found by the tester of the record, a model, on real processes. Release 0.3.0 has it too.
 
 **How it showed.** One replica of the target was down, and the first member from a home joined in the last 250 ms of a handoff. The owner then renewed or handed on, or the target

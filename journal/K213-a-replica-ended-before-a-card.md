@@ -1,5 +1,7 @@
 # K213: a replica ended between a join's answer and its home's card
 
+**Outcome: closed by [cards in the stream](cards-in-the-stream.md), and its expected failures pass.** The rest is as it was written before that.
+
 **Fixed, but for one case.** Found by the tester of the record, a model, on real processes.
 
 **How it showed.** A replica was killed while members joined, each the first from their home. After a retirement 2 to 4 of 180 could not find their group.

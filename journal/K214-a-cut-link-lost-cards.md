@@ -1,5 +1,7 @@
 # K214: one cut link between two replicas lost homes' cards
 
+**Outcome: closed by [cards in the stream](cards-in-the-stream.md), and its expected failures pass.** The rest is as it was written before that.
+
 **Partly fixed.** Found by the tester of the record, a model, on real processes. Release 0.3.0 has it too.
 
 **How it showed.** The link was cut for 7 s while members joined, each the first from their home. After a retirement 15 to 21 of 72 could not find their group.

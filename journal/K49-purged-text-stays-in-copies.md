@@ -1,5 +1,7 @@
 # K49: Purged text stays in copies of a group
 
+**Outcome: closed: [a source is owed the news](erasing-former-copies.md), and the expected failure passes.** The rest is as it was written before that.
+
 **Partly open.** Found by the tester of handoffs, a model, with their scripts `handoff/02` and `handoff/08`.
 
 ## A released copy: fixed

@@ -1,5 +1,7 @@
 # K87: A stopped tenure was kept for good
 
+**Outcome: closed by [runs](erasing-former-copies.md), and the expected failure passes.** The rest is as it was written before that.
+
 Found by the tester of the record, a model.
 
 A server was restored from a backup of a group that it had since handed away, and was then handed the group back. Purged text stayed in the held tenure, beside the live one.

@@ -49,7 +49,7 @@ impl LocalTenure {
         let _memory = replica.memory.book_card(&cut.group).await?;
         let _booking = replica.space.book(Floor::Additions, COMMAND_BYTES).await?;
         drop(cut);
-        let step = HomeStep::Commit { card, salt: replica.host.random.bytes() };
+        let step = HomeStep::Commit { card, salt: self.shard().state.salt() };
         match self.shard().propose(&Command::Homes { tenure: self.id, step }).await? {
             Outcome::Done => Ok(PeerFrame::Yes),
             _ => Err(Problem::Unavailable.into()),

@@ -145,8 +145,9 @@ impl Authority {
             PeerRequest::Refusals { tenure, attempt, rows } => {
                 handoff::refusals(&self.tenure(tenure), caller, attempt, rows).await?
             }
-            PeerRequest::Misdated { tenure, attempt, misdated } => {
-                handoff::misdated(&self.tenure(tenure), caller, attempt, misdated).await?
+            PeerRequest::Misdated { tenure, attempt, misdated, ancestry } => {
+                handoff::misdated(&self.tenure(tenure), caller, attempt, (misdated, ancestry))
+                    .await?
             }
             PeerRequest::Fits { tenure, attempt, bytes, footprint } => {
                 handoff::fits(&self.tenure(tenure), caller, attempt, (bytes, footprint)).await?
@@ -154,9 +155,11 @@ impl Authority {
             PeerRequest::Card { tenure, card } => {
                 self.tenure(tenure).take_card(caller, card).await?
             }
-            PeerRequest::HasCommits { tenure, earlier, commits } => {
-                handoff::has_commits(&self.tenure(tenure), caller, earlier, commits).await?
+            PeerRequest::Continues { tenure, earlier, head, run } => {
+                self.tenure(tenure).continues(caller, earlier, (head, run)).await?
             }
+            PeerRequest::News { tenure, chain } => self.take_news(caller, tenure, chain).await?,
+            PeerRequest::Dependents { tenure } => self.tenure(tenure).dependents(caller).await?,
             PeerRequest::Foretold { tenure, attempt, rows } => {
                 handoff::foretold(&self.tenure(tenure), caller, attempt, rows).await?
             }

@@ -194,7 +194,7 @@ impl LocalTenure {
             return Ok((self.current().await?, Vec::new()));
         }
         self.check_invites(&writes).await?;
-        let salt = self.replica().host.random.bytes();
+        let salt = self.shard().state.salt();
         loop {
             let Some(cut) = self.glance_when(TenureState::takes_writes).await? else {
                 if !self.follows_halted() {

@@ -25,7 +25,7 @@ use self::table::{Rows, fold};
 use super::homes::{HomeRow, HomeRows};
 use super::{FORMAT, Group, Known, Mandates, Refused, TenureId, TenureState, View};
 use crate::history::{Archive, SavedStream, Stream};
-use crate::legacy::{cards, format1, format2};
+use crate::legacy::{cards, format1, format2, format3};
 use crate::restore::{damaged, restore};
 
 /// In every format, this value begins with the format's number.
@@ -147,8 +147,8 @@ fn load_group(
         2 => table::load::<format2::TenureState, _>(store, space).map(|(tenure, changes)| {
             (tenure.into(), with_homes(changes, cards::rows::<PublicKey>))
         })?,
-        3 => table::load(store, space).map(|(tenure, changes)| {
-            (tenure, with_homes(changes, cards::rows::<(PublicKey, u64)>))
+        3 => table::load::<format3::TenureState, _>(store, space).map(|(tenure, changes)| {
+            (tenure.into(), with_homes(changes, cards::rows::<(PublicKey, u64)>))
         })?,
         _ => table::load(store, space).map(|(tenure, changes)| {
             (tenure, with_homes::<PublicKey, Arc<HomeRow>>(changes, HomeRows::from))

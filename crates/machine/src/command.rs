@@ -9,10 +9,11 @@ use guildhall_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Checked, Demands, Halt, Incoming, Known, Misdated, Refused, TenureId};
+use super::{Ancestry, Checked, Demands, Halt, Incoming, Known, Misdated, Refused, TenureId};
 
 /// Signatures, chains and links in a command were checked by the replica that proposed it. Any
-/// command may be applied twice. A `salt` seeds the entries that the tenure key signs.
+/// command may be applied twice. A `salt` seeds the entries that the tenure key signs, and begins
+/// with the proposer's [`Process`](crate::Process). One that is all random is as from a new process.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Command {
     Write {
@@ -105,6 +106,8 @@ pub enum HomeStep {
     Called { hint: Hint, has_chain: bool },
     /// Commits the card, if it is news of a home in the roster.
     Commit { card: Signed<Card>, salt: Salt },
+    /// A former server has said that it holds no copy.
+    Erased { server: PublicKey },
 }
 
 /// The outgoing server's steps. `tenure` is the one that ends.
@@ -179,6 +182,11 @@ pub enum TargetStep {
     },
     /// Purges that the copy has not come to.
     Foretold(Vec<Foretold>),
+    /// [`Self::Misdated`], and what the source knows of the group's earlier copies.
+    Inherit {
+        misdated: Vec<Misdated>,
+        ancestry: Ancestry,
+    },
 }
 
 /// What the target does after importing.

@@ -52,8 +52,9 @@ impl Digest {
                     tenure.attempt,
                     tenure.chain.records().len(),
                 );
-                let times = (tenure.release_by, tenure.departed.len(), &tenure.dating);
-                rows.push(row("tenure", id, (progress, tenure.key.public(), &tenure.phase, times)));
+                let rest =
+                    (tenure.release_by, tenure.departed.len(), &tenure.dating, &tenure.ancestry);
+                rows.push(row("tenure", id, (progress, tenure.key.public(), &tenure.phase, rest)));
                 rows.extend(tenure.incoming().map(|_| row("awaited", id, tenure.awaited.rows())));
             }
             let homes = [old, new].map(|group| group.map_or(&no_homes, |it| &it.homes.rows));

@@ -40,6 +40,8 @@ pub(crate) enum Rule {
     HomesInStream,
     /// A circle is upgraded before a removal, which thus ends a turn.
     Turns,
+    /// A tenure keeps the runs of its history, and which former servers may hold a copy.
+    Ancestry,
 }
 
 impl Rule {
@@ -49,7 +51,7 @@ impl Rule {
         match self {
             CountedRefusals | Limits | StrictImports => 2,
             Heirs | OffersEndWithStays | LinksSpentTogether | HomesAreTold | HaltsEnd | Dating => 3,
-            EarlySeals | HomesInStream | Turns => 4,
+            Ancestry | EarlySeals | HomesInStream | Turns => 4,
         }
     }
 }

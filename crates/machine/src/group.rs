@@ -10,6 +10,7 @@ use guildhall_store::Space;
 use imbl::{HashSet, OrdMap};
 use serde::{Deserialize, Serialize};
 
+use super::ancestry::Ancestry;
 use super::circles::Circles;
 use super::dating::Dating;
 use super::homes::{HomeRows, Homes};
@@ -65,6 +66,7 @@ pub struct TenureState {
     pub awaited: Awaited,
     /// The tenure and the arrival that name its streams' spaces. A renewal keeps them.
     pub stored_as: (u32, u64),
+    pub ancestry: Ancestry,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -172,6 +174,7 @@ impl TenureState {
             departed: OrdMap::new(),
             awaited: Awaited::default(),
             stored_as: (id.number, arrival),
+            ancestry: Ancestry::default(),
         }
     }
 
@@ -274,6 +277,18 @@ impl Group {
     /// About what a copy of the group takes on disk. It looks at every block's entry in the index.
     pub fn size_bytes(&self, archive: &crate::history::Archive) -> u64 {
         self.streams.values().map(|stream| archive.size_of(stream)).sum()
+    }
+
+    /// How many all its streams have. It looks at each.
+    pub fn commits(&self) -> u64 {
+        self.streams.values().map(|stream| stream.size()).sum()
+    }
+
+    /// Its ancestry, as it would be if nothing more were committed.
+    pub fn final_ancestry(&self) -> Ancestry {
+        let mut ancestry = self.tenure.ancestry.clone();
+        ancestry.end_run(self.commits());
+        ancestry
     }
 
     pub fn circles_of(&self, user: &PublicKey) -> &[StreamId] {

@@ -7,6 +7,7 @@
 
 #![allow(missing_docs, reason = "a part of guildhall-server, which may change in any release")]
 
+mod ancestry;
 mod apply;
 mod checked;
 mod checkpoint;
@@ -49,6 +50,7 @@ mod tests;
 mod update;
 mod view;
 
+pub use ancestry::{Ancestry, Keeper, Process, Span, process_of};
 pub use checked::{Checked, Flaw, Hashed, Run};
 pub use checkpoint::{Saved, load, remove_unused, save, spaces_of_stream, unused};
 pub use command::{

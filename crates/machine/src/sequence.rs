@@ -12,6 +12,7 @@ use guildhall_protocol::{
 };
 
 use self::homes::NamedHomes;
+use super::ancestry::process_of;
 use super::finality::{Finality, Sender};
 use super::format::{Rule, Rules};
 use super::group::RosterChange;
@@ -354,6 +355,15 @@ impl Sequencer<'_> {
         self.commit(Write { addressed: Addressed { stream, entry }, hashes, cited })
     }
 
+    /// Follows each commit.
+    fn note_run(&mut self) {
+        let process = process_of(&self.salt);
+        if self.rules.has(Rule::Ancestry) && self.group.tenure.ancestry.is_new(process) {
+            let before = self.group.commits() - 1;
+            Arc::make_mut(&mut self.group.tenure).ancestry.begin_run(process, before);
+        }
+    }
+
     fn commit(&mut self, write: Write) -> Result<Header, Refusal> {
         if self.rules.has(Rule::LinksSpentTogether)
             && self.group.is_spent(&write.addressed, self.time)
@@ -391,6 +401,7 @@ impl Sequencer<'_> {
                 header
             }
         };
+        self.note_run();
         let (tenure, home) = (self.group.id(), home_of_mover(self.group));
         self.group.homes.moved(former_home, home);
         self.changes.streams.insert((tenure, id));

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{Head, Statement, StreamId, Time, Verdict};
 
+use super::format::Rule;
 use super::{Group, Outcome, Phase, TenureId, View};
 use crate::history::Stream;
 
@@ -77,12 +78,16 @@ impl Group {
 impl View {
     pub(super) fn sweep(&mut self, id: TenureId, circles: &[StreamId]) -> Option<Outcome> {
         let now = self.groups.get(&id).filter(|group| group.may_sweep())?.time(self.time);
+        let is_counted = self.rules().has(Rule::Ancestry);
         let group = self.group_mut(id)?;
         for name in circles {
             if group.streams.get(name).is_some_and(|circle| is_spent(circle, now))
                 && let Some(circle) = group.streams.remove(name)
             {
                 group.circles.remove(*name, circle.state());
+                if is_counted {
+                    Arc::make_mut(&mut group.tenure).ancestry.erased += circle.size();
+                }
             } else if let Some(stream) = group.streams.get_mut(name) {
                 Arc::make_mut(stream).forget_retries(now);
             }

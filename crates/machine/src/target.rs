@@ -11,8 +11,8 @@ use guildhall_protocol::{
 use super::format::Rule;
 use super::group::RosterChange;
 use super::{
-    Awaited, Changes, Checked, Group, Incoming, Known, NextStep, Outcome, Phase, Run, TargetStep,
-    TenureId, TenureState, View,
+    Awaited, Changes, Checked, Group, Incoming, Keeper, Known, NextStep, Outcome, Phase, Run,
+    TargetStep, TenureId, TenureState, View,
 };
 use crate::history::Stream;
 
@@ -151,6 +151,13 @@ impl View {
             }
             TargetStep::Misdated(misdated) => {
                 Arc::make_mut(&mut self.group_mut(id)?.tenure).dating.inherit(misdated);
+                Some(Outcome::Done)
+            }
+            TargetStep::Inherit { misdated, mut ancestry } => {
+                let tenure = Arc::make_mut(&mut self.group_mut(id)?.tenure);
+                tenure.dating.inherit(misdated);
+                ancestry.keepers.retain(|it| tenure.server_of(it.tenure) == Some(it.hint.server));
+                tenure.ancestry = ancestry.inherited();
                 Some(Outcome::Done)
             }
             // Nothing may come to be owed that a release would not bring.
@@ -308,6 +315,10 @@ impl View {
             Arc::make_mut(&mut group.tenure).awaited = Awaited::default();
             let sealed = group.group_wide().map_or(self.time, |stream| stream.tip().time());
             Arc::make_mut(&mut group.tenure).dating.begin(self.time, sealed);
+        }
+        if matches!(then, NextStep::Activate(_)) && self.rules().has(Rule::Ancestry) {
+            let source = Keeper { tenure: id.number - 1, hint: incoming.source.clone() };
+            Arc::make_mut(&mut group.tenure).ancestry.add_keeper(source);
         }
         let chain = group.tenure.chain.clone();
         self.groups.insert(id, Arc::new(group));

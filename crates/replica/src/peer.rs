@@ -13,11 +13,14 @@ use guildhall_flow::CALL_LIMIT;
 use guildhall_host::{Call, Frames, Host, Lane, NetError, Reply, Route};
 pub use guildhall_log::FOREIGN_LEAD_S_MAX;
 use guildhall_log::Standing;
-use guildhall_machine::{Foretold, Hashed, Misdated, NextStep, Refused, Run, TenureId};
+use guildhall_machine::{
+    Ancestry, Foretold, Hashed, Misdated, NextStep, Refused, Run, Span, TenureId,
+};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
-    Card, ClockFault, DecodeError, Frame, Hash, Head, Hint, Order, PublicKey, Record, Signature,
-    Signed, StreamId, Succession, Time, Vouch, decode_message, decode_versioned, encode_versioned,
+    Card, ChainPart, ClockFault, DecodeError, Frame, Hash, Head, Hint, Order, PublicKey, Record,
+    Signature, Signed, StreamId, Succession, Time, Vouch, decode_message, decode_versioned,
+    encode_versioned,
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -53,10 +56,16 @@ pub enum PeerRequest {
     Fragment { tenure: TenureId, attempt: u64, fragment: Fragment },
     /// By a handoff's source, to time the link: does this replica lead the copy's log?
     Ping { tenure: TenureId, attempt: u64 },
-    /// By a handoff's source, before the freeze: the commits that are younger than their dates say.
-    Misdated { tenure: TenureId, attempt: u64, misdated: Vec<Misdated> },
-    /// By the server of the tenure `earlier`, which has stopped: are these commits in the history?
-    HasCommits { tenure: TenureId, earlier: u32, commits: Vec<Head> },
+    /// By a handoff's source, before the freeze: the commits that are younger than their dates say, and
+    /// what it knows of the group's earlier copies.
+    Misdated { tenure: TenureId, attempt: u64, misdated: Vec<Misdated>, ancestry: Ancestry },
+    /// By the server of the tenure `earlier`, which has stopped: does the history go on from this
+    /// group-wide head and this run?
+    Continues { tenure: TenureId, earlier: u32, head: Head, run: Option<Span> },
+    /// By the group's authority, to the server of `tenure`: this is the chain. Is the copy erased?
+    News { tenure: TenureId, chain: ChainPart },
+    /// By a server that holds no copy, and is to be retired: who still needs it?
+    Dependents { tenure: TenureId },
     /// By a handoff's source, during a long pass: purges that the copy has not come to.
     Foretold { tenure: TenureId, attempt: u64, rows: Vec<Foretold> },
 }
@@ -151,17 +160,29 @@ pub enum PeerFrame {
     },
     /// The target will not take the group at its present time.
     Clocks(ClockFault),
-    /// Which of the commits are in the history, and the time of the seal of the asker's tenure.
-    Commits {
-        held: Vec<bool>,
-        sealed: Time,
+    /// If the history has the head, the time of the seal of the asker's tenure. And whether it has the run.
+    Continued {
+        sealed: Option<Time>,
+        has_run: bool,
     },
+    Dependents(Dependents),
     /// For each purge that was foretold, the size of its stream up to which the text is withheld.
     Sizes(Vec<u64>),
     Cut(Cut),
     /// The next bytes of a cut's update.
     Update(Bytes),
     Standing(Standing),
+}
+
+/// Who in one group would lose the way to it, if a server that does not govern it were gone.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Dependents {
+    /// Members whose home it is.
+    pub members: u64,
+    /// Homes that had members while it governed, and have not filed the present chain.
+    pub untold_homes: u64,
+    /// Some of those. One that an earlier release left unknown has no addresses.
+    pub named: Vec<Hint>,
 }
 
 #[doc(hidden)]

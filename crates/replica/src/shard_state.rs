@@ -1,15 +1,15 @@
 //! What one log's machine shares with the rest of the replica.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use guildhall_host::Host;
 use guildhall_machine::footprint::Footprint;
 use guildhall_machine::history::{Archive, Reach, ReadError};
-use guildhall_machine::{Changes, Folded, Manifest, TenureId, View};
-use guildhall_protocol::Hint;
+use guildhall_machine::{Changes, Folded, Manifest, Process, TenureId, View, process_of};
+use guildhall_protocol::{Hint, Salt};
 use guildhall_tail::{Fanout, Hub, Hubs, Wakes};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -71,6 +71,8 @@ pub struct ShardState {
     pub uncopied_values: AtomicUsize,
     are_reads_given_up: watch::Sender<bool>,
     next_page_beat: Mutex<Instant>,
+    /// Drawn with the first salt.
+    process: OnceLock<Process>,
 }
 
 impl ShardState {
@@ -96,6 +98,7 @@ impl ShardState {
             keeps_up: AtomicBool::new(false),
             comparison: Comparison::default(),
             cuts: Cuts::default(),
+            process: OnceLock::new(),
             usage: Usage::default(),
             disk_calls: Arc::default(),
             chores: Chores::default(),
@@ -141,6 +144,14 @@ impl ShardState {
         let holed = streams.filter(|stream| holed.contains(&stream.space));
         let folded = holed.map(|stream| (stream.space, Folded::of(stream))).collect();
         Manifest { folded, ..Manifest::of(view) }
+    }
+
+    /// For a command that commits: this process, and random bytes.
+    pub fn salt(&self) -> Salt {
+        let mut salt: Salt = self.host.random.bytes();
+        let process = self.process.get_or_init(|| process_of(&salt));
+        salt[..process.len()].copy_from_slice(process);
+        salt
     }
 
     /// Only the log's machine publishes.

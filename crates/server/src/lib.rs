@@ -20,13 +20,14 @@ mod status;
 mod status_frames;
 mod vouching;
 
-pub use guildhall_authority::Reopening;
+pub use guildhall_authority::{Reopening, Retirement};
 pub use guildhall_log::Doubt;
 #[cfg(feature = "planted")]
 pub use guildhall_machine::planted;
 #[cfg(feature = "fuzzing")]
 #[doc(hidden)]
 pub use guildhall_replica::fuzzing;
+pub use guildhall_replica::peer::Dependents;
 pub use guildhall_replica::{
     Allow, Build, Config, DiskStatus, Mismatches, OpenError, Unfit, backup, legacy, seed,
 };

@@ -5,12 +5,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
-use guildhall_authority::Authority;
+use guildhall_authority::{Authority, Retirement};
 use guildhall_home::{Home, LocalAuthority, Place};
 use guildhall_host::Host;
 use guildhall_log::Doubt;
 use guildhall_machine::TenureId;
-use guildhall_protocol::{Ask, Signed, Submit, Wanted};
+use guildhall_protocol::{Ask, GroupId, Problem, Signed, Submit, Wanted};
 use guildhall_replica::{Answer, Config, OpenError, Replica, upkeep};
 
 use crate::directory::Logs;
@@ -67,6 +67,17 @@ impl Server {
             upkeep::start(&replica, shard);
         }
         Ok(Arc::new(Self { replica, home, authority, draining: AtomicBool::new(false) }))
+    }
+
+    /// What still depends on this server. It asks the authorities of the groups that it knows.
+    pub async fn retirement(&self) -> Result<Retirement, Problem> {
+        self.authority.retirement().await
+    }
+
+    /// Erases what it has of a group that has stopped here, and is safe with a later authority.
+    /// Commits that only this copy has are lost. Fails with the reason.
+    pub async fn drop_stopped(&self, group: GroupId) -> Result<(), &'static str> {
+        self.authority.drop_stopped(group).await
     }
 
     /// Passes leadership on, tells open tails to resume elsewhere, and stops.

@@ -41,6 +41,10 @@ pub struct Status {
     /// Groups that it holds or has stopped, since it may lack commits of theirs. Nobody serves them.
     #[serde(default)]
     pub held_groups: usize,
+    /// Groups that have gone on elsewhere, of which it keeps a stopped copy. That has text which may
+    /// since have been purged. It is erased once the later authority is known to have all of it.
+    #[serde(default)]
+    pub superseded_groups: Vec<GroupId>,
     /// What its memory takes no more of.
     #[serde(default)]
     pub lacks_room_for: Vec<String>,
@@ -165,6 +169,8 @@ impl Server {
         let is_healthy = |log: &guildhall_log::Status| {
             log.available && !matches!(log.phase, guildhall_log::Phase::DiskTrouble { .. })
         };
+        let stopped = groups().filter(|group| matches!(group.tenure.phase, Phase::Halted(_)));
+        let (superseded, stopped): (Vec<_>, Vec<_>) = stopped.partition(|it| self.has_gone_on(it));
         Status {
             server: self.replica.config.key.public(),
             build: Build::current(),
@@ -180,7 +186,8 @@ impl Server {
             group_memory_limit_bytes: self.replica.memory.groups_limit_bytes(),
             full_groups: groups().filter_map(|group| self.as_full(group)).collect(),
             groups: groups().filter(|group| group.tenure.governs()).count(),
-            held_groups: groups().filter(|group| is_held(&group.tenure.phase)).count(),
+            held_groups: stopped.iter().filter(|group| is_held(&group.tenure.phase)).count(),
+            superseded_groups: superseded.iter().map(|group| group.id().group).collect(),
             lacks_room_for: self
                 .replica
                 .memory
@@ -213,6 +220,15 @@ impl Server {
             unsettled: groups().filter_map(GroupStatus::of).collect(),
             unreached: self.unreached(),
         }
+    }
+
+    /// Whether a later tenure is at another server, or here. One of its own may have been lost.
+    fn has_gone_on(&self, group: &Group) -> bool {
+        let (id, own) = (group.id(), self.replica.config.key.public());
+        let view = self.replica.shard(id.group).view();
+        view.directory.get(&id.group).filter(|known| known.tenure() > id).is_some_and(|known| {
+            known.chain.current().server != own || view.groups.contains_key(&known.tenure())
+        })
     }
 
     fn as_full(&self, group: &Group) -> Option<FullGroup> {

@@ -1,4 +1,6 @@
-//! What a server owes others, so that a group can be found once a former server of it is gone.
+//! What a server owes others, so that a group can be found once a former server of it is gone, and
+//! no such server keeps its text.
+//!
 //! Each debt is paid until it is acknowledged, whether or not anyone is online: a call that followed
 //! use could show a hidden circle.
 //!
@@ -23,6 +25,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
 use self::owed::Unannounced;
+pub use self::owed::authority_of;
 use self::queues::{Payment, Queues, Round};
 use crate::Authority;
 use crate::peers::Peer;
@@ -51,6 +54,8 @@ enum Kind {
     Chain,
     /// This server, as a home, owes the tenure its card.
     Card,
+    /// The tenure owes a former server the chain, until that has erased its copy.
+    News,
 }
 
 pub async fn pay(authority: Arc<Authority>, shard: Shard) {

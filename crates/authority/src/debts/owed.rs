@@ -1,6 +1,7 @@
 //! Finds the debts in a log's view.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use guildhall_machine::{Directory, Group, Known, TenureId, View, diff};
 use guildhall_protocol::{GroupId, Hint};
@@ -12,10 +13,14 @@ use super::{Debt, Kind};
 /// Groups of one log that a home is reminded of at a time. Further ones take turns.
 const REMINDERS_AT_ONCE: usize = 16;
 
-/// Owes the chain to each of the group's homes that has not filed it.
+/// Owes the chain to each of the group's homes that has not filed it, and to each former server that
+/// may have a copy.
 pub fn chains(group: &Group, queues: &mut Queues<Debt>) {
     for kept in group.homes.contacts().filter(|kept| !kept.is_told && group.tenure.governs()) {
         queues.owe(kept.hint().clone(), Debt { tenure: group.id(), kind: Kind::Chain });
+    }
+    for keeper in group.tenure.ancestry.keepers.iter().filter(|_| group.tenure.governs()) {
+        queues.owe(keeper.hint.clone(), Debt { tenure: group.id(), kind: Kind::News });
     }
 }
 
@@ -56,13 +61,14 @@ pub struct Unannounced {
 }
 
 impl Unannounced {
-    /// Adds the groups that are new since the last look.
+    /// Adds the groups that are new since the last look, or have a new tenure: a loss can undo a card.
     pub fn look(&mut self, replica: &Replica, directory: &Directory) {
         let (seen, serial) = &mut self.seen;
         if serial.take_if(|serial| *serial != replica.card().value.serial).is_some() {
             *seen = Directory::default();
         }
-        let new = diff(seen, directory).filter(|(_, old, _)| old.is_none());
+        let tenure = |known: Option<&Arc<Known>>| known.map(|known| known.tenure());
+        let new = diff(seen, directory).filter(|(_, old, new)| tenure(*old) != tenure(*new));
         self.groups.extend(new.map(|(group, ..)| *group));
         *seen = directory.clone();
     }

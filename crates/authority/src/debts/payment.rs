@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use guildhall_flow::CALL_LIMIT;
 use guildhall_host::{Lane, Route};
-use guildhall_machine::{Command, HomeStep};
+use guildhall_machine::{Command, HomeStep, TenureId};
 use guildhall_protocol::{Frame, Hint, Problem};
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
 
@@ -26,6 +26,7 @@ impl Debt {
         let payment = match self.kind {
             Kind::Chain => tell_chain(&local, creditor, link).await,
             Kind::Card => announce_card(&local, creditor, link).await,
+            Kind::News => bring_news(&local, creditor, link).await,
         };
         payment.unwrap_or(Payment::Failed)
     }
@@ -66,6 +67,20 @@ async fn announce_card(local: &LocalTenure, authority: &Hint, link: &Peer) -> Op
         }
         _ => Payment::Refused,
     })
+}
+
+async fn bring_news(local: &LocalTenure, former: &Hint, link: &Peer) -> Option<Payment> {
+    let tenure = local.glance().map(|cut| cut.group.tenure.clone()).filter(|it| it.governs());
+    let keepers = tenure.iter().flat_map(|tenure| &tenure.ancestry.keepers);
+    let last = keepers.filter(|it| it.hint.server == former.server).map(|it| it.tenure).max();
+    let Some((tenure, number)) = tenure.zip(last) else { return Some(Payment::Settled) };
+    let chain = tenure.chain.part(0, Some(local.replica().card()));
+    let request = PeerRequest::News { tenure: TenureId { number, ..local.id }, chain };
+    match local.authority.call_peer(link, request).await? {
+        Heard::Peer(PeerFrame::Yes) => local.note_erasure(former.server).await.ok()?,
+        _ => return Some(Payment::Refused),
+    }
+    Some(Payment::Settled)
 }
 
 impl Authority {

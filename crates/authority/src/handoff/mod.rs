@@ -2,7 +2,6 @@
 
 mod clocks;
 mod courier;
-mod descent;
 mod fate;
 mod foretelling;
 mod fragments;
@@ -32,7 +31,6 @@ use guildhall_machine::Phase;
 use guildhall_replica::Shard;
 
 use crate::Authority;
-pub use descent::has_commits;
 pub use fate::heed_owner;
 pub use foretelling::foretold;
 pub use fragments::{fragment, gatherer, pass_fragment};

@@ -1,7 +1,7 @@
 //! A tenure that has stopped or is released is kept because it may be all that is left of its group. Once the
 //! group is safe with a later authority, it only keeps text that has been purged there, and a key.
 //!
-//! One that has commits which the later authority lacks is never erased.
+//! One that may have commits which the later authority lacks is erased only on the operator's word.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,13 +9,14 @@ use std::time::Duration;
 use futures::future::join_all;
 use guildhall_flow::{CALL_LIMIT, backoff};
 use guildhall_host::Lane;
-use guildhall_machine::{Command, Known, SourceStep, TenureId};
-use guildhall_protocol::Hint;
-use guildhall_replica::peer::{PeerFrame, PeerRequest};
+use guildhall_machine::{Command, Known, Outcome, Phase, SourceStep, TenureId};
+use guildhall_protocol::{GroupId, Hint};
+use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
 use tokio::time::sleep;
 
 use super::witnesses;
-use crate::LocalTenure;
+use crate::debts::authority_of;
+use crate::{Authority, LocalTenure};
 use crate::peers::Peer;
 
 /// The longest wait between two looks.
@@ -42,7 +43,7 @@ pub async fn await_successor(local: LocalTenure, attempt: u64) {
                 let _ = local.shard().propose(&erase).await;
             }
             Some(false) => {
-                tracing::error!(group = %local.id.group, "keeping a stopped group: it has commits that its present authority lacks");
+                tracing::error!(group = %local.id.group, "keeping a stopped group: it may have commits that its present authority lacks");
                 return;
             }
             None => {}
@@ -68,7 +69,55 @@ pub async fn with_news(local: LocalTenure, work: impl Future<Output = ()>) {
     }
 }
 
+impl Authority {
+    /// Erases the stopped tenures of `group` on the operator's word, once the group is safe with a
+    /// later one. Fails with the reason.
+    pub async fn drop_stopped(self: &Arc<Self>, group: GroupId) -> Result<(), &'static str> {
+        let shard = self.replica.shard(group);
+        let view = shard.confirmed_view().await.or(Err("it is not serving"))?;
+        let held =
+            view.groups.range(TenureId { group, number: 0 }.onwards()).map(|it| &it.1.tenure);
+        let stopped = Vec::from_iter(held.filter(|it| matches!(it.phase, Phase::Halted(_))));
+        if stopped.is_empty() {
+            return Err("it has no stopped copy of that group");
+        }
+        for tenure in stopped {
+            if !self.tenure(tenure.id).is_safe_further_on().await {
+                return Err("no later authority is known to have the group on all its replicas");
+            }
+            let (attempt, step) = (tenure.attempt, SourceStep::Erase);
+            match shard.propose(&Command::Source { tenure: tenure.id, attempt, step }).await {
+                Ok(Outcome::Done) => {}
+                _ => return Err("the erasure was not committed"),
+            }
+        }
+        Ok(())
+    }
+}
+
 impl LocalTenure {
+    /// Whether the last tenure of `known` is sure to have every commit of this one's. A server that
+    /// was rolled back may have given receipts before it stopped. `None` if it has not said.
+    async fn is_continued_by(&self, known: &Known) -> Option<bool> {
+        let (replica, group) = (self.replica(), self.glance()?.group);
+        let Some(head) = group.group_wide().map(|stream| stream.head().head()) else {
+            return Some(true);
+        };
+        let (earlier, run) = (self.id.number, group.final_ancestry().last_run());
+        let link = Peer::new(replica, &authority_of(replica, known)?);
+        let request = PeerRequest::Continues { tenure: known.tenure(), earlier, head, run };
+        let Heard::Peer(PeerFrame::Continued { sealed, has_run }) =
+            self.authority.call_peer(&link, request).await?
+        else {
+            return None;
+        };
+        // Memory that goes back with the disks begins no run, but its commits are then dated too late.
+        let mut circles = group.streams.values().filter(|it| !it.tip().is_group_wide());
+        Some(sealed.is_some_and(|sealed| {
+            circles.all(|it| it.head().tenure < earlier || has_run && it.head().time <= sealed)
+        }))
+    }
+
     /// Whether a later tenure, the chain's last, is in this log or on all three replicas of its server.
     pub(super) async fn is_safe_further_on(&self) -> bool {
         let Some(known) = self.later_chain() else { return false };

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use guildhall_copy::{CHUNK_BYTES, Part, weight};
 use guildhall_machine::{
-    Command, Flaw, Group, Hashed, Incoming, Known, MISDATED_MAX, Misdated, NextStep, Outcome,
-    Refused, TargetStep, TenureId, View, footprint,
+    Ancestry, Command, Flaw, Group, Hashed, Incoming, Known, MISDATED_MAX, Misdated, NextStep,
+    Outcome, Refused, TargetStep, TenureId, View, footprint,
 };
 use guildhall_protocol::{
     Chain, ChainError, ClockFault, Hint, Order, Problem, PublicKey, Record, SecretKey, Signed,
@@ -268,21 +268,24 @@ pub async fn refusals(
     Ok(if is_taken { PeerFrame::Yes } else { PeerFrame::No })
 }
 
-/// Takes what the source knows of its commits' ages.
+/// Takes what the source knows of its commits' ages, and of the group's earlier copies.
 pub async fn misdated(
     local: &LocalTenure,
     caller: PublicKey,
     attempt: u64,
-    misdated: Vec<Misdated>,
+    (misdated, ancestry): (Vec<Misdated>, Ancestry),
 ) -> Answer<PeerFrame> {
-    if misdated.len() > MISDATED_MAX {
-        return Err(bad_request("too many spans of dates"));
+    if misdated.len() > MISDATED_MAX || !ancestry.within_limits() {
+        return Err(bad_request("too many spans of dates, or of earlier copies"));
     }
     let bytes = size_of_val(&misdated[..]);
     let _ticket = admit_piece(local, caller, attempt, bytes).await?;
     let _booking = local.replica().space.book(Floor::Copies, bytes).await?;
-    let command =
-        Command::Target { tenure: local.id, attempt, step: TargetStep::Misdated(misdated) };
+    let command = Command::Target {
+        tenure: local.id,
+        attempt,
+        step: TargetStep::Inherit { misdated, ancestry },
+    };
     let is_taken = matches!(local.shard().propose(&command).await?, Outcome::Done);
     Ok(if is_taken { PeerFrame::Yes } else { PeerFrame::No })
 }

@@ -14,6 +14,7 @@ mod messages;
 mod offers;
 mod reading;
 mod reopen;
+mod retire;
 mod server;
 mod settings;
 mod status;

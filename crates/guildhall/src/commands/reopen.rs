@@ -30,7 +30,8 @@ impl Reopen {
     pub fn run(self, output: Output) -> Outcome {
         output.note("Asking each held group's other servers. If you interrupt this, repeat it.");
         let next = "start all three replicas, and see `guildhall status`, on a replica's host";
-        let reopen = |port, key: &_| operator::reopen(port, key, self.anyway);
+        let order = operator::Order::Reopen { anyway: self.anyway };
+        let reopen = |port, key: &_| operator::give::<Vec<(GroupId, Reopening)>>(port, key, order);
         let (_, mut groups) = self.recipient.first_to_take("nothing was reopened", next, reopen)?;
         groups.sort_by_key(|(group, _)| *group);
         let mut steps = BTreeMap::<_, usize>::new();

@@ -35,6 +35,10 @@ pub enum ServerCommand {
     ConfirmLoss(Recipient),
     /// Have the groups that a restored server holds go on. What its copy lacks is declared lost
     Reopen(super::reopen::Reopen),
+    /// Say whether a server is safe to switch off for good, and who still needs it. Changes nothing
+    Retire(super::retire::Retire),
+    /// Erase a stopped copy of a group that has gone on, with any commits that only it has
+    Drop(super::retire::Drop),
 }
 
 #[derive(clap::Args)]
@@ -106,6 +110,8 @@ impl ServerCommand {
             Self::Begin(recipient) => recipient.settle(Doubt::New, output),
             Self::ConfirmLoss(recipient) => recipient.settle(Doubt::Loss, output),
             Self::Reopen(reopen) => reopen.run(output),
+            Self::Retire(retire) => retire.run(output),
+            Self::Drop(drop) => drop.run(output),
             Self::Show { config } => {
                 let config = Config::load(&config)?;
                 let hint = config.hint(files::read_key(&config.key_file())?.public());

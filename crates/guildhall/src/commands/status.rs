@@ -132,6 +132,9 @@ fn describe(status: &Status) -> Vec<String> {
     lines.extend(status.full_groups.iter().map(|FullGroup { group, share }| {
         format!("  GROUP {} IS FULL: it has used its share of the {share}", short(group))
     }));
+    lines.extend(status.superseded_groups.iter().map(|group| {
+        format!("  A STOPPED COPY IS KEPT of group {group}, which has gone on elsewhere")
+    }));
     let disk_fault = status.unfit.filter(|unfit| *unfit != Unfit::Behind);
     lines.extend(disk_fault.map(|fault| format!("  UNFIT: {fault}")));
     lines.extend(status.logs.iter().map(describe_log));

@@ -58,6 +58,11 @@ pub fn of_server<E>(answers: &[Result<Status, E>]) -> Outcome {
             "run `guildhall server reopen`; see \"Reopen the groups\" in the manual",
         ),
         (
+            any(|it| !it.superseded_groups.is_empty()),
+            "stopped copies are kept of groups that have gone on, with any text that was purged since",
+            "one that stays for minutes may have commits that nobody else has; to give those up: guildhall server drop GROUP",
+        ),
+        (
             any(|it| it.disk.is_full),
             "the server's disks are full",
             "enlarge them, or free other files",

@@ -12,10 +12,12 @@ use axum::{Json, Router};
 use guildhall_host::{Clock, SystemClock};
 use guildhall_log::Role;
 use guildhall_protocol::{Claim, GroupId, Hash, SecretKey, Signature, Tag, Time, hash};
-use guildhall_server::{Build, Doubt, Reopening, Server, Status};
+use guildhall_server::{Build, Doubt, Server, Status};
 use metrics::gauge;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
 use super::places::Places;
@@ -23,7 +25,7 @@ use crate::failure::{OrFail, Outcome};
 
 /// Enough for a line on each group of a full directory.
 const ANSWER_BYTES_MAX: u64 = 1 << 30;
-const REOPEN_PATH: &str = "/reopen";
+const ORDER_PATH: &str = "/order";
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// How far a word on disks or losses may be dated from this host's clock, so that none can be kept for later.
 const SETTLED_WITHIN: Duration = Duration::from_secs(60);
@@ -120,7 +122,7 @@ pub fn serve(listener: TcpListener, opening: Opened) -> Outcome<impl Future<Outp
         .merge(settling(Doubt::Copies))
         .merge(settling(Doubt::New))
         .merge(settling(Doubt::Loss))
-        .route(REOPEN_PATH, post(reopen_groups))
+        .route(ORDER_PATH, post(obey))
         .layer(map_response(async |answer: axum::response::Response| {
             ([(header::CONNECTION, "close")], answer)
         }))
@@ -222,41 +224,52 @@ async fn settle(
     Ok(())
 }
 
-/// The operator's word that held groups go on.
-#[derive(Serialize, Deserialize)]
-struct Reopen {
-    anyway: bool,
-    time: Time,
-    signature: Signature,
+/// Work that the operator asks of a serving replica, and whose outcome they wait for.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Order {
+    /// Have the held groups go on.
+    Reopen { anyway: bool },
+    /// Find out who still needs this server.
+    Retire,
+    /// Erase a stopped copy.
+    Drop { group: GroupId },
 }
 
-fn reopen_digest(anyway: bool, time: Time) -> Hash {
-    hash(Tag::Server, &("reopen", anyway, time))
+impl Order {
+    fn digest(self, time: Time) -> Hash {
+        hash(Tag::Server, &("order", self, time))
+    }
 }
 
-async fn reopen_groups(
+async fn obey(
     State(opening): State<Opened>,
-    Json(Reopen { anyway, time, signature }): Json<Reopen>,
-) -> Result<Json<Vec<(GroupId, Reopening)>>, (StatusCode, String)> {
+    Json((order, confirmation)): Json<(Order, Confirmation)>,
+) -> Result<Json<Value>, (StatusCode, String)> {
     let server = opening.opened()?;
-    let confirmation = Confirmation { time, signature };
-    check_fresh(confirmation.check(server, reopen_digest(anyway, time))?)?;
-    let unserved = |_| (StatusCode::SERVICE_UNAVAILABLE, "it is not serving\n".into());
-    server.reopen(anyway).await.map(Json).map_err(unserved)
+    check_fresh(confirmation.check(server, order.digest(confirmation.time))?)?;
+    let unserved = "it is not serving";
+    let outcome = match order {
+        Order::Reopen { anyway } => {
+            server.reopen(anyway).await.map(|it| json!(it)).or(Err(unserved))
+        }
+        Order::Retire => server.retirement().await.map(|it| json!(it)).or(Err(unserved)),
+        Order::Drop { group } => server.drop_stopped(group).await.map(|()| Value::Null),
+    };
+    outcome.map(Json).map_err(|why| (StatusCode::CONFLICT, format!("{why}\n")))
 }
 
-/// Has a replica reopen the held groups, however long that takes. Returns what became of each.
-pub fn reopen(
+/// Has a replica carry `order` out, however long that takes. Returns its outcome.
+pub fn give<T: DeserializeOwned>(
     port: SocketAddr,
     key: &SecretKey,
-    anyway: bool,
-) -> Result<Vec<(GroupId, Reopening)>, String> {
+    order: Order,
+) -> Result<T, String> {
     let time = SystemClock.wall().as_secs() as Time;
-    let word = Reopen { anyway, time, signature: key.sign_digest(&reopen_digest(anyway, time)) };
-    let body = serde_json::to_string(&word).map_err(|error| error.to_string())?;
-    let request = agent(false).post(format!("http://{port}{REOPEN_PATH}"));
+    let confirmation = Confirmation { time, signature: key.sign_digest(&order.digest(time)) };
+    let request = agent(false).post(format!("http://{port}{ORDER_PATH}"));
     let request =
         request.config().timeout_global(None).timeout_connect(Some(FETCH_TIMEOUT)).build();
+    let body = json!((order, confirmation)).to_string();
     let text = answer(request.content_type("application/json").send(body))?;
     serde_json::from_str(&text).map_err(|error| error.to_string())
 }

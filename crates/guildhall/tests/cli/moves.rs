@@ -2,9 +2,11 @@
 
 use std::fs;
 
+use guildhall::failure::Kind;
 use rustix::process::Signal;
 use serde_json::Value;
 
+use crate::backups::config;
 use crate::fixture::{World, edit_config, eventually, start, stop_all};
 
 #[test]
@@ -54,4 +56,31 @@ fn new_addresses_that_one_group_has_learned_are_saved_for_the_others_at_its_serv
     ada.ok("send Guild hello");
     let file = ada.profile.join(format!("groups/{}.json", other[0].as_str().unwrap()));
     assert!(fs::read_to_string(file).unwrap().contains("localhost"));
+}
+
+#[test]
+fn a_server_is_retired_once_a_home_that_was_down_at_the_join_has_been_told() {
+    let world = World::new();
+    let (mut ember, frost) = (world.server("ember", 3), world.server("frost", 3));
+    let (mut home, (ada, link)) = (world.server("home", 1), world.guild(&ember));
+    let (bob, operator) = (world.user("bob"), world.user("op"));
+    bob.ok(&format!("register {} bob", home.hint));
+    stop_all(&mut home, Signal::KILL);
+    bob.ok(&format!("join {link}"));
+    let retire = format!("server retire {}", config(&ember));
+    operator.fails(&format!("{retire} --anyway"), Kind::Refused, "still has groups");
+    let group = operator.run(&retire, b"").1.trim().rsplit(' ').next().unwrap().to_owned();
+    let drop = format!("server drop {group} {}", config(&ember));
+    operator.fails(&drop, Kind::Refused, "no stopped copy");
+
+    ada.ok(&format!("handoff Guild {}", frost.hint));
+    eventually("the copy is erased", || operator.run(&retire, b"").1.starts_with("owed"));
+    operator.fails(&retire, Kind::Refused, "may still need this server");
+    let listed = operator.ok(&format!("{retire} --anyway"));
+    assert!(listed.starts_with("STRANDED") && listed.contains(&home.hint.addresses[0]), "{listed}");
+
+    start(&mut home);
+    eventually("it is safe", || operator.run(&retire, b"").0 == 0);
+    stop_all(&mut ember, Signal::KILL);
+    bob.ok("send Guild back");
 }

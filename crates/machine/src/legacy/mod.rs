@@ -3,4 +3,5 @@
 pub mod cards;
 pub mod format1;
 pub mod format2;
+pub mod format3;
 mod late_joins;

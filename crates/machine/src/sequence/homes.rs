@@ -128,6 +128,10 @@ impl View {
                     }
                 }
             }
+            HomeStep::Erased { server } => {
+                let tenure = Arc::make_mut(&mut self.group_mut(id)?.tenure);
+                tenure.ancestry.keepers.retain(|keeper| keeper.hint.server != server);
+            }
             HomeStep::Commit { card, salt } => {
                 let (home, contact) = (card.value.hint.server, Contact::Card(card));
                 let sequencer = self.sequencer(id, salt, changes);

@@ -15,6 +15,8 @@ fn a_hint_that_was_asked_just_before_a_handoff_is_asked_again() {
         sleep(seconds(1)).await;
         let before = scene.first.back_up();
         scene.owner.hand_off(&second.hint()).await.unwrap();
+        // It does not listen to its successor, which would tell it.
+        crate::stage::part(&scene, &scene.first, &second);
         scene.first.restore(&before).await;
 
         let receipt = member.group.send_text(scene.stream, "saved").await.unwrap();

@@ -102,6 +102,8 @@ fn a_held_group_that_was_handed_away_stays_away() {
         let scene = Scene::new(Policy::Full).await;
         let backup = scene.first.back_up().remove(2);
         let second = scene.hand_off("second").await;
+        // It says that it has erased its copy, and is then owed no news.
+        sleep(seconds(10)).await;
         scene.first.restore(&[backup.clone(), backup.clone(), backup]).await;
         assert!(scene.first.is_in_phase("held"));
         show_chain(&scene, &second).await;

@@ -2,10 +2,13 @@
 
 use futures::StreamExt;
 use guildhall_client::{Error, View};
-use guildhall_protocol::{Content, Frame, Policy, Refusal, Role, Setting, Status, decode_message};
+use guildhall_protocol::{
+    Content, Frame, Policy, Refusal, Request, Role, Setting, Status, decode_message,
+};
 use guildhall_testhost::Uplink;
 
 use crate::harness::*;
+use crate::stage::{make_circles, part, release};
 
 async fn resident() -> (Scene, Site, User) {
     let scene = Scene::new(Policy::Full).await;
@@ -114,4 +117,25 @@ async fn handoff_time(messages: usize) -> Duration {
 fn a_handoffs_duration_tells_the_owner_how_busy_a_hidden_circle_is() {
     let (quiet, busy) = (run(handoff_time(0)), run(handoff_time(100)));
     assert!(busy > 2 * quiet, "{quiet:?}, {busy:?}");
+}
+
+#[test]
+fn an_owner_who_carries_a_handoff_learns_that_there_are_thousands_of_circles() {
+    let [few, many] = [0, 3].map(|makers| {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            for _ in 0..makers {
+                assert!(make_circles(&scene, &scene.member().await, 700).await);
+            }
+            let meter = scene.first.meter();
+            let target = release(&scene, <_>::default(), |it| part(&scene, &scene.first, it)).await;
+            within(seconds(60), "the target serves", || target.status(0).groups == 1).await;
+            sleep(seconds(10)).await;
+            let is_parcel = |called: &Called| {
+                matches!(called.request(), Some(Request::Deliver(it)) if it.value.parcel.is_some())
+            };
+            meter.calls(is_parcel).len()
+        })
+    });
+    assert_eq!((few, many), (2, 3));
 }

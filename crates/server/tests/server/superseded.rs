@@ -42,9 +42,8 @@ fn a_server_that_was_rolled_back_and_has_signed_nothing_since_keeps_no_purged_te
 }
 
 #[test]
-#[should_panic(expected = "K87: purged text is kept")]
 fn a_server_that_was_rolled_back_keeps_no_purged_text_although_a_circle_was_erased_since() {
-    assert!(!run(keeps_purged_text(true)), "K87: purged text is kept");
+    assert!(!run(keeps_purged_text(true)));
 }
 
 #[test]
@@ -113,23 +112,112 @@ fn receipts_that_a_rolled_back_server_gave_are_kept_also_if_it_then_loses_two_re
 }
 
 #[test]
-fn only_a_former_authority_can_ask_whether_a_commit_is_in_the_history() {
+fn only_a_former_authority_can_ask_whether_the_history_goes_on_and_never_of_a_circle() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
-        let receipt = scene.owner.send_text(scene.stream, "hello").await.unwrap();
+        let (circle, owner) = (scene.circle(&[]).await, &scene.owner);
+        let mut heads = Vec::new();
+        for stream in [scene.stream, circle] {
+            heads.push(owner.send_text(stream, "hello").await.unwrap().header().head());
+        }
         let second = scene.hand_off("second").await;
-        let (tenure, head) =
-            (TenureId { group: scene.owner.id(), number: 1 }, receipt.header().head());
-        let ask = async |caller, count| {
-            let request =
-                PeerRequest::HasCommits { tenure, earlier: 0, commits: vec![head; count] };
+        let sealed = history(owner, scene.stream).await.last().unwrap().header().time;
+        let later = owner.send_text(scene.stream, "later").await.unwrap().header().head();
+        let tenure = TenureId { group: owner.id(), number: 1 };
+        let ask = async |caller, head| {
+            let request = PeerRequest::Continues { tenure, earlier: 0, head, run: None };
             scene.wire(Some(caller)).raw((&second, 0), Route::Server, request.to_bytes()).await
         };
-        let sealed = history(&scene.owner, scene.stream).await.last().unwrap().header().time;
-        let held = PeerFrame::Commits { held: vec![true; 256], sealed };
-        assert_eq!(ask(scene.first.key(), 256).await, held.to_bytes());
-        assert!(contains(&ask(scene.first.key(), 257).await, b"too many commits"));
-        assert_eq!(ask(key_of("stranger").public(), 1).await, PeerFrame::No.to_bytes());
+        let answer = |sealed| PeerFrame::Continued { sealed, has_run: false }.to_bytes();
+        assert_eq!(ask(key_of("stranger").public(), heads[0]).await, PeerFrame::No.to_bytes());
+        for is_erased in [false, true] {
+            if is_erased {
+                owner.leave(circle).await.unwrap();
+                sleep(seconds(360)).await;
+            }
+            for (head, sealed) in [(heads[0], Some(sealed)), (heads[1], None), (later, None)] {
+                assert_eq!(ask(scene.first.key(), head).await, answer(sealed));
+            }
+        }
+    });
+}
+
+#[test]
+fn a_backup_is_erased_although_restarts_renewals_and_handoffs_have_followed_it() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, circle) = (&scene.first, scene.circle(&[]).await);
+        scene.owner.send_text(circle, REGRET).await.unwrap();
+        site.settle().await;
+        let before = site.back_up();
+        for _ in 0..3 {
+            site.crash_all();
+            site.start_all().await;
+            scene.owner.send_text(circle, "later").await.unwrap();
+        }
+        scene.owner.hand_off(&site.hint()).await.unwrap();
+        let second = scene.hand_off("second").await;
+        scene.owner.leave(circle).await.unwrap();
+        sleep(seconds(360)).await;
+        second.crash_all();
+        second.start_all().await;
+        let third = scene.hand_off("third").await;
+        site.restore(&before).await;
+        show_chain(&scene, &third).await;
+        sleep(seconds(60)).await;
+        assert_eq!(site.files_with(REGRET.as_bytes()), []);
+    });
+}
+
+#[test]
+fn a_copy_with_commits_of_its_own_goes_only_on_the_operators_word_while_the_group_is_safe() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, circle, group) = (&scene.first, scene.circle(&[]).await, scene.owner.id());
+        assert!(site.server(0).drop_stopped(group).await.is_err());
+        let (before, forgetful) = (site.back_up(), scene.wire(None));
+        // The true branch has more commits, and later ones.
+        for _ in 0..3 {
+            scene.owner.send_text(circle, "true").await.unwrap();
+        }
+        let after = site.back_up();
+        site.restore(&before).await;
+        let entry = forgetful.entry(&key_of("owner"), circle, text("ONLY HERE"));
+        let answer = forgetful.call((site, 0), &forgetful.submit(vec![entry])).await;
+        assert!(matches!(verdicts(&answer), [Verdict::Committed(_)]));
+        let rival = site.back_up();
+        site.restore(&after).await;
+        let second = scene.hand_off("second").await;
+        site.restore(&rival).await;
+        show_chain(&scene, &second).await;
+        sleep(seconds(90)).await;
+        assert_eq!(site.status(0).superseded_groups, [group]);
+
+        second.crash(0);
+        assert!(site.server(0).drop_stopped(group).await.is_err());
+        assert_ne!(site.files_with(b"ONLY HERE"), []);
+        second.start_all().await;
+        sleep(seconds(10)).await;
+        site.server(0).drop_stopped(group).await.unwrap();
+        sleep(seconds(35)).await;
+        assert_eq!(
+            (site.files_with(b"ONLY HERE"), site.status(0).superseded_groups),
+            (vec![], vec![])
+        );
+    });
+}
+
+#[test]
+fn a_former_server_is_called_no_more_once_it_has_erased_its_copy() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let _second = scene.hand_off("second").await;
+        sleep(seconds(30)).await;
+        let meter = scene.first.meter();
+        let _third = scene.hand_off("third").await;
+        sleep(HOUR).await;
+        let is_news = |it: &Called| matches!(it.peer_request(), Some(PeerRequest::News { .. }));
+        assert_eq!(meter.calls(is_news).len(), 0);
     });
 }
 
@@ -157,6 +245,30 @@ fn a_source_whose_target_has_handed_the_group_on_and_gone_keeps_no_purged_text()
         scene.world.node("owner:0").kill();
         scene.world.heal();
         sleep(seconds(150)).await;
+        assert_eq!(scene.first.files_with(REGRET.as_bytes()), []);
+    });
+}
+
+/// The same with no home that could be asked: the third server owes the first the news.
+#[test]
+fn a_source_whose_target_has_gone_keeps_no_purged_text_of_a_group_with_no_homes() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (position, second) = (scene.say(REGRET).await, scene.site("second").await);
+        second.crash((second.leader() + 1) % 3);
+        scene.owner.hand_off(&second.hint()).await.unwrap();
+        scene.first.each(|node| scene.world.isolate(node.address()));
+        let third = scene.hand_off("third").await;
+        let is_empty =
+            || second.statuses().iter().all(|it| it.groups == 0 && it.unsettled.is_empty());
+        within(seconds(60), "no groups and no handoffs", is_empty).await;
+        second.crash_all();
+
+        scene.owner.retract(scene.stream, position).await.unwrap();
+        scene.world.node("owner:0").kill();
+        scene.world.heal();
+        sleep(seconds(345)).await;
+        assert_eq!(third.files_with(REGRET.as_bytes()), []);
         assert_eq!(scene.first.files_with(REGRET.as_bytes()), []);
     });
 }

@@ -61,7 +61,9 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         | PeerRequest::Settled { tenure }
         | PeerRequest::Fits { tenure, .. }
         | PeerRequest::Misdated { tenure, .. }
-        | PeerRequest::HasCommits { tenure, .. }
+        | PeerRequest::Continues { tenure, .. }
+        | PeerRequest::News { tenure, .. }
+        | PeerRequest::Dependents { tenure }
         | PeerRequest::Foretold { tenure, .. }
         | PeerRequest::Fate { tenure, .. } => Some(tenure.group),
     }

@@ -261,7 +261,8 @@ impl Driver {
         let mut misdated = self.group.tenure.dating.misdated(&self.local.shard().misdated());
         misdated.extend((target_lead_s > 0).then(|| Misdated::everything(target_lead_s)));
         let (tenure, attempt) = (self.local.id.next(), self.number);
-        let answer = self.call(PeerRequest::Misdated { tenure, attempt, misdated }).await?;
+        let ancestry = self.group.final_ancestry();
+        let answer = self.call(PeerRequest::Misdated { tenure, attempt, misdated, ancestry }).await?;
         Ok(matches!(answer, PeerFrame::Yes).into())
     }
 

@@ -155,7 +155,7 @@ fn look(
         return Ok(None);
     };
     let (last, cited) = last_before(&reader, oldest.position..stream.size(), cutoff)?;
-    let salt = state.host.random.bytes();
+    let salt = state.salt();
     Ok(Some(Command::Expire { tenure, stream: name, before: last + 1, cited, salt }))
 }
 

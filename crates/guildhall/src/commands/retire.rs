@@ -1,0 +1,91 @@
+//! `server retire` and `server drop`: what a server may give up.
+
+use guildhall_protocol::{GroupId, Hint};
+use guildhall_server::{Dependents, Retirement};
+use serde_json::json;
+
+use super::server::Recipient;
+use crate::failure::{Failure, Kind, Outcome};
+use crate::names::short;
+use crate::output::Output;
+use crate::serve::operator::{self, Order};
+
+const START_ALL: &str = "start the replicas, and see `guildhall status`, on a replica's host";
+
+#[derive(clap::Args)]
+pub struct Retire {
+    /// Succeed although members would lose the way to a group, and list who they are
+    #[arg(long)]
+    anyway: bool,
+    #[command(flatten)]
+    recipient: Recipient,
+}
+
+impl Retire {
+    pub fn run(self, output: Output) -> Outcome {
+        let ask = |port, key: &_| operator::give::<Retirement>(port, key, Order::Retire);
+        let (_, found) = self.recipient.first_to_take("no replica could tell", START_ALL, ask)?;
+        let is_needed = !found.needed.is_empty() || !found.unanswered.is_empty();
+        let is_over = found.held.is_empty() && (self.anyway || !is_needed);
+        let lead = if is_over { "STRANDED" } else { "owed" };
+        let held = found.held.iter().map(|group| format!("still here: group {group}"));
+        let needed = found.needed.iter().flat_map(|(group, dependents)| {
+            describe(dependents).map(move |who| format!("{lead}: in group {group}, {who}"))
+        });
+        let unanswered = found.unanswered.iter().map(|(group, server)| {
+            format!("unknown: group {group}, whose authority {} gave no answer", short(server))
+        });
+        let verdict = is_over.then(|| match is_needed {
+            true => "Switched off, this server strands those listed.".to_owned(),
+            false => "This server is safe to switch off. Members with no home find their groups \
+                      through the other servers of a link."
+                .to_owned(),
+        });
+        output.emit_lines(&found, held.chain(needed).chain(unanswered).chain(verdict))?;
+        if !found.held.is_empty() {
+            return Err(Failure::new(Kind::Refused, "this server still has groups").next(
+                "have each owner run `guildhall handoff GROUP SERVER`; `guildhall status` shows \
+                 what keeps a copy here",
+            ));
+        }
+        is_over.then_some(()).ok_or_else(|| {
+            Failure::new(Kind::Refused, "members may still need this server to find their groups")
+                .next("keep it running, and repeat this; to give those members up, add --anyway")
+        })
+    }
+}
+
+fn describe(dependents: &Dependents) -> impl Iterator<Item = String> {
+    let Dependents { members, untold_homes, named } = dependents;
+    let own = (*members > 0).then(|| format!("members whose home this server is: {members}"));
+    let homes = named.iter().map(|Hint { server, addresses }| {
+        // They come from another server.
+        let place = match addresses.is_empty() {
+            true => "no known address".to_owned(),
+            false => addresses.join(",").escape_default().to_string(),
+        };
+        format!("the members of home {server}, which has not been told at {place}")
+    });
+    let more = untold_homes.saturating_sub(named.len() as u64);
+    own.into_iter().chain(homes).chain((more > 0).then(|| format!("those of {more} more homes")))
+}
+
+#[derive(clap::Args)]
+pub struct Drop {
+    /// The group's whole id, as `guildhall status` shows it
+    group: GroupId,
+    #[command(flatten)]
+    recipient: Recipient,
+}
+
+impl Drop {
+    pub fn run(self, output: Output) -> Outcome {
+        let Self { group, recipient } = self;
+        let order = |port, key: &_| operator::give::<()>(port, key, Order::Drop { group });
+        let next = "see `guildhall status`, here and at the group's present server";
+        recipient.first_to_take("the copy was not dropped", next, order)?;
+        let done = "Dropped. Its text can stay in the files for 35 s.";
+        output.done(json!({ "group": group, "dropped": true }), done);
+        Ok(())
+    }
+}
