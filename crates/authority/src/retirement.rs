@@ -74,7 +74,10 @@ impl Authority {
             let (tenure, authority) = (known.tenure(), known.chain.current().server);
             let hint = known.hint().filter(|hint| !silent.lock().contains(hint));
             let hint = hint.filter(|_| asked.replace(tenure) < Some(tenure)).ok_or(authority)?;
-            match self.call_peer(&Peer::new(replica, hint), PeerRequest::Dependents { tenure }).await {
+            match self
+                .call_peer(&Peer::new(replica, hint), PeerRequest::Dependents { tenure })
+                .await
+            {
                 Some(Heard::Peer(PeerFrame::Dependents(dependents))) => return Ok(dependents),
                 Some(Heard::Client(Frame::Chain(part))) => replica.learn(group, &part),
                 Some(_) => {}

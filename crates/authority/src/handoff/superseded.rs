@@ -16,8 +16,8 @@ use tokio::time::sleep;
 
 use super::witnesses;
 use crate::debts::authority_of;
-use crate::{Authority, LocalTenure};
 use crate::peers::Peer;
+use crate::{Authority, LocalTenure};
 
 /// The longest wait between two looks.
 const LOOK_PAUSE_MAX: Duration = Duration::from_secs(10);

@@ -262,7 +262,8 @@ impl Driver {
         misdated.extend((target_lead_s > 0).then(|| Misdated::everything(target_lead_s)));
         let (tenure, attempt) = (self.local.id.next(), self.number);
         let ancestry = self.group.final_ancestry();
-        let answer = self.call(PeerRequest::Misdated { tenure, attempt, misdated, ancestry }).await?;
+        let answer =
+            self.call(PeerRequest::Misdated { tenure, attempt, misdated, ancestry }).await?;
         Ok(matches!(answer, PeerFrame::Yes).into())
     }
 
