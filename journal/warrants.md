@@ -22,6 +22,7 @@ both the authority's selection and the readers' check.
 A home's cached blocks are not read again by the authority, which remembers only their digest. A block with a purge in it is now never remembered so, or its warrant would be missing.
 
 A warrant shows that a right was given, and not that it still held. So a reader also remembers who lost a role in the newest run of commits with no gap, from any position. Before, that began only at position 0.
+A first version forgot that a loss can make an owner of someone who had left, and called their next purge a lie.
 
 ## Old data
 
@@ -29,7 +30,14 @@ The index is rows in each stream's checkpoint. Data of an earlier release has no
 
 ## Cost
 
-A join with no purge on its first screen gets one more byte for each stream, the empty list, and checks no more signatures. That holds under both policies (`an_ordinary_join_brings_no_warrant`).
+A join with no purge on its first screen gets one more byte for each stream, the empty list, and checks no more signatures. The test counts them, for a read of the joiner's first screen:
+
+| First screen | Bytes without warrants, and with | Authors' signatures checked |
+|---|---|---|
+| `since_join`: the join alone | 1,531 and 1,532 | 1 and 1 |
+| `full`: 50 commits | 8,678 and 8,679 | 50 and 50 |
+| Tightened from `full` by a second owner's moderator | 1,379 and 1,969 | 1 and 4 |
+
 The owner's own purge in the group-wide stream needs no entry, since the chain names her. A moderator's needs one.
 
 ## What remains

@@ -23,7 +23,7 @@ interface Rights {
 }
 
 /** Who has been seen to lose their role, in the newest run of commits with no gap. A warrant shows only that a right was once given. */
-class Losses {
+class Deposed {
   private last: { readonly position: bigint; readonly id: Hash } | null = null;
   private readonly users = new Set<Key>();
 
@@ -39,6 +39,7 @@ class Losses {
     check(!(governs && users.has(author) && author !== tenure), "Entry");
     if (content.kind === "SetRole" && content.role === "Member") users.add(content.user);
     else if (content.kind === "SetRole" || content.kind === "PassOwnership") users.delete(content.user);
+    else if (content.kind === "Loss") users.clear();
     else if (removed) users.add(removed);
   }
 }
@@ -48,7 +49,7 @@ export class Hindsight {
   /** The positions of the last entries seen, oldest first. */
   private readonly entries = new Map<string, bigint>();
   private readonly rights = new Map<Hash, Rights>();
-  private readonly losses = new Map<Hash, Losses>();
+  private readonly deposed = new Map<Hash, Deposed>();
   private readonly settings = new PastSettings();
 
   /** Checks ascending `commits`, and remembers them. */
@@ -56,9 +57,9 @@ export class Hindsight {
     for (const commit of commits) {
       this.checkOnce(chain, commit);
       this.checkRight(chain, commit);
-      const losses = this.losses.get(commit.stream) ?? new Losses();
-      this.losses.set(commit.stream, losses);
-      losses.check(commit, chain.tenures[commit.header.tenure]?.key);
+      const deposed = this.deposed.get(commit.stream) ?? new Deposed();
+      this.deposed.set(commit.stream, deposed);
+      deposed.check(commit, chain.tenures[commit.header.tenure]?.key);
     }
   }
 
@@ -71,7 +72,7 @@ export class Hindsight {
   /** For a stream that the reader has left. */
   leave(stream: Hash): void {
     this.rights.delete(stream);
-    this.losses.delete(stream);
+    this.deposed.delete(stream);
   }
 
   /**

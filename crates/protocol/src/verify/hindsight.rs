@@ -20,7 +20,7 @@ pub struct Hindsight {
     entries: HashMap<Seen, u64>,
     order: VecDeque<Seen>,
     rights: BTreeMap<StreamId, Rights>,
-    losses: BTreeMap<StreamId, Losses>,
+    deposed: BTreeMap<StreamId, Deposed>,
     settings: PastSettings,
 }
 
@@ -39,13 +39,13 @@ struct Rights {
 /// Who has been seen to lose their role, in the newest run of commits with no gap. A warrant shows
 /// only that a right was once given.
 #[derive(Default)]
-struct Losses {
+struct Deposed {
     /// The position after the run, and its last commit.
     end: (u64, Option<CommitId>),
     users: BTreeSet<PublicKey>,
 }
 
-impl Losses {
+impl Deposed {
     fn check(&mut self, commit: &Commit, tenure: PublicKey) -> Result<(), Lie> {
         let header = commit.header();
         if header.position < self.end.0 {
@@ -66,6 +66,7 @@ impl Losses {
             Content::SetRole { user, .. } | Content::PassOwnership { user, .. } => {
                 self.users.remove(&user);
             }
+            Content::Loss { .. } => self.users.clear(),
             _ => self.users.extend(entry.removes()),
         }
         Ok(())
@@ -79,7 +80,7 @@ impl Hindsight {
             self.check_once(chain, commit)?;
             self.check_right(chain, commit)?;
             let tenure = chain.tenure(commit.header().tenure).ok_or(Lie::Tenure)?.key;
-            self.losses.entry(commit.header().stream).or_default().check(commit, tenure)?;
+            self.deposed.entry(commit.header().stream).or_default().check(commit, tenure)?;
         }
         Ok(())
     }
@@ -93,7 +94,7 @@ impl Hindsight {
     /// For a stream that the reader has left.
     pub fn leave(&mut self, stream: StreamId) {
         self.rights.remove(&stream);
-        self.losses.remove(&stream);
+        self.deposed.remove(&stream);
     }
 
     /// A server takes a copy without looking for repeats, so it answers only for its own. Nor are

@@ -1,7 +1,11 @@
 //! The entries that come with a purge, an expiry or a floor, from an honest authority.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use guildhall_client::{Options, View};
-use guildhall_protocol::{
+use guildhall_protocol::verify::{AuthorCheck, CheckAll};
+use guildhall_protocol::{Claim, 
     Content, Entry, Frame, Operation, Policy, Role, Setting, StreamId, TailMode, Want, Window,
 };
 
@@ -38,15 +42,31 @@ async fn warrants(scene: &Scene, user: &User, stream: StreamId) -> (Vec<Entry>, 
     (streams.remove(0).warrants, bytes)
 }
 
+#[derive(Default)]
+struct Counted(AtomicUsize);
+
+impl AuthorCheck for Counted {
+    fn check(&self, claims: &[Claim]) -> bool {
+        self.0.fetch_add(claims.len(), Ordering::Relaxed);
+        CheckAll.check(claims)
+    }
+}
+
 #[test]
-fn an_ordinary_join_brings_no_warrant() {
+fn an_ordinary_join_brings_no_warrant_and_checks_only_its_screens_authors() {
     for policy in [Policy::SinceJoin, Policy::Full] {
         run(async {
-            let scene = Scene::new(policy).await;
+            let (scene, counted) = (Scene::new(policy).await, Arc::new(Counted::default()));
             scene.chatter(60).await;
-            let member = scene.member().await;
+            let options = Options { authors: counted.clone(), ..Options::default() };
+            let member = scene.device(&key_of("joiner"), options);
+            let mut session = member.group.join(&scene.link, &View::default()).await.unwrap();
+            let screen = delivered(&catch_up(&mut session).await, scene.stream).len();
+            assert_eq!(counted.0.load(Ordering::Relaxed), screen);
             for stream in [scene.stream, scene.circle(&[&member]).await] {
-                assert_eq!(warrants(&scene, &member, stream).await.0, []);
+                let (entries, bytes) = warrants(&scene, &member, stream).await;
+                println!("{policy:?}: {screen} authors, {bytes} bytes");
+                assert_eq!(entries, []);
             }
         });
     }
@@ -60,7 +80,7 @@ fn a_warrant_is_the_keys_and_roles_that_its_page_rests_on_and_no_more() {
         let member = scene.member().await;
         let contents = async || {
             let (entries, bytes) = warrants(&scene, &member, id).await;
-            println!("{} of {bytes} bytes", guildhall_protocol::encode(&entries).len());
+            println!("warrants: {} of {bytes} bytes", guildhall_protocol::encode(&entries).len());
             Vec::from_iter(entries.into_iter().map(|entry| entry.content))
         };
         let of_floor = contents().await;

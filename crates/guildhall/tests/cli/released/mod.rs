@@ -146,6 +146,11 @@ fn servers_hold_every_commit_and_state_also_after_a_restart(mut released: Releas
         start(server);
     }
     released.assert_as_recorded("");
+
+    // Its warrant is the circle's creation, which the release did not index.
+    released.world.user("ada").ok("purge Guild/Staff 0-1");
+    let kinds = released.world.user("bob").column("--direct history Guild/Staff", "kind");
+    assert_eq!(kinds.last().unwrap(), "purge");
 }
 
 fn profiles_accounts_and_links_go_on_working(released: Released) {

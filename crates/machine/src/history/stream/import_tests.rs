@@ -3,15 +3,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use guildhall_host::SystemDisk;
 use guildhall_protocol::{
     Chain, Content, Entry, Hash, Opening, Policy, Profile, Slot, Slots, StreamId, Time, encode,
 };
+use guildhall_store::{Batch, Key, Life, PackStore};
 
 use super::Stream;
 use crate::checked::Flaw;
 use crate::fixture::*;
 use crate::history::block::stored_slot;
-use crate::history::{Block, Links};
+use crate::history::{Archive, Block, Links, Reach, ReadError, Reader};
 use crate::{Hashed, Run};
 
 const THEN: Time = 1_000_000;
@@ -181,4 +183,27 @@ fn a_forged_signature_is_found_before_within_and_after_the_blocks_that_are_linke
             assert_eq!(flaw(&slots), Some(Flaw::Forged), "{position}");
         }
     }
+}
+
+#[test]
+fn a_warrant_in_a_block_that_was_damaged_at_an_upgrade_is_found_once_that_is_mended() {
+    let (story, directory) = (Story::new(), tempfile::tempdir().unwrap());
+    let store = PackStore::open(Arc::new(SystemDisk), directory.path(), directory.path());
+    let archive = Archive::new(Arc::new(store.unwrap()));
+    let mut stream = story.import(&story.slots, &Links::default(), THEN).unwrap();
+    let (key, first) = (Key { space: stream.space, index: 0 }, blocks(&stream).remove(0));
+    archive.flush(&mut stream, archive.writer()).unwrap();
+    let put = |bytes: Vec<u8>| {
+        let puts = vec![(key, Life::Sealed, bytes.into())];
+        archive.store.commit(Batch { removals: Vec::new(), puts }).unwrap();
+    };
+    put(Vec::new());
+    stream.recall_warrants(&archive);
+
+    let purge = Slots::from_iter(&story.slots[PURGED_AT..=PURGED_AT]);
+    let due = stream.shared_warrants();
+    let warrants = || Reader::new(&stream, &archive, Reach::Bulk).warrants(due, [&purge], u64::MAX);
+    assert_eq!(warrants(), Err(ReadError::Unreadable));
+    put(encode(&first));
+    assert_eq!(warrants(), Ok(Vec::from_iter(story.slots[0].entry().unwrap().stripped())));
 }

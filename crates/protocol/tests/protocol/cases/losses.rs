@@ -54,6 +54,12 @@ pub(super) fn add(cases: &mut Cases) {
     let read = Operation::Read(Want { stream: main, known: None, window: Window::newest(1) });
     cases.honest("loss: an owner whom the copy lacks", unjoined.exchange("ben", read));
 
+    let mut left = early();
+    left.post("ben", Content::Leave);
+    let mut returned = reopen(left);
+    returned.post("ben", purge(14..15));
+    cases.honest("loss: a purge by an owner who had left the copy", returned.newest(3));
+
     let forced = |mut group: Authority, author, content: Content| {
         let (entry, index) = (group.entry(&key(author), main, content), group.wide().size());
         let settings = group.wide().state().settings.after(&entry, index);
