@@ -5,8 +5,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use guildhall_client::{Options, View};
 use guildhall_protocol::verify::{AuthorCheck, CheckAll};
-use guildhall_protocol::{Claim, 
-    Content, Entry, Frame, Operation, Policy, Role, Setting, StreamId, TailMode, Want, Window,
+use guildhall_protocol::{
+    Claim, Content, Entry, Frame, Operation, Policy, Role, Setting, StreamId, TailMode, Want,
+    Window,
 };
 
 use crate::harness::*;
