@@ -1,5 +1,7 @@
 # K6: old copies passed for the disks themselves
 
+**Fixed where a witness answers, by [signed ticks](signed-ticks.md). The rest is a [stated limit](../docs/promises.md#nobody-who-knows-better-is-heard)**, with its tests in `crates/server/tests/server/unheard.rs`.
+
 **Found by** the independent check, and again by the tester of disks, a model.
 
 **How it showed.** Two or three replicas that were put back to their own earlier copies served that state, and forked. A former authority on such copies gave receipts for writes

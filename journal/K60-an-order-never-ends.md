@@ -1,6 +1,10 @@
 # K60: An order to hand off never ends
 
-**Partly open.** Found by a model that read the journal and the manual.
+**Fixed as far as anyone who knows better is heard. The rest is a [stated limit](../docs/promises.md#nobody-who-knows-better-is-heard)**, with its tests in `crates/server/tests/server/unheard.rs`.
+A target now asks the homes again before an activation that comes over 10 s after its promise, or after a restart. Each replica notes in memory when it saw the promise, so no stored record changed, and an ordinary
+switch waits for nothing. Taking fresh vouches in place of that question was not chosen: one dead home would add its wait to every pause.
+
+Found by a model that read the journal and the manual.
 
 ## How it showed
 

@@ -1,6 +1,9 @@
 # K61: A former authority gives receipts for writes that are not saved
 
-**Partly fixed.** Found by a model that read the journal and the manual.
+**Fixed as far as anyone who knows better is heard. The rest is a [stated limit](../docs/promises.md#nobody-who-knows-better-is-heard).** [Stapled vouches](stapled-vouches.md) have since replaced most of the
+questions below, and a session that only reads hears within minutes. The last test is now in `crates/server/tests/server/unheard.rs`.
+
+Found by a model that read the journal and the manual.
 
 **How it showed.** A member missed a handoff, and the former authority went on with its old state and key. The member's next write got a receipt, and was not
 in the true history, although the client had the new authority among its hints.

@@ -1,6 +1,9 @@
 # K67: Two faults together lost data with no sign
 
-**Partly fixed.** Found by a model that read the journal and the manual.
+**Fixed where a witness answers, by [signed ticks](signed-ticks.md). Three clocks that start ahead purge nothing, and are not believed at a restore. The rest is a
+[stated limit](../docs/promises.md#nobody-who-knows-better-is-heard)**, with its tests in `unheard.rs` and `divergence.rs`.
+
+Found by a model that read the journal and the manual.
 
 ## A lost disk beside a snapshot
 

@@ -4,7 +4,8 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { after, before, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { type Call, Client, OutcomeUnknown, type Receipt, SecretKey, Withheld } from "../src/index.js";
+import { readSaved, writeSaved } from "../src/client/saved.js";
+import { type Call, Client, OutcomeUnknown, parseHint, type Receipt, SecretKey, Withheld } from "../src/index.js";
 import { decodeMessage } from "../src/wire/bcs.js";
 import { Request } from "../src/wire/requests.js";
 import { type Cluster, frozen, startCluster } from "./cluster.js";
@@ -173,18 +174,25 @@ test("a session says at once that it is out of reach when its only server has st
   );
 });
 
-test("a member with no home who only reads asks for new addresses", limit, async ({ signal }) => {
+test("a member with no home who only reads is brought new addresses", limit, async ({ signal }) => {
+  const { server, addresses } = parseHint(cluster.ember);
   const kinds: string[] = [];
   const call = (call: Call) => {
     kinds.push(decodeMessage(Request, call.body.subarray(1)).kind);
     return pinned.call(call);
   };
-  const client = new Client({ key: new SecretKey(), transport: { addresses: pinned.addresses, call } });
-  const { group, session } = await client.join(await cluster.found("Reading"), { signal });
+  const key = new SecretKey();
+  const { group, session } = await new Client({ key, transport: pinned }).join(await cluster.found("Reading"), {
+    signal,
+  });
   session.close();
-  await setTimeout(2500);
-  kinds.length = 0;
-  await group.read(group.id, { kind: "From", start: 0n, count: 1 });
-  await setTimeout(500);
-  assert.ok(kinds.includes("Chain"), `${kinds}`);
+  const known = readSaved(group.save());
+  const saved = writeSaved({
+    ...known,
+    chain: { ...known.chain, card: null },
+    hints: [{ server, addresses: addresses.slice(0, 1) }],
+  });
+  const reader = new Client({ key, transport: { addresses: pinned.addresses, call } }).restore(saved);
+  await reader.read(group.id, { kind: "From", start: 0n, count: 1 });
+  assert.deepEqual([new Set(kinds), reader.card?.value.hint.addresses], [new Set(["Ask"]), addresses]);
 });

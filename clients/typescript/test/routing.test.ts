@@ -66,11 +66,8 @@ test("a busy replica is asked again when it said, and nobody else is", async (co
   assert.match(String(await settled(group.snapshot())), /Unreachable.*Busy/);
   assert.deepEqual(new Set(addresses()), new Set(["a1"]));
   assert.deepEqual(times("a1").slice(0, 4), [0, 3010, 6030, 9070]);
-  // A former authority could say `Busy` for ever. The first two calls go beside tries, and the third is the search.
-  assert.deepEqual(
-    located.slice(0, 3).map(({ atMs }) => atMs),
-    [0, 12_150, 13_010],
-  );
+  // A former authority could say `Busy` for ever, so the search begins.
+  assert.equal(located[0]?.atMs, 13_010);
 });
 
 test("a client stays with the busy replica that it found after a failed and a silent one", async (context) => {
@@ -106,10 +103,10 @@ for (const value of ["Waiting", "UpstreamDown"] as const) {
           [probeAtMs, directAtMs],
         ],
       );
-      // There is no search. The hint is only asked beside the write itself.
+      // There is no search. The hint is only asked once the answer has brought no vouch of it.
       assert.deepEqual(
         located.map(({ atMs }) => atMs),
-        directAtMs < 10_000 ? [0] : [0, directAtMs],
+        [directAtMs],
       );
     });
   }

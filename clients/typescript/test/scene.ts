@@ -3,11 +3,12 @@
 import type { TestContext } from "node:test";
 import { Client, hash, type Options, SecretKey, type Transport } from "../src/index.js";
 import { authorHash, entryHash, signEntry } from "../src/rules/entry.js";
-import { decodeMessage, encode } from "../src/wire/bcs.js";
+import { bytes, decodeMessage, encode, pair, u8 } from "../src/wire/bcs.js";
 import { Frame, type Verdict } from "../src/wire/frames.js";
 import type { ChainPart, ChainRecord } from "../src/wire/records.js";
 import { Request } from "../src/wire/requests.js";
 import { ZERO } from "../src/wire/state.js";
+import { STAPLES_ADDITION, Staples } from "../src/wire/vouches.js";
 
 export const owner = new SecretKey();
 const [first, second] = [new SecretKey(), new SecretKey()];
@@ -91,9 +92,10 @@ export function sleep(ms: number): Promise<void> {
 export type Reply = Frame | Error | null | readonly (Frame | Uint8Array | number)[];
 export type Answer = (address: string, request: Request) => Reply;
 
-export function framed(frame: Frame): Uint8Array {
-  const bytes = encode(Frame, frame);
-  return Buffer.concat([new Uint8Array(Uint32Array.of(bytes.length).buffer), bytes]);
+export function framed(frame: Frame, staples?: Staples): Uint8Array {
+  const added = staples ? [encode(pair(u8, bytes), [STAPLES_ADDITION, encode(Staples, staples)])] : [];
+  const body = Buffer.concat([encode(Frame, frame), ...added]);
+  return Buffer.concat([new Uint8Array(Uint32Array.of(body.length).buffer), body]);
 }
 
 /** Servers that give the chain as `source` says, and `answer` to all else. Each link begins at its replica 1. */

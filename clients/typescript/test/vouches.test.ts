@@ -10,12 +10,11 @@ import { signEntry } from "../src/rules/entry.js";
 import { signatureHolds } from "../src/rules/keys.js";
 import { Chain } from "../src/verify/chain.js";
 import { claimOf } from "../src/verify/vouch.js";
-import { bytes, encode, list, pair, u8 } from "../src/wire/bcs.js";
-import { Frame } from "../src/wire/frames.js";
+import { list } from "../src/wire/bcs.js";
 import { ChainRecord } from "../src/wire/records.js";
-import { STAPLES_ADDITION, Staple, Staples, Wanted } from "../src/wire/vouches.js";
+import { Staple, Wanted } from "../src/wire/vouches.js";
 import { startCluster } from "./cluster.js";
-import { type Answer, authority, id, scene, signedAnswer, sleep } from "./scene.js";
+import { type Answer, authority, framed, id, scene, signedAnswer, sleep } from "./scene.js";
 import { read, shown, vectors } from "./vectors.js";
 
 test("whose word is due", () => {
@@ -34,14 +33,6 @@ test("staples", () => {
   for (const { hex, value } of wanted) assert.deepEqual(shown(read(Wanted, hex)), value);
 });
 
-function framedWith(frame: Frame, staples: Staples): Uint8Array {
-  const body = Buffer.concat([
-    encode(Frame, frame),
-    encode(pair(u8, bytes), [STAPLES_ADDITION, encode(Staples, staples)]),
-  ]);
-  return Buffer.concat([new Uint8Array(Uint32Array.of(body.length).buffer), body]);
-}
-
 for (const [what, ageS, signer, questions] of [
   ["a fresh vouch spares the question", 9, "witness", 0],
   ["an old one does not", 11, "witness", 1],
@@ -54,7 +45,7 @@ for (const [what, ageS, signer, questions] of [
       const time = Math.ceil(Date.now() / 1000) - ageS;
       const signature = keys[signer].sign(hash.vouch({ witness, time, root: hash.vouchLeaf(id) }));
       const vouches = [{ witness, time, record: id, path: [], signature }];
-      return [framedWith(signedAnswer(request), { vouches, chain: null })];
+      return [framed(signedAnswer(request), { vouches, chain: null })];
     };
     const { key, client, settled, located } = await scene(context, answer);
     await settled(sleep(20_000));

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use guildhall_flow::Turns;
 use guildhall_machine::TenureId;
-use guildhall_protocol::{GroupId, PublicKey};
+use guildhall_protocol::{GroupId, Hint, PublicKey, VouchTree};
 use guildhall_replica::{Load, Replica};
 use guildhall_tail::RateLimit;
 use parking_lot::Mutex;
@@ -14,12 +14,14 @@ use tokio::sync::OnceCell;
 
 use crate::assemblies::Assemblies;
 use crate::openings::Openings;
+use crate::promises::Promises;
 use crate::proposed::Proposed;
 use crate::vouches::Vouches;
 
 /// Parts of the large writes that one replica has in one log at once: 4 MiB.
 const LOG_PLACES: usize = 512;
 
+type FirstVouch = OnceCell<Option<Arc<VouchTree>>>;
 type Windows = HashMap<(GroupId, Load), Turns<Source>>;
 
 /// One replica, as the authority of the groups that its server governs.
@@ -32,6 +34,9 @@ pub struct Authority {
     pub(crate) assemblies: Assemblies,
     pub(crate) proposed: Proposed,
     pub(crate) vouches: Vouches,
+    /// Each witness's first answer since the start, until every inquiry has ended.
+    pub(crate) first_vouches: Mutex<BTreeMap<Hint, Arc<FirstVouch>>>,
+    pub(crate) promises: Promises,
     /// One for each log.
     pub(crate) inquiries: Vec<Inquiry>,
     /// The same.
@@ -58,6 +63,8 @@ impl Authority {
             assemblies,
             proposed,
             vouches: Vouches::default(),
+            first_vouches: Mutex::default(),
+            promises: Promises::default(),
         })
     }
 }

@@ -21,6 +21,8 @@ impl Authority {
         self.replica.spawn(handoff::inquire(self.clone(), shard.clone()));
         self.replica.spawn(crate::debts::pay(self.clone(), shard.clone()));
         self.replica.spawn(watch_quorum(shard.clone()));
+        let (authority, own) = (self.clone(), shard.clone());
+        self.replica.spawn(async move { authority.promises.follow(own).await });
         if shard.log.status().number == 0 {
             self.replica.spawn(crate::polling::poll_witnesses(self.clone()));
         }

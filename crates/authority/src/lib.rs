@@ -18,11 +18,13 @@ mod peers;
 #[cfg(feature = "planted")]
 mod planted;
 mod polling;
+mod promises;
 mod proposed;
 mod publish;
 mod queues;
 mod reopening;
 mod retirement;
+mod rollback;
 mod showing;
 mod snapshot;
 mod stapling;
@@ -31,6 +33,7 @@ mod trunks;
 #[cfg(test)]
 mod upgrade_tests;
 mod vouches;
+mod witnesses;
 
 use access::{Cut, Grant};
 pub use authority::Authority;

@@ -4,7 +4,7 @@
 //! need one connection, one signature and one check of it in a period, however many groups they share.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::{join_all, select_all};
@@ -12,15 +12,18 @@ use guildhall_flow::CALL_LIMIT;
 use guildhall_host::{Lane, Task};
 use guildhall_machine::{Phase, View};
 use guildhall_protocol::limits::VOUCHED_SERVERS_MAX;
-use guildhall_protocol::{Chain, Frame, Hash, Hint, PublicKey, Request, Signed, Vouch, VouchTree};
+use guildhall_protocol::{
+    Chain, Frame, Hash, Hint, PublicKey, Request, Signed, Tick, Vouch, VouchTree,
+};
 use guildhall_replica::Shard;
 use guildhall_replica::peer::{PeerFrame, ReplicaRequest, ask_replica};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Authority;
-use crate::handoff::witnesses_of;
 use crate::peers::Peer;
+use crate::rollback::{hold_if_lost, keep_ticking, signed_tick};
+use crate::witnesses::witnesses_of;
 
 /// A reader takes a vouch for 10 s, so two in a row can be lost.
 const PERIOD: Duration = Duration::from_secs(3);
@@ -55,6 +58,9 @@ pub async fn poll_witnesses(authority: Arc<Authority>) {
 async fn lead(authority: Arc<Authority>) {
     let replica = &authority.replica;
     let mut phases = Vec::from_iter(replica.shards.iter().map(|it| it.state.phases.subscribe()));
+    let (run, ticking) = (Arc::new(OnceLock::new()), replica.clone());
+    let drawn = run.clone();
+    let _ticks = Task::spawn(async move { keep_ticking(&ticking, &drawn).await });
     let mut polls = BTreeMap::<Hint, (watch::Sender<Witnessed>, Task)>::new();
     loop {
         let began = Instant::now();
@@ -65,7 +71,7 @@ async fn lead(authority: Arc<Authority>) {
         for (hint, chains) in witnessed {
             let (sender, _) = polls.entry(hint).or_insert_with_key(|hint| {
                 let (sender, chains) = watch::channel(Vec::new());
-                (sender, Task::spawn(poll(authority.clone(), hint.clone(), chains)))
+                (sender, Task::spawn(poll(authority.clone(), hint.clone(), run.clone(), chains)))
             });
             let lasts = |chains: &Witnessed| Vec::from_iter(chains.iter().map(|it| it.last()));
             sender.send_if_modified(|old| lasts(&std::mem::replace(old, chains)) != lasts(old));
@@ -93,20 +99,30 @@ fn witnessed(views: &[Arc<View>], own: PublicKey, now: u32) -> BTreeMap<Hint, Wi
     witnessed
 }
 
-async fn poll(authority: Arc<Authority>, hint: Hint, mut witnessed: watch::Receiver<Witnessed>) {
+async fn poll(
+    authority: Arc<Authority>,
+    hint: Hint,
+    run: Arc<OnceLock<u64>>,
+    mut witnessed: watch::Receiver<Witnessed>,
+) {
     let link = Peer::new(&authority.replica, &hint);
-    let (mut pause, mut compared) = (PERIOD, BTreeSet::new());
+    let (mut pause, mut compared, mut has_answered) = (PERIOD, BTreeSet::new(), false);
     if witnessed.changed().await.is_err() {
         return;
     }
     loop {
         let chains = witnessed.borrow_and_update().clone();
-        let Some(tree) = authority.fetch_vouch(&link, &chains).await else {
+        // A copy of the server must hear that it is one before it signs, or it would stop the original.
+        let tick = run
+            .get()
+            .filter(|_| has_answered)
+            .and_then(|run| signed_tick(&authority.replica, *run));
+        let Some(tree) = authority.fetch_vouch(&link, &chains, tick, CALL_LIMIT).await else {
             pause = PAUSE_MAX.min(2 * pause);
             sleep(pause).await;
             continue;
         };
-        pause = PERIOD;
+        (pause, has_answered) = (PERIOD, true);
         let next = timeout(PERIOD, witnessed.changed());
         tokio::select! {
             biased;
@@ -147,8 +163,15 @@ async fn compare(
 }
 
 impl Authority {
-    /// Gets a vouch for `chains` from the witness at `link`, for all replicas.
-    async fn fetch_vouch(&self, link: &Peer, chains: &Witnessed) -> Option<Arc<VouchTree>> {
+    /// Gets a vouch for `chains` from the witness at `link`, for all replicas, and acts on
+    /// the ticks and the time that come with it. `None` if it has not answered within `limit`.
+    pub(crate) async fn fetch_vouch(
+        &self,
+        link: &Peer,
+        chains: &[Arc<Chain>],
+        tick: Option<Signed<Tick>>,
+        limit: Duration,
+    ) -> Option<Arc<VouchTree>> {
         let held = self.vouches.tree(&link.server());
         // Until it is told of a handoff, the witness has the group under the server before.
         let servers = chains.iter().flat_map(|chain| {
@@ -158,15 +181,15 @@ impl Authority {
         let own = self.replica.config.key.public();
         let others = BTreeSet::from_iter(servers.filter(|server| *server != own));
         let servers = [own].into_iter().chain(others).take(VOUCHED_SERVERS_MAX).collect();
-        let request = Request::Vouch { servers, root: held.root() };
-        let Frame::Vouch { vouch, leaves } = self.call_home(link, Lane::Live, &request).await?
-        else {
-            return None;
-        };
+        let request = Request::Vouch { servers, root: held.root(), tick };
+        let answer = timeout(limit, self.call_home(link, Lane::Live, &request)).await.ok()??;
+        let Frame::Vouch { vouch, leaves, ticks } = answer else { return None };
+        hold_if_lost(&self.replica, ticks).await?;
         // Readers check theirs in one batch, which one witness's false signature would spoil.
         if vouch.value.witness != link.server() || !vouch.claim(link.server()).holds() {
             return None;
         }
+        self.replica.shards.iter().for_each(|shard| shard.log.hear_witness(vouch.value.time));
         let tree = self.vouches.keep(vouch.clone(), leaves.clone())?;
         let (replica, shared) = (self.replica.clone(), tree.clone());
         self.replica.spawn(async move {

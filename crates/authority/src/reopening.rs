@@ -23,8 +23,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
+use crate::Authority;
 use crate::peers::Peer;
-use crate::{Authority, handoff};
 
 /// Groups that are reopened at once.
 const GROUPS_AT_ONCE: usize = 128;
@@ -248,7 +248,7 @@ impl Run<'_> {
     /// `known`.
     async fn ask(&self, copy: &Group, chain: &Chain, known: &mut Known) -> Heard {
         let (replica, group) = (&self.authority.replica, chain.group());
-        let hints = handoff::witnesses_of(copy, replica.shard(group).log.now())
+        let hints = crate::witnesses::witnesses_of(copy, replica.shard(group).log.now())
             .chain(copy.tenure.counterpart());
         let hints = hints.chain(known.hint());
         let others = hints.filter(|hint| hint.server != replica.config.key.public());

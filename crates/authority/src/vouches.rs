@@ -9,6 +9,10 @@ use parking_lot::RwLock;
 /// Long after any reader would take a vouch. Until then its leaves spare a witness the sending.
 const FORGOTTEN_AFTER_S: u32 = 60;
 
+/// Past this many leaves in all, at 64 bytes each, no tree over an equal share is taken.
+/// Anyone can be a witness, and vouch for groups that it has made up.
+const LEAVES_MAX: usize = 500_000;
+
 type Held = (Signed<Vouch>, Arc<VouchTree>);
 
 #[derive(Default)]
@@ -21,14 +25,23 @@ impl Vouches {
     }
 
     /// Keeps a verified `vouch`, and returns its tree. `None` if neither `leaves` nor the last
-    /// vouch's have its root.
+    /// vouch's have its root, or if there is no room for them.
     pub fn keep(&self, vouch: Signed<Vouch>, leaves: Option<Vec<Hash>>) -> Option<Arc<VouchTree>> {
         let Vouch { witness, root, .. } = vouch.value;
+        if leaves.as_ref().is_some_and(|leaves| !self.has_room(leaves.len())) {
+            return None;
+        }
         let tree = leaves.map_or_else(|| self.tree(&witness), |it| Arc::new(VouchTree::new(it)));
         (tree.root() == root).then(|| {
             self.0.write().insert(witness, (vouch, tree.clone()));
             tree
         })
+    }
+
+    fn has_room(&self, leaves: usize) -> bool {
+        let held = self.0.read();
+        let all: usize = held.values().map(|(_, tree)| tree.leaves().len()).sum();
+        all + leaves <= LEAVES_MAX || leaves * held.len() <= LEAVES_MAX
     }
 
     /// Drops those that no reader would take at `now`, so that former witnesses hold no memory.

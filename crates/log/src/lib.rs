@@ -39,6 +39,7 @@ mod log;
 mod loss;
 mod machine;
 mod orders;
+mod outages;
 mod pace;
 #[cfg(feature = "planted")]
 pub mod planted;

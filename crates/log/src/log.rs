@@ -127,7 +127,7 @@ impl<M: Machine> Log<M> {
     }
 
     /// The time that the clocks claim, while they are further ahead of [`Self::now`] than is
-    /// believed, or while that is [disputed](Self::disputed). The real time may be either.
+    /// believed, or while the third clock disputes their leap. The real time may be either.
     pub fn unconfirmed_time(&self) -> Option<u32> {
         self.0.replica.time.lock().unconfirmed(self.0.replica.host.clock.wall())
     }
@@ -144,10 +144,15 @@ impl<M: Machine> Log<M> {
         self.0.replica.time.lock().leaps()
     }
 
-    /// What the time has leapt over against the word of a clock that could be right, up to the last
-    /// call of [`Self::now`]. Earlier commands may not have aged by that much.
-    pub fn disputed(&self) -> Option<Range<u32>> {
-        self.0.replica.time.lock().disputed(self.0.replica.host.clock.wall())
+    /// What the time has leapt over after a stop of all replicas, with nobody else's word for it, up
+    /// to the last call of [`Self::now`]. Earlier commands may not have aged by that much.
+    pub fn outages(&self) -> Vec<Range<u32>> {
+        self.0.replica.time.lock().outages.spans().to_vec()
+    }
+
+    /// Takes another server's word that it is `time`, which confirms those if the clocks say so too.
+    pub fn hear_witness(&self, time: u32) {
+        self.0.replica.time.lock().hear_witness(self.0.replica.host.clock.wall(), time);
     }
 
     /// The latest time that something made by another server may bear.

@@ -282,22 +282,9 @@ async fn catch_up(replica: &Replica, is_loss: bool) {
             replica.losses.until_recorded().await;
             replica.wal.claim().await;
             replica.state.lock().settled.clear();
-            if is_loss {
-                set_time_after_loss(replica).await;
-            }
             std::future::pending().await
         }
         () = out_of_reach => {}
-    }
-}
-
-/// The saved time may be a backup's, of any age. Once the loss is recorded a leap can purge nothing,
-/// so three clocks that agree are believed, as they would be in a new log.
-async fn set_time_after_loss(replica: &Replica) {
-    let wall = || replica.host.clock.wall();
-    let is_unconfirmed = replica.time.lock().unconfirmed(wall()).is_some();
-    if is_unconfirmed && standings_now(replica).await.is_some() {
-        replica.time.lock().confirm_if_unanimous(wall());
     }
 }
 

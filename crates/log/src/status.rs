@@ -42,6 +42,9 @@ pub struct Status {
     pub time: u32,
     /// What the clocks claim instead, if that is a leap which the operator has not confirmed.
     pub unconfirmed_time: Option<u32>,
+    /// By how much purges are late, since nobody has confirmed how long the server was stopped.
+    #[serde(default)]
+    pub unconfirmed_outage_s: u32,
     /// The last damage that this process found in its files.
     pub damage_found: Option<String>,
     /// What keeps replicas apart. While there is any, none of them can start.
@@ -183,6 +186,8 @@ pub fn status(replica: &Replica) -> Status {
     };
     let clock_offsets_ms = (0..replica.config.addresses.len()).map(offset).collect();
     let (time, unconfirmed_time) = (replica.now(), replica.time.lock().unconfirmed(wall));
+    let unconfirmed_outage_s =
+        replica.time.lock().outages.spans().iter().map(|it| it.end - it.start).sum();
     let (held, applied_index) = (replica.wal.progress(), *replica.applied.borrow());
     let last_index = crate::entry::count_through(held.last);
     let differences = replica.differences();
@@ -238,6 +243,7 @@ pub fn status(replica: &Replica) -> Status {
         clock_offsets_ms,
         time,
         unconfirmed_time,
+        unconfirmed_outage_s,
         damage_found: state.damage_found.clone(),
         differences,
     }

@@ -2,8 +2,8 @@
 //!
 //! It moves up to the second that two clocks have reached, unless that is a leap far beyond the
 //! time that has really passed. Then it runs on as it was, until the clocks come back or the
-//! operator confirms them. After all replicas were stopped the third clock can dispute their leap,
-//! by which nothing then ages. It never falls: when it is a little ahead of the clocks, it runs slower.
+//! operator confirms them. After all replicas were stopped, nothing ages by their leap
+//! until a witness or the operator [agrees](crate::outages). It never falls: when it is a little ahead of the clocks, it runs slower.
 //!
 //! A monotonic clock can leap too. The time is read every second, so a long step between two readings
 //! is either that or a stall. It is not counted, and if it was real the clocks make up for it.
@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::clocks::{Bounds, Clocks, READING_LIFETIME};
+use crate::outages::Outages;
 use crate::pace::Paces;
 
 /// The longest leap that is believed while any replica has kept running.
@@ -47,7 +48,8 @@ struct Doubts {
     /// Since when the time has been out of step with the clocks.
     since: Option<u32>,
     /// The latest of those spans that ended in a leap: their starts, and the times leapt to.
-    /// An empty span marks the start of a leap that one clock disputed.
+    /// An empty span marks the start of a leap that one clock disputed. On disk, one that is
+    /// back to front is an outage.
     leaps: BTreeSet<(u32, u32)>,
 }
 
@@ -77,6 +79,7 @@ pub struct Reading {
     uptime_ms: u32,
     basis: Basis,
     doubts: Doubts,
+    outages: Outages,
 }
 
 pub struct AgreedTime {
@@ -98,6 +101,7 @@ pub struct AgreedTime {
     /// The doubts that are on disk or on their way there, and the time of this run's last save.
     saved_doubts: Doubts,
     saved_at: Option<u32>,
+    pub outages: Outages,
 }
 
 fn seconds(time: Duration) -> u32 {
@@ -108,7 +112,11 @@ impl AgreedTime {
     /// `reached` is the time of the last command in the checkpoint.
     pub fn new(alone: bool, reached: u32, saved: Option<SavedTime>) -> Self {
         let time = saved.as_ref().map_or(reached, |saved| saved.time.max(reached));
-        let doubts = saved.as_ref().map(|saved| saved.doubts.clone()).unwrap_or_default();
+        let saved_doubts = saved.as_ref().map(|saved| saved.doubts.clone()).unwrap_or_default();
+        let (mut doubts, mut outages) = (saved_doubts.clone(), Outages::default());
+        for (end, start) in doubts.leaps.extract_if(.., |(end, start)| start < end) {
+            outages.note(start..end);
+        }
         Self {
             clocks: Clocks::new(alone),
             paces: Paces::default(),
@@ -120,7 +128,8 @@ impl AgreedTime {
             excess: Duration::ZERO,
             basis: if saved.is_some() { Basis::Saved } else { Basis::Nothing },
             has_heard_both: alone,
-            saved_doubts: doubts.clone(),
+            saved_doubts,
+            outages,
             saved_at: None,
             doubts,
         }
@@ -131,7 +140,9 @@ impl AgreedTime {
     }
 
     pub fn hear(&mut self, peer: usize, reading: Reading) {
-        let Reading { wall_ms, median_ms, time_ms, run, uptime_ms, basis, doubts } = reading;
+        let Reading { wall_ms, median_ms, time_ms, run, uptime_ms, basis, doubts, outages } =
+            reading;
+        self.outages.merge(outages);
         self.paces.hear(peer, run, Duration::from_millis(uptime_ms.into()));
         self.clocks.hear(
             peer,
@@ -178,6 +189,7 @@ impl AgreedTime {
             uptime_ms: ms(self.began.elapsed()) as u32,
             basis: self.basis,
             doubts: self.doubts.clone(),
+            outages: self.outages.clone(),
         }
     }
 
@@ -208,25 +220,26 @@ impl AgreedTime {
             self.basis = Basis::Running;
         }
         self.leap(bounds.earliest);
+        self.outages.confirm(seconds(self.time));
         true
     }
 
-    /// Confirms what the clocks say, if both peers' were just heard and are near this one's.
-    pub fn confirm_if_unanimous(&mut self, wall: Duration) {
-        let offsets = (0..3).filter_map(|peer| self.clocks.offset_ms(peer, wall));
-        if offsets.filter(|ms| Duration::from_millis(ms.unsigned_abs()) <= LEAP_MAX).count() == 2 {
-            self.confirm(wall, seconds(wall));
+    /// Another server's `time` confirms the leap after a stop, if it is as near as a leap that is believed.
+    pub fn hear_witness(&mut self, wall: Duration, time: u32) {
+        self.now(wall);
+        let is_near = |own: Duration| own.abs_diff(Duration::from_secs(time.into())) <= LEAP_MAX;
+        let is_in_doubt = match self.basis {
+            Basis::Running => !self.outages.spans().is_empty() && is_near(self.time),
+            _ => true,
+        };
+        if is_in_doubt && self.bounds(wall).is_some_and(|bounds| is_near(bounds.earliest)) {
+            self.confirm(wall, time);
         }
     }
 
     pub fn leaps(&self) -> Vec<Range<u32>> {
         let spans = self.doubts.leaps.iter().map(|&(start, end)| start..end);
         spans.filter(|span| !span.is_empty()).collect()
-    }
-
-    pub fn disputed(&self, wall: Duration) -> Option<Range<u32>> {
-        let (since, clock) = self.doubts.since.zip(self.dissent(wall))?;
-        Some(since..since.saturating_add(seconds(self.time) - seconds(clock)))
     }
 
     fn bounds(&self, wall: Duration) -> Option<Bounds> {
@@ -274,6 +287,9 @@ impl AgreedTime {
         if earliest.saturating_sub(self.time) <= leap_max {
             let (start, is_long) = (seconds(self.time), earliest > self.time + LEAP_MAX);
             self.leap(earliest);
+            if is_long && self.basis == Basis::Saved {
+                self.outages.note(start..seconds(earliest));
+            }
             if is_long && self.clock_between(wall, start, earliest).is_some() {
                 let since = *self.doubts.since.get_or_insert(start);
                 self.note_leap((since, since));
@@ -310,7 +326,13 @@ impl AgreedTime {
 
     /// Whether it knows more of which commands bear too early a time than a restart would.
     pub fn has_unsaved_doubts(&self) -> bool {
-        self.doubts != self.saved_doubts
+        self.doubts_to_save() != self.saved_doubts
+    }
+
+    fn doubts_to_save(&self) -> Doubts {
+        let mut doubts = self.doubts.clone();
+        doubts.leaps.extend(self.outages.spans().iter().map(|span| (span.end, span.start)));
+        doubts
     }
 
     /// What is worth saving, if anything is. It counts as saved from here on.
@@ -318,8 +340,8 @@ impl AgreedTime {
         let time = self.now(wall);
         let is_old = self.saved_at.is_none_or(|saved_at| time - saved_at >= SAVE_PAUSE_S);
         (self.basis > Basis::Nothing && (is_old || self.has_unsaved_doubts())).then(|| {
-            (self.saved_doubts, self.saved_at) = (self.doubts.clone(), Some(time));
-            SavedTime { time, doubts: self.doubts.clone() }
+            (self.saved_doubts, self.saved_at) = (self.doubts_to_save(), Some(time));
+            SavedTime { time, doubts: self.saved_doubts.clone() }
         })
     }
 }
@@ -336,7 +358,16 @@ mod tests {
     fn right(passed: Duration) -> Reading {
         let (ms, doubts) = ((START + passed).as_millis() as u64, Doubts::default());
         let (uptime_ms, basis) = (passed.as_millis() as u32, Basis::Running);
-        Reading { wall_ms: ms, median_ms: None, time_ms: ms, run: 0, uptime_ms, basis, doubts }
+        Reading {
+            wall_ms: ms,
+            median_ms: None,
+            time_ms: ms,
+            run: 0,
+            uptime_ms,
+            basis,
+            doubts,
+            outages: Outages::default(),
+        }
     }
 
     #[test]

@@ -27,6 +27,16 @@ impl View {
             Command::Homes { tenure, step } => self.home_step(tenure, step, changes),
             Command::Found { known, key } => self.found(known, key),
             Command::Tick => Some(Outcome::Done),
+            Command::Ticked { run } => {
+                Arc::make_mut(&mut self.ticks).tick(run, time);
+                Some(Outcome::Done)
+            }
+            Command::Witnessed(ticks) => {
+                let witnessed = &mut Arc::make_mut(&mut self.ticks).witnessed;
+                ticks.into_iter().for_each(|tick| witnessed.keep(tick));
+                Some(Outcome::Done)
+            }
+            Command::WentBack { since, shown } => Some(self.went_back(since, shown, changes)),
             Command::Learn(known) => Some(self.learn(known, changes)),
             Command::ChangeBranch { known, left } => self.change_branch(known, left, changes),
             Command::Reopen { known, key, salt } => self.reopen(known, key, salt, changes),

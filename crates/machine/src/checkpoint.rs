@@ -2,7 +2,7 @@
 //!
 //! | Table | Header | Rows |
 //! |---|---|---|
-//! | Root | The format, the log's mark, the time and the mandates | Tenures, the directory, offers, accounts |
+//! | Root | The format, the log's mark, the time, the mandates and the ticks | Tenures, the directory, offers, accounts |
 //! | Tenure | Its state, with the key | Its streams, its refusals, its homes |
 //! | Stream | The head, the settings and the open block | Roster, bans, invites, purged ranges, warrants, turns, slots with names |
 
@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 pub use self::save::{Saved, save};
 use self::table::{Rows, fold};
 use super::homes::{HomeRow, HomeRows};
-use super::{FORMAT, Group, Known, Mandates, Refused, TenureId, TenureState, View};
+use super::{FORMAT, Group, Known, Mandates, Refused, TenureId, TenureState, Ticks, View};
 use crate::history::{Archive, SavedStream, Stream};
 use crate::legacy::{cards, format1, format2, format3};
 use crate::restore::{damaged, restore};
@@ -108,17 +108,19 @@ pub fn remove_unused(archive: &Archive, view: &View) -> Result<(), StoreError> {
 
 fn load_from(archive: &Archive, root: &[u8]) -> Result<(View, Vec<u8>), StoreError> {
     let store = &*archive.store;
-    let (header, changes): ((Root, Mandates), Vec<RootChanges>) =
+    let (header, changes): ((Root, Mandates, Ticks), Vec<RootChanges>) =
         match root.first_chunk().map(|format| u32::from_le_bytes(*format)) {
             Some(1) => return format1::load(archive, root),
             Some(format) if !(2..=u32::from(FORMAT)).contains(&format) => {
                 return Err(StoreError::Version(format));
             }
             Some(2) => table::load(store, ROOT.space)
-                .map(|(root, changes)| ((root, Mandates::default()), changes))?,
+                .map(|(root, changes)| ((root, Mandates::default(), Ticks::default()), changes))?,
+            Some(3) => table::load(store, ROOT.space)
+                .map(|((root, mandates), changes)| ((root, mandates, Ticks::default()), changes))?,
             _ => table::load(store, ROOT.space)?,
         };
-    let (Root { format, mark, time }, mandates) = header;
+    let (Root { format, mark, time }, mandates, ticks) = header;
     let (tenures, directory, offers, handles): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
         changes.into_iter().collect();
     let group =
@@ -130,6 +132,7 @@ fn load_from(archive: &Archive, root: &[u8]) -> Result<(View, Vec<u8>), StoreErr
         directory: OrdMap::from_iter(fold(directory)).into(),
         offers: fold(offers).collect(),
         mandates,
+        ticks: Arc::new(ticks),
         accounts: Arc::new(OrdMap::from_iter(fold(handles)).into()),
         ..View::default()
     };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use guildhall_protocol::{
     Addressed, Card, Contact, EntryHashes, Facts, Handoff, HandoffOutcome, Hash, Head, Header,
     Hint, Order, Positions, PublicKey, Refusal, Salt, SecretKey, Signed, StreamId, Succession,
-    Time,
+    Tick, Time,
 };
 use serde::{Deserialize, Serialize};
 
@@ -86,6 +86,17 @@ pub enum Command {
     Amend {
         tenure: TenureId,
         amendment: Signed<guildhall_protocol::Amendment>,
+    },
+    /// Commits a tick, which is then signed for witnesses.
+    Ticked {
+        run: u64,
+    },
+    /// Keeps other servers' ticks.
+    Witnessed(Vec<Signed<Tick>>),
+    /// Holds the log's groups. The server has lost a tick of the time `shown`, and has none between `since` and that.
+    WentBack {
+        since: Time,
+        shown: Time,
     },
 }
 

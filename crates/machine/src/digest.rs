@@ -71,6 +71,9 @@ impl Digest {
         changed(&mut rows, mandates[0], mandates[1], |key, it| row("mandate", key, it));
         let handles = [&old, &new].map(|view| view.accounts.handles());
         changed(&mut rows, handles[0], handles[1], |handle, user| row("account", handle, user));
+        if old.ticks != new.ticks {
+            rows.extend([&old, &new].map(|view| row("ticks", (), &view.ticks)));
+        }
         for row in &rows {
             self.sum.0.iter_mut().zip(row.0).for_each(|(sum, byte)| *sum ^= byte);
         }

@@ -1,9 +1,11 @@
 //! Holds a log's groups once commits may have been lost, since going on could reuse a position or
 //! undo a purge or a ban.
 
-use guildhall_protocol::Hint;
+use std::sync::Arc;
 
-use super::{Changes, Halt, Phase, TenureState, View};
+use guildhall_protocol::{Hint, Time};
+
+use super::{Changes, Halt, Outcome, Phase, TenureState, View};
 
 impl TenureState {
     /// Whether its key may have signed more than this data shows. A copy that was ready may have
@@ -53,6 +55,15 @@ impl View {
             let held = halt(Box::new(tenure.phase.clone()));
             self.set_phase(tenure.id, Phase::Halted(held), changes);
         }
+        Arc::make_mut(&mut self.ticks).settle(0);
+    }
+
+    /// See [`super::Command::WentBack`].
+    pub(super) fn went_back(&mut self, since: Time, shown: Time, changes: &mut Changes) -> Outcome {
+        self.hold_as(|before| Halt::Restored { before, copied: since }, changes);
+        self.drop_unfinished_copies(changes);
+        Arc::make_mut(&mut self.ticks).settle(shown);
+        Outcome::Done
     }
 
     /// Such a copy may have been finished and activated since, and its source would finish it again

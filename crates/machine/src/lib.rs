@@ -47,6 +47,7 @@ mod sweep;
 mod target;
 #[cfg(test)]
 mod tests;
+mod ticks;
 mod update;
 mod view;
 
@@ -70,5 +71,6 @@ pub use mandates::{Awaited, Demands, Mandates};
 pub use manifest::{Folded, Manifest, Outline};
 pub use refusals::{Refusals, Refused};
 pub use reopen::NoCopy;
+pub use ticks::{Ticks, Witnessed};
 pub use update::Update;
 pub use view::{Changes, View};

@@ -9,7 +9,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::homes::HomeRows;
-use super::{Accounts, Directory, FORMAT, Group, Mandates, TenureState, View};
+use super::{Accounts, Directory, FORMAT, Group, Mandates, TenureState, Ticks, View};
 use crate::history::{Archive, BLOCK_SLOTS, SavedStream, Stream};
 use crate::restore::restore;
 
@@ -21,6 +21,7 @@ pub struct Outline {
     pub directory: Directory,
     pub offers: OrdMap<GroupId, (u32, u64)>,
     pub mandates: Mandates,
+    pub ticks: Arc<Ticks>,
 }
 
 impl Outline {
@@ -39,6 +40,7 @@ impl Outline {
             directory: view.directory.clone(),
             offers: view.offers.clone(),
             mandates: view.mandates.clone(),
+            ticks: view.ticks.clone(),
         }
     }
 
@@ -56,6 +58,7 @@ impl Outline {
             directory: self.directory,
             offers: self.offers,
             mandates: self.mandates,
+            ticks: self.ticks,
             accounts,
             ..View::default()
         }

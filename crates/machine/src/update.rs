@@ -34,6 +34,8 @@ fn changed<K: Ord + Clone, V: Clone + PartialEq>(
 impl Update {
     /// From `old` to `new`. `describe` makes the manifest of a view, or of a part of one.
     pub fn new(old: Option<&View>, new: &View, describe: impl FnOnce(&View) -> Manifest) -> Self {
+        // Ticks change all the time, and a restore knows that it has gone back.
+        let new = &View { ticks: Arc::default(), ..new.clone() };
         match old.and_then(|old| Self::changes(old, new)) {
             Some((part, erased)) => Self { manifest: describe(&part), erased: Some(erased) },
             None => {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use guildhall_protocol::{GroupId, PublicKey, StreamId, Time};
 use imbl::OrdMap;
 
-use super::{Accounts, Directory, Group, Known, Mandates, Outcome, Phase, TenureId};
+use super::{Accounts, Directory, Group, Known, Mandates, Outcome, Phase, TenureId, Ticks};
 use crate::history::Stream;
 
 /// Cloning is cheap. A reader that keeps to one view sees one atomic cut.
@@ -25,6 +25,7 @@ pub struct View {
     pub mandates: Mandates,
     /// Only the first log has any.
     pub accounts: Arc<Accounts>,
+    pub ticks: Arc<Ticks>,
     /// Rises whenever text or a key must leave the disk. Not replicated.
     pub erasures: u64,
     /// The bytes of each incoming copy that no checkpoint has stored. Not replicated.

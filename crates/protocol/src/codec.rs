@@ -110,6 +110,7 @@ pub enum Tag {
     Vouch = 50,
     VouchLeaf = 51,
     VouchNode = 52,
+    Tick = 53,
     LossOrder = 60,
     Loss = 61,
     Amendment = 62,

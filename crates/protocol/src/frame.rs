@@ -8,11 +8,12 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{encode_into, tagged};
 use crate::limits::{
     ENTRIES_MAX, LINK_HOMES_MAX, OFFERS_MAX, SNAPSHOT_STREAMS_MAX, TAIL_STEPS_MAX,
+    WITNESSED_RUNS_MAX,
 };
 use crate::{
     ChainPart, CommitId, Entry, GroupId, Hash, Header, Hint, Invite, MapProof, Member, Nonce,
-    Opening, Parcel, PublicKey, Refusal, Roots, Settings, Signed, Slot, Slots, StreamId, Tag, Time,
-    Vouch, bounded, hash,
+    Opening, Parcel, PublicKey, Refusal, Roots, Settings, Signed, Slot, Slots, StreamId, Tag, Tick,
+    Time, Vouch, bounded, hash,
 };
 
 const CHAIN_TAG: u8 = 0;
@@ -60,7 +61,13 @@ pub enum Frame {
     /// An answer to [`crate::Request::Deliver`], to be taken to the other server.
     Parcel(Parcel),
     /// The answer to [`crate::Request::Vouch`]. It has no leaves if the caller has them.
-    Vouch { vouch: Signed<Vouch>, leaves: Option<Vec<Hash>> },
+    Vouch {
+        vouch: Signed<Vouch>,
+        leaves: Option<Vec<Hash>>,
+        /// Those that the witness keeps of the first of the servers.
+        #[serde(deserialize_with = "bounded::list::<WITNESSED_RUNS_MAX, _, _>")]
+        ticks: Vec<Signed<Tick>>,
+    },
     /// The answer to [`crate::Request::Declare`]: the whole chain that is filed, and the highest
     /// loss number that has been seen on any other branch.
     Branches { chain: ChainPart, rival_loss: u32 },

@@ -11,7 +11,7 @@ use crate::message::decode_request;
 use crate::{
     Addressed, Attestation, ChainPart, Charter, Content, DecodeError, Delivery, Endorsement, Entry,
     GroupId, Hash, Hint, LossOrder, Mandate, Order, Positions, PublicKey, Refusal, SecretKey,
-    Signed, Statement, StreamId, Tag, Time, Wanted, encode_versioned, hash,
+    Signed, Statement, StreamId, Tag, Tick, Time, Wanted, encode_versioned, hash,
 };
 
 /// Random bytes that tie an answer to one request.
@@ -63,8 +63,8 @@ pub enum Request {
     /// know the group, `joins` are entries of the group-wide stream by which its users came in.
     Tell { group: GroupId, chain: ChainPart, joins: Vec<Entry> },
     /// To a witness: sign the last record that you know of each group that `servers` govern. The
-    /// caller has the leaves under `root`.
-    Vouch { servers: Vec<PublicKey>, root: Hash },
+    /// caller has the leaves under `root`. It is the first of `servers`, and has `tick` kept.
+    Vouch { servers: Vec<PublicKey>, root: Hash, tick: Option<Signed<Tick>> },
     /// To a witness, from a server that is about to go on from a copy: file this chain.
     Declare { group: GroupId, chain: ChainPart },
     /// From the owner, to a server that holds a stopped copy: go on from it.

@@ -50,9 +50,9 @@ impl Shard {
     /// The log's times that may be younger than they seem, up to the last look at its time.
     pub fn misdated(&self) -> Vec<Misdated> {
         let row = |start, end, by_s| Misdated { start, end, by_s };
-        let disputed = self.log.disputed().map(|it| row(0, it.end, it.end - it.start));
+        let outages = self.log.outages().into_iter().map(|it| row(0, it.end, it.end - it.start));
         let leaps = self.log.leaps().into_iter().map(|it| row(it.start, it.end, u32::MAX));
-        leaps.chain(disputed).collect()
+        leaps.chain(outages).collect()
     }
 
     pub async fn propose(&self, command: &Command) -> Result<Outcome, Unavailable> {

@@ -137,7 +137,9 @@ impl Server {
             Request::Witness { group, chain, statement } => {
                 Box::pin(self.authority.witness(group, chain, statement)).await?
             }
-            Request::Vouch { servers, root } => Box::pin(self.vouch(servers, root)).await?,
+            Request::Vouch { servers, root, tick } => {
+                Box::pin(self.vouch(servers, root, tick)).await?
+            }
             Request::Tell { group, chain, joins } => {
                 Box::pin(self.home.take_genesis(group, &chain, joins)).await?;
                 Box::pin(self.authority.witness(group, chain.clone(), None)).await?;

@@ -9,9 +9,10 @@ use guildhall_authority::{Authority, Retirement};
 use guildhall_home::{Home, LocalAuthority, Place};
 use guildhall_host::Host;
 use guildhall_log::Doubt;
-use guildhall_machine::TenureId;
+use guildhall_machine::{Command, TenureId, Witnessed};
 use guildhall_protocol::{Ask, GroupId, Problem, Signed, Submit, Wanted};
-use guildhall_replica::{Answer, Config, OpenError, Replica, upkeep};
+use guildhall_replica::{Answer, Config, OpenError, Replica, Shard, upkeep};
+use parking_lot::Mutex;
 
 use crate::directory::Logs;
 
@@ -24,6 +25,8 @@ pub struct Server {
     pub(crate) home: Arc<Home>,
     pub(crate) authority: Arc<Authority>,
     pub(crate) draining: AtomicBool,
+    /// Other servers' ticks that are not in the log yet.
+    pub(crate) unsaved_ticks: Arc<Mutex<Witnessed>>,
 }
 
 struct Local(Arc<Authority>);
@@ -66,7 +69,10 @@ impl Server {
             authority.start(shard);
             upkeep::start(&replica, shard);
         }
-        Ok(Arc::new(Self { replica, home, authority, draining: AtomicBool::new(false) }))
+        let (draining, unsaved_ticks) =
+            (AtomicBool::new(false), Arc::<Mutex<Witnessed>>::default());
+        replica.spawn(save_ticks(replica.shards[0].clone(), unsaved_ticks.clone()));
+        Ok(Arc::new(Self { replica, home, authority, draining, unsaved_ticks }))
     }
 
     /// What still depends on this server. It asks the authorities of the groups that it knows.
@@ -90,5 +96,17 @@ impl Server {
         shards.iter().for_each(|shard| shard.state.hubs.end_all());
         tokio::time::sleep(DRAIN).await;
         self.replica.stop().await;
+    }
+}
+
+/// One command in a period saves the ticks of any number of servers, for all replicas.
+async fn save_ticks(first: Shard, unsaved: Arc<Mutex<Witnessed>>) {
+    loop {
+        tokio::time::sleep(guildhall_flow::SWEEP_PERIOD).await;
+        let saving = unsaved.lock().clone();
+        let ticks = Vec::from_iter(saving.all().cloned());
+        if !ticks.is_empty() && first.propose(&Command::Witnessed(ticks)).await.is_ok() {
+            unsaved.lock().forget(&saving);
+        }
     }
 }

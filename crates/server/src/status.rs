@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use guildhall_machine::{Group, Halt, Phase};
-use guildhall_protocol::{GroupId, Hint, PublicKey};
+use guildhall_protocol::{GroupId, Hint, PublicKey, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::{Build, DiskStatus, Mismatches, Server, Unfit};
@@ -116,6 +116,8 @@ pub struct GroupStatus {
     pub other_server: Option<PublicKey>,
     /// Commits held here. A copy is complete when the target's count meets the source's.
     pub commits: u64,
+    /// If it is held, the time after which commits may be missing, where that is known.
+    pub copied: Option<Time>,
 }
 
 impl GroupStatus {
@@ -137,7 +139,11 @@ impl GroupStatus {
             Phase::Halted(Halt::LongerChain) => {
                 "stood down: shown a later chain than this data has"
             }
-            Phase::Halted(Halt::Held(_) | Halt::Restored { .. }) => {
+            Phase::Halted(Halt::Restored { .. }) => {
+                "held: its data is a backup, or a witness has shown that its disks went back, so later \
+                 commits, purges and bans are missing"
+            }
+            Phase::Halted(Halt::Held(_)) => {
                 "held: fewer than two replicas had data of their own, as after a restore, so later \
                  commits, purges and bans may be missing"
             }
@@ -151,6 +157,10 @@ impl GroupStatus {
             phase: phase.into(),
             other_server: other.map(|hint| hint.server),
             commits: group.streams.values().map(|stream| stream.size()).sum(),
+            copied: match tenure.phase {
+                Phase::Halted(Halt::Restored { copied, .. }) => Some(copied),
+                _ => None,
+            },
         })
     }
 }

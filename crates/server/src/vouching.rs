@@ -1,11 +1,14 @@
-//! Signs, as a witness, the last record that this server knows of other servers' groups.
+//! Signs, as a witness, the last record that this server knows of other servers' groups, and
+//! keeps those servers' ticks.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use futures::future::try_join_all;
+use guildhall_machine::{View, Witnessed};
 use guildhall_protocol::limits::VOUCHED_GROUPS_MAX;
 use guildhall_protocol::{
-    ChainPart, Frame, GroupId, Hash, Problem, PublicKey, Tagged, Vouch, VouchTree,
+    ChainPart, Frame, GroupId, Hash, Problem, PublicKey, Signed, Tagged, Tick, Vouch, VouchTree,
 };
 use guildhall_replica::{Answer, Load, Shard};
 
@@ -14,12 +17,18 @@ use crate::Server;
 impl Server {
     /// A vouch for the groups that `servers` govern, with its leaves unless the caller has that `root`.
     /// Anyone may ask, since the leaves name no group.
-    pub(crate) async fn vouch(&self, servers: Vec<PublicKey>, root: Hash) -> Answer<Frame> {
+    pub(crate) async fn vouch(
+        &self,
+        servers: Vec<PublicKey>,
+        root: Hash,
+        tick: Option<Signed<Tick>>,
+    ) -> Answer<Frame> {
         let replica = self.replica.clone();
         let _ticket = replica.admission.admit(vec![Load::Errands])?;
         // The time comes first, so every chain that was filed by then is in the views.
         let time = replica.shards[0].log.now();
         let views = try_join_all(replica.shards.iter().map(Shard::confirmed_view)).await?;
+        let ticks = servers.first().map(|caller| self.exchange_ticks(&views, caller, tick));
         let sign = move || {
             let servers = BTreeSet::from_iter(servers);
             let filed =
@@ -30,7 +39,8 @@ impl Server {
             let tree = VouchTree::new(leaves.take(VOUCHED_GROUPS_MAX).collect());
             let key = &replica.config.key;
             let vouch = key.sign(Vouch { witness: key.public(), time, root: tree.root() });
-            Frame::Vouch { vouch, leaves: (tree.root() != root).then(|| tree.leaves().to_vec()) }
+            let leaves = (tree.root() != root).then(|| tree.leaves().to_vec());
+            Frame::Vouch { vouch, leaves, ticks: ticks.unwrap_or_default() }
         };
         Ok(self.replica.host.threads.read(sign).await)
     }
@@ -42,5 +52,24 @@ impl Server {
         let had = told.skipped.saturating_add(told.records.len() as u32);
         let shared = filed.chain.shared_with(had, told.records.last().map(Tagged::digest));
         Ok(Frame::Chain(self.replica.chain_part(&filed, shared)))
+    }
+
+    /// Keeps `tick` if it is that of `server`, which governs a group known here. Returns all that are kept of it.
+    fn exchange_ticks(
+        &self,
+        views: &[Arc<View>],
+        server: &PublicKey,
+        tick: Option<Signed<Tick>>,
+    ) -> Vec<Signed<Tick>> {
+        let mut kept = Witnessed::default();
+        let saved = views[0].ticks.witnessed.of(server).iter();
+        saved.chain(self.unsaved_ticks.lock().of(server)).for_each(|it| kept.keep(it.clone()));
+        let governs = views.iter().any(|view| view.directory.at(*server).next().is_some());
+        let is_new =
+            |it: &Signed<Tick>| it.value.server == *server && !kept.of(server).contains(it);
+        if let Some(tick) = tick.filter(|it| governs && is_new(it) && it.claim(*server).holds()) {
+            self.unsaved_ticks.lock().keep(tick);
+        }
+        kept.of(server).to_vec()
     }
 }

@@ -38,7 +38,7 @@ pub use order::{fate, order};
 pub use shares::send as send_share;
 pub use stand_in::{reaches, stand_in};
 pub use target::{copy, fits, is_from, misdated, offer, ping, refusals, settled, take_checked};
-pub use witnesses::{inquire, witnesses_of};
+pub use witnesses::inquire;
 
 /// On the leader, keeps one task running for each handoff that the log is part of, and each stopped tenure.
 pub async fn supervise(authority: Arc<Authority>, shard: Shard) {

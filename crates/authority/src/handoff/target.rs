@@ -19,7 +19,7 @@ use super::fate::heed_homes;
 use super::import::{Import, book_memory, incoming, lack_of_memory};
 use super::mandate::{await_mandate, check_admission};
 use super::remainder;
-use super::witnesses::WITNESS_WAIT;
+use crate::rollback::WITNESS_WAIT;
 use crate::{Authority, LocalTenure};
 
 /// A request this small is checked at once, and so waits for no other copy: about a millisecond.
@@ -165,7 +165,9 @@ pub async fn copy(
     }
     let is_unpromised =
         |view: &View| incoming(view, id, attempt, caller).is_some_and(|(_, it)| it.ready.is_none());
-    if !matches!(then, NextStep::Wait) && is_unpromised(&shard.view()) {
+    let is_late =
+        matches!(then, NextStep::Activate(_)) && local.authority.promises.is_old(shard, id);
+    if is_late || !matches!(then, NextStep::Wait) && is_unpromised(&shard.view()) {
         heed_homes(local, attempt, WITNESS_WAIT).await?;
     }
     let came = Instant::now();

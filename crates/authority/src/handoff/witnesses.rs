@@ -1,58 +1,31 @@
 //! After a start, a server asks others whether its groups have gone on without it.
 //!
-//! Disks that were rolled back beneath the file system look like a power cut. If a handoff was lost
-//! with them, its target and the members' homes have the longer chain. Each is given a short time
-//! to show it, and none is waited for, since a dead home must not stop a group. A silent one is
-//! heard later, when its vouch lacks the group.
+//! Disks that were rolled back beneath the file system look like a power cut. Witnesses have a tick that
+//! was lost with them, and they or a handoff's target have any longer chain. Each is given a short time to
+//! show it, since a dead home must not stop a group. A silent one is heard when it next vouches.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
 use guildhall_host::Lane;
 use guildhall_machine::{Group, Phase, TenureState};
-use guildhall_protocol::limits::LINK_HOMES_MAX;
-use guildhall_protocol::{ChainPart, Frame, Hint, Problem, Request, Time};
+use guildhall_protocol::{ChainPart, Frame, Hint, Problem, Request, VouchTree};
 use guildhall_replica::Shard;
 use guildhall_replica::peer::{ReplicaRequest, all_replicas_say};
 
 use crate::peers::Peer;
+use crate::rollback::WITNESS_WAIT;
+use crate::witnesses::{HOMES_ASKED, witnesses_of};
 use crate::{Authority, LocalTenure};
 
-/// How long a group's first answer waits for them, or a target's promise.
-pub(super) const WITNESS_WAIT: Duration = Duration::from_secs(2);
-/// The homes with the most members that are a group's witnesses: those in a link, and the next.
-const HOMES_ASKED: usize = LINK_HOMES_MAX + 1;
-/// A group's witnesses in all.
-const WITNESSES_MAX: usize = 8;
-/// The invites whose makers' homes are looked at, since a group may have any number.
-const INVITES_READ: usize = 64;
 /// Groups of one log that are asked about at once, beside those that a request waits for.
 const GROUPS_AT_ONCE: usize = 32;
 
 /// The homes that are asked what has become of `group`.
 pub fn homes(group: &Group) -> impl Iterator<Item = &Hint> {
     group.homes.largest().take(HOMES_ASKED).flat_map(|home| group.homes.hints_of(home))
-}
-
-/// The servers whose vouches a group's readers are likely to want: those that its links name, and
-/// its standby. Only the chain and the group-wide stream count, so they show no circle.
-pub fn witnesses_of(group: &Group, now: Time) -> impl Iterator<Item = &Hint> {
-    let inviters = group.group_wide().into_iter().flat_map(move |stream| {
-        let state = stream.state();
-        state.invites.iter().take(INVITES_READ).filter_map(move |(key, _)| {
-            let origin = state.live_invite(key, now)?.origin.filter(|it| !it.is_offer)?;
-            state.roster.get(&origin.maker)?.profile.home
-        })
-    });
-    let standby = group.tenure.chain.provisions().standby;
-    let mut seen = BTreeSet::new();
-    let servers = group.homes.largest().take(HOMES_ASKED).chain(standby).chain(inviters);
-    let servers = servers.filter(move |server| seen.insert(*server)).take(WITNESSES_MAX);
-    servers.flat_map(|server| group.homes.hints_of(server))
 }
 
 /// Asks about each of the log's groups, unless both fellows have run since they did so.
@@ -68,6 +41,24 @@ pub async fn inquire(authority: Arc<Authority>, shard: Shard) {
     let inquiry = &authority.inquiries[usize::from(log)];
     inquiry.has_ended.store(true, Ordering::Release);
     inquiry.asked.lock().clear();
+    if authority.inquiries.iter().all(|inquiry| inquiry.has_ended()) {
+        authority.first_vouches.lock().clear();
+    }
+}
+
+impl Authority {
+    /// What `witness` has vouched for since this replica started. It is called once for all groups.
+    async fn first_vouch(&self, witness: &Hint) -> Option<Arc<VouchTree>> {
+        let fetch = async || {
+            let link = Peer::new(&self.replica, witness);
+            let tree = self.fetch_vouch(&link, &[], None, WITNESS_WAIT).await;
+            // Hundreds of servers may be asked, and only the leader asks them again.
+            link.close();
+            tree
+        };
+        let first = self.first_vouches.lock().entry(witness.clone()).or_default().clone();
+        first.get_or_init(fetch).await.clone()
+    }
 }
 
 impl LocalTenure {
@@ -80,8 +71,15 @@ impl LocalTenure {
         }
         let Some(cut) = self.glance().filter(|_| self.may_be_behind()) else { return };
         let ask = async || {
-            let target = cut.group.tenure.outgoing().map(|attempt| &attempt.target);
-            join_all(homes(&cut.group).chain(target).map(|hint| self.ask_for_chain(hint))).await;
+            let (own, last) = (self.replica().config.key.public(), cut.group.tenure.chain.last());
+            let hear = async |hint| {
+                if self.authority.first_vouch(hint).await.is_some_and(|tree| !tree.has(last)) {
+                    self.ask_for_chain(hint).await;
+                }
+            };
+            let witnesses = witnesses_of(&cut.group, cut.time).filter(|hint| hint.server != own);
+            let target = cut.group.tenure.outgoing().map(|it| self.ask_for_chain(&it.target));
+            join(join_all(witnesses.map(hear)), join_all(target)).await;
         };
         let asked = inquiry.asked.lock().entry(self.id).or_default().clone();
         // Every request passes here, and should not carry the room for what so few of them do.

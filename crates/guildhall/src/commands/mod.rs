@@ -64,6 +64,9 @@ pub struct Arguments {
     /// Call a group's authority directly, not through your home
     #[arg(long, global = true, help_heading = "Common options")]
     direct: bool,
+    /// Ask each of a group's hints whether it has moved, and take no vouch of theirs
+    #[arg(long, global = true, help_heading = "Common options")]
+    ask_hints: bool,
     /// How long a request keeps trying
     #[arg(long, global = true, help_heading = "Common options")]
     #[arg(value_name = "TIME", default_value = "20s", value_parser = values::duration)]
@@ -174,8 +177,12 @@ impl Arguments {
                 output::print(&script)
             }
             Command::User(command) => {
-                let options =
-                    Options { direct: self.direct, time_limit: self.timeout, ..Options::default() };
+                let options = Options {
+                    direct: self.direct,
+                    vouches: !self.ask_hints,
+                    time_limit: self.timeout,
+                    ..Options::default()
+                };
                 let mut account = Account::new(output, Store::at(self.profile)?, options);
                 let outcome = command.run(&mut account).await;
                 account.finish(outcome)

@@ -149,7 +149,7 @@ fn describe(status: &Status) -> Vec<String> {
         let role = if *is_home { "a home that is owed news of a handoff" } else { "an authority" };
         format!("  OUT OF REACH: server {} at {}, {role}", short(server), addresses.join(","))
     }));
-    lines.extend(status.logs.iter().find_map(describe_leap));
+    lines.extend(status.logs.iter().find_map(describe_leap).or_else(|| describe_outage(status)));
     let offsets =
         status.logs.first().into_iter().flat_map(|log| log.clock_offsets_ms.iter().enumerate());
     lines.extend(offsets.filter_map(|(peer, offset)| {
@@ -170,11 +170,14 @@ fn describe(status: &Status) -> Vec<String> {
         )
     }));
     lines.extend(status.unsettled.iter().map(
-        |GroupStatus { group, tenure, phase, other_server, commits }| {
+        |GroupStatus { group, tenure, phase, other_server, commits, copied }| {
+            let copied = copied.map_or(String::new(), |time| {
+                format!(", which are those up to about {}", timestamp(time))
+            });
             let other = other_server
                 .map_or(String::new(), |server| format!(", with server {}", short(server)));
             format!(
-                "  group {}, tenure {tenure}: {phase}{other}; {commits} commits here",
+                "  group {}, tenure {tenure}: {phase}{other}; {commits} commits here{copied}",
                 short(group)
             )
         },
@@ -240,6 +243,17 @@ fn describe_leap(log: &guildhall_log::Status) -> Option<String> {
         "  TIME NOT CONFIRMED: {doubt}. Set them right, or if that is the time, run `guildhall server \
          confirm-time {claimed}`"
     ))
+}
+
+fn describe_outage(status: &Status) -> Option<String> {
+    let log = status.logs.iter().max_by_key(|log| log.unconfirmed_outage_s)?;
+    let (minutes, now) = (log.unconfirmed_outage_s / 60, timestamp(log.time));
+    (minutes > 0 && status.groups > 0).then(|| {
+        format!(
+            "  purges of older messages are up to {minutes} minutes late, since no witness has confirmed how \
+             long the server was stopped. If it is {now}, run `guildhall server confirm-time {now}`"
+        )
+    })
 }
 
 fn describe_log(log: &guildhall_log::Status) -> String {

@@ -11,19 +11,21 @@ use rand::seq::IndexedRandom;
 
 use super::World;
 use super::member::RETRY_AFTER;
-use crate::plan::{GroupNumber, Plan, ServerNumber, UserNumber, micros, sequence};
-
-/// The homes that a link of the group's owner names: their own, and those with the most members.
-pub fn link_homes(plan: &Plan, group: GroupNumber) -> Vec<ServerNumber> {
-    let homes = plan.members(group).iter().map(|user| plan.federation.home(*user));
-    let ranked = homes.clone().counts().into_iter().map(|(home, count)| (Reverse(count), home));
-    homes.take(1).chain(ranked.k_smallest(LINK_HOMES_MAX).map(|(_, home)| home)).collect()
-}
+use crate::plan::{GroupNumber, ServerNumber, UserNumber, micros, sequence};
 
 impl World {
+    /// The homes that a link of the group's owner names: their own, and those with the most members.
+    /// An authority ranks those with as many by their keys.
+    fn link_homes(&self, group: GroupNumber) -> Vec<ServerNumber> {
+        let homes = self.plan.members(group).iter().map(|user| self.plan.federation.home(*user));
+        let rank = |(home, count)| (Reverse(count), self.hint(home).server, home);
+        let largest = homes.clone().counts().into_iter().map(rank).k_smallest(LINK_HOMES_MAX);
+        homes.take(1).chain(largest.map(|(.., home)| home)).collect()
+    }
+
     /// What a link holds that was made while `authority` governed.
     pub fn link_hints(&self, group: GroupNumber, authority: ServerNumber) -> Vec<Hint> {
-        let homes = self.link_homes[group as usize].get_or_init(|| link_homes(&self.plan, group));
+        let homes = self.link_homes[group as usize].get_or_init(|| self.link_homes(group));
         [&authority].into_iter().chain(homes).unique().map(|server| self.hint(*server)).collect()
     }
 

@@ -60,6 +60,7 @@ impl World {
                 || self.plan.scenario.clients.route == RouteChoice::Direct,
             name: Keys::handle(user),
             authors,
+            vouches: !self.plan.scenario.clients.ask_hints,
             ..Options::default()
         };
         let environment =

@@ -67,6 +67,9 @@ pub struct Clients {
     pub fallback_hint_after_s: Option<f64>,
     #[serde(default)]
     pub route: RouteChoice,
+    /// They take no vouches.
+    #[serde(default)]
+    pub ask_hints: bool,
     /// Without it, all follow every commit.
     pub tails: Option<Tails>,
 }

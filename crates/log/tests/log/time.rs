@@ -150,9 +150,9 @@ fn two_clocks_that_start_ahead_of_the_third_are_disputed() {
                 log.assert_time(6 * DAY - 1..=6 * DAY, unconfirmed).await;
                 let truth = (START_UNIX_SECONDS + log.began.elapsed().as_secs()) as i64;
                 for replica in log.cluster.replicas().map(|it| log.cluster.log(it)) {
-                    let disputed = replica.disputed().unwrap().len() as i64;
+                    let disputed = replica.outages().iter().map(|it| it.len() as i64).sum::<i64>();
                     let offset = i64::from(replica.now()) - disputed - truth;
-                    assert!((DAY - 1..=DAY).contains(&offset), "{offset} s are undisputed");
+                    assert!((-3..=0).contains(&offset), "{offset} s are undisputed");
                 }
             };
             for _ in 0..2 {

@@ -56,7 +56,7 @@ pub fn save(
             saver.group(old.filter(|old| is_same_copy(old, new)), new)?;
         }
     }
-    let root = (Root { format: FORMAT.into(), mark, time: view.time }, &view.mandates);
+    let root = (Root { format: FORMAT.into(), mark, time: view.time }, &view.mandates, &view.ticks);
     table::save(saver.output(), ROOT.space, &root, last, |old| root_changes(old, view));
 
     let Saver { mut blocks, tables, mut saved, .. } = saver;

@@ -9,15 +9,11 @@
 mod harness;
 
 mod disk_shares;
-mod double_faults;
 mod floods;
-mod former_authorities;
 mod full_servers;
 mod greedy_users;
 mod lagging_replicas;
 mod leaving;
-mod missed_handoffs;
 mod slow_phones;
-mod snapshots;
 #[allow(dead_code)]
 mod stage;

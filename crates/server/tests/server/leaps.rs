@@ -194,7 +194,10 @@ fn a_disputed_leap_ages_nothing_until_the_dispute_ends_in_its_favour() {
             for _ in 0..2 {
                 sleep(seconds(10)).await;
                 assert!(site.statuses().iter().all(|it| it.logs[0].unconfirmed_time.is_none()));
-                assert_eq!(said(&scene).await, ["old", "new"][usize::from(end != "two")..]);
+                assert_eq!(
+                    said(&scene).await,
+                    ["old", "new"][usize::from(!["one", "two"].contains(&end))..]
+                );
                 site.crash_all();
                 site.start_all().await;
             }
@@ -205,31 +208,25 @@ fn a_disputed_leap_ages_nothing_until_the_dispute_ends_in_its_favour() {
 }
 
 #[test]
-fn a_server_that_is_restored_from_an_old_backup_goes_by_three_clocks_that_agree() {
-    for third_days in [8, 0] {
-        run(async {
-            let scene = Scene::new(Policy::Full).await;
-            let site = &scene.first;
-            sleep(seconds(3)).await;
-            site.crash_all();
-            for replica in 0..2 {
-                site.node(replica).disk().wipe();
-                site.node(replica).set_clock_offset(8 * DAY_S);
-            }
-            site.node(2).set_clock_offset(third_days * DAY_S);
-            site.start_all().await;
-            sleep(seconds(3)).await;
-            if third_days == 0 {
-                return assert!(site.status(0).logs[0].unconfirmed_time.is_some());
-            }
-            let new = scene.owner.client().found(&site.hint(), "New", Policy::Full).await.unwrap();
-            new.invite(&[new.id().stream()], seconds(60), None).await.unwrap();
-            assert!(
-                new.time().await.unwrap().abs_diff(scene.wire(None).now() + 8 * DAY_S as u32) <= 2
-            );
-            assert!(site.statuses().iter().all(|it| it.logs[0].unconfirmed_time.is_none()));
-        });
-    }
+fn a_server_that_is_restored_from_an_old_backup_goes_by_its_clocks_once_the_operator_agrees() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let site = &scene.first;
+        sleep(seconds(3)).await;
+        site.crash_all();
+        (0..2).for_each(|it| site.node(it).disk().wipe());
+        site.each(|node| node.set_clock_offset(365 * DAY_S));
+        site.start_all().await;
+        sleep(seconds(10)).await;
+        let (log, now) = (site.status(0).logs.remove(0), scene.wire(None).now());
+        assert!(log.unconfirmed_time.is_some() && log.time <= now);
+
+        site.server(0).confirm_time(now + 365 * DAY_S as u32).await.unwrap();
+        let new = scene.owner.client().found(&site.hint(), "New", Policy::Full).await.unwrap();
+        new.invite(&[new.id().stream()], seconds(60), None).await.unwrap();
+        assert!(new.time().await.unwrap().abs_diff(now + 365 * DAY_S as u32) <= 2);
+        assert!(site.statuses().iter().all(|it| it.logs[0].unconfirmed_time.is_none()));
+    });
 }
 
 #[test]

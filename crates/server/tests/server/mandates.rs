@@ -77,6 +77,36 @@ fn a_target_drops_a_promised_copy_once_a_home_shows_that_the_group_has_gone_else
 }
 
 #[test]
+fn a_target_asks_the_homes_again_before_an_activation_that_comes_long_after_its_promise() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        scene.join(&scene.resident(&home).await).await;
+        sleep(seconds(60)).await;
+        let (third, wait, disks) = promise_and_part(&scene).await;
+        wait.abort();
+        sleep(seconds(60)).await;
+        // The home is silent to the target until the source calls that again.
+        let has_seals = std::sync::Arc::new(std::sync::atomic::AtomicBool::new(false));
+        let (noted, order) = (has_seals.clone(), std::sync::atomic::Ordering::Relaxed);
+        third.alter(move |called, response| {
+            noted.fetch_or(called.peer_request().is_some(), order);
+            response
+        });
+        let target = third.key();
+        home.alter(move |called, response| {
+            match called.caller == Some(target) && !has_seals.load(order) {
+                true => futures::stream::pending().boxed(),
+                false => response,
+            }
+        });
+        third.each(|node| scene.world.cut("owner:0", node.address()));
+        assert!(!is_taken_late(&scene, &third, &disks).await);
+        assert!(!third.is_in_phase("promised"));
+    });
+}
+
+#[test]
 fn a_mandate_is_good_for_its_attempt_and_its_time_until_it_is_withdrawn() {
     run(async {
         let scene = Scene::new(Policy::Full).await;

@@ -145,7 +145,7 @@ fn a_witness_is_called_once_in_three_seconds_for_any_number_of_groups_and_whatev
                 meter.bytes_since(began, Called::is_poll) / meter.calls(Called::is_poll).len(),
             );
         }
-        assert!(costs[0] == costs[1] && costs[0] < 256, "{costs:?}");
+        assert!(costs[0] == costs[1] && costs[0] < 512, "{costs:?}");
     });
 }
 

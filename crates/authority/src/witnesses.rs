@@ -1,0 +1,31 @@
+//! Which servers are a group's witnesses.
+
+use std::collections::BTreeSet;
+
+use guildhall_machine::Group;
+use guildhall_protocol::limits::LINK_HOMES_MAX;
+use guildhall_protocol::{Hint, Time};
+
+/// The homes with the most members that are a group's witnesses: those in a link, and the next.
+pub const HOMES_ASKED: usize = LINK_HOMES_MAX + 1;
+/// A group's witnesses in all.
+const WITNESSES_MAX: usize = 8;
+/// The invites whose makers' homes are looked at, since a group may have any number.
+const INVITES_READ: usize = 64;
+
+/// The servers whose vouches a group's readers are likely to want: those that its links name, and
+/// its standby. Only the chain and the group-wide stream count, so they show no circle.
+pub fn witnesses_of(group: &Group, now: Time) -> impl Iterator<Item = &Hint> {
+    let inviters = group.group_wide().into_iter().flat_map(move |stream| {
+        let state = stream.state();
+        state.invites.iter().take(INVITES_READ).filter_map(move |(key, _)| {
+            let origin = state.live_invite(key, now)?.origin.filter(|it| !it.is_offer)?;
+            state.roster.get(&origin.maker)?.profile.home
+        })
+    });
+    let standby = group.tenure.chain.provisions().standby;
+    let mut seen = BTreeSet::new();
+    let servers = group.homes.largest().take(HOMES_ASKED).chain(standby).chain(inviters);
+    let servers = servers.filter(move |server| seen.insert(*server)).take(WITNESSES_MAX);
+    servers.flat_map(|server| group.homes.hints_of(server))
+}

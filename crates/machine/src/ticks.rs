@@ -1,0 +1,164 @@
+//! This server's own ticks, and those that it keeps as a witness of others.
+//!
+//! A tick is signed only once it is committed. So one that bears this server's signature and is not
+//! in its log shows that the log has lost its end, whatever any clock says.
+
+use guildhall_protocol::limits::WITNESSED_RUNS_MAX;
+use guildhall_protocol::{PublicKey, Signed, Tick, Time};
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+/// Of this server's runs. Nothing is said of a tick from before the oldest.
+const RUNS_MAX: usize = 256;
+/// Servers whose ticks are kept. Further ones have no witness here.
+const WITNESSED_SERVERS_MAX: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Run {
+    id: u64,
+    count: u64,
+    time: Time,
+}
+
+/// Only the first log has any.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticks {
+    /// Each with its last tick, the latest last.
+    runs: Vec<Run>,
+    /// Ticks up to this time show nothing new: they are too old, or their loss is known.
+    settled: Time,
+    pub witnessed: Witnessed,
+}
+
+impl Ticks {
+    pub(super) fn tick(&mut self, id: u64, time: Time) {
+        // Whatever was signed before this log's first tick belongs to no group that it now serves.
+        if self.runs.is_empty() {
+            self.settled = self.settled.max(time.saturating_sub(1));
+        }
+        let count = self.runs.extract_if(.., |run| run.id == id).last().map_or(0, |run| run.count);
+        self.runs.push(Run { id, count: count + 1, time });
+        if self.runs.len() > RUNS_MAX {
+            self.settled = self.settled.max(self.runs.remove(0).time);
+        }
+    }
+
+    /// The groups are held. Those that are reopened must not be held again for the same loss, of
+    /// which a tick from `shown` is known.
+    pub(super) fn settle(&mut self, shown: Time) {
+        self.settled = self.settled.max(shown);
+        self.runs.clear();
+    }
+
+    /// The last tick of `run`, for `server` to sign.
+    pub fn last(&self, server: PublicKey, run: u64) -> Option<Tick> {
+        let Run { count, time, .. } = *self.runs.iter().rfind(|it| it.id == run)?;
+        Some(Tick { server, run, count, time })
+    }
+
+    /// Whether `tick` is accounted for. Once it is, it stays so in every later view.
+    pub fn has(&self, tick: &Tick) -> bool {
+        let last = self.last(tick.server, tick.run);
+        last.is_some_and(|last| last.count >= tick.count) || tick.time <= self.settled
+    }
+
+    /// If this server's own `tick` shows a loss, the last time before it that the log has. The view
+    /// must be current.
+    pub fn lost_since(&self, tick: &Tick) -> Option<Time> {
+        let before = self.runs.iter().map(|run| run.time).filter(|time| *time <= tick.time).max();
+        (!self.runs.is_empty() && !self.has(tick)).then(|| before.unwrap_or(self.settled))
+    }
+}
+
+/// Other servers' verified ticks: the last of each of their latest runs. A new run does not replace
+/// the one before, or a lost answer would take the proof with it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witnessed(OrdMap<PublicKey, Vec<Signed<Tick>>>);
+
+impl Witnessed {
+    pub fn of(&self, server: &PublicKey) -> &[Signed<Tick>] {
+        self.0.get(server).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Signed<Tick>> {
+        self.0.values().flatten()
+    }
+
+    /// Drops the servers of which `saved` has all that is kept here.
+    pub fn forget(&mut self, saved: &Self) {
+        for (server, ticks) in &saved.0 {
+            if self.of(server) == ticks {
+                self.0.remove(server);
+            }
+        }
+    }
+
+    pub fn keep(&mut self, signed: Signed<Tick>) {
+        let Tick { server, run, count, .. } = signed.value;
+        let mut kept = self.of(&server).to_vec();
+        let is_old = kept.iter().any(|it| it.value.run == run && it.value.count >= count);
+        if is_old || kept.is_empty() && self.0.len() >= WITNESSED_SERVERS_MAX {
+            return;
+        }
+        kept.retain(|it| it.value.run != run);
+        kept.push(signed);
+        kept.sort_by_key(|it| std::cmp::Reverse(it.value.time));
+        kept.truncate(WITNESSED_RUNS_MAX);
+        self.0.insert(server, kept);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use guildhall_protocol::SecretKey;
+
+    use super::*;
+
+    fn after(ticks: &[(u64, Time)]) -> Ticks {
+        let mut all = Ticks::default();
+        ticks.iter().for_each(|&(run, time)| all.tick(run, time));
+        all
+    }
+
+    fn last(ticks: &[(u64, Time)]) -> Tick {
+        after(ticks).last(PublicKey::ZERO, ticks[ticks.len() - 1].0).unwrap()
+    }
+
+    #[test]
+    fn only_a_tick_that_the_log_has_lost_shows_a_loss() {
+        let (kept, same_run) = ([(1, 100), (1, 110)], [(1, 100), (1, 110), (1, 120)]);
+        let later_run = [(1, 100), (1, 110), (2, 130)];
+        // The new run may begin in the very second of the lost tick, or before it by a slow clock.
+        for start in [125, 130, 9000] {
+            let restarted = after(&[kept[0], kept[1], (3, start)]);
+            assert_eq!(restarted.lost_since(&last(&kept)), None);
+            assert_eq!(restarted.lost_since(&last(&same_run)), Some(110));
+            assert!(restarted.lost_since(&last(&later_run)).is_some());
+        }
+    }
+
+    #[test]
+    fn a_known_loss_an_earlier_server_and_a_forgotten_run_show_none() {
+        let mut held = after(&[(1, 100)]);
+        held.settle(120);
+        assert_eq!(held.lost_since(&last(&[(2, 150)])), None);
+        held.tick(3, 200);
+        assert_eq!(held.lost_since(&last(&[(2, 150)])), None);
+        assert_eq!(held.lost_since(&last(&[(4, 210)])), Some(200));
+
+        let long = after(&Vec::from_iter((1..=RUNS_MAX as u32 + 1).map(|it| (it.into(), it))));
+        assert_eq!(long.lost_since(&last(&[(1, 1)])), None);
+    }
+
+    #[test]
+    fn a_witness_keeps_the_last_tick_of_each_of_the_latest_runs() {
+        let (key, mut witnessed) = (SecretKey::from_seed([1; 32]), Witnessed::default());
+        for (run, count, time) in
+            [(1, 1, 10), (2, 5, 60), (2, 4, 50), (3, 1, 70), (4, 1, 80), (1, 2, 15)]
+        {
+            witnessed.keep(key.sign(Tick { server: key.public(), run, count, time }));
+        }
+        let kept = witnessed.of(&key.public()).iter().map(|it| (it.value.run, it.value.count));
+        assert_eq!(Vec::from_iter(kept), [(4, 1), (3, 1), (2, 5)]);
+    }
+}
