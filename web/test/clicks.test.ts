@@ -33,7 +33,8 @@ for (const answer of ["Accept", "Decline"]) {
       second.waitFor({ state: "detached" }),
     );
     await say(page, "the second write");
-    assert.deepEqual([writes, await page.locator("#offers li").count()], [2, 1]);
+    // An acceptance first asks for its turn.
+    assert.deepEqual([writes, await page.locator("#offers li").count()], [answer === "Accept" ? 3 : 2, 1]);
   });
 }
 

@@ -46,11 +46,13 @@ export class Dictionary {
       const kind = known(4 + 1).at(-1);
       if (kind === MESSAGE) known(length());
       if (kind !== JOIN) return;
-      // The invite and its proof, the name, the home, the signature, and the roster's root and count.
+      // The invite and its proof, the name, the home, the annex, the signature, and the roster's root and count.
       known(KEY_BYTES);
       copy(64);
       copy(length());
       known(Math.min(length(), 1) * KEY_BYTES);
+      known(1 + 4 + 1);
+      copy(Math.min(length(), 1) * (1 + 16));
       copy(64 + 2 + 32 + 1);
       known(7);
     };

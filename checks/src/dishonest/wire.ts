@@ -17,7 +17,7 @@ import {
   u64,
   variants,
 } from "../../../clients/typescript/dist/wire/bcs.js";
-import { Opening, Slot } from "../../../clients/typescript/dist/wire/entries.js";
+import { Entry, Opening, Slot } from "../../../clients/typescript/dist/wire/entries.js";
 import { Frame, Statement, Status } from "../../../clients/typescript/dist/wire/frames.js";
 import {
   Card,
@@ -89,7 +89,14 @@ export function successionOf(body: Uint8Array) {
   return struct({ tags: fixed(2), succession: signed(Succession) }).read(new Reader(body)).succession;
 }
 
-const Batch = struct({ stream: Hash, start: u64, opening: option(Opening), slots: bytes, signature: Signature });
+const Batch = struct({
+  stream: Hash,
+  start: u64,
+  opening: option(Opening),
+  slots: bytes,
+  warrants: list(Entry),
+  signature: Signature,
+});
 export type Batch = Infer<typeof Batch>;
 
 const Section = struct({
@@ -97,7 +104,9 @@ const Section = struct({
   tenure: u32,
   grants: list(pair(Key, list(struct({ stream: Hash, floor: u64, joined: u64, size: u64 })))),
   offers: list(pair(Key, Hash)),
-  batches: list(struct({ start: u64, opening: option(Opening), packed: bytes, signature: Signature })),
+  batches: list(
+    struct({ start: u64, opening: option(Opening), packed: bytes, warrants: list(Entry), signature: Signature }),
+  ),
   skips: list(pair(Hash, u64)),
   successor: option(signed(Card)),
   end: option(variants({ Moved: { value: ChainPart }, Renew: {} })),
