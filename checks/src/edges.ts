@@ -232,8 +232,10 @@ async function doors(): Promise<void> {
   await client.register("guest");
   const group = client.group(founder.id, parseLink(founder.link).hints);
   const read = () => group.read(founder.id, { kind: "From", start: 0n, count: 10 });
-  const name = (server: string | null) =>
-    founder.commit([founder.sign({ kind: "SetProfile", value: { name: "", home: server } }, founder.id, key)]);
+  const name = (value: string | null) =>
+    new Client({ key, home, transport: new PinnedTransport() })
+      .group(founder.id, parseLink(founder.link).hints)
+      .write(founder.id, { kind: "SetHome", value });
   await trial("door", "a home that was never named", read());
   await name(home.server);
   await trial("door", "a home that is named", read());

@@ -76,12 +76,13 @@ export class Founder {
     return new Client({ key, transport }).group(this.id, parseLink(this.link).hints);
   }
 
-  /** A `Create` gets the stream that it names. */
-  sign(content: Content, stream = this.id, author = this.key, lifetimeS = LIFETIME_S): Addressed {
+  /** A `Create` gets the stream that it names. The author has had so many `stays` in it that have ended. */
+  sign(content: Content, stream = this.id, author = this.key, lifetimeS = LIFETIME_S, stays = 0): Addressed {
     const deadline = Math.floor(Date.now() / 1000) + lifetimeS;
+    const first = firstTurn(content);
     const [salt, annex] = [
       randomBytes(16).toString("hex"),
-      { ...NO_ANNEX, turn: firstTurn(content), covers: newCovers(content) },
+      { ...NO_ANNEX, turn: first === null ? null : first + 2 * stays, covers: newCovers(content) },
     ];
     const entry = { version: 3, author: author.public, salt, deadline, content, annex };
     const creates = content.kind === "Create";
@@ -97,14 +98,23 @@ export class Founder {
   }
 
   /** The offer of a place in `circle`, and its acceptance. */
-  signPlace(circle: string, user: SecretKey): Addressed[] {
-    return [this.sign({ kind: "Offer", user: user.public }, circle), this.sign({ kind: "Accept" }, circle, user)];
+  signPlace(circle: string, user: SecretKey, stays = 0): Addressed[] {
+    return [
+      this.sign({ kind: "Offer", user: user.public }, circle),
+      this.sign({ kind: "Accept" }, circle, user, LIFETIME_S, stays),
+    ];
   }
 
-  signJoin(user: SecretKey): Addressed {
+  signJoin(user: SecretKey, stays = 0): Addressed {
     this.invite ??= new SecretKey(parseLink(this.link).invites[0]?.[1]);
     const proof = signQuickly(this.invite, hash.admission({ group: this.id, stream: this.id, user: user.public }));
-    return this.sign({ kind: "Join", invite: this.invite.public, proof, profile: NO_PROFILE }, this.id, user);
+    return this.sign(
+      { kind: "Join", invite: this.invite.public, proof, profile: NO_PROFILE },
+      this.id,
+      user,
+      LIFETIME_S,
+      stays,
+    );
   }
 
   /** Repeats the entries until they are answered. None may be refused. */

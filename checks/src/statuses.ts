@@ -48,10 +48,8 @@ export async function statuses(root: string, note: Note): Promise<void> {
   type Lodger = typeof insider;
   const settle = async (founder: Founder, { key, client }: Lodger) => {
     await founder.commit([founder.signJoin(key)]);
-    await founder.commit([
-      founder.sign({ kind: "SetProfile", value: { name: "", home: home.server } }, founder.id, key),
-    ]);
     const group = client.group(founder.id, parseLink(founder.link).hints);
+    await group.write(founder.id, { kind: "SetHome", value: home.server });
     await group.snapshot();
     return group;
   };

@@ -84,7 +84,7 @@ export async function greed({ root, note }: Stage): Promise<void> {
     return `${made === ALLOWANCE ? "its allowance" : made}, the victim is in ${streams.length - 1} and makes ${await taken([circle(victim)])}`;
   });
   await watched("leaving them all to make more", async () => {
-    await founder.commit([sign({ kind: "Leave" }, founder.id), founder.signJoin(glutton)]);
+    await founder.commit([sign({ kind: "Leave" }, founder.id), founder.signJoin(glutton, 1)]);
     return `${await taken(times(BATCH, () => circle()))} more`;
   });
   await watched("trunks of fresh keys that follow made-up streams", async () => {

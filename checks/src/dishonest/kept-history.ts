@@ -134,7 +134,7 @@ export async function keptHistory({ root, keep, note }: Stage): Promise<void> {
     ]);
     const away = await say(founder, circle);
     judge("after a kick", kicked, late.marks);
-    await founder.commit(founder.signPlace(circle, leaver.key));
+    await founder.commit(founder.signPlace(circle, leaver.key, 1));
     const returned = await look(leaver);
     judge(
       "what a member may read",

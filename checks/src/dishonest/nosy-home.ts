@@ -99,8 +99,8 @@ async function prying({ root, keep, den, dice, note }: Stage): Promise<void> {
   await cutOff("banned", write({ kind: "Ban", user: users.banned.id }));
   await cutOff("moves", write({ kind: "SetProfile", value: { name: "", home: null } }, founder.id, users.moves.key));
   const { key } = users.returns;
-  await founder.commit([write({ kind: "Leave" }, founder.id, key), founder.signJoin(key)]);
-  await cutOff("returns", ...founder.signPlace(lost.returns.stream, key));
+  await founder.commit([write({ kind: "Leave" }, founder.id, key), founder.signJoin(key, 1)]);
+  await cutOff("returns", ...founder.signPlace(lost.returns.stream, key, 1));
   const [live, hidden] = [await say(founder, shared.stream), await say(founder, foreign.stream)];
   await sleep(FLUSHED_MS);
   await Promise.all(spies.map(pry));
@@ -166,7 +166,7 @@ async function replays({ root, keep, den, dice, note }: Stage): Promise<void> {
   await leaver.group.write(founder.id, { kind: "Leave" });
   // Each refused entry would now be allowed.
   await founder.commit([
-    founder.signJoin(leaver.key),
+    founder.signJoin(leaver.key, 1),
     founder.sign({ kind: "SetRole", user: talker.id, role: "Moderator" }),
   ]);
   const second = founder.signCircle();

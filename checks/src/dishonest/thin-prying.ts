@@ -65,7 +65,7 @@ export async function thinPrying({ root, keep, den, note }: Stage): Promise<void
   await cutOff("between a kick and a return", (user, circle, secret) => [
     kick(user, circle),
     secret,
-    ...founder.signPlace(circle, user),
+    ...founder.signPlace(circle, user, 1),
   ]);
 
   // It knows the id of a circle that its member was in, and claims to hold it in every way.
