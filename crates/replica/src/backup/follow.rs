@@ -3,7 +3,7 @@
 //! A replica's store may have applied a purge that comes after the cut. A checkpoint with such a slot
 //! could never be verified, since a restored stream goes on without that purge. So a round's writes
 //! are staged, and rounds follow each other until one owes nothing. Only that one is published. A
-//! later round reads recent slots from the cut's own memory, so two or three are enough.
+//! later round reads recent slots from the cut's own memory, where no later purge shows.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -41,8 +41,6 @@ struct Follower {
     /// The last round, if it worked. Its cut is still open.
     last: Option<Arc<Round>>,
     fetched: Arc<Mutex<Fetched>>,
-    /// The spaces whose replaced values hold purged text or a spent key. `None` if any may.
-    to_erase: Option<BTreeSet<Space>>,
 }
 
 type Round = Copier<OpenCut, Staged>;
@@ -87,7 +85,7 @@ impl Backup {
         only: Option<usize>,
     ) -> Result<Self, BackupError> {
         let config = Arc::new(config);
-        let has_parts = count_logs(&*host.disk, directory, Some(config.logs))?.is_some();
+        count_logs(&*host.disk, directory, Some(config.logs))?;
         let open = async |log| {
             let (disk, path) = (host.disk.clone(), part_path(directory, log, config.logs));
             let part = host.threads.bulk(move || Part::open(disk, path, log)).await?;
@@ -103,8 +101,6 @@ impl Backup {
                 part,
                 last: None,
                 fetched: Arc::default(),
-                // The last run may have stopped between a checkpoint and its erasure.
-                to_erase: (!has_parts).then(BTreeSet::new),
             })
         };
         try_join_all((0..config.logs).map(open)).await.map(Self)
@@ -221,6 +217,8 @@ impl Follower {
         streams: Vec<Stream>,
     ) -> Result<(), BackupError> {
         let (cut, last) = (&round.source.cut, self.part.label.clone());
+        let (holes, to_erase) =
+            last.map_or((BTreeSet::new(), Some(BTreeSet::new())), |it| (it.holes, it.to_erase));
         let mut label = Label {
             server: self.config.key.public(),
             log: self.log,
@@ -228,8 +226,12 @@ impl Follower {
             name: u64::from_le_bytes(self.host.random.bytes()),
             time: cut.time,
             leaps: cut.leaps.clone(),
-            holes: last.map(|last| last.holes).unwrap_or_default(),
+            holes,
+            to_erase,
         };
+        // The copier keeps no list of what it has purged in the blocks that it stored by itself.
+        let stored = std::mem::take(&mut *self.fetched.lock()).into_keys();
+        label.erase_also(stored.flat_map(guildhall_machine::spaces_of_stream));
         let round = round.clone();
         let save = move || {
             let Staged { archive, view: last, .. } = &round.sink;
@@ -238,22 +240,23 @@ impl Follower {
             let mut view = update.apply(last, streams);
             label.note_holes(&view, &round.source.blocks.lock());
             let rewrite = last.older_format.is_some();
+            label.to_erase.take_if(|_| rewrite);
             let saved = guildhall_machine::save(archive, &view, last, label.encode(), rewrite)?;
             view.forget(&saved.streams);
-            let has_strays =
-                may_have_strays && !guildhall_machine::unused(archive, &view).is_empty();
-            if has_strays {
+            let mut to_erase = saved.to_erase;
+            if may_have_strays {
+                to_erase.extend(guildhall_machine::unused(archive, &view));
                 guildhall_machine::remove_unused(archive, &view)?;
             }
-            Ok((view, label, Some(saved.to_erase).filter(|_| !has_strays && !rewrite)))
+            // Only saving shows these. No crash can come between two staged checkpoints.
+            if !to_erase.is_empty() {
+                label.erase_also(to_erase);
+                guildhall_machine::save(archive, &view, &view, label.encode(), false)?;
+            }
+            Ok((view, label))
         };
         let saved = self.host.threads.bulk(save).await;
-        let (view, label, to_erase) = saved.map_err(BackupError::at(&self.part.path))?;
-        // The copier keeps no list of what it has purged in the blocks that it stored by itself.
-        let stored = std::mem::take(&mut *self.fetched.lock()).into_keys();
-        let stored = stored.flat_map(guildhall_machine::spaces_of_stream);
-        let both = self.to_erase.take().zip(to_erase);
-        self.to_erase = both.map(|(old, new)| old.into_iter().chain(new).chain(stored).collect());
+        let (view, label) = saved.map_err(BackupError::at(&self.part.path))?;
         let is_damaged = self.part.archive.damaged().iter().any(|key| !label.has_hole(*key));
         (self.part.view, self.part.label) = (view, Some(label));
         match is_damaged {
@@ -265,7 +268,9 @@ impl Follower {
     }
 
     async fn publish(&mut self) -> Result<(), BackupError> {
-        let (store, to_erase) = (self.part.store.clone(), self.to_erase.replace(BTreeSet::new()));
+        let label = self.part.label.as_mut();
+        let to_erase = label.and_then(|label| label.to_erase.replace(BTreeSet::new()));
+        let store = self.part.store.clone();
         let publish = move || {
             store.publish()?;
             to_erase.map_or_else(|| store.erase(), |spaces| store.erase_spaces(&spaces))?;

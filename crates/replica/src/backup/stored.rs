@@ -30,6 +30,9 @@ pub struct Label {
     pub leaps: Vec<Misdated>,
     /// The blocks that the server had lost. Any other that cannot be read is damage.
     pub holes: BTreeSet<(Space, u64)>,
+    /// The spaces whose replaced values hold purged text or a spent key, or `None` if any may. They are
+    /// erased after this checkpoint is published, and by the next run in case this one stopped first.
+    pub to_erase: Option<BTreeSet<Space>>,
 }
 
 impl Label {
@@ -55,6 +58,12 @@ impl Label {
             let Some(group) = view.groups.get(&tenure) else { continue };
             let hole = (group.tenure.space(stream), index);
             _ = if is_sound { self.holes.remove(&hole) } else { self.holes.insert(hole) };
+        }
+    }
+
+    pub fn erase_also(&mut self, spaces: impl IntoIterator<Item = Space>) {
+        if let Some(to_erase) = &mut self.to_erase {
+            to_erase.extend(spaces);
         }
     }
 

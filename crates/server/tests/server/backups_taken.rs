@@ -171,6 +171,24 @@ fn a_round_of_a_follower_costs_what_has_changed_and_outlasts_its_replica() {
 }
 
 #[test]
+fn a_later_backup_with_no_purge_rewrites_none_of_the_files_that_hold_the_groups() {
+    run(async {
+        let (scene, keeper) = scene_and_keeper().await;
+        for number in 0..100 {
+            let founder = scene.user().group.client().clone();
+            founder.found(&scene.first.hint(), &format!("g{number}"), Policy::Full).await.unwrap();
+        }
+        let (first, old) = (keeper.back_up().await.unwrap(), keeper.node.disk().image().files);
+        scene.say("news").await;
+        keeper.back_up().await.unwrap();
+        let files = keeper.node.disk().image().files;
+        let written =
+            files.iter().filter(|(path, _)| !old.contains_key(*path)).map(|it| it.1.len());
+        assert!((1..first.bytes as usize / 20).contains(&written.sum()));
+    });
+}
+
+#[test]
 fn a_backup_that_a_purge_overtakes_goes_on_until_it_has_that_purge() {
     run(async {
         let (scene, keeper) = scene_and_keeper().await;
