@@ -49,3 +49,22 @@ It cannot see a rollback to block-level snapshots after which no stream that it 
 A checkpoint had to read each block that a purge touches, so a block that was lost everywhere stopped all erasure in its log. It now writes a hole there, which also removes the spoilt bytes. That needs no word
 from the fellows: a repair still fills the hole if one has the block. But repairs relied on checkpoints failing meanwhile, so one now discards a copy that it asked for before the latest hole.
 A block that the disk does not give at all still stops the checkpoint, since it may come back with its text.
+
+## Figures
+
+One run, of a debug build on a machine whose 32 cores had a load of 70 to 120, so the times are loose upper bounds. The state is that of `many-groups.toml` on six servers, with standing orders: 10,001 groups, 540,000 commits, 180 MB.
+
+| Step | Result |
+|---|---|
+| First backup | 10.7 s, 6.3 s of processor time. 640 MB of memory while following. |
+| A second, with nothing new | 2.5 s, and 9 kB of new files |
+| `--check` | 1.9 s |
+| `--follow` on an idle server | Under 2 s behind. It added 17 to 18 ms of processor time a second to each replica. |
+| `restore` on one replica, until all three serve, and `server reopen` | 1.7 s, 11 s and 28.6 s. Eleven groups had no witness that answered, and took `--anyway`. |
+
+What a backup adds to a join's p99 was not measured.
+
+**A wrong guess.** Each run at first began by erasing every replaced value, as a replica's start does, in case the last had stopped before its erasure. The second backup above then rewrote 50 MB, since one replaced
+header marks its whole pack. The checkpoint now lists the spaces that are to be erased.
+
+Three mechanisms were taken out together: the staging, the further rounds, and the hole. The test of each failed, and no other.
