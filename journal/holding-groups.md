@@ -13,7 +13,7 @@ two it has found a loss. The options for what follows were weighed on paper, and
 | The server proposes a hold command | A survivor that kept running passes no gate, and serves until it lands. |
 | **A new term, named in every message, and recorded in the log** | Nothing is published between knowing of the loss and applying its record. |
 
-The hold keeps each tenure's earlier phase, for a command that reopens it. A copy that was ready is held too,
+The hold keeps each tenure's earlier phase, for the command that [reopens](reopening.md) it. A copy that was ready is held too,
 since it may have been activated after the backup. A released tenure is not: it still owes its seals.
 
 A false hold is as bad as an outage, and three orderings could cause one:

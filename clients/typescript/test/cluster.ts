@@ -88,9 +88,13 @@ export async function startCluster() {
         for (const path of readdirSync(ember, { recursive: true, encoding: "utf8" }))
           if (/(^|\/)replica-\d$/.test(path)) rmSync(join(ember, path), { recursive: true });
         await owner("restore", backup, ...config, "--replica", "0");
-        for (const replica of ["0", "1", "2"])
-          restored.push(spawn(program, ["serve", ...config, "--replica", replica], { stdio: "ignore" }));
-        const reopen = () => owner("server", "reopen", "--anyway", ...config);
+        const reopen = () => {
+          // A start fails while the process that was killed still holds the port.
+          for (const replica of [0, 1, 2])
+            if (restored[replica]?.exitCode !== null)
+              restored[replica] = spawn(program, ["serve", ...config, "--replica", `${replica}`], { stdio: "ignore" });
+          return owner("server", "reopen", "--anyway", ...config);
+        };
         for (let tries = 0; !(await reopen().catch((error) => void assert.ok(++tries < 300, error))); )
           await sleep(100);
       };

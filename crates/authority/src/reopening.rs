@@ -78,6 +78,8 @@ struct Run<'a> {
     authority: &'a Arc<Authority>,
     /// Whether to go on with no answer, or against objections.
     anyway: bool,
+    /// Whether it rests on an owner's order alone. A former owner's must not set off the standing order.
+    is_owners: bool,
     /// By their encoded hints.
     witnesses: Mutex<BTreeMap<Vec<u8>, Arc<Witness>>>,
 }
@@ -100,7 +102,7 @@ impl Authority {
             groups.extend(view.groups.keys().map(|id| id.group).filter(is_due));
         }
         groups.dedup();
-        let run = &Run { authority: self, anyway, witnesses: Mutex::default() };
+        let run = &Run { authority: self, anyway, is_owners: false, witnesses: Mutex::default() };
         let reopen = |group| async move { Some((group, run.reopen(group).await?)) };
         let outcomes = stream::iter(groups).map(reopen).buffer_unordered(GROUPS_AT_ONCE);
         Ok(outcomes.filter_map(std::future::ready).collect().await)
@@ -132,7 +134,12 @@ impl Authority {
             }
             known.order = Some(Arc::new(order));
             replica.file(&known).await?;
-            let run = Run { authority: self, anyway: false, witnesses: Mutex::default() };
+            let run = Run {
+                authority: self,
+                anyway: false,
+                is_owners: true,
+                witnesses: Mutex::default(),
+            };
             match run.reopen(group).await {
                 Some(Reopening::NoAnswer | Reopening::Objections) => Err(Problem::Stopped)?,
                 Some(Reopening::OtherBranch | Reopening::Torn | Reopening::ChainFull) => {
@@ -191,6 +198,9 @@ impl Run<'_> {
                 break refusal;
             }
             match heard {
+                _ if self.is_owners && tries == 0 && known.order.is_none() => {
+                    break Reopening::NeedsOwner { owner: known.chain.owner() };
+                }
                 Heard::Nothing if !self.anyway => break Reopening::NoAnswer,
                 Heard::Rival if !self.anyway => break Reopening::Objections,
                 _ => {}

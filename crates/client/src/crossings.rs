@@ -1,7 +1,7 @@
 //! What becomes of heads and cursors when the chain or a stream crosses a declared loss.
 
 use guildhall_protocol::verify::VerifiedStream;
-use guildhall_protocol::{Chain, Head};
+use guildhall_protocol::{Chain, Head, index_of};
 
 use crate::group::Knowledge;
 use crate::heads::SignedHead;
@@ -39,9 +39,9 @@ impl Knowledge {
             true => self.losses.numberings.remove(&id),
             false => self.losses.numberings.insert(id, new.clone()),
         };
-        // A loss only raises positions, which leaves every cursor right. But a later copy, or a
-        // branch that wins, can bring back commits that a cursor has passed over.
-        if new.position(index) < old.position(index) {
+        // A new loss lies beyond every cursor. But a later copy, or a branch that wins, can bring
+        // back commits that a cursor has passed over.
+        if new.position(index) <= old.position(index_of(u64::MAX)) {
             self.deliver_again(id, new.position(index));
         }
     }

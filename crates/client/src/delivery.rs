@@ -121,8 +121,15 @@ impl Delivery {
             screen,
         );
         let (cursor, is_read) = (start.cursor(), self.reads(stream));
+        let is_its_loss =
+            |event: &Event| matches!(event, Event::Lost { stream: id, .. } if *id == stream);
+        let loss = self.events.iter_mut().rfind(|(event, _)| is_its_loss(event));
         match start {
             _ if !is_read && !self.is_first => {}
+            // The cursor stays among the lost positions until the app has heard of them.
+            Start::Continued(_) if loss.is_some() => {
+                loss.into_iter().for_each(|(_, it)| *it = Some((stream, Move::Place(cursor))));
+            }
             // No event tells of these, so none is waited for: a state that is saved before the
             // first must not look like that of a group which has never been read.
             Start::First(_) | Start::Continued(_) => {

@@ -223,6 +223,9 @@ pub enum Unretractable {
     /// Nothing is there yet.
     #[error("is past the stream's head; name an earlier one")]
     PastHead,
+    /// A declared loss has taken whatever was there.
+    #[error("is lost with all that came after the server's copy; there is nothing to do")]
+    Lost,
     /// It has been retracted or purged, or has expired.
     #[error("is withheld already; there is nothing to do")]
     Withheld,

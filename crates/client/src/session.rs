@@ -234,7 +234,10 @@ impl Session {
         let own = if with_own { self.group.lost() } else { Vec::new() };
         let mut lost = BTreeMap::from_iter(own.iter().map(|it| (it.addressed.stream, 0..0)));
         if base > 0 || self.breaks > 0 || !delivered.iter().all(is_plain) {
-            self.follow_rewinds();
+            // A snapshot from before the latest loss would move a cursor that it has set back.
+            if !self.has_crossed_loss() {
+                self.follow_rewinds();
+            }
             for (&(stream, end), (_, next)) in delivered.iter().zip(self.delivery.ends()) {
                 let numbering = self.snapshot.stream(stream).map(VerifiedStream::numbering);
                 let start = numbering.map_or(end, |it| it.kept_before(next));

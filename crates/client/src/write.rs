@@ -199,6 +199,7 @@ impl Group {
         let commit = read.page.first().filter(|commit| commit.position() == position);
         let reason = match commit.map(|commit| commit.entry()) {
             None if position < read.stream.readable().start => Unretractable::BelowFloor,
+            None if position < read.stream.readable().end => Unretractable::Lost,
             None => Unretractable::PastHead,
             Some(None) => Unretractable::Withheld,
             Some(Some(entry)) if entry.is_stripped() => Unretractable::Withheld,

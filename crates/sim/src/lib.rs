@@ -44,7 +44,6 @@ use cast::Cast;
 pub use crowd::{Crowd, Trouble, crowd};
 pub use guildhall_judge::{Rule, Violation};
 pub use report::{Coverage, Report};
-pub use restores::restores;
 pub use run::{run, run_focused, run_with};
 use stage::Stage;
 pub use stampede::{Outage, Stampede, stampede};

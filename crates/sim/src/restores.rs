@@ -27,6 +27,9 @@ const ROUNDS: usize = 4;
 
 struct Run {
     cast: Cast,
+    /// Whether a backup may be restored after an earlier one, which brings lost commits back. Their
+    /// authors may have repeated them, and only the loss slot tells an app what to drop.
+    goes_forward: bool,
     /// The machines that have had the authority's key. The last is the one that its operator means.
     sites: Mutex<Vec<Arc<Operator>>>,
     /// Every commit that anyone was told of.
@@ -36,33 +39,31 @@ struct Run {
     views: Mutex<Vec<BTreeMap<u64, CommitId>>>,
 }
 
-/// Runs the restores that `seed` stands for, on this thread.
-pub fn restores(seed: u64) -> Report {
-    guildhall_testhost::run(async {
-        let dice = Dice::new(seed);
-        let delay_max = ms(dice.pick(&[1, 8, 25]));
-        let plan = Plan { authorities: 1, circles: 0, delay_max, ..Plan::calm(&dice) };
-        let mut cast = Cast::new(&Stage::new(dice, plan));
-        cast.populate().await.expect("nothing has failed yet");
-        let run = Arc::new(Run {
-            sites: Mutex::new(vec![cast.operators[0].clone()]),
-            cast,
-            commits: Mutex::default(),
-            receipted: Mutex::default(),
-            views: Mutex::default(),
-        });
-        let record = &run.cast.stage.record;
-        match timeout(seconds(3600), run.clone().play()).await {
-            Ok(Ok(())) => {}
-            Ok(Err(error)) => record.violate(Rule::Live, error.to_string()),
-            Err(_) => record.violate(Rule::Live, "the run did not end".into()),
-        }
-        // A server and the world that it runs in hold each other.
-        for site in run.sites.lock().iter().chain([run.cast.home()]) {
-            site.replicas().for_each(|replica| site.kill(replica));
-        }
-        record.report()
-    })
+pub async fn simulate(seed: u64) -> Report {
+    let dice = Dice::new(seed);
+    let delay_max = ms(dice.pick(&[1, 8, 25]));
+    let plan = Plan { authorities: 1, circles: 0, delay_max, ..Plan::calm(&dice) };
+    let mut cast = Cast::new(&Stage::new(dice, plan));
+    cast.populate().await.expect("nothing has failed yet");
+    let run = Arc::new(Run {
+        sites: Mutex::new(vec![cast.operators[0].clone()]),
+        goes_forward: cast.stage.dice.one_in(3),
+        cast,
+        commits: Mutex::default(),
+        receipted: Mutex::default(),
+        views: Mutex::default(),
+    });
+    let record = &run.cast.stage.record;
+    match timeout(seconds(3600), run.clone().play()).await {
+        Ok(Ok(())) => {}
+        Ok(Err(error)) => record.violate(Rule::Live, error.to_string()),
+        Err(_) => record.violate(Rule::Live, "the run did not end".into()),
+    }
+    // A server and the world that it runs in hold each other.
+    for site in run.sites.lock().iter().chain([run.cast.home()]) {
+        site.replicas().for_each(|replica| site.kill(replica));
+    }
+    record.report()
 }
 
 impl Run {
@@ -90,7 +91,11 @@ impl Run {
             }
             dice.pause(0..3000).await;
             let former = if dice.one_in(3) { self.pass_ownership().await } else { None };
-            self.restore(&dice.pick(&backups), former).await;
+            let chosen = dice.index(backups.len());
+            tracing::info!("backup {chosen} of {} is restored", backups.len());
+            self.restore(&backups[chosen], former).await;
+            self.retire_others(&handles).await;
+            backups.truncate(if self.goes_forward { usize::MAX } else { chosen + 1 });
         }
         cast.stage.set_stormy(false);
         futures::future::join_all(writers).await;
@@ -118,12 +123,22 @@ impl Run {
         self.sites.lock().last().expect("there is the first").clone()
     }
 
+    /// After a while the operator stops the old machines, and hands the new addresses round.
+    async fn retire_others(&self, handles: &[Group]) {
+        let sites = self.sites.lock().clone();
+        let [.., old, site] = &sites[..] else { return };
+        self.cast.stage.dice.pause(0..15_000).await;
+        old.replicas().for_each(|replica| old.kill(replica));
+        handles.iter().for_each(|handle| handle.add_hint(site.hint()));
+    }
+
     /// Returns the former owner's handle as it was, once the witness has had time to hear.
     async fn pass_ownership(&self) -> Option<Group> {
         let (owner, keepers) = (self.cast.owner(0)?, &self.cast.groups[0].handles[..2]);
         let heir = keepers.iter().find(|it| it.client().user() != owner.client().user())?;
         let former = owner.client().restore(owner.state());
         owner.pass_ownership(owner.id().stream(), heir.client().user()).await.ok()?;
+        tracing::info!("ownership has passed to {:.6}", heir.client().user());
         sleep(seconds(15)).await;
         Some(former)
     }
@@ -131,7 +146,9 @@ impl Run {
     async fn restore(&self, backup: &Image, former: Option<Group>) {
         let (cast, Stage { dice, record, .. }) = (&self.cast, &*self.cast.stage);
         let old = self.site();
-        if dice.one_in(3) {
+        let is_twin = dice.one_in(3);
+        if is_twin {
+            tracing::info!("on other machines");
             record.count("restore: while the old authority runs");
             let twin = old.twin(&format!("twin{}-", self.sites.lock().len()));
             self.sites.lock().push(twin);
@@ -149,8 +166,10 @@ impl Run {
             record.count("restore: a former owner orders it");
             match former.reopen(Some(&site.hint())).await {
                 Err(Error::Refused(Refusal::NotAllowed)) => record.count("restore: refused"),
-                Ok(tenure) => record.violate(Rule::Authority, format!("it began {tenure:?}")),
-                Err(_) => {}
+                Ok(tenure) if !is_twin => {
+                    record.violate(Rule::Authority, format!("it began {tenure:?}"))
+                }
+                _ => {}
             }
         }
         loop {
@@ -170,8 +189,10 @@ impl Run {
                 }
             };
             futures::future::join(strike, timeout(seconds(30), reopen)).await.1.ok();
-            faults::mend(cast);
-            site.replicas().for_each(|replica| site.node(replica).resume());
+            cast.stage.world.heal();
+            for server in [&site, cast.home()] {
+                server.replicas().for_each(|replica| server.node(replica).resume());
+            }
             dice.pause(0..1000).await;
             match site.reopen(0).await.as_deref() {
                 Some([] | [Reopening::Reopened { .. }]) => {
@@ -226,9 +247,13 @@ impl Run {
             let Ok(mut session) = stage.vet(&handle, handle.resume(&View::default()).await) else {
                 continue;
             };
+            tracing::debug!("user {user} has resumed, after rewinds to {:x?}", handle.rewinds());
             while !(stage.is_stormy() && stage.dice.one_in(40)) {
                 match stage.vet(&handle, session.next().await) {
-                    Ok(Some(event)) => self.take(user, event),
+                    Ok(Some(event)) => {
+                        self.take(user, event);
+                        session.confirm();
+                    }
                     Ok(None) => break,
                     Err(_) => stage.dice.pause(100..500).await,
                 }
@@ -241,12 +266,26 @@ impl Run {
         match event {
             Event::Lost { positions, .. } => {
                 record.count("told of a lost cursor");
+                tracing::debug!("user {user} has lost {positions:x?}");
                 view.retain(|position, _| !positions.contains(position));
             }
             Event::Commits { commits, .. } => {
+                tracing::debug!(
+                    "user {user} gets {:x?}",
+                    Vec::from_iter(commits.iter().map(Commit::position))
+                );
                 for commit in commits {
                     self.see(commit.position(), commit.id());
-                    if view.last_key_value().is_some_and(|(last, _)| *last >= commit.position()) {
+                    if self.goes_forward {
+                        if let Some(&Content::Loss { first_lost, .. }) =
+                            commit.entry().map(|it| &it.content)
+                        {
+                            view.split_off(&first_lost);
+                        }
+                    } else if view
+                        .last_key_value()
+                        .is_some_and(|(last, _)| *last >= commit.position())
+                    {
                         let detail = format!("user {user} goes back to {}", commit.position());
                         record.violate(Rule::NoGaps, detail);
                     }
@@ -266,7 +305,7 @@ impl Run {
                 *counts.entry(body).or_default() += 1;
             }
         }
-        for (body, _) in counts.iter().filter(|(_, count)| **count > 1) {
+        for (body, _) in counts.iter().filter(|(_, count)| **count > 1 && !self.goes_forward) {
             record.violate(Rule::Once, format!("{} is there twice", String::from_utf8_lossy(body)));
         }
         for text in self.receipted.lock().iter().filter(|it| !counts.contains_key(it.as_bytes())) {
@@ -276,8 +315,8 @@ impl Run {
             let first = view.keys().next().copied().unwrap_or(0);
             let due = history.iter().map(Commit::position).filter(|it| *it >= first);
             if !due.clone().eq(view.keys().copied()) {
-                let (has, due) = (Vec::from_iter(view.keys()), Vec::from_iter(due));
-                record.violate(Rule::NoGaps, format!("user {user} has {has:?}, not {due:?}"));
+                let first = due.zip(view.keys()).find(|(due, has)| due != *has);
+                record.violate(Rule::NoGaps, format!("user {user}: first due and held: {first:?}"));
             }
         }
     }

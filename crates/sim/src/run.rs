@@ -50,6 +50,9 @@ pub fn run_with(seed: u64, focus: Option<&str>) -> Report {
 }
 
 async fn simulate(seed: u64, focus: Option<&str>) -> Report {
+    if focus == Some("Restores") {
+        return crate::restores::simulate(seed).await;
+    }
     let dice = Dice::new(seed);
     let mut plan = Plan::draw(&dice);
     plan.draw_uplink(&Dice::new(!seed));

@@ -133,9 +133,9 @@ export class Losses {
     const index = old.parting(next);
     if (next.base > 0n) this.numberings.set(stream, next);
     else this.numberings.delete(stream);
-    // A loss only raises positions, which leaves every cursor right. But a later copy, or a branch that wins, can bring
-    // back commits that a cursor has passed over.
-    const rewind = index !== null && next.position(index) < old.position(index) ? next.position(index) : null;
+    // A new loss lies beyond every cursor. But a later copy, or a branch that wins, can bring back commits that a cursor
+    // has passed over.
+    const rewind = index !== null && next.position(index) - index <= old.base ? next.position(index) : null;
     return { survivors: survivors.map(([, head]) => head), rewind };
   }
 

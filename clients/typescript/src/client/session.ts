@@ -306,7 +306,8 @@ export class Follower {
     // The cursor is taken as it is by then, since another call may set it back.
     const place = ({ view, cursor }: (typeof starts)[number]) => {
       const { stream } = view.state.head;
-      cursors.move(stream, cursors.progress(stream) === undefined ? cursor : this.start(view).cursor);
+      if (cursors.progress(stream) === undefined) cursors.move(stream, cursor);
+      else if (breaks === this.parts.directory.breaks) cursors.move(stream, this.start(view).cursor);
     };
     for (const start of starts.filter(({ kind }) => kind === "Returned")) {
       yield () => {

@@ -1,6 +1,9 @@
 //! `server reopen`, `group reopen` and `lost`, as the manual gives them.
 
 use guildhall::failure::Kind;
+use guildhall_client::{Client, Environment, Options};
+use guildhall_net::{NetOptions, system_host};
+use guildhall_protocol::{Policy, SecretKey};
 use rustix::process::Signal;
 
 use crate::backups::{config, destroy};
@@ -41,8 +44,8 @@ fn a_restored_group_is_reopened_and_its_owner_repeats_a_ban_that_was_lost() {
 fn a_group_of_an_earlier_release_is_reopened_by_its_owner_who_can_then_give_the_standing_order() {
     let world = World::new();
     let [_ember, mut frost, _hearth] = servers::start(PROGRAM.as_ref(), "2b", world.path());
-    let (ada, operator, config) = (world.user("ada"), world.user("op"), config(&frost));
-    ada.ok(&format!("--direct group show Guild --server {}", frost.hint));
+    let (bob, operator, config) = (world.user("bob"), world.user("op"), config(&frost));
+    bob.ok(&format!("--direct group show Guild --server {}", frost.hint));
     let lose_two_disks = |frost: &mut guildhall::local::LocalServer| {
         stop_all(frost, Signal::TERM);
         (1..3)
@@ -57,13 +60,39 @@ fn a_group_of_an_earlier_release_is_reopened_by_its_owner_who_can_then_give_the_
     lose_two_disks(&mut frost);
     operator.fails(&reopen, Kind::Refused, "group reopen");
     // The fixture's other servers have new addresses, so the order waits for the operator.
-    ada.fails("--direct group reopen Guild", Kind::PartlyDone, "keeps your order");
+    bob.fails("--direct group reopen Guild", Kind::PartlyDone, "keeps your order");
     operator.run(&reopen, b"");
-    assert!(ada.column("--direct send Guild onwards", "position")[0].as_u64() > Some(ONE));
+    assert!(bob.column("--direct send Guild onwards", "position")[0].as_u64() > Some(ONE));
 
-    ada.ok("--direct group standing-order Guild give");
+    bob.ok("--direct group standing-order Guild give");
     lose_two_disks(&mut frost);
     operator.run(&reopen, b"");
-    assert!(ada.column("--direct send Guild again", "position")[0].as_u64() > Some(2 * ONE));
-    ada.ok("--direct audit Guild");
+    assert!(bob.column("--direct send Guild again", "position")[0].as_u64() > Some(2 * ONE));
+    bob.ok("--direct audit Guild");
+}
+
+#[test]
+#[ignore = "a measurement, which takes minutes"]
+fn ten_thousand_groups_are_reopened_in_about_a_minute() {
+    let world = World::new();
+    let (mut server, home) = (world.server("ember", 3), world.server("home", 1));
+    let found_some = async |user: u8| {
+        let environment = Environment::from(&system_host(NetOptions::user()));
+        let options = Options { home: Some(home.hint.clone()), ..Options::default() };
+        let client = Client::new(SecretKey::from_seed([user; 32]), environment, options);
+        client.register(&format!("user{user}")).await.unwrap();
+        for number in 0..100 {
+            client.found(&server.hint, &format!("{number}"), Policy::Full).await.unwrap();
+        }
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(futures::future::join_all((0..100).map(found_some)));
+    let (operator, config) = (world.user("op"), config(&server));
+    operator.ok(&format!("backup kept {config}"));
+    destroy(&mut server);
+    operator.ok(&format!("restore kept {config} --replica 0"));
+    start(&mut server);
+    let began = std::time::Instant::now();
+    assert_eq!(operator.column(&format!("server reopen {config}"), "loss"), [1; 10_000]);
+    println!("reopened in {:.1?}", began.elapsed());
 }

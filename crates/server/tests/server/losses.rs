@@ -200,7 +200,11 @@ fn a_purge_covers_only_the_surviving_commits_in_its_range() {
             owner.purge(stream, Vec::from([lost..lost + 1; 1])).await.err(),
             Some(Refusal::NoSuchTarget.into())
         );
-        assert_eq!(owner.retract(stream, lost).await.err(), Some(Refusal::NoSuchTarget.into()));
+        let reason = guildhall_client::Unretractable::Lost;
+        assert_eq!(
+            owner.retract(stream, lost).await,
+            Err(Error::NotRetracted { position: lost, reason })
+        );
         assert_eq!(scene.audit().await, 0);
         owner.purge(stream, Vec::from([kept..newer; 1])).await.unwrap();
         owner.retract(stream, newer).await.unwrap();

@@ -5,4 +5,5 @@ mod crowd;
 mod planted;
 mod quick;
 mod replay;
+mod restores;
 mod stampede;
