@@ -33,3 +33,5 @@ Each was void in one run at `e96743e`. No commit with a receipt was missing, and
 | `extra/four-hundred.toml` | It lacked a socket 230 times | 3,288 of 11,388, with nearly every join unfinished | 3,287 of 3,389 | Not run |
 
 None was traced. The connections to hints may be what uses up the lab's files.
+
+The lack of files has since been [mended and traced](a-lab-of-many-processes.md). Neither scenario has been run at full size again.
