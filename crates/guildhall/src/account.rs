@@ -136,14 +136,26 @@ impl Account {
         let is_saved = state.is_some();
         let group = state.map_or_else(fresh, |state| client.restore(state));
         group.restore_silences(silences.unwrap_or_default());
-        self.opened.push(Opened {
-            group: group.clone(),
-            name: None,
-            basis: is_saved.then(|| group.state()),
-            card: group.card(),
-            is_located: false,
-            silences: group.silences(),
-        });
+        self.opened.push(Opened::new(&group, is_saved));
+        Ok(group)
+    }
+
+    /// Whether the profile's home is still the one that `group` was opened with.
+    pub fn has_home_of(&self, group: &Group) -> Outcome<bool> {
+        self.store.has_home(group.client().profile().home)
+    }
+
+    /// The group that was opened last, by way of the profile's present home. It keeps this run's read
+    /// positions, since the saved ones may be those of a command that has read further.
+    pub fn reopen(&mut self) -> Outcome<Group> {
+        self.save()?;
+        let client = self.client(None)?;
+        let mut own = self.opened.pop().expect("a group is open").group.state();
+        if let Some(saved) = self.store.group(own.id())? {
+            own.merge(saved.state.with_cursors([], []));
+        }
+        let group = client.restore(own);
+        self.opened.push(Opened::new(&group, true));
         Ok(group)
     }
 
@@ -255,6 +267,8 @@ impl Account {
                          guildhall register SERVER HANDLE",
                         incident.server
                     )),
+                    // Another command has changed the home since this one began.
+                    Fault::WrongHome if self.store.has_home(home).is_ok_and(|has| !has) => {}
                     Fault::WrongHome => self.output.warn(format_args!(
                         "group {:.8} names another home for you than {:.12}, or none; say which \
                          it is: guildhall home change SERVER",
@@ -323,6 +337,17 @@ fn keep_evidence(store: &Store, evidence: &Evidence) -> String {
 }
 
 impl Opened {
+    fn new(group: &Group, is_saved: bool) -> Self {
+        Self {
+            group: group.clone(),
+            name: None,
+            basis: is_saved.then(|| group.state()),
+            card: group.card(),
+            is_located: false,
+            silences: group.silences(),
+        }
+    }
+
     /// Adds what this run has learnt to what others may have saved meanwhile. A failure changes
     /// nothing here, so the next try does the same work.
     fn save(&mut self, store: &Store) -> Outcome {

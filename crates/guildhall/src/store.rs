@@ -118,6 +118,10 @@ impl Store {
         Ok(load(&self.home_file())?.flatten())
     }
 
+    pub fn has_home(&self, server: Option<PublicKey>) -> Outcome<bool> {
+        Ok(self.home()?.map(|home| home.server.server) == server)
+    }
+
     pub fn set_home(&self, home: Option<&Home>) -> Outcome {
         let lock = files::lock_file(&self.0)?;
         lock.lock().at("lock", &self.0)?;

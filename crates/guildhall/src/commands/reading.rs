@@ -15,13 +15,12 @@ use tokio::time::timeout;
 
 use crate::account::Account;
 use crate::commits;
-use crate::failure::{Failure, Kind, Outcome};
+use crate::failure::{Failure, Outcome};
 use crate::names::short;
 use crate::output::{self, Output, quoted};
 use crate::people::Names;
 use crate::process::{self, LAST_WORDS, Stop};
 use crate::visit::Place;
-use crate::visit::Visit;
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
 const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
@@ -218,27 +217,9 @@ pub struct Tail {
 }
 
 impl Tail {
-    pub async fn run(mut self, account: &mut Account) -> Outcome {
-        let mut visit = account.visit(&self.place).await?;
-        loop {
-            let (id, stream) = (visit.group.id(), visit.stream);
-            match self.show(account, visit).await? {
-                Followed::ToTheEnd => return Ok(()),
-                Followed::UntilHomeChanged => account.save()?,
-            }
-            self.resume = true;
-            visit = loop {
-                match account.visit_group(id, &[]).await {
-                    Err(failure) if failure.kind == Kind::Unreachable => {}
-                    visited => break Visit { stream, ..visited? },
-                }
-                tokio::time::sleep(RECONNECT_PAUSE).await;
-            };
-        }
-    }
-
-    async fn show(&self, account: &mut Account, visit: Visit) -> Outcome<Followed> {
-        let selection = Selection {
+    pub async fn run(self, account: &mut Account) -> Outcome {
+        let visit = account.visit(&self.place).await?;
+        let mut selection = Selection {
             only: self.place.circle.as_ref().map(|_| vec![visit.stream]),
             skips_backlog: !self.resume,
             skips_movements: self.light,
@@ -248,7 +229,7 @@ impl Tail {
         let tail = (self.light || !self.no_follow).then_some(mode);
         let streams = Some(visit.snapshot.streams().iter().map(|stream| stream.id()).collect());
         let view = View { first_screen: self.last, streams, tail };
-        let session = visit.group.select(None, &view, selection.clone()).await?;
+        let mut session = visit.group.select(None, &view, selection.clone()).await?;
         // A removal since the visit is told only of a stream that has been read.
         if session.snapshot().stream(visit.stream).is_none()
             && session.cursor(visit.stream).is_none()
@@ -256,15 +237,39 @@ impl Tail {
             return Err(Error::Refused(Refusal::NoAccess).into());
         }
         let until = if self.no_follow { Until::CaughtUp } else { Until::Removed };
-        follow(account, session, selection, until).await
+        // A signal that has been caught once never ends the process by itself again.
+        let mut stop = Stop::catch()?;
+        while follow(account, session, selection.clone(), until).await? == Followed::HomeChanged {
+            selection.skips_backlog = false;
+            session = tokio::select! {
+                session = resume_at_home(account, &view, &selection) => session?,
+                () = stop.requested() => break,
+            };
+        }
+        Ok(())
+    }
+}
+
+/// Goes on from where this run has got to, by way of the profile's home. Outages are waited out.
+async fn resume_at_home(
+    account: &mut Account,
+    view: &View,
+    selection: &Selection,
+) -> Outcome<Session> {
+    loop {
+        match account.reopen()?.select(None, view, selection.clone()).await {
+            Err(error) if error.is_passing() => tokio::time::sleep(RECONNECT_PAUSE).await,
+            session => return Ok(session?),
+        }
     }
 }
 
 /// How [`follow`] ended.
+#[derive(PartialEq, Eq)]
 pub enum Followed {
     ToTheEnd,
-    /// The authority is out of reach, and another command has given the profile another home.
-    UntilHomeChanged,
+    /// The tail has had to be opened again, and another command has given the profile another home.
+    HomeChanged,
 }
 
 /// When [`follow`] ends, if no signal comes first.
@@ -329,6 +334,9 @@ pub async fn follow(
                 if is_last {
                     return Ok(Followed::ToTheEnd);
                 }
+                if is_caught_up && until == Until::Removed && !account.has_home_of(session.group())? {
+                    return Ok(Followed::HomeChanged);
+                }
                 if is_caught_up {
                     // Others may read on while this waits. `finish` reports a failure.
                     let _ = account.save();
@@ -336,9 +344,8 @@ pub async fn follow(
                 (unsaved, connected) = (true, true);
             }
             Err(error) if until == Until::Removed && error.is_passing() => {
-                let home = account.store.home()?.map(|home| home.server.server);
-                if home != session.group().client().profile().home {
-                    return Ok(Followed::UntilHomeChanged);
+                if !account.has_home_of(session.group())? {
+                    return Ok(Followed::HomeChanged);
                 }
                 if std::mem::take(&mut connected) {
                     screen

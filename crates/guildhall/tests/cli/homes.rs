@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use guildhall::failure::Kind;
 use guildhall::local::{LocalServer, Port};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 
-use crate::fixture::{Running, User, World, copy_tree, edit_config, start, stop_all};
+use crate::fixture::*;
 
 pub fn home_of_bob(owner: &User) -> Value {
     owner.json("roster Guild").iter().find(|row| row["name"] == "bob").unwrap()["home"].clone()
@@ -124,7 +124,6 @@ fn gated(world: &World, runtime: &Runtime) -> [LocalServer; 3] {
     [ember, old, new]
 }
 
-/// Leaves the group's file without the user's name, as 0.3.0 wrote it.
 #[test]
 fn a_member_who_reaches_the_authority_only_through_homes_changes_home() {
     let (world, runtime) = (World::new(), Runtime::new().unwrap());
@@ -289,4 +288,73 @@ fn a_running_tail_follows_a_change_of_home() {
     let lines = tail.until(|line| line["text"] == "after");
     assert!(lines.iter().all(|line| line["text"] != "before"));
     assert!(!std::fs::read_to_string(&errors).unwrap().contains("it is not your home"));
+}
+
+/// Has `tail` sleep through `story`.
+fn paused(tail: &Running, story: impl FnOnce()) {
+    let pid = Pid::from_raw(tail.id() as i32).unwrap();
+    kill_process(pid, Signal::STOP).unwrap();
+    story();
+    kill_process(pid, Signal::CONT).unwrap();
+}
+
+#[test]
+fn a_tail_that_follows_a_change_of_home_skips_nothing_that_another_has_shown() {
+    let (world, runtime) = (World::new(), Runtime::new().unwrap());
+    let [ember, old, new] = gated(&world, &runtime);
+    let ((ada, link), bob) = (world.guild(&ember), world.user("bob"));
+    bob.ok(&format!("register {} bob", old.hint));
+    bob.ok(&format!("join {link}"));
+    let tail = bob.spawn("--timeout 5s tail Guild");
+    tail.until(|line| line["event"] == "caught_up");
+    paused(&tail, || {
+        bob.ok(&format!("home change {}", new.hint));
+        ada.ok("send Guild during");
+        assert_eq!(bob.column("tail Guild --resume --no-follow", "text"), ["during"]);
+    });
+    ada.ok("send Guild after");
+    let lines = tail.until(|line| line["text"] == "after");
+    assert!(lines.iter().any(|line| line["text"] == "during"), "{lines:?}");
+    assert_consecutive(&lines);
+}
+
+#[test]
+fn a_tail_that_went_direct_moves_to_the_new_home_with_no_warning() {
+    let world = World::new();
+    let ember = world.server("ember", 3);
+    let [old, new] = ["old", "new"].map(|name| world.server(name, 1));
+    let ((ada, link), bob) = (world.guild(&ember), world.user("bob"));
+    bob.ok(&format!("register {} bob", old.hint));
+    bob.ok(&format!("join {link}"));
+    let errors = world.path().join("errors");
+    let tail = Running::spawn_to(bob.command("--json tail Guild"), File::create(&errors).unwrap());
+    let catch_up = || tail.until(|line| line["event"] == "caught_up");
+    catch_up();
+    bob.ok(&format!("home change {}", new.hint));
+    let mut lines = [catch_up(), catch_up()].concat();
+    ada.ok("send Guild after");
+    lines.extend(tail.until(|line| line["text"] == "after"));
+    assert_consecutive(&lines);
+    assert!(tail.signal(Signal::TERM).success());
+    assert_eq!(std::fs::read_to_string(&errors).unwrap(), "");
+}
+
+#[test]
+fn a_signal_ends_a_tail_that_waits_for_its_new_home() {
+    let world = World::new();
+    let mut ember = world.server("ember", 3);
+    let [mut old, mut new] = ["old", "new"].map(|name| world.server(name, 1));
+    let ((_ada, link), bob) = (world.guild(&ember), world.user("bob"));
+    bob.ok(&format!("register {} bob", old.hint));
+    bob.ok(&format!("join {link}"));
+    let tail = bob.spawn("--timeout 2s tail Guild");
+    tail.until(|line| line["event"] == "caught_up");
+    paused(&tail, || {
+        bob.ok(&format!("home change {}", new.hint));
+        [&mut ember, &mut old, &mut new].into_iter().for_each(|it| stop_all(it, Signal::KILL));
+    });
+    let listener = std::net::TcpListener::bind(&new.hint.addresses[0]).unwrap();
+    listener.set_nonblocking(true).unwrap();
+    eventually("it calls the new home", || listener.accept().is_ok());
+    assert!(tail.signal(Signal::TERM).success());
 }
