@@ -37,8 +37,9 @@ impl Retire {
         });
         let verdict = is_over.then(|| match is_needed {
             true => "Switched off, this server strands those listed.".to_owned(),
-            false => "This server is safe to switch off. Members with no home find their groups \
-                      through the other servers of a link."
+            false => "This server is safe to switch off for members with a home. One with none, who \
+                      has not used a group since it left, may know no other server: give them a \
+                      new link, or `guildhall group show GROUP --server SERVER`."
                 .to_owned(),
         });
         output.emit_lines(&found, held.chain(needed).chain(unanswered).chain(verdict))?;

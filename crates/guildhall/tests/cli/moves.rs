@@ -84,3 +84,19 @@ fn a_server_is_retired_once_a_home_that_was_down_at_the_join_has_been_told() {
     stop_all(&mut ember, Signal::KILL);
     bob.ok("send Guild back");
 }
+
+#[test]
+fn a_member_with_no_home_is_not_promised_a_way_past_a_retirement() {
+    let world = World::new();
+    let (mut ember, frost) = (world.server("ember", 3), world.server("frost", 3));
+    let (ada, link) = world.guild(&ember);
+    let (bob, operator) = (world.member("bob", &link), world.user("op"));
+    ada.ok(&format!("handoff Guild {}", frost.hint));
+    let retire = format!("server retire {}", config(&ember));
+    eventually("it is safe", || operator.run(&retire, b"").0 == 0);
+    assert!(operator.ok(&retire).contains("may know no other server"));
+    stop_all(&mut ember, Signal::KILL);
+    bob.fails("--timeout 2s send Guild lost", Kind::Unreachable, "");
+    bob.ok(&format!("group show Guild --server {}", frost.hint));
+    bob.ok("send Guild back");
+}
