@@ -17,3 +17,20 @@ No fix was tried. To call the replicas side by side would save two of the timeou
 ## Test
 
 `the_tails_of_a_distant_home_that_is_cut_off_are_going_again_in_the_promised_round_trips`, in `crates/client/tests/client/routes.rs`, holds four distances to the limit. As an expected failure at 300 ms it took 6.8 to 7.2 s in 30 seeds.
+
+## An attempt to refute the limit
+
+By a model that did not write it. **The bound was false as stated, and is corrected. The argument stands.**
+
+It left out a link that was idle, which is pinged only every 5 s. These are the slowest of 20 tails on simulated time, and the worst of five moments of the cut. A home of three replicas was no slower.
+
+| Round trip, ms | 20 | 80 | 125 | 150 | 300 | 500 |
+|---|---|---|---|---|---|---|
+| Stated, s | 5 | 5 | 5 | 5.4 | 7.8 | 11 |
+| Just after a commit | 4.4 | 4.7 | 4.6 | 4.8 | 7.1 | 10.5 |
+| After 20 quiet seconds | **8.5** | **8.3** | **9.2** | **8.6** | **9.7** | **11.6** |
+
+The client's manual allowed 4 s more for that, which 125 ms breaks too. Both now say 5 s, and the test has the quiet cases. With real processes on loopback, ten tails took at most 4.5 s in six runs just after a commit.
+
+No design gives 5 s at every distance: a timeout, a user's check and a new connection are some nine round trips. But calls side by side cost an outage of all three nothing, since each is called anyway.
+They cost a handshake only when one replica fails, and the second pair could be called together for free. That would save about 3 round trips of 16, and close nothing.

@@ -30,3 +30,15 @@ A founding whose answer is lost, and which nobody repeats, leaves an empty group
 |---|---|
 | Derive the id from the charter alone | The id would no longer fix the first tenure's key, so a server could sign two beginnings of one group. |
 | Drop a group that has no first commit after some time | A new rule of erasure. A late repeat would then get another id than the one that its profile has saved. |
+
+## An attempt to refute the limit
+
+By a model that did not write it. **The limit is true. A simple design would close it, at the price of a timer and a rule of erasure.**
+
+On real processes, `group create` of 0.4.0 was killed just after the server had founded the group. After the server's upgrade, the new program's repeat finished that same group.
+`server retire` rightly passes over an empty group. `status` counts it, which the manual now says.
+
+The id is a weak reason to keep it. A group with no commit has no member and no link, so only its founder can have the id, and a repeat that got another would harm nobody. To drop such groups after a day would therefore be safe.
+It would save 12 KiB for each lost founding, and bound nothing: whoever may found can as well keep groups with one commit.
+
+To derive the tenure's key from the server's key and the charter would keep the id too. But that key could then never be erased, and a server with empty disks would found the group a second time.

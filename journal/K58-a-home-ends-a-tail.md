@@ -48,3 +48,15 @@ Two runs after the fixes had no ending in 1,066 checks, which is too few to show
 **The limit.** Old grants that merely lack the new circle, while no other stream has grown, look just like a removal from it. So do empty ones. The tail ends, and is opened again at once.
 To tell them apart, a grant would have to say how new it is beside a snapshot that another replica cut, and a number that the group shares would count hidden circles. One for each member would not, but it would be stored with every member and sent with every snapshot, to save one reopening. To ignore such grants would leave a removed reader's tail idle until its spot check.
 `late_grants_in_a_quiet_group_end_a_new_tail_at_most_once_and_cost_no_commit`, in `server/open_tails.rs`, holds it to that.
+
+## An attempt to refute the limit
+
+By a model that did not write it, from the code. **The limit is true, but it is a choice: two designs would close it with no count for each member.**
+
+| Design | Cost |
+|---|---|
+| Grants name each stream that the reader has lost, with the position of the removal. The reader may know both. A stream that is merely missing is then old news. | A field on the trunk. The authority must remember a stay that began and ended between two grants, also on a new trunk. |
+| The home asks for the reader's grants again, from a confirmed view, and ends the tail only if those lack the stream too | A message, and a round trip that the reopening takes anyway |
+
+A session hides the reopening, so neither is worth its protocol. The manual's argument said that only a count could tell, and now names these.
+The test allowed one snapshot or two, so it would have passed without ever meeting the case. It now needs two.

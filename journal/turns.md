@@ -29,3 +29,16 @@ A row stays for good for each user who has left. An entry's turn shows its reade
 `home.lock`, since without it two changes of home on one device need a loop that reads the profile again, which is more code than the lock.
 
 **Tests.** The fold's model counts turns one by one, where the fold keeps rows. `a_late_entry_about_the_users_own_place_never_undoes_a_later_one`, `writes_that_each_take_a_turn_land_in_their_order`, and the command line's `late_names.rs`.
+
+## What a tester found
+
+A model that wrote none of it tried turns on real processes. These held: returns by a link with one use and two circles, with clocks wrong by 100 s to 400 days, across handoffs and a crash; and the same refusals for a circle that was left, a hidden one and an absent one.
+With four devices changing name and home at once, no call failed in 20. With eight, 1 in 40 ran out of corrections, and with sixteen 13 in 80. Each said so.
+
+A request that commits nothing ends no turn, so three late entries can still surprise their author. Each had been reported as of unknown outcome. A test shows the first, and the others are by reading.
+
+| Late | Lands after | To close it |
+|---|---|---|
+| `Leave` | A join that found the user a member | Every repeated join would have to commit. A `SetName` calls it off. |
+| `Join` | A leave that was refused. For a circle, also a leave of the group and a return. | Strangers would need rows, or a circle's entry the group's turn too |
+| `Accept` | A `Decline` and a new offer | A row for each user who has declined |

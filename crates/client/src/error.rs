@@ -196,7 +196,7 @@ fn after_refusal(refusal: Refusal) -> &'static str {
         OwnerMustStay => "choose the next owner",
         DeadlinePassed | DeadlineTooFar => "sign new entries by the authority's time",
         Unsettled => "read the stream once the entry's deadline has passed",
-        WrongTurn(_) => "sign it again",
+        WrongTurn(_) => "check what your other devices have done, and repeat it",
         BadSignature => "check the key that signed it",
         WrongHome => "change your home in this group, or connect directly",
         StaleChain => "check who governs the group, and try again",

@@ -68,7 +68,10 @@ fn the_tails_and_writes_of_a_home_that_is_cut_off_are_going_again_in_five_second
 /// The home waits out several of its timeouts, which a long round trip stretches.
 #[test]
 fn the_tails_of_a_distant_home_that_is_cut_off_are_going_again_in_the_promised_round_trips() {
-    for round_trip in [150, 200, 300, 500].map(Duration::from_millis) {
+    let cases = [125, 150, 200, 300, 500].into_iter().flat_map(|round_trip| {
+        [0, 20, 21, 22, 23, 24].map(|quiet| (Duration::from_millis(round_trip), seconds(quiet)))
+    });
+    for (round_trip, quiet) in cases {
         run(async move {
             let world = Federation::new(Policy::SinceJoin).await;
             let far = Uplink { delay: round_trip / 2, ..Uplink::default() };
@@ -76,11 +79,13 @@ fn the_tails_of_a_distant_home_that_is_cut_off_are_going_again_in_the_promised_r
             let mut members = join_all((0..20).map(|_| world.member(true))).await;
             let first = world.post(1).await;
             join_all(members.iter_mut().map(|it| reach(&mut it.1, world.stream, first))).await;
+            join_all(members.iter_mut().map(|it| read_for(&mut it.1, quiet))).await;
             world.each_replica(&world.first, |it| world.world.cut(it.address(), "home:0"));
             let (began, last) = (Instant::now(), world.post(1).await);
             join_all(members.iter_mut().map(|it| reach(&mut it.1, world.stream, last))).await;
-            let (took, promised) = (began.elapsed(), seconds(5).max(seconds(3) + round_trip * 16));
-            println!("{round_trip:?}: {took:?}");
+            let busy = seconds(5).max(seconds(3) + round_trip * 16);
+            let (took, promised) = (began.elapsed(), busy + quiet.min(seconds(5)));
+            println!("{round_trip:?}, quiet for {quiet:?}: {took:?}");
             assert!(took < promised, "at {round_trip:?} the last tail took {took:?}");
         });
     }

@@ -138,6 +138,24 @@ fn a_late_entry_about_the_users_own_place_never_undoes_a_later_one() {
     });
 }
 
+/// `docs/protocol.md` says so, and what calls such an entry off.
+#[test]
+fn a_join_that_finds_a_member_ends_no_turn_but_a_change_of_name_does() {
+    for (renames, expected) in [(false, None), (true, Some(Refusal::WrongTurn(2)))] {
+        run(async move {
+            let world = Federation::new(Policy::Full).await;
+            let (_user, session) = world.member(true).await;
+            let group = session.group();
+            let late = group.sign(world.stream, Content::Leave).await.unwrap();
+            group.join(&world.link, &View::default()).await.unwrap();
+            if renames {
+                group.set_name("").await.unwrap();
+            }
+            assert_eq!(outcome(&world, vec![late]).await, expected);
+        });
+    }
+}
+
 #[test]
 fn writes_that_each_take_a_turn_land_in_their_order() {
     run(async {

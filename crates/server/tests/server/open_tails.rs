@@ -154,7 +154,7 @@ fn late_grants_in_a_quiet_group_end_a_new_tail_at_most_once_and_cost_no_commit()
         let last = scene.owner.send_text(circle, "later").await.unwrap().position();
         events.extend(reach(&mut session, circle, last).await);
         let snapshots = events.iter().filter(|it| matches!(it, Event::Snapshot(_))).count();
-        assert!(snapshots <= 2 && session.is_via_home(), "{snapshots} snapshots");
+        assert!(snapshots == 2 && session.is_via_home(), "{snapshots} snapshots");
         assert_eq!(positions(&delivered(&events, circle)), span(last - 1..=last));
     });
 }
