@@ -334,7 +334,10 @@ pub async fn follow(
                 if is_last {
                     return Ok(Followed::ToTheEnd);
                 }
-                if is_caught_up && until == Until::Removed && !account.has_home_of(session.group())? {
+                if is_caught_up
+                    && until == Until::Removed
+                    && !account.has_home_of(session.group())?
+                {
                     return Ok(Followed::HomeChanged);
                 }
                 if is_caught_up {

@@ -37,10 +37,12 @@ impl Retire {
         });
         let verdict = is_over.then(|| match is_needed {
             true => "Switched off, this server strands those listed.".to_owned(),
-            false => "This server is safe to switch off for members with a home. One with none, who \
+            false => {
+                "This server is safe to switch off for members with a home. One with none, who \
                       has not used a group since it left, may know no other server: give them a \
                       new link, or `guildhall group show GROUP --server SERVER`."
-                .to_owned(),
+                    .to_owned()
+            }
         });
         output.emit_lines(&found, held.chain(needed).chain(unanswered).chain(verdict))?;
         if !found.held.is_empty() {
