@@ -73,7 +73,12 @@ pub async fn start_with(
         change(&mut config);
         let node = world.node(&config.replicas[replica]);
         let host = node.start(Some(config.key.public().0));
-        node.serve(Server::open(host, config).await.unwrap());
+        let server = Server::open(host, config).await.unwrap();
+        node.serve(server.clone());
+        // A first call that waits for the start would pass for a slow path, and set every timeout.
+        while !server.status().serving {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
     };
     join_all((0..replicas).map(open)).await;
     config(name, replicas, 0).hint()

@@ -185,11 +185,12 @@ fn a_join_that_is_sent_again_for_a_handoff_does_not_share_the_connection_of_its_
             sleep(ms(300)).await;
             scene.owner.hand_off(&second.hint()).await.unwrap();
             scene.first.crash_all();
-            (scene.world.usage(address).handshakes, home.meter())
+            let (before, meter) = (scene.world.usage(address).handshakes, home.meter());
+            let is_relayed = |it: &Called| matches!(it.request(), Some(Request::ViaHome { .. }));
+            within(seconds(20), "a second call", || !meter.calls(is_relayed).is_empty()).await;
+            // Once the join is in, the authority dials the home too.
+            assert_eq!(scene.world.usage(address).handshakes - before, 1);
         };
-        let (_session, (before, meter)) = tokio::join!(scene.join(&user), overtake);
-        let is_relayed = |it: &Called| matches!(it.request(), Some(Request::ViaHome { .. }));
-        assert!(!meter.calls(is_relayed).is_empty(), "the home was asked again");
-        assert_eq!(scene.world.usage(address).handshakes - before, 1);
+        tokio::join!(scene.join(&user), overtake);
     });
 }

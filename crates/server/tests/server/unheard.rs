@@ -18,6 +18,8 @@ fn a_hints_word_from_just_before_a_handoff_stands() {
         sleep(seconds(1)).await;
         let before = scene.first.back_up();
         scene.owner.hand_off(&second.hint()).await.unwrap();
+        // It does not listen to its successor, which would tell it.
+        part(&scene, &scene.first, &second);
         scene.first.restore(&before).await;
 
         let receipt = member.group.send_text(scene.stream, "saved").await.unwrap();
