@@ -38,6 +38,19 @@ replaced `check_card`, the session's relocation, and two of the command line's t
 - Tests that decoded frames strictly passed a stapled answer on untouched, where they meant to alter it. Most of those failed, and all now allow additions.
 - The lab ranked homes with as many members by their number, and an authority by their key. Its links then named homes that no real link would.
 
+## Counts
+
+Real processes, a debug build: 12 servers, 80 ms between two sites, 210 joins in 60 quiet groups, and 727 in a busy one that is handed off meanwhile. One run each, on a loaded machine, so times are left out.
+
+| Requests for a join | Quiet groups | The busy one |
+|---|---|---|
+| Through a home, asking every hint | 3.54 | 3.64 |
+| Through a home, on vouches | 1.02 | 1.00 |
+| Direct, on vouches | 2.02 | 2.04 |
+
+The vouches took a join's answer on the trunk from 3,711 to 4,619 bytes. With loss, each further packet lengthens the tail of a join's wait. So a home now names the digest of the vouches that it
+last passed on, and the authority leaves them out if its own are the same. A home that simply reused them for a second would need no digest, but an older vouch would then show a user that another had just asked.
+
 ## Cost
 
 One connection for each pair of a server and a witness, and a call on it every 3 s. A silent witness is called ever more rarely, down to once a minute. A hint without a vouch is asked after the answer, and no

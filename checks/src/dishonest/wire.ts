@@ -53,6 +53,7 @@ const Held = struct({
   streams: list(
     pair(Hash, struct({ runs: list(pair(u64, u64)), is_flowing: bool, settings: option(Hash), seal: option(u64) })),
   ),
+  staples: option(Hash),
 });
 export type Held = Infer<typeof Held>;
 

@@ -125,8 +125,8 @@ impl LocalTenure {
             trunks.add_sent(home, tenure, held);
         }
         let frame = frame(statement, (streams, &settings), held.as_ref(), &Blanks::new());
-        let snapshot =
-            one(admission.hold_snapshot(group, reader, self.stapled(frame)).map_err(no_room)?);
+        let frame = self.stapled_unless(frame, held.as_ref().and_then(|held| held.staples));
+        let snapshot = one(admission.hold_snapshot(group, reader, frame).map_err(no_room)?);
         metrics::counter!("guildhall_snapshots_total").increment(1);
         if let Some(trunk) = relay.zip(held.and_then(|held| held.trunk))
             && open.tail.is_some()

@@ -142,6 +142,11 @@ impl Wanted {
 }
 
 impl Staples {
+    /// Names them on a trunk.
+    pub fn digest(&self) -> Hash {
+        hash(Tag::Server, &("staples", self))
+    }
+
     /// What is stapled in a frame's additions.
     pub fn among(additions: Additions<'_>) -> Self {
         additions.get(STAPLES_ADDITION).unwrap_or_default()

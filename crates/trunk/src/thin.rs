@@ -51,6 +51,8 @@ pub struct Held {
     pub trunk: Option<u64>,
     /// For some of the streams that the request names.
     pub streams: BTreeMap<StreamId, HeldStream>,
+    /// The digest of what was last stapled to an open that wanted the same.
+    pub staples: Option<Hash>,
 }
 
 /// See [`Kept`].

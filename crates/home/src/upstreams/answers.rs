@@ -10,8 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use guildhall_protocol::limits::SNAPSHOT_STREAMS_MAX;
 use guildhall_protocol::{
-    Ask, Frame, Head, Open, Operation, Problem, Request, Signed, Statement, StreamId,
-    StreamSnapshot, Want, Window,
+    Ask, Frame, Head, Open, Operation, Problem, Request, Signed, Staples, Statement, StreamId,
+    StreamSnapshot, Want, Wanted, Window,
 };
 use guildhall_tail::{FeedGuard, Hub};
 use guildhall_trunk::{Class, Down, Held, Kept, Thin, Up};
@@ -46,6 +46,7 @@ pub(super) struct Passing<'a> {
     pub class: Class,
     up: &'a Up,
     pub ask: &'a Ask,
+    wanted: &'a Wanted,
     /// The one that is asked.
     pub tenure: u32,
     began: Instant,
@@ -81,8 +82,9 @@ impl Upstreams {
         let Request::Ask(Signed { value: ask, .. }) = &request.request else {
             return as_it_is().await;
         };
-        let began = Instant::now();
-        let mut passing = Passing { upstream, class, up, ask, tenure, began, is_repeated: false };
+        let (began, wanted) = (Instant::now(), &request.wanted);
+        let mut passing =
+            Passing { upstream, class, up, ask, wanted, tenure, began, is_repeated: false };
         loop {
             let whole = match &ask.operation {
                 Operation::Open(open) => self.open(&passing, open).await,
@@ -169,8 +171,13 @@ impl Upstreams {
             let is_flowing = guards.get(stream).is_some_and(|guard| guard.feed.is_flowing(tenure));
             (*stream, kept.held(is_flowing && kept.settings.is_some()))
         };
-        let held =
-            Held { trunk: passing.upstream.trunk(), streams: kept.iter().map(held).collect() };
+        let vouched = (group, passing.wanted.witnesses.clone());
+        let staples = self.staples.get(&vouched);
+        let held = Held {
+            trunk: passing.upstream.trunk(),
+            streams: kept.iter().map(held).collect(),
+            staples: staples.as_deref().map(Staples::digest),
+        };
         let answer = passing.send(turn, held).await?;
         let Some((Down::Thin(thin), additions)) = Down::with_additions(&answer) else {
             // A sibling has made it whole, or it is no snapshot.
@@ -195,7 +202,8 @@ impl Upstreams {
             self.hold(unfollowed, TAIL_EXPECTED_FOR);
         }
         let heads = open.tail.map(|_| statement.value.heads.clone());
-        let frame = additions.added_to(Frame::Snapshot { statement, streams }.to_bytes());
+        let staples = self.staples.complete(vouched, Staples::among(additions), staples);
+        let frame = staples.added_to(Frame::Snapshot { statement, streams }.to_bytes());
         Ok(Some(Answered { frame, heads: heads.filter(|it| it.len() <= SNAPSHOT_STREAMS_MAX) }))
     }
 }

@@ -99,7 +99,8 @@ impl Upstreams {
         let mut held = kept.held(false);
         held.runs.extend(awaited.keys().copied().map(block_positions));
         held.runs.sort_by_key(|run| run.start);
-        let held = Held { trunk: None, streams: BTreeMap::from([(want.stream, held)]) };
+        let held =
+            Held { trunk: None, streams: BTreeMap::from([(want.stream, held)]), ..Held::default() };
         let answer = passing.send(turn, held).await?;
         let Some((Down::Thin(thin), additions)) = Down::with_additions(&answer) else {
             return Ok(Outcome::Whole(answer));

@@ -38,7 +38,7 @@ fn leaving_out(scene: &Scene, head: Head) -> Down {
     Down::Thin(Box::new(Thin::new(
         statement,
         (vec![part], &[Hash::ZERO]),
-        &Held { trunk: None, streams },
+        &Held { streams, ..Held::default() },
     )))
 }
 

@@ -51,6 +51,24 @@ fn a_join_is_one_request_through_a_home_and_two_direct_however_long_the_group_ha
 }
 
 #[test]
+fn a_crowds_vouches_cross_the_trunk_once_and_every_joiner_gets_them() {
+    run(async {
+        let (scene, homes, link) = with_witnesses().await;
+        let (meter, sites) = (scene.first.meter(), Vec::from_iter(&homes));
+        for _ in 0..40 {
+            let resident = scene.resident(&homes[0]).await;
+            assert_eq!(cost_of_join(&scene, &resident, &link, &sites).await, [1, 1]);
+        }
+        let frames = meter.frames_to(homes[0].key());
+        let answers = frames.iter().filter(|(called, ..)| called.is_open());
+        let (stapled, all) = answers.fold((0, 0), |(stapled, all), (.., frame)| {
+            (stapled + usize::from(contains(frame, &homes[2].key().0)), all + 1)
+        });
+        assert!(all >= 40 && (1..=4).contains(&stapled), "{stapled} of {all}");
+    });
+}
+
+#[test]
 fn no_join_asks_a_hint_around_a_switch() {
     run(async {
         let (scene, homes, link) = with_witnesses().await;

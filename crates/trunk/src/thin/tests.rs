@@ -55,7 +55,7 @@ fn thin(slots: &[Slot], kept: &Kept) -> Thin {
     Thin::new(
         statement,
         (parts, &settings),
-        &Held { trunk: None, streams: [(STREAM, kept.held(false))].into() },
+        &Held { trunk: None, staples: None, streams: [(STREAM, kept.held(false))].into() },
     )
 }
 
@@ -92,8 +92,11 @@ fn what_is_on_its_way_counts_only_if_it_follows_what_is_held_and_the_trunk_has_n
     let other = StreamId([1; 32]);
     let awaited = |is_flowing, sent: Positions, sent_of_other: Positions| {
         let held = HeldStream { runs: vec![0..10, 10..50], is_flowing, ..HeldStream::default() };
-        let mut held =
-            Held { trunk: None, streams: [(STREAM, held.clone()), (other, held)].into() };
+        let mut held = Held {
+            trunk: None,
+            staples: None,
+            streams: [(STREAM, held.clone()), (other, held)].into(),
+        };
         held.add_sent(|it| Some(if it == STREAM { sent.clone() } else { sent_of_other.clone() }));
         held.streams[&STREAM].runs.get(2).cloned()
     };

@@ -163,7 +163,8 @@ impl Wire {
             _ => Vec::new(),
         };
         let streams = streams.into_iter().map(|stream| (stream, held.clone())).collect();
-        let (request, held) = (passed(request), Some(Held { trunk: Some(1), streams }));
+        let (request, held) =
+            (passed(request), Some(Held { trunk: Some(1), streams, staples: None }));
         encode_versioned(&Up::Pass {
             tenure: self.tenure,
             record: None,
