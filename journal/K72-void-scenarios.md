@@ -1,5 +1,7 @@
 # K72: three of the lab's scenarios are void
 
+[Stapled vouches](stapled-vouches.md) have removed the handshakes with hints, which were the whole cause in `stampede-direct.toml`.
+
 **Open. No fix has been tried, and none was run again for this entry.** A model that read the journal collected it.
 
 The runs end as void because the lab's generator falls behind its schedule, so they vouch for no figure. Their gates are still judged, and a broken one outranks the void.
