@@ -248,3 +248,18 @@ fn a_link_that_names_a_tenure_which_never_was_fails_and_leaves_nothing_behind() 
         });
     }
 }
+
+#[test]
+fn a_state_that_was_stored_without_losses_loads_from_the_middle_of_a_positional_value() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (_user, session) = world.member(false).await;
+        let chain = guildhall_protocol::Chain::clone(&session.group().chain().unwrap());
+        let new = encode(&GroupState::from_chain(chain, &[]));
+        // It lacked three empty lists at its end, and the bit after its id that announces them.
+        let mut old = [&new[..new.len() - 3], &[7]].concat();
+        old[35] ^= 0x80;
+        let (state, next): (GroupState, u8) = decode(&old).unwrap();
+        assert_eq!((encode(&state), next), (new, 7));
+    });
+}
