@@ -67,9 +67,10 @@ impl Stream {
 }
 
 impl Group {
-    /// It looks at every stream.
+    /// It looks at every stream and home.
     pub fn footprint(&self) -> u64 {
-        self.own_footprint() + self.streams.values().map(|stream| stream.footprint()).sum::<u64>()
+        let streams = self.streams.values().map(|stream| stream.footprint());
+        self.own_footprint() + of_cards(self.homes.contacts().count()) + streams.sum::<u64>()
     }
 
     fn own_footprint(&self) -> u64 {
@@ -80,17 +81,21 @@ impl Group {
                 .map_or(0, |copy| REQUEST_BYTES + u64::from(copy.is_promised()) * REMAINDER_BYTES)
             + of_refusals(self.tenure.refusals.rows().len())
             + self.tenure.awaited.rows() as u64 * SMALL_ROW_BYTES
-            + of_cards(self.homes.contacts().count())
     }
 }
 
 impl Footprint {
     /// That of `new`, if this is that of `old`. It looks only at what differs.
     pub fn after(&self, old: &View, new: &View) -> Self {
-        let (mut next, no_streams) = (self.clone(), OrdMap::new());
+        let (mut next, no_streams, no_homes) = (self.clone(), OrdMap::new(), OrdMap::new());
         for (&id, old, new) in diff(&old.groups, &new.groups) {
             let [mut removed, mut added] =
                 [old, new].map(|it| it.map_or(0, |it| it.own_footprint()));
+            let homes = [old, new].map(|group| group.map_or(&no_homes, |it| &it.homes.rows));
+            for (_, old, new) in diff(homes[0], homes[1]) {
+                removed += old.map_or(0, |row| of_cards(row.kept.len()));
+                added += new.map_or(0, |row| of_cards(row.kept.len()));
+            }
             let streams = [old, new].map(|group| group.map_or(&no_streams, |it| &it.streams));
             for (_, old, new) in diff(streams[0], streams[1]) {
                 removed += old.map_or(0, |stream| stream.footprint());

@@ -328,3 +328,22 @@ fn a_target_takes_a_copy_that_has_an_entry_twice() {
         assert!(matches!(answer, PeerFrame::Ready { .. }), "{answer:?}");
     });
 }
+
+#[test]
+fn a_copy_is_refused_if_it_has_a_card_that_its_home_has_not_signed() {
+    for signer in ["home", "source"] {
+        run(async {
+            let mut source = Source::new(0).await;
+            let (wide, hint) = (source.wide(), config("home", 1).hint());
+            source.commit("owner", wide, Content::SetHome(Some(hint.server)));
+            // No true card could ever replace it.
+            let card =
+                Card { hint: hint.clone(), serial: u64::MAX, name: String::new(), web: None };
+            let contacts = vec![Contact::Card(key_of(signer).sign(card))];
+            source.commit("tenure", wide, Content::Home { home: hint.server, contacts });
+            source.offer().await;
+            let answer = source.step(source.copy(usize::MAX, NextStep::Wait)).await;
+            assert_eq!(matches!(answer, PeerFrame::No), signer == "source", "{answer:?}");
+        });
+    }
+}

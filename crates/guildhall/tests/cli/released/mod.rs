@@ -13,7 +13,7 @@ use guildhall_protocol::decode;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::fixture::{PROGRAM, World, assert_consecutive, start, stop_all};
+use crate::fixture::{PROGRAM, World, assert_consecutive, eventually, start, stop_all};
 
 /// Runs the cases that hold for every format on one of them.
 macro_rules! cases_of {
@@ -263,4 +263,23 @@ fn assert_handoff_and_offer_stand(released: Released) {
     released.confirm_time();
     assert_eq!(ada.column(&format!("handoff Moved {}", ember.hint), "tenure"), [2]);
     released.audit();
+}
+
+#[test]
+fn cards_that_were_kept_beside_the_stream_follow_a_handoff_with_no_write_before_it() {
+    for format in ["2", "2b", "3"] {
+        let mut released = Released::start(format);
+        stop_all(&mut released.hearth, Signal::KILL);
+        released.confirm_time();
+        let Released { world, ember, frost, hearth } = &released;
+        let bob = world.user("bob");
+        bob.ok(&format!("--direct handoff Guild {}", ember.hint));
+        let mut addresses =
+            bob.json("--direct history Guild").into_iter().map(|it| it["addresses"].clone());
+        assert!(addresses.any(|it| it[0] == "127.71.0.1:17420"), "{format}");
+        // The target has folded them, and says whom it cannot tell.
+        let retire = format!("server retire --config {}", frost.config_file().display());
+        let untold = format!("home {}, which has not been told at 127.", hearth.hint.server);
+        eventually("the home is listed", || bob.run(&retire, b"").1.contains(&untold));
+    }
 }
