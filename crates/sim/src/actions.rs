@@ -259,6 +259,10 @@ impl<'a> Actor<'a> {
 
     fn ranges(&self, size: u64) -> Vec<Positions> {
         let dice = &self.cast.stage.dice;
+        if dice.one_in(3) {
+            // Positions by themselves also take the names that are in use.
+            return (0..size).filter(|_| dice.one_in(3)).take(64).map(|at| at..at + 1).collect();
+        }
         let mut ends: Vec<_> = (0..4).map(|_| dice.within(0..size + 1)).collect();
         ends.sort_unstable();
         ends.chunks(2).map(|pair| pair[0]..pair[1]).filter(|range| !range.is_empty()).collect()
