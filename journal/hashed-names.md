@@ -26,7 +26,7 @@ A stripped `Create` is a [warrant](warrants.md) with no text. That is what lets 
 
 ## Cost
 
-A join with a name is 19 bytes longer, its row 27, and each takes one more hash. A message is one byte longer. The checkpoint after a purged name writes that stream's rows whole.
+A join with a name is 19 bytes longer, its row 27, and each takes one more hash. A message is one byte longer. The checkpoint after a purged name writes that stream's rows whole, if they were stored with it ([K280](K280-a-purged-name-rewrites-the-roster.md)).
 
 ## What remains
 

@@ -129,8 +129,8 @@ impl Saver<'_> {
         let mut header = new.save();
         let State { roster, bans, invites, .. } = &mut header.state;
         drop((take(roster), take(bans), take(invites)));
-        // The base holds a row until the next base, however long ago the row was replaced.
-        let old = old.filter(|_| !new.has_purged_names());
+        // A table holds each row that it has stored until its next base, although that is replaced.
+        let old = old.filter(|old| !new.has_purged_names(old.size()));
         table::save(self.output(), space, &header, old, |old| stream_changes(old, new));
         Ok(())
     }

@@ -27,6 +27,34 @@ fn a_retraction_in_a_large_group_does_not_rewrite_the_roster() {
     assert_eq!(rig.stream(stream).state().roster.len(), u64::from(MEMBERS) + 200);
 }
 
+/// Whether little is written for a name that is set and retracted among 30,000 members.
+fn is_a_retracted_name_cheap(is_stored: bool) -> bool {
+    let mut rig = Rig::new();
+    let stream = rig.group_wide();
+    rig.admit(1..30_000);
+    let round = |rig: &mut Rig, number: u32| {
+        rig.write(stream, [(user(number), Content::SetName("name".into()))]);
+        if is_stored {
+            rig.checkpoint();
+        }
+        rig.retract(stream, rig.stream(stream).size() - 1);
+        rig.checkpoint();
+    };
+    (1..3).for_each(|number| round(&mut rig, number));
+    rig.measure("a round", |rig| round(rig, 3)).written < 128 * KIB
+}
+
+#[test]
+fn a_name_that_is_retracted_before_it_is_stored_does_not_rewrite_the_roster() {
+    assert!(is_a_retracted_name_cheap(false));
+}
+
+#[test]
+#[should_panic(expected = "K280: one retracted name rewrote the roster")]
+fn a_retracted_name_in_a_large_group_does_not_rewrite_the_roster() {
+    assert!(is_a_retracted_name_cheap(true), "K280: one retracted name rewrote the roster");
+}
+
 #[test]
 fn a_new_group_circle_or_account_costs_the_same_however_many_there_are() {
     const MANY: u32 = 3000;
