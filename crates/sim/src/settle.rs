@@ -190,7 +190,9 @@ pub async fn disks(cast: &Cast, histories: &Histories, chains: &[Arc<Chain>]) ->
     let purged = messages.values().filter(|(_, _, keeper)| keeper.is_none()).count();
     cast.stage.record.add("history: messages purged", purged as u64);
     let entries = histories.values().flat_map(|it| &it.commits).filter_map(|it| it.entry());
-    cast.stage.record.add("history: names purged", entries.filter(|it| it.is_stripped()).count() as u64);
+    cast.stage
+        .record
+        .add("history: names purged", entries.filter(|it| it.is_stripped()).count() as u64);
     let ended: BTreeSet<_> = chains
         .iter()
         .flat_map(|chain| chain.tenures().iter().rev().skip(1))
