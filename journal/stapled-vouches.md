@@ -36,6 +36,7 @@ replaced `check_card`, the session's relocation, and two of the command line's t
 - One join at the switch still asked a hint, while homes' cards reached the target only after its promise. With cards in the stream it has them before.
 - The planted fault of a released server that keeps serving was no longer caught, since its answers now carried the record that ended it. The fault now leaves that out.
 - Tests that decoded frames strictly passed a stapled answer on untouched, where they meant to alter it. Most of those failed, and all now allow additions.
+- After a handoff, a tenth of the joins whose home was the new authority took 253 ms and not 10, in the lab's `long-haul`. Their old links named the former server, which is spared only through a home elsewhere, and was no witness. It now is.
 - The lab ranked homes with as many members by their number, and an authority by their key. Its links then named homes that no real link would.
 
 ## Counts

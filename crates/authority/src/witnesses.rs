@@ -7,9 +7,11 @@ use guildhall_protocol::limits::LINK_HOMES_MAX;
 use guildhall_protocol::{Hint, Time};
 
 /// The homes with the most members that are a group's witnesses: those in a link, and the next.
-pub const HOMES_ASKED: usize = LINK_HOMES_MAX + 1;
-/// A group's witnesses in all.
+const HOMES_ASKED: usize = LINK_HOMES_MAX + 1;
+/// Those, the standby and the inviters' homes.
 const WITNESSES_MAX: usize = 8;
+/// The latest tenures, whose servers older links name. The present one is a copy's source.
+const TENURES_ASKED: usize = 4;
 /// The invites whose makers' homes are looked at, since a group may have any number.
 const INVITES_READ: usize = 64;
 
@@ -26,6 +28,9 @@ pub fn witnesses_of(group: &Group, now: Time) -> impl Iterator<Item = &Hint> {
     let standby = group.tenure.chain.provisions().standby;
     let mut seen = BTreeSet::new();
     let servers = group.homes.largest().take(HOMES_ASKED).chain(standby).chain(inviters);
-    let servers = servers.filter(move |server| seen.insert(*server)).take(WITNESSES_MAX);
-    servers.flat_map(|server| group.homes.hints_of(server))
+    let mut servers = Vec::from_iter(servers.filter(|it| seen.insert(*it)).take(WITNESSES_MAX));
+    // Only one that is a home too has addresses here, or is told of later handoffs.
+    let tenures = group.tenure.chain.tenures().iter().rev().take(TENURES_ASKED);
+    servers.extend(tenures.map(|tenure| tenure.server).filter(|it| seen.insert(*it)));
+    servers.into_iter().flat_map(|server| group.homes.hints_of(server))
 }

@@ -141,7 +141,7 @@ impl GroupStatus {
             }
             Phase::Halted(Halt::Restored { .. }) => {
                 "held: its data is a backup, or a witness has shown that its disks went back, so later \
-                 commits, purges and bans are missing"
+                 commits, purges and bans may be missing"
             }
             Phase::Halted(Halt::Held(_)) => {
                 "held: fewer than two replicas had data of their own, as after a restore, so later \

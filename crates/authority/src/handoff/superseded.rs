@@ -14,9 +14,9 @@ use guildhall_protocol::{GroupId, Hint};
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
 use tokio::time::sleep;
 
-use super::witnesses;
 use crate::debts::authority_of;
 use crate::peers::Peer;
+use crate::witnesses::witnesses_of;
 use crate::{Authority, LocalTenure};
 
 /// The longest wait between two looks.
@@ -58,7 +58,8 @@ pub async fn with_news(local: LocalTenure, work: impl Future<Output = ()>) {
         loop {
             sleep(NEWS_PAUSE).await;
             let cut = local.glance().filter(|_| local.later_chain().is_some());
-            let homes = cut.map(|cut| witnesses::homes(&cut.group).cloned().collect::<Vec<_>>());
+            let homes =
+                cut.map(|cut| witnesses_of(&cut.group, cut.time).cloned().collect::<Vec<_>>());
             join_all(homes.iter().flatten().map(|home| local.ask_for_chain(home))).await;
         }
     };

@@ -10,23 +10,18 @@ use std::sync::atomic::Ordering;
 use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
 use guildhall_host::Lane;
-use guildhall_machine::{Group, Phase, TenureState};
+use guildhall_machine::{Phase, TenureState};
 use guildhall_protocol::{ChainPart, Frame, Hint, Problem, Request, VouchTree};
 use guildhall_replica::Shard;
 use guildhall_replica::peer::{ReplicaRequest, all_replicas_say};
 
 use crate::peers::Peer;
 use crate::rollback::WITNESS_WAIT;
-use crate::witnesses::{HOMES_ASKED, witnesses_of};
+use crate::witnesses::witnesses_of;
 use crate::{Authority, LocalTenure};
 
 /// Groups of one log that are asked about at once, beside those that a request waits for.
 const GROUPS_AT_ONCE: usize = 32;
-
-/// The homes that are asked what has become of `group`.
-pub fn homes(group: &Group) -> impl Iterator<Item = &Hint> {
-    group.homes.largest().take(HOMES_ASKED).flat_map(|home| group.homes.hints_of(home))
-}
 
 /// Asks about each of the log's groups, unless both fellows have run since they did so.
 pub async fn inquire(authority: Arc<Authority>, shard: Shard) {

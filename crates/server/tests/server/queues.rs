@@ -228,7 +228,7 @@ fn homes_take_turns_by_their_members_and_fresh_keys_share_one() {
             join_all(wires.into_iter().cycle().take(1000).map(&join)).await
         };
         let (_, large, small, fresh, direct) = tokio::join!(
-            join_all([&direct; OPENS_PER_GROUP].map(&join)),
+            join_all([&direct; OPENS_PER_GROUP].into_iter().map(&join)),
             crowd(vec![&large], 20),
             crowd(vec![&small], 20),
             crowd(fresh.iter().collect(), 20),

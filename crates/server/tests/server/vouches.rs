@@ -69,6 +69,24 @@ fn a_crowds_vouches_cross_the_trunk_once_and_every_joiner_gets_them() {
 }
 
 #[test]
+fn an_old_links_former_server_vouches_for_a_user_whose_home_is_the_authority() {
+    run(async {
+        let (scene, homes, link) = with_witnesses().await;
+        // Each of the others has more members, so the first server is not among the largest.
+        let second = scene.site("second").await;
+        for site in homes.iter().chain([&second, &second, &scene.first]) {
+            scene.join(&scene.resident(site).await).await;
+        }
+        scene.owner.hand_off(&second.hint()).await.unwrap();
+        for _ in 0..2 {
+            sleep(seconds(12)).await;
+            let (user, sites) = (scene.resident(&second).await, Vec::from_iter(&homes));
+            assert_eq!(cost_of_join(&scene, &user, &link, &sites).await, [1, 0]);
+        }
+    });
+}
+
+#[test]
 fn no_join_asks_a_hint_around_a_switch() {
     run(async {
         let (scene, homes, link) = with_witnesses().await;
