@@ -2,7 +2,7 @@
 
 use guildhall_client::{Options, View};
 use guildhall_protocol::{
-    Contact, Content, Frame, Hint, Policy, Problem, Profile, Request, Verdict,
+    Card, Contact, Content, Frame, Hint, Policy, Problem, Profile, Request, Verdict,
 };
 use guildhall_trunk::Up;
 
@@ -99,5 +99,24 @@ fn a_home_whose_last_member_leaves_in_the_command_that_names_it_again_stays_know
         let both = both.map(|(user, content)| wire.entry(&user.key, scene.stream, content));
         wire.call((&scene.first, 0), &wire.submit(both.into())).await;
         assert_eq!(entries(&scene).await, [[(home.hint(), true)], [(home.hint(), true)]]);
+    });
+}
+
+#[test]
+fn a_card_that_a_home_passes_on_is_committed_only_with_its_own_signature() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (member, home) = (scene.member().await, config("home", 1).hint());
+        let mut wire = scene.wire(Some(home.server));
+        wire.is_server = true;
+        let moved = Content::SetHome(Some(home.server));
+        let request = wire.submit(vec![wire.entry(&member.key, scene.stream, moved)]);
+        let card = Card { hint: home.clone(), serial: 1, name: "home".into(), web: None };
+        wire.card = Some(key_of("stranger").sign(card.clone()));
+        let answer = wire.call((&scene.first, 0), &request).await;
+        assert!(matches!(answer, Frame::Problem(Problem::BadRequest(_))), "{answer:?}");
+        wire.card = Some(key_of("home").sign(card));
+        wire.call((&scene.first, 0), &request).await;
+        assert_eq!(entries(&scene).await, [[(home, true)]]);
     });
 }
