@@ -306,10 +306,16 @@ impl Group {
 
     /// Asks again and again, until no answer has come for the time limit.
     async fn until_unanswered(&self, mut probe: HandOff<'_>) -> Error {
-        let mut answered = Instant::now();
+        // A source redirects from the release on. If this group heard that, it would drop the call
+        // that waits for the seals to cross, however long they take.
+        let copy = || self.client().restore(self.state().without_heads());
+        let (mut aside, mut answered) = (copy(), Instant::now());
         loop {
             sleep(UPKEEP_PERIOD).await;
-            match self.exchange(&mut probe).await {
+            if aside.chain().is_some_and(|chain| chain.tenure(probe.order.value.tenure).is_some()) {
+                aside = copy();
+            }
+            match aside.exchange(&mut probe).await {
                 Err(error) if error.is_passing() => {
                     if answered.elapsed() >= self.client().options().time_limit {
                         return error;

@@ -102,6 +102,22 @@ fn a_waiting_owner_still_carries_after_a_restart_of_the_source() {
     });
 }
 
+#[test]
+fn a_waiting_owner_outlasts_seals_that_take_longer_than_the_time_limit() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        for _ in 0..4 {
+            assert!(make_circles(&scene, &scene.member().await, 1000).await);
+        }
+        let target = scene.site("second").await;
+        let slow = Uplink { bits_per_s: Some(300_000), delay: ms(40), ..Uplink::default() };
+        scene.world.set_uplink(&target.config.replicas, slow);
+        let options = Options { time_limit: seconds(5), ..Options::default() };
+        let owner = scene.device(&key_of("owner"), options).group;
+        assert_eq!(owner.move_to(&target.hint()).await.unwrap().number, 1);
+    });
+}
+
 /// `lose` takes the source away for good, just after the release.
 fn expect_report_of_a_lost_source(has_home: bool, lose: fn(&Site)) {
     run(async {
@@ -130,6 +146,18 @@ fn a_waiting_owner_who_has_a_home_learns_that_the_source_is_gone() {
 #[test]
 fn a_waiting_owner_learns_that_the_source_is_silent() {
     expect_report_of_a_lost_source(false, |source| source.each(|node| node.pause()));
+}
+
+#[test]
+fn a_waiting_owner_learns_that_the_source_is_silent_also_if_it_has_redirected_them() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (_target, wait) = strand(&scene).await;
+        sleep(seconds(3)).await;
+        scene.first.each(|node| node.pause());
+        let ended = timeout(seconds(25), wait).await.expect("the wait ends at the time limit");
+        assert!(ended.unwrap().is_err());
+    });
 }
 
 #[test]
