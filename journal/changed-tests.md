@@ -223,3 +223,27 @@ Both judged 3,906 made-up records: up to five offers (answered, unanswered or lo
 
 The new rule needs each saved offer's request to be in the record. Without it the window can reach back to before the user's join, and a false refusal passed that the old rule named.
 Both places that make offers for this rule use `User.submit`, which records failed requests too.
+
+## Turns, cards in the stream and saved state
+
+A model that wrote none of these changes read each against its history, and ran what it says it ran.
+
+| Test | Reading |
+|---|---|
+| `retiring::a_card_is_taken_only…` | **Had got weaker, and is restored.** A card's signature is now checked at its commit, not at the trunk's opening. The forged card left the test with that, and none tried it at the new place. `cards::a_card_that_a_home_passes_on…` does. |
+| `open_tails::late_grants…` (K58) | **Too loose, and is mended.** It passed with no reopening too, so it could have missed its case. It now needs exactly one. |
+| `routes::the_tails_of_a_distant_home…` (K184) | Looser by design, as a limit. At 150 ms it allows 5.4 s, where 4.8 are needed. It lacked idle links, which broke the stated bound, and now has them. |
+| `lost_foundings.rs` (K32) | Turned into a limit. It pins the count, the memory and a late repeat. |
+| The two tests of K56 in `home_end` | As strict together with the network's new one, which takes over the false round trip. The bound fell from 5 s to 2 s. |
+| `telling_homes::a_small_home_hears…` (K6) | Stricter in its assertion, but it has lost its liar with the message that it dropped. A source can still leave a card out of the stream from the start, which no reader checks, and the target then cannot tell that home. **No test tells that lie.** |
+| `rival_branches::a_source_gains_nothing…` | As strict. A dropped `Tell` is never handled, so the home still does not hear from the target. |
+| `latecomer`, and the test of K204 | As strict. The join still has to land in tenure 0, and the target now refuses cards for good, not for a minute. |
+| `moves::a_home_is_told…`, `queues.rs`, `privacy/twin.rs`, `slow_phones.rs`, and the positions that a `Home` entry shifts | Set-up only. The same workloads and assertions. |
+| `backups::a_held_group…`, `vouches::a_newcomer_whom…`, `missed_handoffs.rs` | As strict. Each keeps the successor's news from the source, which would now end the case before it begins. |
+| The tests of `HasCommits` | Stricter as one of `Continues`, which also asks before and after a circle's erasure. The bound of 256 went with the list. |
+| `a_first_home_reaches_a_group…` (K218) | The old workload still fails on real processes, but was wrong: its join never left, and another device's took its place. The new one holds a real join back, and is stricter. |
+| `late_names.rs` | As strict. The front must let the question for the turn through, and holds all that can commit. `home change` must now succeed, where it could exit 7. |
+| The two deleted tests of the remembered name, and `stays.test.ts` | Their mechanisms are gone. The test with a dead home still pins the name, by which it finds the row. |
+| `a_running_tail_follows_a_change_of_home` (K217) | Stricter, but it had no other reader and no signal: see K310 and K311. |
+| `unanswered.rs`, `refusals.rs`, `shown.rs`, `promises.rs` | As strict. Only the refusal, a signed turn or an upgrade's position differs, and K80's case has joined the passing ones. |
+| `resuming::a_return_to_the_group…`, `operating::assert_held` | Stricter. |
