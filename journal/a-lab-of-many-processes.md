@@ -58,3 +58,17 @@ Ten idle servers of 0.4.0, with 100 groups and no client, showed it:
 
 In the plan of `long-tail-small.toml`, 3,834 pairs of a home and an authority share a group. Its online members and commits need 860 of them by 2 s, and 1,076 by 5 s.
 The rest, at two files each in a relay, are 5,500 to 5,900. At 400 servers that could be 160,000 connections that nobody uses.
+
+## Long haul, after the handoff
+
+In `long-haul.toml` (packets, 0.1% loss), over a tenth of the joins at the new authority's home took 250 ms after the handoff, where the rest took 10.
+A link made before the handoff names the former authority, which was no witness, so the joiner had to ask it for its vouch.
+A two-line probe on c340e2c6 made former authorities witnesses. These are three runs of each, on 32 quiet cores, in milliseconds:
+
+| | Before | With the probe |
+|---|---|---|
+| p90 at that home, 30 to 50 s in | 254, 253, 251 | 13, 13, 13 |
+| `join_p99_calm_ms` | 227, 198, 200 | 157, 165, 159 |
+| `join_p99_switch_ms` | 278, 254, 263 | 278, 229, 170 |
+
+The switch's ranges overlap. c53b3765 is the real change, and has not been measured itself. An earlier run at 2f16cb8 gave 141 when calm and 176 at the switch.
