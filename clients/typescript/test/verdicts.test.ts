@@ -4,12 +4,14 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { Ledger } from "../src/client/ledger.js";
+import { Losses } from "../src/client/losses.js";
 import { GroupReader } from "../src/client/reader.js";
 import type { Held } from "../src/client/receipts.js";
 import type { Requester } from "../src/client/requester.js";
 import type { GroupParts } from "../src/client/session.js";
 import { SpotChecks } from "../src/client/spot-check.js";
 import { Refused, Withheld } from "../src/index.js";
+import { Numbering } from "../src/rules/positions.js";
 import { Tree } from "../src/rules/tree.js";
 import type { StreamState } from "../src/verify/snapshot.js";
 import type { Operation } from "../src/wire/requests.js";
@@ -24,12 +26,15 @@ function at(position: bigint, tenure = 0): Held {
 /** An authority whose one stream ends at `head`, and which refuses every read. */
 function authority(head: Held) {
   const statement = { value: { heads: [head], tenure: head.tenure, verdicts: [] } };
-  const streams = [{ state: { head, tip: { tree: Tree.EMPTY } }, member: { floor: 0n }, page: [] }];
-  const ask = async ({ kind }: Operation) => {
+  const streams = [
+    { state: { head, tip: { tree: Tree.EMPTY } }, member: { floor: 0n }, page: [], numbering: Numbering.PLAIN },
+  ];
+  const ask = async (operation: Operation | (() => Operation)) => {
+    const { kind } = typeof operation === "function" ? operation() : operation;
     if (kind === "Read") throw new Refused("NoAccess");
     return { value: { answer: { statement, streams }, chain: { current: { number: head.tenure } } }, hangUp() {} };
   };
-  const requester = { ask, ledger: new Ledger() } as unknown as Requester;
+  const requester = { ask, ledger: new Ledger(), losses: new Losses() } as unknown as Requester;
   const reader = new GroupReader(requester);
   const parts = { requester, reader, user: { spotCheckAfterMs: 60_000 } } as unknown as GroupParts;
   const checks = new SpotChecks(parts, () => {});
