@@ -77,6 +77,13 @@ impl Ancestry {
         self.runs.iter().filter(is_same).any(|run| last.to.is_some() && last.to <= run.to)
     }
 
+    /// Whether this history is known not to [cover](Self::covers) `last`. Once it has dropped runs,
+    /// one that it lacks may be among those.
+    pub(crate) fn misses(&self, last: Span) -> bool {
+        let has_run = self.runs.iter().any(|run| run.process == last.process);
+        !self.covers(last) && (has_run || self.runs.len() < RUNS_MAX)
+    }
+
     pub(crate) fn add_keeper(&mut self, keeper: Keeper) {
         self.keepers.push(keeper);
         self.keepers.drain(..self.keepers.len().saturating_sub(KEEPERS_MAX));

@@ -86,6 +86,33 @@ impl Update {
 }
 
 impl View {
+    /// Names something of `old`, an earlier view of the same log, that this one has lost. A group, a
+    /// circle or an account that is lost leaves no shorter stream behind, and would pass for erased.
+    pub fn first_loss_since(&self, old: &Self) -> Option<String> {
+        let mut groups = diff(&old.groups, &self.groups).filter_map(|(_, old, _)| old);
+        let mut accounts = diff(old.accounts.handles(), self.accounts.handles());
+        match groups.find(|old| !old.tenure.is_copy() && self.has_lost(old)) {
+            Some(group) => Some(format!("commits of group {}", group.id().group)),
+            None => accounts.any(|(_, old, _)| old.is_some()).then(|| "an account".into()),
+        }
+    }
+
+    /// Whether `old` has commits that are neither here, nor erased, nor handed on.
+    fn has_lost(&self, old: &Group) -> bool {
+        let (id, chain) = (old.id(), &old.tenure.chain);
+        let Some(began) = chain.tenure(id.number).map(|it| it.record) else { return false };
+        let mut later = self.groups.range(id.onwards()).map(|(_, it)| it);
+        let heir = later.find(|it| it.id() == id || !it.tenure.is_copy());
+        match heir.filter(|it| it.id() == id || !it.tenure.chain.continues(began)) {
+            Some(heir) => {
+                old.final_ancestry().last_run().is_some_and(|it| heir.final_ancestry().misses(it))
+            }
+            None => self.directory.get(&id.group).is_none_or(|known| {
+                known.tenure() <= id && chain.has(known.chain.current().record)
+            }),
+        }
+    }
+
     /// This view, with the groups and chains of `old` in place of those that equal them.
     fn sharing(mut self, old: &Self) -> Self {
         let described = |group: &Arc<Group>| {

@@ -15,7 +15,7 @@ use guildhall_copy::{Copier, CopyError, Sink, own_start};
 use guildhall_flow::RETRY_MAX;
 use guildhall_host::Host;
 use guildhall_machine::history::{Archive, BlockWriter, Stream};
-use guildhall_machine::{Outline, TenureState, Update, View};
+use guildhall_machine::{Outline, TenureState, View};
 use guildhall_protocol::{Head, Time};
 use guildhall_store::{Space, Store, StoreError};
 use parking_lot::Mutex;
@@ -181,7 +181,14 @@ impl Follower {
         let mut owed = streams.iter().zip(&update.manifest.owed);
         let is_settled = owed.all(|(stream, owed)| stream.is_settled() || owed.runs() > 0)
             && round.source.blocks.lock().is_empty();
-        self.save(&round, update, streams).await?;
+        let (is_whole, last) = (update.is_whole(), self.part.view.clone());
+        let advance = move || {
+            let view = update.apply(&last, streams);
+            view.first_loss_since(&last).map_or(Ok(view), Err)
+        };
+        let view = self.host.threads.bulk(advance).await;
+        let view = view.map_err(|lost| self.parted(format!("it lacks {lost}")))?;
+        self.save(&round, view, is_whole).await?;
         self.last = Some(round);
         Ok(is_settled)
     }
@@ -210,11 +217,12 @@ impl Follower {
         outline.streams().map(count).sum()
     }
 
+    /// Before a whole update, a round that failed may have stored blocks of a group that has gone since.
     async fn save(
         &mut self,
         round: &Arc<Round>,
-        update: Update,
-        streams: Vec<Stream>,
+        mut view: View,
+        may_have_strays: bool,
     ) -> Result<(), BackupError> {
         let (cut, last) = (&round.source.cut, self.part.label.clone());
         let (holes, to_erase) =
@@ -235,9 +243,6 @@ impl Follower {
         let round = round.clone();
         let save = move || {
             let Staged { archive, view: last, .. } = &round.sink;
-            // A round that failed may have stored blocks of a group that has gone since.
-            let may_have_strays = update.is_whole();
-            let mut view = update.apply(last, streams);
             label.note_holes(&view, &round.source.blocks.lock());
             let rewrite = last.older_format.is_some();
             label.to_erase.take_if(|_| rewrite);

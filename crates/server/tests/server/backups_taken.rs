@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use guildhall_host::Route;
-use guildhall_protocol::{Policy, encode_versioned};
+use guildhall_protocol::{Content, Policy, encode_versioned};
 use guildhall_server::Config;
-use guildhall_server::backup::BackupError;
+use guildhall_server::backup::{BackupError, Summary};
 use guildhall_server::peers::ReplicaRequest;
 use guildhall_testhost::{Uplink, World, WriteFault};
 
@@ -335,6 +335,67 @@ fn a_server_that_has_gone_back_does_not_overwrite_its_backup() {
         assert_kept().await;
         keeper.restore(site, &[0]).await;
         assert_kept().await;
+    });
+}
+
+#[test]
+fn a_server_that_has_gone_back_takes_no_group_circle_or_account_out_of_its_backup() {
+    for lost in ["group", "circle", "account", "reopened"] {
+        run(async {
+            let (scene, keeper) = scene_and_keeper().await;
+            let (site, home) = (&scene.first, scene.home("home").await);
+            scene.join(&scene.resident(&home).await).await;
+            sleep(seconds(30)).await;
+            let early = site.back_up();
+            match lost {
+                "group" => drop(scene.user().group.client().found(&site.hint(), "Late", Policy::Full).await.unwrap()),
+                "account" => drop(scene.resident(site).await),
+                _ => drop(scene.circle(&[]).await),
+            }
+            let summary = keeper.back_up().await.unwrap();
+            sleep(seconds(30)).await;
+            site.restore(&early).await;
+            sleep(seconds(30)).await;
+            if lost == "reopened" {
+                assert_eq!(site.server(0).reopen(false).await.unwrap().len(), 1);
+            }
+            let outcome = keeper.back_up().await;
+            let Err(BackupError::Parted { reason, .. }) = outcome else {
+                panic!("{lost}: {outcome:?}")
+            };
+            assert!(reason.starts_with("it lacks"), "{lost}: {reason}");
+            let Summary { groups, commits, accounts, .. } = keeper.check().await.unwrap();
+            assert_eq!(
+                (groups, commits, accounts),
+                (summary.groups, summary.commits, summary.accounts)
+            );
+        });
+    }
+}
+
+#[test]
+fn erased_circles_restarts_renewals_and_a_handoff_there_and_back_continue_a_backup() {
+    run(async {
+        let (scene, keeper) = scene_and_keeper().await;
+        let (site, circle) = (&scene.first, scene.circle(&[]).await);
+        scene.repeat(circle, "ERASED", 3).await;
+        keeper.back_up().await.unwrap();
+        scene.owner.write(circle, Content::Leave).await.unwrap();
+        sleep(seconds(600)).await;
+        keeper.back_up().await.unwrap();
+        assert!(keeper.find(b"ERASED").is_empty());
+        for _ in 0..70 {
+            site.crash_all();
+            site.start_all().await;
+            scene.say("another run").await;
+        }
+        keeper.back_up().await.unwrap();
+        scene.owner.hand_off(&site.hint()).await.unwrap();
+        keeper.back_up().await.unwrap();
+        let _second = scene.hand_off("second").await;
+        scene.owner.hand_off(&site.hint()).await.unwrap();
+        sleep(seconds(60)).await;
+        assert_eq!(keeper.back_up().await.unwrap().groups, 1);
     });
 }
 
