@@ -37,6 +37,9 @@ pub struct Upgrade {
     /// Which replica's files to upgrade. Run it for all three at once. Not needed for a server of one
     #[arg(long, value_name = "N")]
     replica: Option<usize>,
+    /// These are the files that the server last ran on. A server of three needs this or --backup
+    #[arg(long, conflicts_with = "backup")]
+    latest: bool,
     /// These are not the files that the server last ran on, so it will hold its groups
     #[arg(long)]
     backup: bool,
@@ -133,6 +136,11 @@ impl Upgrade {
         let mut stop = Stop::catch()?;
         let config = Config::load(&self.config)?;
         let own = config.choose_replica(self.replica)?;
+        // Three backups and the latest disks can be the same bytes, so neither is the default.
+        if config.replicas.len() > 1 && !self.latest && !self.backup {
+            return Err(Failure::new(Kind::Usage, "the files do not show whether they are a backup")
+                .next("add --latest if the server last ran on them, and otherwise --backup, which holds its groups"));
+        }
         let key = files::read_key(&config.key_file())?;
         let identity = Identity::new(key.seed());
         let disk = serve::lock(
@@ -202,11 +210,11 @@ fn explain(error: UpgradeError) -> Failure {
     Failure::new(Kind::Refused, format_args!("nothing was changed: {error}{disks}")).next(match conflict {
         Conflict::TooFew => {
             "check that every volume is mounted. If the other disks are lost, or this is a backup, \
-             run the command again for every replica with --backup, which holds the groups"
+             run the command again for every replica with --backup in place of --latest, which holds the groups"
         }
         Conflict::LaterBlocks(_) => {
             "give each replica the data and sealed directories that it last ran on, and run the command \
-             again for every replica. If the latest of all three are lost, add --backup, which holds the groups"
+             again for every replica. If the latest of all three are lost, give --backup in place of --latest, which holds the groups"
         }
         Conflict::Apart(..) | Conflict::Outvoted(_) | Conflict::RanAlone(_) => {
             "a disk is not the one that its replica last ran on, and the files do not show which. Put \

@@ -71,8 +71,8 @@ pub enum OpenError {
     /// A release before 0.4.0 wrote the files.
     #[error(
         "{} has files from before 0.4.0, which were left as they are. Stop every replica, and run \
-         `guildhall upgrade` in place of `guildhall serve` for each, with --backup unless these are \
-         the files that the server last ran on. If the other two are upgraded already and serve, move this one's directories aside, and start it empty",
+         `guildhall upgrade` in place of `guildhall serve` for each, with --latest if these are \
+         the files that the server last ran on, and otherwise --backup. If the other two are upgraded already and serve, move this one's directories aside, and start it empty",
         directory.display()
     )]
     Older {

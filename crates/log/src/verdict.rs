@@ -108,9 +108,8 @@ pub fn judge(Evidence { own, is_damaged, replica, peers, settled }: Evidence) ->
     let is_refilling = any(|it| it.stage == Stage::Behind && !it.is_original())
         && any(|it| it.stage == Stage::Open && it.is_original());
     let is_covered = all.values().any(|one| all.values().any(|other| one.covers(other)));
-    // A backup or a seed does not come to lie beside empty disks by accident.
-    let is_restore =
-        !any(Standing::is_original) || history.is_provisional() || any(|it| it.is_recording_loss);
+    // A backup does not come to lie beside empty disks by accident.
+    let is_restore = !any(Standing::is_original) || any(|it| it.is_recording_loss);
     match (empty.len(), doubted.len()) {
         (1.., _) if !any(|it| it.last.is_some()) => return Verdict::Prepare(Step::Stamp),
         (_, ..2) => {}

@@ -36,7 +36,7 @@ fn assert_refused(server: &LocalServer, words: &str) {
     let contents =
         || Vec::from_iter(files(&data(server)).into_iter().filter(|it| !it.1.is_empty()));
     let before = contents();
-    for Output { status, stderr, .. } in servers::upgrade(PROGRAM.as_ref(), server, &[]) {
+    for Output { status, stderr, .. } in servers::upgrade(PROGRAM.as_ref(), server, &["--latest"]) {
         let said = String::from_utf8(stderr).unwrap();
         assert!(status.code() == Some(Kind::Refused as i32) && said.contains(words), "{said}");
     }
@@ -125,12 +125,44 @@ fn serve_names_the_command_and_changes_nothing() {
 }
 
 #[test]
+fn three_backups_from_before_the_upgrade_are_served_only_on_the_operators_word() {
+    for format in ["1", "2", "2b"] {
+        let world = World::new();
+        let frost = unpacked(&world, format);
+        let before = files(&data(&frost));
+        for Output { status, stderr, .. } in servers::upgrade(PROGRAM.as_ref(), &frost, &[]) {
+            let said = String::from_utf8(stderr).unwrap();
+            assert!(status.code() == Some(Kind::Usage as i32) && said.contains("--backup"), "{said}");
+        }
+        assert!(files(&data(&frost)) == before, "files have changed");
+    }
+}
+
+#[test]
+fn two_volumes_that_are_not_mounted_at_the_first_start_after_an_upgrade_hold_no_group() {
+    let world = World::new();
+    let mut frost = unpacked(&world, "2b");
+    upgrade(&frost, &["--latest"]);
+    let volume = |replica| world.path().join(format!("volume-{replica}"));
+    (1..3).for_each(|it| fs::rename(frost.config.directory(it), volume(it)).unwrap());
+    frost.start_all().unwrap();
+    let status = format!("status --config {}", frost.config_file().display());
+    eventually("it waits", || world.user("ada").run(&status, b"").1.contains("TWO DISKS ARE EMPTY"));
+    stop_all(&mut frost, Signal::TERM);
+    for replica in 1..3 {
+        empty(&frost, replica);
+        fs::rename(volume(replica), frost.config.directory(replica)).unwrap();
+    }
+    assert_whole(&world, &mut frost);
+}
+
+#[test]
 fn an_upgrade_that_is_stopped_while_it_waits_leaves_nothing_behind() {
     let world = World::new();
     let frost = unpacked(&world, "2");
     let (before, config) = (files(&data(&frost)), frost.config_file());
     let command =
-        world.user("ada").command(&format!("upgrade --replica 0 --config {}", config.display()));
+        world.user("ada").command(&format!("upgrade --latest --replica 0 --config {}", config.display()));
     let log = world.path().join("said");
     let waiting = Running::spawn_to(command, fs::File::create(&log).unwrap());
     eventually("it waits", || fs::read_to_string(&log).unwrap().contains("upgrade --replica 2"));
@@ -154,7 +186,7 @@ fn files_that_the_first_release_has_served_on_since_a_move_need_no_word() {
     let (mut frost, moved) = (unpacked(&world, "1"), world.path().join("moved"));
     copy_tree(&data(&frost), &moved);
     fs::remove_dir_all(data(&frost)).and_then(|()| fs::rename(moved, data(&frost))).unwrap();
-    upgrade(&frost, &[]);
+    upgrade(&frost, &["--latest"]);
     assert_whole(&world, &mut frost);
 }
 
@@ -168,7 +200,7 @@ fn a_stranger_with_a_later_leader_overwrites_nothing() {
         segment.elect();
         assert_refused(&frost, &format!("replica {stranger} has the latest log, but lacks"));
         empty(&frost, stranger);
-        upgrade(&frost, &[]);
+        upgrade(&frost, &["--latest"]);
         assert_whole(&world, &mut frost);
     }
 }
@@ -180,7 +212,7 @@ fn an_upgrade_with_one_replica_behind_and_one_put_back_goes_on_from_the_third() 
     Segment::of(&frost, 0).go_back(2);
     Segment::of(&frost, 1).elect();
     Segment::of(&frost, 2).go_back(4);
-    upgrade(&frost, &[]);
+    upgrade(&frost, &["--latest"]);
     assert_whole(&world, &mut frost);
 }
 
@@ -196,7 +228,7 @@ fn an_entry_that_was_never_committed_is_left_out() {
     let batch = [&[1][..], &[0; 4], &[9; 16], &[1, register.len() as u8], &register].concat();
     former.append(&[&[1][..], &term, &index, &batch].concat());
     [1, 2].into_iter().for_each(|replica| Segment::of(&frost, replica).elect());
-    upgrade(&frost, &[]);
+    upgrade(&frost, &["--latest"]);
     let has_ghost = |directory: &Path| {
         files(directory).values().any(|it| it.windows(5).any(|it| it == b"ghost"))
     };
@@ -214,7 +246,7 @@ fn a_damaged_disk_is_refilled_and_a_second_stops_the_upgrade() {
     [&index, &manifest].into_iter().for_each(|path| fs::write(path, "rot").unwrap());
     assert_refused(&frost, "too few replicas");
     fs::write(index, sound).unwrap();
-    upgrade(&frost, &[]);
+    upgrade(&frost, &["--latest"]);
     assert_whole(&world, &mut frost);
 }
 
@@ -243,13 +275,13 @@ fn an_upgrade_that_only_one_replica_finished_is_repeated() {
     let world = World::new();
     let (mut frost, old) = (unpacked(&world, "2b"), world.path().join("old"));
     copy_tree(&data(&frost), &old);
-    upgrade(&frost, &[]);
+    upgrade(&frost, &["--latest"]);
     for replica in [0, 2] {
         empty(&frost, replica);
         fs::rename(old.join(format!("replica-{replica}")), frost.config.directory(replica))
             .unwrap();
     }
-    upgrade(&frost, &[]);
+    upgrade(&frost, &["--latest"]);
     assert_whole(&world, &mut frost);
 }
 
@@ -257,7 +289,7 @@ fn an_upgrade_that_only_one_replica_finished_is_repeated() {
 fn a_disk_from_a_trial_of_the_same_upgrade_is_kept_out_before_and_after_it() {
     let worlds = [World::new(), World::new()];
     let [mut real, mut trial] = worlds.each_ref().map(|world| unpacked(world, "2b"));
-    upgrade(&trial, &[]);
+    upgrade(&trial, &["--latest"]);
     assert_whole(&worlds[1], &mut trial);
     stop_all(&mut trial, Signal::TERM);
     let put_in = |real: &LocalServer, replica| {
@@ -267,7 +299,7 @@ fn a_disk_from_a_trial_of_the_same_upgrade_is_kept_out_before_and_after_it() {
     put_in(&real, 1);
     assert_refused(&real, "replica 2 has run without the other two");
     empty(&real, 2);
-    upgrade(&real, &[]);
+    upgrade(&real, &["--latest"]);
     let ada = assert_whole(&worlds[0], &mut real);
 
     real.stop(2, Signal::TERM).unwrap();

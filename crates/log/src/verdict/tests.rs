@@ -104,7 +104,7 @@ fn a_provisional_name_is_left_only_once_the_disks_are_sound() {
     for (disks, expected) in [
         ("OOO", Prepare(Step::Name)),
         ("EOO", Prepare(Step::Name)),
-        ("OEE", Hold(vec![1, 2])),
+        ("OEE", Refuse(Refusal::Doubt(Doubt::Loss, vec![1, 2]))),
         ("OCC", Refuse(Refusal::Doubt(Doubt::Copies, vec![1, 2]))),
     ] {
         let seeded = disks.chars().map(|letter| Standing { history, ..disk(letter) });

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use guildhall_log::{Difference, Doubt, OpenError, Phase, Unavailable};
+use guildhall_log::legacy::OldLog;
+use guildhall_log::{Config, Difference, Doubt, OpenError, Phase, Unavailable};
 use guildhall_testhost::{Image, run};
 use tokio::time::sleep;
 
@@ -213,6 +214,20 @@ fn two_logs_that_go_on_from_the_same_earlier_data_never_meet() {
             cluster.check().await;
         });
     }
+}
+
+#[test]
+fn a_checkpoint_that_an_earlier_release_saved_beyond_its_log_is_no_damage() {
+    run(async {
+        let host = Cluster::new(0, 3, 0).node(0).start(None);
+        let mut mark = guildhall_log::seed(&*host.disk, "/log".as_ref(), 3, 500).unwrap();
+        // A mark's index is followed by 29 bytes.
+        mark.last_chunk_mut::<37>().unwrap()[0] = 5;
+        let (addresses, directory) = (vec!["a:1".into(); 3], "/log".into());
+        let config = Config { number: 0, logs: 1, server: [0; 32], replica: 0, addresses, directory };
+        let log = OldLog::read(&host, &config, Some(&mark)).unwrap().unwrap();
+        assert_eq!((log.checkpoint().map(|it| it.index), log.entries().count()), (Some(5), 0));
+    });
 }
 
 #[test]

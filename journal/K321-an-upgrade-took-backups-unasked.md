@@ -1,0 +1,15 @@
+# K321: an upgrade took three backups for the latest files, unasked
+
+**Fixed** before any release had it. Found by a model, as the second reader of a test that had been marked weaker.
+
+**How it showed.** 0.4.0 kept a server shut on three unpacked backups of an earlier release, until the operator's `confirm-copies`. `guildhall upgrade` with no flag took them for the latest files. The server then served
+its groups unheld: later bans and purges were undone, and positions were used twice. Old files have no ticks, so no witness shows it. Only a printed time and a sentence of the manual stood in the way.
+
+| Option | Verdict |
+|---|---|
+| Judge by the files' times again | They are wrong both ways, which was K207 and a part of K6. |
+| Ask if the last write is old | A threshold, which a fresh backup passes and a quiet server fails |
+| Hold the groups by default | Every honest upgrade would need each owner's order. |
+| **Have no default** | Built. A server of three needs `--latest` or `--backup`. It costs a word in a command that is run once. |
+
+The test is `three_backups_from_before_the_upgrade_are_served_only_on_the_operators_word` in `cli/upgrades.rs`.
