@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
 use guildhall_protocol::verify::Receipt;
-use guildhall_protocol::{Addressed, Chain, Content, Positions, Refusal, StreamId, Time};
+use guildhall_protocol::{Addressed, Chain, Content, NO_TURN, Positions, Refusal, StreamId, Time};
 
 use crate::losses::{Losses, Own};
 use crate::{Direction, Error, Group};
@@ -74,6 +74,10 @@ impl Group {
             Ok(receipt) => Some(receipt),
             Err(refusal @ (Refusal::NotMember | Refusal::Unsettled)) => Err(refusal)?,
             Err(Refusal::DeadlinePassed) if self.has_landed(&lost).await? => None,
+            // A circle is named after its creation, so this would be another, beside one that may be there.
+            Err(refusal) if matches!(lost.addressed.entry.content, Content::Create { .. }) => {
+                Err(refusal)?
+            }
             Err(_) => self.sign_anew(&lost).await?,
         };
         self.dismiss(&lost);
@@ -115,11 +119,12 @@ impl Group {
         if is_moot {
             return Ok(None);
         }
-        let mut anew = self.sign(*stream, content).await?;
-        if matches!(entry.content, Content::Create { .. }) && *stream != self.id().stream() {
-            // A circle is named after its creation, so this is another one.
-            anew.stream = anew.entry.circle(self.id());
-        } else if let Some(own) = self.knowledge().losses.own.iter_mut().find(|own| own.is(lost)) {
+        let anew = self.sign(*stream, content).await?;
+        // Whoever is out of a stream cannot read whether their join is there, but its turn is over.
+        if !lost.is_certain && anew.entry.annex.turn.filter(|it| *it != NO_TURN) > entry.annex.turn {
+            return Ok(None);
+        }
+        if let Some(own) = self.knowledge().losses.own.iter_mut().find(|own| own.is(lost)) {
             // If the outcome stays unknown, the next call goes on with these bytes.
             own.addressed = Arc::new(anew.clone());
         }

@@ -1,6 +1,6 @@
 // Committing a lost entry again, at most once.
 
-import { circleOf, entryHash } from "../rules/entry.js";
+import { entryHash, NO_TURN } from "../rules/entry.js";
 import type { Receipt } from "../verify/statement.js";
 import type { Content } from "../wire/entries.js";
 import { errorForEntry, Refused } from "./errors.js";
@@ -17,8 +17,11 @@ export async function repeat(group: Calls, losses: Losses, listed: Lost): Promis
   const [result = "Misplaced"] = await group.submit([lost.addressed]);
   if (result === "NotMember" || result === "Unsettled") throw errorForEntry(lost.addressed, result);
   let receipt = typeof result === "string" ? null : result;
-  if (!receipt && !(result === "DeadlinePassed" && (await hasLanded(group, lost))))
+  if (typeof result === "string" && !(result === "DeadlinePassed" && (await hasLanded(group, lost)))) {
+    // A circle is named after its creation, so this would be another, beside one that may be there.
+    if (lost.addressed.entry.content.kind === "Create") throw errorForEntry(lost.addressed, result);
     receipt = await signAnew(group, losses, lost);
+  }
   losses.dismiss(lost);
   return receipt;
 }
@@ -41,11 +44,12 @@ async function signAnew(group: Calls, losses: Losses, lost: Lost): Promise<Recei
   const { stream, entry } = lost.addressed;
   const content = surviving(losses, stream, entry.content);
   if (!content) return null;
-  let anew = await group.sign(stream, content);
-  // A circle is named after its creation, so that is another one.
-  if (content.kind === "Create" && stream !== group.id) anew = { ...anew, stream: circleOf(group.id, anew.entry) };
+  const anew = await group.sign(stream, content);
+  const { turn } = anew.entry.annex;
+  // Whoever is out of a stream cannot read whether their join is there, but its turn is over.
+  if (!lost.isCertain && turn !== null && turn !== NO_TURN && turn > (entry.annex.turn ?? -1)) return null;
   // If the outcome stays unknown, the next call goes on with these bytes.
-  else losses.replace(lost, anew);
+  losses.replace(lost, anew);
   const [result = "Misplaced"] = await group.submit([anew]);
   if (typeof result === "string") throw errorForEntry(anew, result);
   return result;

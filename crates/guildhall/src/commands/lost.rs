@@ -103,6 +103,8 @@ pub async fn reopen(account: &mut Account, name: &str, server: Option<Hint>) -> 
         .next("name one that has governed it and holds it, with --server"),
         error => error.into(),
     })?;
+    // Until a stream is shown, every commit in it from about the copy's time counts as lost.
+    drop(group.snapshot().await);
     let value = json!({ "group": group.id(), "tenure": tenure });
     match tenure.copied.filter(|_| before != Some(tenure.record)) {
         Some(copied) => {

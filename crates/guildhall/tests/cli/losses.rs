@@ -41,6 +41,22 @@ fn a_restored_group_is_reopened_and_its_owner_repeats_a_ban_that_was_lost() {
 }
 
 #[test]
+fn an_owner_who_reopens_a_group_is_not_told_that_commits_in_the_backup_are_lost() {
+    let world = World::new();
+    let (mut server, home) = (world.server("ember", 3), world.server("hearth", 1));
+    let ((ada, link), bob, config) = (world.guild(&server), world.user("bob"), config(&server));
+    bob.ok(&format!("register {} bob", home.hint));
+    bob.ok(&format!("join {link}"));
+    ada.ok("send Guild kept");
+    ada.ok(&format!("backup kept {config}"));
+    destroy(&mut server);
+    ada.ok(&format!("restore kept {config} --replica 0"));
+    start(&mut server);
+    let (code, _, said) = ada.run("group reopen Guild", b"");
+    assert!(code == 0 && !said.contains("has taken"), "{said}");
+}
+
+#[test]
 fn a_group_of_an_earlier_release_is_reopened_by_its_owner_who_can_then_give_the_standing_order() {
     let world = World::new();
     let [_ember, mut frost, _hearth] = servers::start(PROGRAM.as_ref(), "2b", world.path());

@@ -246,6 +246,33 @@ fn a_lost_join_and_a_lost_circle_are_told_and_repeated() {
 }
 
 #[test]
+fn a_join_and_a_circle_that_survive_out_of_their_authors_sight_do_not_land_twice() {
+    run(async {
+        let (scene, _home, member) = witnessed().await;
+        let kicked = scene.member().await;
+        scene.owner.write(scene.stream, Content::Kick { user: kicked.id }).await.unwrap();
+        let circle = member.group.create_circle("left", Policy::Full).await.unwrap();
+        member.group.write(circle, Content::Leave).await.unwrap();
+        let backup = back_up(&scene.first).await;
+        let newcomer = scene.member().await;
+        sleep(seconds(150)).await;
+        scene.first.restore(&backup).await;
+        reopen_by(&scene.first, 1).await;
+
+        for (user, landings) in [(&kicked, 0), (&member, 0), (&newcomer, 1)] {
+            drop(user.group.snapshot().await);
+            let (listed, mut landed) = (user.group.lost(), 0);
+            assert!(!listed.is_empty());
+            for lost in listed {
+                landed += u32::from(matches!(user.group.repeat(&lost).await, Ok(Some(_))));
+            }
+            assert_eq!(landed, landings);
+        }
+        assert_eq!(kicked.group.snapshot().await.err(), Some(Error::NotMember));
+    });
+}
+
+#[test]
 fn with_no_answer_a_group_stays_held_until_the_operator_goes_on_anyway() {
     run(async {
         let (scene, home, _) = witnessed().await;
