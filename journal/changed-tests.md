@@ -247,3 +247,27 @@ A model that wrote none of these changes read each against its history, and ran 
 | `a_running_tail_follows_a_change_of_home` (K217) | Stricter, but it had no other reader and no signal: see K310 and K311. |
 | `unanswered.rs`, `refusals.rs`, `shown.rs`, `promises.rs` | As strict. Only the refusal, a signed turn or an upgrade's position differs, and K80's case has joined the passing ones. |
 | `resuming::a_return_to_the_group…`, `operating::assert_held` | Stricter. |
+
+## Starts, backups and losses
+
+A model that wrote none of these changes compared each with its commit. It planted no faults.
+
+| Test | Verdict |
+|---|---|
+| `three_backups_from_before_the_upgrade…` (`9edcaf42`) | **Weaker, and a loss by default. Mended** (K321), and the test is back. |
+| `checkpoints_that_an_earlier_release_saved_beyond_its_logs…` | **It had no successor**, though the code kept the case. It has one again, on the upgrade's reader. |
+| The other three of `histories`: a trial's disk, K1, K205 | As strict. Each case is in `legacy/choice/tests.rs` or `legacy/tests.rs`, and the last two also run on a release's real files. |
+| K207, and the indexes that are left as they were | Stricter: all files are compared. |
+| The trial of an upgrade | As strict, and now also before the upgrade. "Needs no word" is gone with K321. |
+| `swept_history`, `wrong_directories` | As strict on what is kept: files are compared byte for byte. One replica with an unmarked sealed directory beside today's data was refilled, and is now refused. That costs a step, and no data. |
+| K114 | Stricter: real processes, two and three empty disks, and a founding too. |
+| `unmounted`, the one remaining disk, three wiped homes | As strict. Only the operator's word is added. |
+| K185, and the simulation's early seals | Turned round with one more assertion. The second is the old test, with its 60 s. |
+| Tests that played a peer of 0.3.0 (`8aa6a358`) | Rightly gone: each needs a server that does not tell its dates, and wire 4 talks to none. |
+| K206 (`097aa2c8`) | Another promise, not the same one kept. Snapshots of two moments still may not open, and the manual says so. The backup's tests cut it short at every write. |
+| K220 (`a1467b8a`) | Stricter: 25 s for 120. |
+| `a_member_who_only_writes_keeps_a_bounded_state` (`501ac962`) | TypeScript's is as strict. Rust's had gained 1% of slack on the size, 562 bytes, in which a signed statement fits. **Cut to the 33 bytes** by which it differs, whose cause was not traced. |
+| `a_purge_settles_a_run_of_any_length_at_once` | As strict: 2³⁹ steps would not end either. |
+| The non-interference probes | Stricter. Runs with no loss keep their times. |
+
+One row changed with K322, and needs a second reader: a provisional original beside two empty disks now waits for `confirm-loss`, where it held the groups.

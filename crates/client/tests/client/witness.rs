@@ -100,7 +100,9 @@ fn a_member_who_only_writes_keeps_a_bounded_state() {
         // The writes, and a read for each 32 of them.
         assert_eq!(group.counts().attempts - before, 200 + 6);
         group.snapshot().await.unwrap();
-        assert!(encode(&group.state()).len() <= blank + blank / 100);
+        let size = encode(&group.state()).len();
+        // Far less than a statement, of which none may be left over.
+        assert!(size <= blank + 33, "{size} bytes, and at first {blank}");
     });
 }
 
