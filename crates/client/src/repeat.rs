@@ -121,7 +121,8 @@ impl Group {
         }
         let anew = self.sign(*stream, content).await?;
         // Whoever is out of a stream cannot read whether their join is there, but its turn is over.
-        if !lost.is_certain && anew.entry.annex.turn.filter(|it| *it != NO_TURN) > entry.annex.turn {
+        if !lost.is_certain && anew.entry.annex.turn.filter(|it| *it != NO_TURN) > entry.annex.turn
+        {
             return Ok(None);
         }
         if let Some(own) = self.knowledge().losses.own.iter_mut().find(|own| own.is(lost)) {

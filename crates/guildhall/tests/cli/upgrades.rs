@@ -132,7 +132,10 @@ fn three_backups_from_before_the_upgrade_are_served_only_on_the_operators_word()
         let before = files(&data(&frost));
         for Output { status, stderr, .. } in servers::upgrade(PROGRAM.as_ref(), &frost, &[]) {
             let said = String::from_utf8(stderr).unwrap();
-            assert!(status.code() == Some(Kind::Usage as i32) && said.contains("--backup"), "{said}");
+            assert!(
+                status.code() == Some(Kind::Usage as i32) && said.contains("--backup"),
+                "{said}"
+            );
         }
         assert!(files(&data(&frost)) == before, "files have changed");
     }
@@ -147,7 +150,9 @@ fn two_volumes_that_are_not_mounted_at_the_first_start_after_an_upgrade_hold_no_
     (1..3).for_each(|it| fs::rename(frost.config.directory(it), volume(it)).unwrap());
     frost.start_all().unwrap();
     let status = format!("status --config {}", frost.config_file().display());
-    eventually("it waits", || world.user("ada").run(&status, b"").1.contains("TWO DISKS ARE EMPTY"));
+    eventually("it waits", || {
+        world.user("ada").run(&status, b"").1.contains("TWO DISKS ARE EMPTY")
+    });
     stop_all(&mut frost, Signal::TERM);
     for replica in 1..3 {
         empty(&frost, replica);
@@ -161,8 +166,9 @@ fn an_upgrade_that_is_stopped_while_it_waits_leaves_nothing_behind() {
     let world = World::new();
     let frost = unpacked(&world, "2");
     let (before, config) = (files(&data(&frost)), frost.config_file());
-    let command =
-        world.user("ada").command(&format!("upgrade --latest --replica 0 --config {}", config.display()));
+    let command = world
+        .user("ada")
+        .command(&format!("upgrade --latest --replica 0 --config {}", config.display()));
     let log = world.path().join("said");
     let waiting = Running::spawn_to(command, fs::File::create(&log).unwrap());
     eventually("it waits", || fs::read_to_string(&log).unwrap().contains("upgrade --replica 2"));

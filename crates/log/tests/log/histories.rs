@@ -224,7 +224,8 @@ fn a_checkpoint_that_an_earlier_release_saved_beyond_its_log_is_no_damage() {
         // A mark's index is followed by 29 bytes.
         mark.last_chunk_mut::<37>().unwrap()[0] = 5;
         let (addresses, directory) = (vec!["a:1".into(); 3], "/log".into());
-        let config = Config { number: 0, logs: 1, server: [0; 32], replica: 0, addresses, directory };
+        let config =
+            Config { number: 0, logs: 1, server: [0; 32], replica: 0, addresses, directory };
         let log = OldLog::read(&host, &config, Some(&mark)).unwrap().unwrap();
         assert_eq!((log.checkpoint().map(|it| it.index), log.entries().count()), (Some(5), 0));
     });

@@ -348,7 +348,15 @@ fn a_server_that_has_gone_back_takes_no_group_circle_or_account_out_of_its_backu
             sleep(seconds(30)).await;
             let early = site.back_up();
             match lost {
-                "group" => drop(scene.user().group.client().found(&site.hint(), "Late", Policy::Full).await.unwrap()),
+                "group" => drop(
+                    scene
+                        .user()
+                        .group
+                        .client()
+                        .found(&site.hint(), "Late", Policy::Full)
+                        .await
+                        .unwrap(),
+                ),
                 "account" => drop(scene.resident(site).await),
                 _ => drop(scene.circle(&[]).await),
             }

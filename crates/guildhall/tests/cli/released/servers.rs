@@ -19,7 +19,9 @@ pub fn start(program: &Path, format: &str, directory: &Path) -> [LocalServer; 3]
     unpack(format, directory);
     let mut servers = ["ember", "frost", "hearth"].map(|name| adopt(program, directory, name));
     let is_older = format < "3";
-    for output in servers.iter().filter(|_| is_older).flat_map(|it| upgrade(program, it, &["--latest"])) {
+    for output in
+        servers.iter().filter(|_| is_older).flat_map(|it| upgrade(program, it, &["--latest"]))
+    {
         assert!(output.status.success(), "{output:?}");
     }
     servers.iter_mut().for_each(|server| server.start_all().unwrap());
