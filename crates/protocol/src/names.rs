@@ -4,6 +4,7 @@
 //! covers its slot. A purge strips the former ones in its ranges, and those in use that it names singly.
 
 use imbl::OrdMap;
+use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
 
 use crate::{Class, Content, Entry, PublicKey, ReplayError, Settings, State};
@@ -27,6 +28,13 @@ impl Names {
     /// How many positions it holds.
     pub fn rows(&self) -> usize {
         self.users.len() + self.former.len() + self.awaited.len()
+    }
+
+    /// Whether a text that `old`, an earlier version, had in a row or as a former one is now in neither.
+    pub fn has_dropped_any_of(&self, old: &Self) -> bool {
+        let is_dropped = |item| matches!(item, DiffItem::Remove(slot, _) if !self.former.contains_key(slot));
+        old.users.diff(&self.users).any(is_dropped)
+            || old.former.diff(&self.former).any(|item| matches!(item, DiffItem::Remove(..)))
     }
 }
 

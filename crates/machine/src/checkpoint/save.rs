@@ -122,7 +122,10 @@ impl Saver<'_> {
         let space = stream_table(new.space);
         self.archive.save_blocks(new, &mut self.blocks)?;
         self.saved.streams.push((tenure, new.clone()));
-        if new.has_purges() {
+        // Pending purges do not tell, since a copier stores the blocks and forgets those by itself.
+        let has_purged_name =
+            old.is_some_and(|old| new.state().names.has_dropped_any_of(&old.state().names));
+        if new.has_purges() || has_purged_name {
             // Earlier headers hold the text that was then in the open block.
             self.saved.to_erase.extend([new.space, space]);
         }
@@ -130,7 +133,7 @@ impl Saver<'_> {
         let State { roster, bans, invites, .. } = &mut header.state;
         drop((take(roster), take(bans), take(invites)));
         // A table holds each row that it has stored until its next base, although that is replaced.
-        let old = old.filter(|old| !new.has_purged_names(old.size()));
+        let old = old.filter(|_| !has_purged_name);
         table::save(self.output(), space, &header, old, |old| stream_changes(old, new));
         Ok(())
     }

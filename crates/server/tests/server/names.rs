@@ -112,6 +112,51 @@ fn a_name_that_a_range_has_spared_goes_with_the_next_purge_once_it_is_out_of_use
     });
 }
 
+/// The position of a name among so many rows that a checkpoint stores only those that change.
+async fn stored_in_a_large_roster(scene: &Scene, name: &str) -> u64 {
+    for _ in 0..40 {
+        scene.member().await;
+    }
+    let joined = named(scene, name).await.1;
+    store(scene).await;
+    joined
+}
+
+/// Purges a name, amid so much text that a copier stores the blocks before the checkpoint does.
+async fn purge_in_a_long_run(scene: &Scene, position: u64) {
+    purge(scene, position..position + 1).await;
+    scene.repeat(scene.stream, &"long ".repeat(400), 200).await;
+    store(scene).await;
+}
+
+#[test]
+fn a_name_that_is_purged_while_a_replica_is_down_leaves_it_with_its_refill() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, joined) = (&scene.first, stored_in_a_large_roster(&scene, "TROLL").await);
+        site.crash(2);
+        purge_in_a_long_run(&scene, joined).await;
+        site.start(2).await;
+        within(seconds(60), "the refill", || site.status(2).serving).await;
+        sleep(ERASURE).await;
+        assert_eq!(site.files_with(b"TROLL"), []);
+    });
+}
+
+#[test]
+fn a_name_that_is_purged_between_two_backups_leaves_the_backup() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let keeper = Keeper::new(&scene.world, "keeper", &scene.first);
+        let joined = stored_in_a_large_roster(&scene, "TROLL").await;
+        keeper.back_up().await.unwrap();
+        assert_ne!(keeper.find(b"TROLL"), []);
+        purge_in_a_long_run(&scene, joined).await;
+        keeper.back_up().await.unwrap();
+        assert_eq!(keeper.find(b"TROLL"), []);
+    });
+}
+
 #[test]
 fn only_its_author_retracts_a_name_and_only_while_there_is_one() {
     run(async {

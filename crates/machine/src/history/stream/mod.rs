@@ -242,11 +242,6 @@ impl Stream {
         self.pending_ranges() > 0
     }
 
-    /// Whether the next checkpoint has a name to erase from before `end`.
-    pub(crate) fn has_purged_names(&self, end: u64) -> bool {
-        self.purges.stripped().get_min().is_some_and(|(slot, _)| *slot < end)
-    }
-
     /// How many purged ranges the next checkpoint has to store.
     pub fn pending_ranges(&self) -> usize {
         self.purges.pending_ranges()
