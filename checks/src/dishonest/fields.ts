@@ -95,7 +95,7 @@ async function swallowedRenew(stage: Stage, lodge: Lodge): Promise<void> {
     await founder.commit([founder.sign({ kind: "Kick", user: lodger.id }, circle)]);
     await untilHeard(TAIL_LIMIT_S.TypeScript);
     await founder.commit([
-      ...founder.signPlace(circle, lodger.key),
+      ...founder.signPlace(circle, lodger.key, 1),
       ...[message(), message()].map((it) => founder.sign(it, circle)),
     ]);
     const truth = (await untilHeard(TAIL_LIMIT_S[lodger.client])).slice(-2);

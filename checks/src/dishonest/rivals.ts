@@ -192,8 +192,13 @@ async function twoReleases(stage: Stage): Promise<void> {
     { kind: "Handoff", succession, release: tenureKey.sign(hash.release(succession)) } as const,
   ];
 
+  // Honest code plays the source. It would hear of its own release from that witness, and stand down.
+  for (const replica of source.replicas) replica.signal("SIGSTOP");
   await showHome({ skipped: 0, records: dead, card: null });
+  for (const replica of home.replicas) replica.signal("SIGSTOP");
+  for (const replica of source.replicas) replica.signal("SIGCONT");
   const heir = await handOff();
+  for (const replica of home.replicas) replica.signal("SIGCONT");
   const { card, records: alive } = await partOf(heir);
   if (hash.record(alive[1] as never) === hash.record(dead[1] as never)) throw new Error("the two releases are one");
   liar.trickFor = () => showing({ skipped: 0, records: dead, card });
