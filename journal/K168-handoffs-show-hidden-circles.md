@@ -12,3 +12,9 @@
 **Left to try.** Always carrying as many parcels as the largest group needs. One answer for a whole question would not help the first, since the asker chooses the question.
 
 **Tests.** The two expected failures in `crates/server/tests/known/hidden_circles.rs`.
+
+## An attempt to refute the limit
+
+By a model that did not write the argument.
+**The parcels stand as a limit, and its test is kept.** Padding their number to a power of two would hide little and close nothing. For the first half, a former server's question names a run by a process, which is 8 random bytes.
+Entries' salts are hashed from those, so it cannot name a later tenure's run, and so cannot count that tenure's commits.

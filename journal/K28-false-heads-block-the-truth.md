@@ -29,3 +29,9 @@ So the member still refuses both. Two things are new or newly shown:
 - A handoff frees the member, since the seal outranks B (`a_handoff_frees_a_member_who_was_falsely_removed`).
 
 The expected failure is `a_false_removal_does_not_make_a_member_refuse_the_true_past`.
+
+## An attempt to refute the limit
+
+By a model that did not write the argument.
+**The false removal stands as a limit.** Both pasts are signed by the present tenure, and the member has no third word on which one others see. Asking a home would show it the stream's heads.
+Its test had come to accept any error, and its second was in fact the server's own stop. It now requires the evidence each time.

@@ -37,3 +37,9 @@ Hiding the name in the command line and the page was not built either: the libra
 `older/39` therefore still fails, in both its stories. In the second a member renames, is refused the retraction of their join, and leaves.
 
 **Expected failures.** `a_purged_name_is_not_shown_to_a_newcomer` and `a_member_can_take_their_name_back_before_they_leave`, in `crates/client/tests/client/governing.rs`.
+
+## An attempt to refute the limit
+
+By a model that did not write the argument.
+**Old names stand as a limit, and the vector is kept.** An old slot could be withheld by its entry's hash, as a message is. But the roots of the roster hold the name too, so no audit or copy could fold past it.
+New names did stay in a refilled replica and a backup: [K330](K330-a-purged-name-stayed-after-a-refill.md).

@@ -79,3 +79,9 @@ The tester of the disks' fixes, a model, let the arguments for snapshots stand, 
 **Test.** The case `("1", false)` of `old_files::three_backups_from_before_the_upgrade...`, which was an expected failure.
 
 **Cost.** `confirm-copies` is asked for in error if 0.1.0 refilled two replicas and a log had no entry since. It holds no group.
+
+## An attempt to refute the limit
+
+By a model that did not write the argument.
+**It stands where no witness answers, and its tests are kept.** The clause on disks that go back by less than 13 s goes further, since a witness is then in reach. It is true, follows from ticks on a fixed timer, and a shorter timer
+would only shrink it. It had no test, and now has `disks_that_go_back_by_less_than_a_tick_…` in `rollbacks.rs`.

@@ -91,3 +91,9 @@ By the tester of the handoff's third fixes, a model, from reading. No alternativ
 |---|---|
 | A promised target that hears only the source | Holds, but was stated too widely: another device, a new owner and the time between two questions to the homes are no impossibility. |
 | Source and target both lie | Holds for chains that released readers must verify. Otherwise it shows a price. |
+
+## An attempt to refute the limit
+
+By a model that did not write the argument.
+**It stands, and its three tests are kept.** A release that expired would close it, but the target cannot tell a late one from a delayed one, and refusing leaves an honest group with no server.
+Against a source and a target that both lie, only a second signature by the owner after the copy would help. Both could still hold that back, and every handoff would need her online to its end.

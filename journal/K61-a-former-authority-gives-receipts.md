@@ -39,3 +39,9 @@ The budgets of the scenarios on many machines were not measured again. A hint le
 | A session only reads | The same choice. It hears from its home, or within an hour or two from a hint. |
 
 The expected failure, of the fourth row, is `a_hint_that_was_asked_just_before_a_handoff_is_asked_again`, in `crates/server/tests/known/missed_handoffs.rs`.
+
+## An attempt to refute the limit
+
+By a model that did not write the argument.
+**It stands, and its test is kept.** By reading, a vouch counts from its own time, so its 10 s and a question's do not add up, and a witness signs only its last record, whichever servers are named.
+A fast witness's clock widens the window, as the manual says. The stories `formerAuthority`, `staleHome`, `keptOrder`, `twoReleases` and `sulking` of `checks/` hold on real processes.

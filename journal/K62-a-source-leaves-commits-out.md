@@ -85,3 +85,9 @@ By the tester of the handoff's third fixes, a model, from reading. No alternativ
 | A circle last seen over four minutes ago | Refuted as an impossibility |
 | A hidden refusal | Holds, above all because the source can commit the entry itself |
 | An entry committed twice | No impossibility is claimed. The reader agrees that a refusal mends nothing. |
+
+## An attempt to refute the limit
+
+By a model that did not write the argument.
+**The three rows stand, and each has its test.** The first two are what no design closes: only the author or a circle's members hold what was left out.
+The third, an entry that is committed twice, is a price and not an impossibility. A target could tell, and the manual says why it does not refuse.

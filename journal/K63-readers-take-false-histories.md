@@ -61,3 +61,10 @@ authority chooses the times. So sending 250 seals with each join would prove onl
 answers were seen to fail with those taken out. The expected failures are now `a_purge_that_a_stranger_signed_withholds_nothing_from_a_reader_with_a_floor` and `..._from_one_screen`, the latter also in TypeScript. Two more show the reader of one old page: `a_false_expiry_withholds_nothing_...` and `a_false_floor_cuts_no_page_short_...`.
 
 **Cost.** One more read for a stream in each run, when a floor first cuts a request short and the join is not in its page. Up to 4,096 remembered entries for each `Group`, about 1 MB, and as much for the ends of pages. Each commit holds 32 more bytes.
+
+## An attempt to refute the limit
+
+By a model that did not write the argument.
+**The three rows are true, and their vectors are kept, but they were not all that is left.** A right that is given *later* also passes as a floor's warrant: [K331](K331-a-later-policy-warrants-a-floor.md).
+The heir's row is wide. In a circle it lets an authority that is willing to name a puppet do all that warrants forbid, to a reader who does not start at position 0.
+An heir's warrant could bring their admission, which a moderator signed. The puppet would then have to be someone who was once let in. That narrows it and does not close it, and was not built.

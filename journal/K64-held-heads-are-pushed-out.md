@@ -48,3 +48,8 @@ In `crates/server/tests/server/held_heads.rs` and `held-heads.test.ts`, in `rece
 fail with the rule that they test taken out. The two in `receipts/limits.rs` were not run that way. Nine older tests expected a lie with no evidence, and now demand evidence with the right signers. Three of TypeScript's measured its saved state, and now leave the statements out of that.
 
 **Cost.** One read for each new circle that another device entered, once a client holds heads of 2,048 streams. TypeScript's saved state grows by the statements: 72 bytes for each stream, and about 1 MB at most.
+
+## An attempt to refute the limit
+
+By a model that did not write the argument.
+**It stands, and its test is kept.** A filter of forgotten circles would keep their ids in fixed room, but not their heads, so the client could only refuse a return, honest or not.

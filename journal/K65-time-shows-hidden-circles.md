@@ -54,3 +54,8 @@ By the tester of the handoff's third fixes, a model, from reading. No alternativ
 |---|---|
 | Room and load | Hold as prices. Shares for each member had been overlooked. |
 | A handoff | Holds for a hidden circle of unbounded size. "Two hours for every group however small" was overstated. |
+
+## An attempt to refute the limit
+
+By a model that did not write the argument.
+**It stands, and its test is kept.** Rounding a handoff's duration up would only make the signal coarser, and would leave what shared cores show. The manual names it as an exception to *Private*.

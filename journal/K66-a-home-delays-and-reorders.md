@@ -95,3 +95,8 @@ The tester of the homes' third fixes, a model, checked it on paper and built not
 - The 10 s that an honest home may lag are the project's own grace. They make the bound about 15 s, well inside the expected failure's 50.
 
 Not tried: that design, and a check whose answer is a digest of the heads. The latter would save most of the bytes in the table, and none of the signatures.
+
+## An attempt to refute the limit
+
+By a model that did not write the argument.
+**It stands, as a price.** Any signed word that is newer shortens it, and each costs the authority work for every idle reader. Its test is kept, and now bounds the muting from both sides, 50 s and 131 s.

@@ -95,3 +95,9 @@ So the leader waited for its only peer to agree, and that peer for its refill. S
 By reading, a checkpoint could also erase blocks that the published state still names. Two runs of the record's checker, with 296 faults, lost nothing.
 
 Six tests had to change: three that count round trips, and three that rest on chance. A second reader, a model, found three of them weaker than before. `a_trim_during_a_read_error_loses_no_entry_and_is_made_up_for` misses its moment for 7 seeds of 16 without the change too.
+
+## An attempt to refute the limit
+
+By a model that did not write the argument.
+**The three rows stand, and each has its test.** No rule tells two fast clocks from one slow one. Invites could wait for a witness as purges do, but would then outlive their time after every real outage of a lone server.
+A wrong replica is a price, a round trip for each write, and the manual says so.

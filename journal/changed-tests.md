@@ -271,3 +271,34 @@ A model that wrote none of these changes compared each with its commit. It plant
 | The non-interference probes | Stricter. Runs with no loss keep their times. |
 
 One row changed with K322, and needs a second reader: a provisional original beside two empty disks now waits for `confirm-loss`, where it held the groups.
+
+## Warrants, hashed names, vouches and light tails
+
+A second reader, a model, who wrote none of these changes, compared each with what it replaced. Verdicts are by reading, unless they say otherwise.
+
+| Test | Verdict |
+|---|---|
+| `false_histories`: K63's four, turned round (`4b31098c`) | Three are as strict, and now name the lie. The fourth, the false floor, **passes only because its liar sends no warrant**. With the owner's signature, which it has, the reader is fooled as before. That is [K331](K331-a-later-policy-warrants-a-floor.md), and an expected failure again. |
+| Its three older lies | As strict. Two liars now get a warrant, so the checks across pages are still what catches them. The third pins the lie for each size of page. |
+| `held_heads`, `many_circles` (K64) | Stricter: the evidence must check, and name the circle. |
+| `a_false_removal_makes_a_member_refuse…` (`302a83ac`) | **Too loose, and mended.** It took any error, and the second was the server's own stop. Each answer must now be refused with evidence, from a server that is put back. |
+| The limits of K62, K65 and K66 | Stricter. The handoffs must succeed, the author must be told, and the muting must end. |
+| `governing` (K42), `true_words`, `memory` | As strict. The retraction must now succeed. The false circles keep their number and size. |
+| `lost_handoffs`: one connection to a witness | The old rule no longer holds, by design. It is exact, so a second connection still fails it. |
+| `trunks`, `telling_homes`: polls left out | As strict for all else, with the same bounds. `vouches.rs` bounds the polls' number and bytes. |
+| `rival_branches` | As strict. The cut keeps honest code playing the liar, and the assertions are unchanged. |
+| `failed_checks`: a second source | Stricter: both counts are exact. TypeScript's backoff is now checked only as a pure rule, by vectors. |
+| `versions`, `ServeAfterRelease` | As strict. Only numbers changed, and the planted fault needs an answer with no staples. |
+| `unheard`, `divergence`, `rollbacks` | As strict: the same stories, and each asserts the outcome that its panic named. |
+| `leaps`, the log's `time` | Stricter, since less is believed. A restore with two fast clocks is no longer played, and three are the harder case. |
+| TypeScript's `routing` | The times are still exact, but **the behaviour is worse**: a former authority that says only `Busy` holds a client for 13 s before any hint is asked, where one was asked at once. No answer is wrong. |
+| TypeScript's `moves`, `detours` | Stricter: the addresses must have come, with no request of their own. |
+| `slow_links`: a join that is sent again | As strict up to the second call, which is what its name claims. A handshake after that is no longer counted. |
+| The lab's light tails (`3a283ce2`) | Stricter. Each of the five old cases has its like, and the dropped slot must be named. |
+| A run that lacked sockets | **Looser than its reason.** A tail that stands still can be the lab's own doing, but `no_gaps` also covers a skipped commit, which cannot. Such a run exits with 4, never 0, and prints the violation. Left. |
+| `each_route_admits_only_its_callers`, the replica seeds | Stricter: two more routes, and seeds that get past the version. |
+
+The test of non-interference asked for no vouch. Each of its probes now wants staples, and it polls both homes. No byte differs.
+
+Two stories of `checks/` were changed by that reader, and still need a second. `swallowedRenew` signs its return for its turn. `twoReleases` pauses first the source and then the home, so that the
+honest code which plays the liar cannot poll that witness, hear of its own release and stand down. It had come to fail whenever a poll fell between those steps. Their rules are unchanged.

@@ -156,9 +156,12 @@ async fn falsely_removed() -> (Scene, User) {
 #[test]
 fn a_false_removal_makes_a_member_refuse_the_true_past_too() {
     run(async {
-        let (_scene, member) = falsely_removed().await;
+        let (scene, member) = falsely_removed().await;
+        let truth = scene.first.back_up();
         for _ in 0..2 {
-            assert!(member.group.snapshot().await.is_err());
+            assert_eq!(forkers(member.group.snapshot().await.err()), [0, 0]);
+            // An honest server stops once it is shown the evidence.
+            scene.first.restore(&truth).await;
         }
     });
 }

@@ -320,6 +320,20 @@ fn a_false_floor_cuts_no_page_short_that_ends_before_the_next_change_of_policy()
     });
 }
 
+/// The owner sets `SinceJoin` after the member has joined, so the authority does have that signature.
+#[test]
+#[should_panic(expected = "K331: the reader took a first page that begins at their join")]
+fn a_later_change_of_policy_is_no_warrant_for_a_floor() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let device = floored(&scene, Some(Setting::History(Policy::SinceJoin))).await;
+        match device.read(scene.stream, Window::From { start: 0, count: 1 }).await {
+            Ok(_) => panic!("K331: the reader took a first page that begins at their join"),
+            Err(error) => assert!(matches!(error, Error::Lied { .. }), "{error:?}"),
+        }
+    });
+}
+
 #[test]
 fn retentions_and_policies_that_change_across_a_handoff_are_no_lie() {
     run(async {

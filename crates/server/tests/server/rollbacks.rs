@@ -64,6 +64,18 @@ fn so_does_a_lost_disk_beside_one_that_has_gone_back_to_when_the_third_went_down
     });
 }
 
+/// A stated limit.
+#[test]
+fn disks_that_go_back_by_less_than_a_tick_serve_their_old_history_beside_a_witness() {
+    run(async {
+        let (scene, _home) = with_witness(1).await;
+        let before = snapshot_before_a_commit(&scene, Duration::ZERO).await;
+        scene.first.restore(&before).await;
+        sleep(seconds(60)).await;
+        assert!(texts(&history(&scene.member().await.group, scene.stream).await).is_empty());
+    });
+}
+
 #[test]
 fn a_witness_that_lost_power_too_shows_it_when_it_is_back() {
     run(async {

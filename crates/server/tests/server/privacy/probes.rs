@@ -4,7 +4,7 @@ use bytes::Bytes;
 use guildhall_host::Route;
 use guildhall_protocol::{
     Charter, Content, Frame, Hash, InviteTerms, Lookup, Open, Operation, Profile, RECORD_VERSION,
-    Registration, Request, Role, SecretKey, Setting, StreamId, TailMode, Verdict, decode_message,
+    Registration, Request, Role, SecretKey, Setting, StreamId, TailMode, Verdict, Wanted, decode_message,
 };
 use guildhall_trunk::Change;
 
@@ -44,7 +44,9 @@ fn attempts(wire: &Wire, user: &SecretKey, circle: StreamId) -> Vec<Content> {
 
 impl Twin {
     pub async fn record(&self, label: &str, at: At<'_>, wire: &Wire, request: &Request) -> Frame {
-        let bytes = self.record_raw(label, at, wire, Route::Client, request.to_bytes()).await;
+        let witnesses = vec![self.home.key(), self.mixed_home.key()];
+        let body = Wanted { witnesses, held: Some((0, 0)) }.added_to(request.to_bytes());
+        let bytes = self.record_raw(label, at, wire, Route::Client, body).await;
         let mut answer = &bytes[..];
         while Frame::is_status(answer) {
             answer = &answer[6..];
@@ -130,6 +132,11 @@ impl Twin {
             .await;
         let beside_insider = self.wire_as(None, Some(&self.mixed_home));
         self.probe_streams("neighbour", (&self.mixed_home, 0), &beside_insider).await;
+        for witness in [&self.home, &self.mixed_home] {
+            let servers = vec![self.authority().key()];
+            let poll = Request::Vouch { servers, root: Hash::ZERO, tick: None };
+            self.record("a poll", (witness, 0), &self.wire, &poll).await;
+        }
         self.probe_as_home(at).await;
         self.probe_the_cursor().await;
         let mut stale = self.scene.wire(None);
