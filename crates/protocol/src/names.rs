@@ -32,7 +32,8 @@ impl Names {
 
     /// Whether a text that `old`, an earlier version, had in a row or as a former one is now in neither.
     pub fn has_dropped_any_of(&self, old: &Self) -> bool {
-        let is_dropped = |item| matches!(item, DiffItem::Remove(slot, _) if !self.former.contains_key(slot));
+        let is_dropped =
+            |item| matches!(item, DiffItem::Remove(slot, _) if !self.former.contains_key(slot));
         old.users.diff(&self.users).any(is_dropped)
             || old.former.diff(&self.former).any(|item| matches!(item, DiffItem::Remove(..)))
     }

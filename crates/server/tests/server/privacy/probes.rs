@@ -4,7 +4,8 @@ use bytes::Bytes;
 use guildhall_host::Route;
 use guildhall_protocol::{
     Charter, Content, Frame, Hash, InviteTerms, Lookup, Open, Operation, Profile, RECORD_VERSION,
-    Registration, Request, Role, SecretKey, Setting, StreamId, TailMode, Verdict, Wanted, decode_message,
+    Registration, Request, Role, SecretKey, Setting, StreamId, TailMode, Verdict, Wanted,
+    decode_message,
 };
 use guildhall_trunk::Change;
 
