@@ -4,8 +4,8 @@ use guildhall_protocol::{Frame, Slots};
 use serde_json::{Value, json, to_value};
 
 /// Fields that hold a clock time, random bytes or the ports of a run. All have a fixed length.
-const MASKED_FIELDS: [&str; 8] =
-    ["addresses", "serial", "time", "joined_at", "deadline", "expires", "salt", "nonce"];
+const MASKED_FIELDS: [&str; 9] =
+    ["addresses", "serial", "time", "joined_at", "deadline", "expires", "salt", "Salt", "nonce"];
 /// Fields that hold packed slots.
 const PACKED_FIELDS: [&str; 2] = ["slots", "Slots"];
 
