@@ -5,7 +5,7 @@ use guildhall_flow::CALL_LIMIT;
 use guildhall_host::Lane;
 use guildhall_machine::history::Reader;
 use guildhall_protocol::limits::INTRODUCED_JOINS_MAX;
-use guildhall_protocol::{Chain, ChainPart, Entry, Frame, Problem, PublicKey, Request, Slot};
+use guildhall_protocol::{Chain, ChainPart, Entry, Frame, Problem, PublicKey, Request};
 
 use crate::peers::Peer;
 use crate::{Authority, LocalTenure};
@@ -78,9 +78,7 @@ impl LocalTenure {
             let (reader, mut joins) = (Reader::new(&stream, archive, reach), Vec::new());
             for _ in 0..positions.len().min(INTRODUCED_JOINS_MAX) {
                 let drawn = random.below(positions.len() as u64) as usize;
-                if let Slot::Full { entry, .. } = reader.slot(positions.swap_remove(drawn))? {
-                    joins.push(entry);
-                }
+                joins.extend(reader.slot(positions.swap_remove(drawn))?.entry().cloned());
             }
             Ok(joins)
         };

@@ -91,6 +91,29 @@ fn a_home_that_was_full_at_the_join_and_has_restarted_is_told() {
 }
 
 #[test]
+fn a_home_that_has_lost_the_group_is_told_although_its_members_join_has_lost_its_name() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        let options = Options { home: Some(home.hint()), name: "name".into(), ..<_>::default() };
+        let member = scene.device(&key_of("member"), options);
+        member.group.client().register("member").await.unwrap();
+        let backup = home.back_up();
+        let member = visitor(&scene, &home, member).await;
+        let joined = member.group.snapshot().await.unwrap().streams()[0].member().joined;
+        member.group.retract(scene.stream, joined).await.unwrap();
+        scene.world.isolate(member.node.address());
+        sleep(seconds(120)).await;
+        let _second = retire(&scene).await;
+        home.restore(&backup).await;
+        sleep(seconds(300)).await;
+        assert_eq!(records_at(&scene, &home, &scene.owner).await, 2);
+        scene.world.heal();
+        assert_finds_the_group(&scene, &member, &home).await;
+    });
+}
+
+#[test]
 fn a_home_that_is_put_back_to_before_the_join_is_told() {
     for is_after_the_handoff in [false, true] {
         run(async {
