@@ -47,7 +47,7 @@ pub fn prying(dice: &Dice, memory: &Memory, (group, tenure): (GroupId, u32)) -> 
     for serial in (0..6).filter(|_| !readers.is_empty()) {
         let ((stream, member, at), (_, anyone, _)) = (dice.pick(&readers), dice.pick(&readers));
         let user = dice.pick(&[member, member, anyone]);
-        let from = dice.pick(&[0, at, at + dice.within(0..20), u64::MAX]);
+        let from = dice.pick(&[0, at, at.saturating_add(dice.within(0..20)), u64::MAX]);
         let changes = match dice.index(6) {
             0 => vec![Change::RemoveReader(user), Change::Follow { stream, from }],
             1 => vec![Change::Follow { stream, from }],
