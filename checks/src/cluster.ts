@@ -60,13 +60,13 @@ export class Replica {
     this.note({ kind: "trouble", what: `${this.name} did not serve within ${RECOVERY_LIMIT_MS} ms` });
   }
 
-  /** Gives the operator's word that the copies on which its server is starting lack nothing. */
-  async confirmCopies(): Promise<void> {
-    const words = ["server", "confirm-copies", "--config", join(this.directory, "guildhall.toml")];
+  /** Gives the operator's word that the copies on which its server is starting lack nothing, or that two disks are lost. */
+  async confirm(doubt: "copies" | "loss"): Promise<void> {
+    const words = ["server", `confirm-${doubt}`, "--config", join(this.directory, "guildhall.toml")];
     for (const limit = now() + RECOVERY_LIMIT_MS; now() < limit; await sleep(50)) {
       if ((await run(...words)).code === 0) return;
     }
-    this.note({ kind: "trouble", what: `${this.name} did not notice that it is on a copy` });
+    this.note({ kind: "trouble", what: `${this.name} did not ask for confirm-${doubt}` });
   }
 
   /** What its status says of each group that is in a handoff. */

@@ -1,8 +1,9 @@
 // For each rule, one change to a good record that the rule must notice.
 
-import type { Model } from "./model.js";
+import { isInUse, type Model } from "./model.js";
 import { type Fact, only, SHORT_DIGITS } from "./record.js";
 import type { RuleName } from "./rules.js";
+import { textsOf } from "./rules-texts.js";
 
 /** It changes `facts`, a copy of what `model` was made from. */
 type Doctor = (facts: Fact[], model: Model) => void;
@@ -25,6 +26,10 @@ const stranger = "00".repeat(32);
 function purgedMessage({ marks }: Model) {
   const [mark, place] = some([...marks].find(([, { stream, position }]) => stream.purgedAt[position] !== Infinity));
   return { mark, ...place };
+}
+
+function strippedText(model: Model) {
+  return some([...textsOf(model).values()].find(({ strippedAt }) => strippedAt !== Infinity));
 }
 
 function drop(facts: Fact[], unwanted: readonly Fact[]): void {
@@ -242,8 +247,34 @@ export const DOCTORS: Record<RuleName, Doctor> = {
     const page = some(only(facts, "page").find(({ values }) => values.floor > 1));
     page.slots.unshift({ ...liveMessage(facts), position: 0 });
   },
-  wiresCarryNoSecrets(facts) {
-    some(only(facts, "wire").find(({ marks }) => marks.length > 0)).user = stranger;
+  wiresCarryNoSecrets(facts, model) {
+    some(only(facts, "wire").find(({ marks }) => marks.some((mark) => model.marks.has(mark)))).user = stranger;
+  },
+  turnsAreKept(facts) {
+    // A run in which no kept entry met a later turn has shown nothing.
+    some(only(facts, "write").find(({ refusal }) => refusal === "WrongTurn"));
+    const slots = only(facts, "history").flatMap((history) => history.slots);
+    some(slots.find(({ entry }) => entry?.deed.turn)?.entry).deed.turn = 0;
+  },
+  textsGoWhenPurged(facts, model) {
+    const { stream, position, text } = strippedText(model);
+    const { slots } = some(only(facts, "history").find((history) => history.stream === stream.history.stream));
+    some(slots[position]?.entry).deed.topic = text;
+  },
+  formerTextsKeepToFloors(facts, model) {
+    // A member is sent a text that was replaced before their floor.
+    for (const { user, start, end, values } of only(facts, "page")) {
+      const stream = some(model.streams.get(values.stream));
+      const old = [...stream.texts].find(([at]) => at < values.floor && !isInUse(stream.at(values.floor), at));
+      if (old) facts.push({ kind: "wire", user, start, end, lane: "history", marks: [old[1].text], circles: [] });
+    }
+  },
+  purgedTextsAreNotSent(facts, model) {
+    const marks = [strippedText(model).text];
+    facts.push({ kind: "wire", user: stranger, start: 1e15, end: 1e15, lane: "history", marks, circles: [] });
+  },
+  disksHoldOnlyLiveTexts(facts, model) {
+    some(only(facts, "disk")[0]).marks.push(strippedText(model).text);
   },
   hiddenLooksAbsent(facts, { streams }) {
     some(only(facts, "refusedRead").find(({ stream }) => !streams.has(stream))).refusal = "NoSuchTarget";
@@ -261,6 +292,32 @@ export const DOCTORS: Record<RuleName, Doctor> = {
   tenuresEndInSeals(facts) {
     const { slots } = some(only(facts, "history")[0]);
     some(slots.find(({ tenure }) => tenure === 1)).tenure = 0;
+  },
+  backupsHoldWhatWasSaved(facts) {
+    const { stream, receipt } = some(only(facts, "write").find((write) => write.receipt));
+    const { slots } = some(only(facts, "history").find((history) => history.stream === stream));
+    slots.splice(some(receipt).position, 1);
+  },
+  heldGroupsGiveNoReceipt(facts) {
+    const { end, reopening } = some(only(facts, "loss")[0]);
+    Object.assign(receipted(facts), { start: end + 1, end: reopening - 1 });
+  },
+  positionsAreUsedOnce(facts) {
+    const { stream, position } = some(only(facts, "listed")[0]);
+    facts.push({ ...receipted(facts), stream, receipt: { position, id: stranger } });
+  },
+  exactlyTheLostIsListed(facts) {
+    const { stream, position } = some(only(facts, "listed")[0]);
+    drop(
+      facts,
+      only(facts, "listed").filter((it) => it.stream === stream && it.position === position),
+    );
+  },
+  repeatsBringEachMessageBackOnce(facts) {
+    some(only(facts, "history")[0]).slots.push({ ...liveMessage(facts), position: 2 ** 50 });
+  },
+  readersEndWithTheHistory(facts) {
+    drop(facts, [some(only(facts, "dropped").find(({ first, last }) => first < last))]);
   },
   noLiesOrCrashes(facts) {
     facts.push({ kind: "trouble", what: "planted" });

@@ -13,7 +13,7 @@ import { type Note, now } from "./record.js";
 
 type Fault = (replica: Replica, server: Server, dice: Dice) => Promise<void>;
 
-const erase = (directory: string) => rm(directory, { recursive: true, force: true });
+export const erase = (directory: string) => rm(directory, { recursive: true, force: true });
 
 function restart(meanwhile: (replica: Replica, dice: Dice) => Promise<unknown>, signal?: "SIGTERM"): Fault {
   return async (replica, _, dice) => {
@@ -39,7 +39,7 @@ export async function rollBackAll(replicas: readonly Replica[], others: readonly
   let confirmed: Promise<void> | undefined;
   await restartAll([...replicas, ...others], async () => {
     await Promise.all(replicas.map(rollBack));
-    confirmed = replicas[0]?.confirmCopies();
+    confirmed = replicas[0]?.confirm("copies");
   });
   await confirmed;
 }

@@ -3,7 +3,7 @@
 import { createHash, randomBytes } from "node:crypto";
 import type { Addressed, Content } from "guildhall";
 import type { Dice } from "./dice.js";
-import { message, type User, type World } from "./user.js";
+import { message, newMark, type User, type World } from "./user.js";
 
 export type Habits = [weight: number, () => Promise<unknown>][];
 
@@ -12,6 +12,19 @@ const REPEAT_WITHIN_MS = 60_000;
 
 function saltHash(salt: string): string {
   return createHash("sha256").update(`03${salt}`, "hex").digest("hex");
+}
+
+function retraction({ entry }: Addressed, position: bigint): Content {
+  return { kind: "Retract", position, salt_hash: saltHash(entry.salt) };
+}
+
+/** Sets a name or a topic, and at times takes it back while it is in use. */
+async function setText(user: User, stream: string, content: Content, dice: Dice): Promise<void> {
+  const signed = await user.group.sign(stream, content);
+  const [result] = await user.submit([signed]);
+  if (typeof result !== "object" || dice.below(3) > 0) return;
+  await dice.pause(400);
+  await user.write(stream, retraction(signed, result.position));
 }
 
 function readingAndWriting(user: User, world: World, dice: Dice): Habits {
@@ -26,13 +39,10 @@ function readingAndWriting(user: User, world: World, dice: Dice): Habits {
       entries.push(await user.group.sign(somewhere(), message(dice.pick([0, 0, 200, 4000]))));
     sent.push({ at: Date.now(), entries });
     const [results] = await Promise.all(Array.from({ length: copies }, () => user.submit(entries)));
-    entries.forEach(({ stream, entry }, at) => {
+    entries.forEach((signed, at) => {
       const result = results?.[at];
-      if (typeof result !== "object") return;
-      retractable.push({
-        stream,
-        content: { kind: "Retract", position: result.position, salt_hash: saltHash(entry.salt) },
-      });
+      if (typeof result === "object")
+        retractable.push({ stream: signed.stream, content: retraction(signed, result.position) });
     });
   };
   const repeat = async () => {
@@ -67,8 +77,17 @@ export function memberHabits(user: User, others: readonly string[], world: World
     // Most circles have made no offer, and must then look like any absent one.
     for (const circle of world.circles) if (!user.heads.has(circle)) await user.write(circle, { kind: "Accept" });
   };
+  const rename = () => setText(user, world.group, { kind: "SetName", value: newMark() }, dice);
+  /** As if a relay had kept the entry back until its turn was over. */
+  const leaveLate = async () => {
+    const kept = await user.group.sign(world.group, { kind: "Leave" });
+    await rename();
+    await user.submit([kept]);
+  };
   return [
     ...readingAndWriting(user, world, dice),
+    [2, rename],
+    [2, leaveLate],
     [10, async () => user.isFollowing || user.join(world.link)],
     [12, accept],
     [3, () => user.resume()],
@@ -80,7 +99,8 @@ export function memberHabits(user: User, others: readonly string[], world: World
 /** The last circle stays the owner's alone. */
 export function ownerHabits(owner: User, members: readonly string[], world: World, dice: Dice): Habits {
   const shared = world.circles.slice(0, -1);
-  const write = (content: Content) => owner.write(dice.pick([world.group, world.group, ...shared]), content);
+  const place = () => dice.pick([world.group, world.group, ...shared]);
+  const write = (content: Content) => owner.write(place(), content);
   const ban = async () => {
     const [stream, user] = [dice.pick([world.group, ...shared]), dice.pick(members)];
     await owner.write(stream, { kind: "Ban", user });
@@ -100,6 +120,6 @@ export function ownerHabits(owner: User, members: readonly string[], world: Worl
     [8, purge],
     [4, () => write({ kind: "SetRole", user: dice.pick(members), role: dice.pick(["Member", "Moderator"]) })],
     [6, () => write({ kind: "Set", value: { kind: "History", value: dice.pick(["Full", "SinceJoin"]) } })],
-    [3, () => write({ kind: "Set", value: { kind: "Topic", value: `topic ${dice.below(1000)}` } })],
+    [6, () => setText(owner, place(), { kind: "Set", value: { kind: "Topic", value: newMark() } }, dice)],
   ];
 }

@@ -9,9 +9,10 @@ import { SecretKey } from "guildhall";
 import { Dice } from "./dice.js";
 import { Besieger, type Dishonest } from "./dishonest/besieger.js";
 import { type Habits, memberHabits, ownerHabits } from "./habits.js";
-import { noteEveryLie, slotOf } from "./observe.js";
-import { must, run } from "./program.js";
-import { type Note, now, recorder, type Slot } from "./record.js";
+import { readEverything } from "./histories.js";
+import { noteEveryLie } from "./observe.js";
+import { must } from "./program.js";
+import { type Note, now, recorder } from "./record.js";
 import { shellUser } from "./shell-user.js";
 import { message, TIME_LIMIT_MS, User, type World } from "./user.js";
 
@@ -56,20 +57,6 @@ async function found({ profile, first, mayBeFull = false }: Orders, note: Note) 
   return { world, key, scarceLink };
 }
 
-async function readEverything({ group, circles, note }: World, owner: User, profile: string): Promise<void> {
-  for (const stream of [group, ...circles]) {
-    const nowS = Date.now() / 1000;
-    const slots: Slot[] = [];
-    for await (const commits of owner.group.pages(stream)) slots.push(...commits.map(slotOf));
-    const { tenures, current } = await owner.group.locate();
-    const tenureKeys = tenures.map(({ key }) => key);
-    const servers = tenures.map(({ server }) => server);
-    note({ kind: "history", group, stream, slots, tenureKeys, servers, authority: current.server, nowS });
-    const { code, errors } = await run("--profile", profile, "audit", stream === group ? group : `${group}/${stream}`);
-    if (code !== 0) note({ kind: "trouble", what: `audit: ${code} ${errors}` });
-  }
-}
-
 const orders: Orders = JSON.parse(process.argv[2] ?? "");
 const note = recorder(orders.record);
 if (!orders.dishonest) noteEveryLie(note);
@@ -91,7 +78,7 @@ for (const lodger of lodgers) await lodger.client.register(lodger.id.slice(0, 12
 members.push(...lodgers);
 besieger?.beginLying(new Dice(`${orders.seed} lies`));
 const ids = members.map(({ id }) => id);
-const send = await shellUser(world, `${orders.profile}-shell`, orders.home);
+const { send } = await shellUser(world, `${orders.profile}-shell`, orders.home);
 const witnesses = [0, 1, 2].map((replica) => new User(world, { key, replica }));
 for (const mode of ["Messages", "Heads"] as const) {
   const skimmer = new User(world, { key });

@@ -43,7 +43,7 @@ async function exercise(root: string, record: string, seed: string, seconds: num
   }
 }
 
-const PARTS = ["faults", "stories", "siege", "switch"];
+const PARTS = ["faults", "stories", "siege", "switch", "losses"];
 
 const { values, positionals } = parseArgs({
   allowPositionals: true,
@@ -70,6 +70,7 @@ const PLANS: Record<string, (root: string, record: string) => Promise<void>> = {
   stories: (root, record) => tellStories(root, record, seed, values.story ?? Object.keys(STORIES)),
   siege: (root, record) => siege(root, record, seed, seconds),
   switch: (root, record) => start("switch.ts", { root, record, seed, seconds }, OWN_MOUNTS).ended,
+  losses: (root, record) => start("losses.ts", { root, record, seed, seconds }).ended,
   upgrade: (root, record) => upgrade(root, recorder(record), new Dice(seed), older ?? ""),
 };
 

@@ -6,6 +6,9 @@ export interface State {
   roster: Map<string, Row>;
   bans: Set<string>;
   invites: Map<string, number>;
+  turns: Map<string, number>;
+  /** Where each text that is in use was set: the topic, and each member's name under their key. */
+  namings: Map<string, number>;
   topic: string;
   fullSince: number | null;
   retentionS: number | null;
@@ -15,16 +18,27 @@ const EMPTY: State = {
   roster: new Map(),
   bans: new Set(),
   invites: new Map(),
+  turns: new Map(),
+  namings: new Map(),
   topic: "",
   fullSince: null,
   retentionS: null,
 };
 const RANKS = ["Member", "Moderator", "Owner"];
-const LEAST_RANK: Record<string, number> = { Message: 0, Leave: 0, Retract: 0, SetProfile: 0, SetRole: 2 };
+const PROFILES = ["SetProfile", "SetName", "SetHome"];
+const LEAST_RANK: Record<string, number> = { Message: 0, Leave: 0, Retract: 0, SetRole: 2 };
+export const TAKE_TURNS = ["Join", "Accept", "Leave", ...PROFILES];
+/** For so long a tail that is behind may still be sent what was purged. */
+export const PURGE_GRACE_MS = 11_000;
 export const BY_TENURE = ["Removal", "Expire", "Seal", "HandoffAborted", "Upgrade", "Close", "Home"];
 
 /** Why a user's entry would be refused in this state, or null. */
-export function refusal(
+export function refusal(state: State, author: string, deed: Deed, inCircle: boolean): string | null {
+  const isOutOfTurn = deed.turn !== undefined && deed.turn !== (state.turns.get(author) ?? 0);
+  return refusalAtAnyTurn(state, author, deed, inCircle) ?? (isOutOfTurn ? "WrongTurn" : null);
+}
+
+function refusalAtAnyTurn(
   { roster, bans, invites }: State,
   author: string,
   deed: Deed,
@@ -40,18 +54,19 @@ export function refusal(
   }
   if (kind === "Accept") return roster.has(author) ? "AlreadyMember" : invites.has(author) ? null : "InviteInvalid";
   if (!roster.has(author)) return "NoAccess";
+  if (PROFILES.includes(kind)) return inCircle ? "Misplaced" : null;
   if (rank(author) < (LEAST_RANK[kind] ?? 1)) return "NotAllowed";
-  if (kind === "SetProfile") return inCircle ? "Misplaced" : null;
   if (kind === "Offer") return roster.has(user) ? "AlreadyMember" : bans.has(user) ? "Banned" : null;
   if (kind === "Unban") return bans.has(user) ? null : "NoSuchTarget";
   if ((kind === "Kick" || kind === "SetRole") && !roster.has(user)) return "NoSuchTarget";
   return rank(user) >= rank(author) ? "NotAllowed" : null;
 }
 
-function fold(before: State, { position, entry }: Slot): State {
+/** `sent` is the entry's deed from before any of its texts was stripped. */
+function fold(before: State, { position, entry }: Slot, sent?: Deed): State {
   if (!entry || entry.deed.kind === "Message") return before;
   const state = structuredClone(before);
-  const { kind, user = entry.author, invite = "", uses, role = "", full, topic, retentionS } = entry.deed;
+  const { kind, user = entry.author, invite = "", uses, role = "", full, topic, name, retentionS } = sent ?? entry.deed;
   if (full !== undefined) state.fullSince = full ? (state.fullSince ?? position) : null;
   if (topic !== undefined) state.topic = topic;
   if (retentionS !== undefined) state.retentionS = retentionS;
@@ -68,7 +83,25 @@ function fold(before: State, { position, entry }: Slot): State {
   if (kind === "Join") state.invites.set(invite, (state.invites.get(invite) ?? 0) - 1);
   const row = state.roster.get(user);
   if (kind === "SetRole" && row) row.role = role;
+  if (PROFILES.includes(kind) || before.roster.has(user) !== state.roster.has(user))
+    state.turns.set(user, (state.turns.get(user) ?? 0) + 1);
+  if (topic !== undefined) state.namings.set("topic", position);
+  if (name !== undefined) state.namings.set(user, position);
+  if (!row) state.namings.delete(user);
+  for (const [holder, at] of kind === "Expire" ? [] : state.namings) {
+    if (!entry.deed.ranges?.some(([start, end]) => start === at && end === at + 1)) continue;
+    state.namings.delete(holder);
+    if (holder === "topic") state.topic = "";
+  }
   return state;
+}
+
+export function textOf(deed: Deed | undefined): string | undefined {
+  return deed?.topic ?? deed?.name;
+}
+
+export function isInUse({ namings }: State, position: number): boolean {
+  return [...namings.values()].includes(position);
 }
 
 export function covers(slot: Slot | undefined, position: number): boolean {
@@ -86,14 +119,27 @@ export class Stream {
   readonly knownBy: number[];
   /** For each position, the first purge that covers it. */
   readonly purgedAt: number[];
+  /** By position, each name or topic as it was sent, and the purge that strips it. */
+  readonly texts = new Map<number, { text: string; strippedAt: number }>();
 
-  constructor(readonly history: Fact<"history">) {
+  constructor(
+    readonly history: Fact<"history">,
+    firstSent: Model["firstSent"],
+  ) {
     const { slots } = history;
-    for (const slot of slots) this.states.push(fold(this.states.at(-1) ?? EMPTY, slot));
+    const sent = ({ entry }: Slot) => firstSent.get(entry?.salt ?? null)?.deed;
+    for (const slot of slots) this.states.push(fold(this.states.at(-1) ?? EMPTY, slot, sent(slot)));
     this.notBefore = slots.map(() => 0);
     this.knownBy = slots.map(() => Infinity);
     const purges = slots.filter(({ entry }) => entry?.deed.ranges);
     this.purgedAt = slots.map(({ position }) => purges.find((purge) => covers(purge, position))?.position ?? Infinity);
+    for (const slot of slots) {
+      const { position } = slot;
+      const strips = (purge: Slot) =>
+        purge.entry?.deed.kind !== "Expire" && covers(purge, position) && !isInUse(this.at(purge.position), position);
+      const text = textOf(sent(slot));
+      if (text) this.texts.set(position, { text, strippedAt: purges.find(strips)?.position ?? Infinity });
+    }
   }
 
   get isCircle(): boolean {
@@ -159,12 +205,11 @@ export class Model {
   readonly marks = new Map<string, { stream: Stream; position: number }>();
 
   constructor(readonly facts: readonly Fact[]) {
-    for (const history of only(facts, "history")) this.streams.set(history.stream, new Stream(history));
+    const writes = only(facts, "write").sort((a, b) => b.start - a.start);
+    for (const write of writes) if (entryName(write)) this.firstSent.set(entryName(write), write);
+    for (const history of only(facts, "history")) this.streams.set(history.stream, new Stream(history, this.firstSent));
     this.sightings = facts.flatMap(sightings);
-    for (const write of only(facts, "write").sort((a, b) => b.start - a.start)) {
-      if (entryName(write)) this.firstSent.set(entryName(write), write);
-      if (write.receipt) this.locate(write.deed.mark, write.stream, write.receipt.position);
-    }
+    for (const { deed, stream, receipt } of writes) if (receipt) this.locate(deed.mark, stream, receipt.position);
     for (const { stream, slots } of [...only(facts, "delivery"), ...only(facts, "history")])
       for (const { entry, position } of slots) this.locate(entry?.deed.mark, stream, position);
     for (const { values, slots } of only(facts, "page"))

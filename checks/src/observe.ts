@@ -1,11 +1,23 @@
 // Turns what the TypeScript client hands over, and the bytes that it receives, into facts.
 
-import { type Commit, type Content, Lie, type Member, type StreamView, type Transport } from "guildhall";
+import {
+  type Addressed,
+  type Commit,
+  type Content,
+  Lie,
+  type Member,
+  type StreamView,
+  type Transport,
+} from "guildhall";
 import { PinnedTransport } from "guildhall/node";
 import { FrameHeads } from "./frames.js";
 import { type Deed, marksIn, type Note, now, type Row, type Slot, type StreamValues } from "./record.js";
 
-export function deedOf(content: Content): Deed {
+export function deedOf({ content, annex: { turn } }: Addressed["entry"]): Deed {
+  return { ...deedOfContent(content), ...(turn === null ? {} : { turn }) };
+}
+
+function deedOfContent(content: Content): Deed {
   const { kind } = content;
   switch (kind) {
     case "Message":
@@ -15,12 +27,18 @@ export function deedOf(content: Content): Deed {
     case "Join":
       return { kind, invite: content.invite, home: content.profile.home };
     case "SetProfile":
-      return { kind, home: content.value.home };
+      return { kind, ...content.value };
+    case "SetHome":
+      return { kind, home: content.value };
+    case "SetName":
+      return { kind, name: content.value };
     case "Invite":
       return { kind, invite: content.key, uses: content.terms.uses };
     case "Seal":
     case "HandoffAborted":
       return { kind, server: content.server };
+    case "Home":
+      return { kind, server: content.home, hasCard: content.contacts.some((it) => it.kind === "Card") };
     case "SetRole":
       return { kind, user: content.user, role: content.role };
     case "Retract":
@@ -46,7 +64,7 @@ export function slotOf({ position, id, header, entry, purge }: Commit): Slot {
     id,
     tenure: header.tenure,
     time: header.time,
-    entry: entry && { author: entry.author, salt: entry.salt, deed: deedOf(entry.content) },
+    entry: entry && { author: entry.author, salt: entry.salt, deed: deedOf(entry) },
     purge: purge === null ? null : Number(purge),
   };
 }

@@ -8,14 +8,21 @@ export interface Deed {
   /** Every message carries a mark that occurs nowhere else, so that it can be found on a wire or a disk. */
   mark?: string;
   user?: string;
+  /** A handoff's target, or the home whose contacts these are. */
   server?: string;
+  /** Whether those contacts have the home's own card, and not only a client's word. */
+  hasCard?: boolean;
   /** The home that the author names from here on. */
   home?: string | null;
   role?: string;
   invite?: string;
   uses?: number | null;
   full?: boolean;
+  /** Topics and members' names are marks too. They are empty once stripped. */
   topic?: string;
+  name?: string;
+  /** The author's turn, if the entry takes one. */
+  turn?: number;
   retentionS?: number | null;
   ranges?: [start: number, end: number][];
 }
@@ -138,7 +145,17 @@ interface DishonestKinds {
   };
 }
 
-interface Kinds extends LargeKinds, EdgeKinds, DishonestKinds {
+/** What happens around declared losses. */
+interface LossKinds {
+  /** The last backup began at `start`, and every replica was gone by `end`. They were held until `reopening`. */
+  loss: Span & { reopening: number };
+  /** One of a user's own commits that their client listed as lost. */
+  listed: { user: string; stream: string; position: number };
+  /** A session told its reader to drop what it had delivered from `first` up to `last`, exclusive. */
+  dropped: { reader: string; stream: string; first: number; last: number };
+}
+
+interface Kinds extends LossKinds, LargeKinds, EdgeKinds, DishonestKinds {
   /** With neither receipt nor refusal, the outcome is unknown. */
   write: Asked & { stream: string; salt: string | null; deed: Deed; receipt?: Place; refusal?: string };
   snapshot: Asked & { group: string; streams: StreamValues[] };

@@ -2,13 +2,24 @@
 
 import { isDeepStrictEqual as equal } from "node:util";
 import { DISHONEST_RULES, SIEGE_RULES } from "./dishonest/rules.js";
-import { BY_TENURE, covers, entryName, type Model, type Rule, refusal, type State, type Stream } from "./model.js";
+import {
+  BY_TENURE,
+  covers,
+  entryName,
+  type Model,
+  PURGE_GRACE_MS,
+  type Rule,
+  refusal,
+  type State,
+  type Stream,
+  TAKE_TURNS,
+} from "./model.js";
 import { type Fact, only, type Slot } from "./record.js";
 import { EDGE_RULES, SWITCH_RULES, UPGRADE_RULES } from "./rules-edges.js";
 import { LARGE_RULES } from "./rules-large.js";
+import { LOSS_RULES } from "./rules-losses.js";
 import { OPENING_RULES, TAIL_RULES } from "./rules-sessions.js";
-
-const PURGE_GRACE_MS = 11_000;
+import { TEXT_RULES } from "./rules-texts.js";
 
 /** Each stream's values in each snapshot and page. */
 function views({ facts }: Model) {
@@ -40,6 +51,17 @@ function lastOffered(stream: Stream | undefined, user: string, before: number): 
       entry?.deed.kind === "Offer" && entry.deed.user === user && (stream.knownBy[position] ?? before) < before,
   );
   return offer && stream?.notBefore[offer.position];
+}
+
+/** No home moves here. So its contacts come with an entry that names it, or once more when its card replaces a hint. */
+function areContactsDue(slots: readonly Slot[], position: number): boolean {
+  const [deed, ...earlier] = slots
+    .slice(0, position + 1)
+    .map(({ entry }) => entry?.deed)
+    .reverse();
+  if (deed?.kind !== "Home") return false;
+  const last = earlier.find((it) => it?.kind === "Home" && it.server === deed.server);
+  return earlier[0]?.home === deed.server || (deed.hasCard === true && last?.hasCard === false);
 }
 
 const saved = {
@@ -117,6 +139,12 @@ const whole = {
         expect(allowed && sent?.user === author && sent.stream === stream.history.stream, { position, entry });
       }
     }
+  },
+  turnsAreKept({ streams }, expect) {
+    for (const stream of streams.values())
+      for (const { position, entry } of stream.history.slots)
+        if (entry && TAKE_TURNS.includes(entry.deed.kind))
+          expect(entry.deed.turn === (stream.at(position - 1).turns.get(entry.author) ?? 0), { position, entry });
   },
   valuesAreTheFold(model, expect) {
     for (const { fact, values } of views(model)) {
@@ -225,6 +253,7 @@ const whole = {
 } satisfies Record<string, Rule>;
 
 const secret = {
+  ...TEXT_RULES,
   readsKeepToFloors({ facts, streams }, expect) {
     for (const fact of only(facts, "page"))
       for (const { position } of fact.slots) expect(streams.get(fact.values.stream)?.mayRead(fact, position), fact);
@@ -255,6 +284,9 @@ const secret = {
       const stream = streams.get(fact.stream);
       if (stream && !stream.isCircle) continue;
       const hidden = !stream?.during({ ...fact, start: 0 }).some(({ roster }) => roster.has(fact.user));
+      // An offer shows its holder the circle, and their turn in it.
+      if (fact.kind === "write" && fact.deed.kind === "Accept" && fact.refusal === "WrongTurn")
+        if (stream?.during(fact).some(({ invites }) => invites.has(fact.user))) continue;
       if (hidden && (fact.refusal || "receipt" in fact))
         expect(
           fact.refusal === outsidersRefusal(fact) || (fact.refusal === "NotMember" && mayBeStranger(streams, fact)),
@@ -286,7 +318,8 @@ const secret = {
       for (const { entry, position } of isCircle ? [] : history.slots) {
         if (!entry || ["Seal", "HandoffAborted"].includes(entry.deed.kind)) continue;
         const sent = firstSent.get(entryName(entry));
-        expect(sent ? sent.stream === history.stream : unnoted.includes(entry.deed.kind), { position, entry });
+        const hasCause = unnoted.includes(entry.deed.kind) || areContactsDue(history.slots, position);
+        expect(sent ? sent.stream === history.stream : hasCause, { position, entry });
       }
     }
   },
@@ -369,13 +402,22 @@ export const RULES = {
   ...DISHONEST_RULES,
   ...SIEGE_RULES,
   ...SWITCH_RULES,
+  ...LOSS_RULES,
   ...UPGRADE_RULES,
 };
 export type RuleName = keyof typeof RULES;
 
 const names = (...sets: object[]) => sets.flatMap(Object.keys) as RuleName[];
+const OF_DISKS = ["disksHoldOnlyLiveMessages", "disksHoldOnlyLiveTexts"];
 /** These look at disks, or at bytes and timing that a lying home is free to choose. */
-const NOT_UNDER_SIEGE = ["wiresCarryNoSecrets", "purgedIsNotSent", "disksHoldOnlyLiveMessages", "noGroupIsStopped"];
+const NOT_UNDER_SIEGE = [
+  "wiresCarryNoSecrets",
+  "purgedIsNotSent",
+  "formerTextsKeepToFloors",
+  "purgedTextsAreNotSent",
+  ...OF_DISKS,
+  "noGroupIsStopped",
+];
 
 /** By which each part of the check is judged. */
 export const RULES_OF: Record<string, RuleName[]> = {
@@ -389,8 +431,9 @@ export const RULES_OF: Record<string, RuleName[]> = {
     "skimsMissNoMessage",
   ],
   switch: names(saved, whole, OPENING_RULES, TAIL_RULES, secret, oneHistory, SWITCH_RULES).filter(
-    (it) => it !== "disksHoldOnlyLiveMessages",
+    (it) => !OF_DISKS.includes(it),
   ),
+  losses: [...names(LOSS_RULES), "noLiesOrCrashes"],
   upgrade: [...names(UPGRADE_RULES), "noLiesOrCrashes"],
 };
 

@@ -14,6 +14,7 @@ import {
   SecretKey,
   type Session,
   type Snapshot,
+  Stopped,
   type TailMode,
   Unreachable,
 } from "guildhall";
@@ -28,6 +29,8 @@ export interface World {
   note: Note;
   /** Whether disks are filled, so that `Full` is an answer to expect. */
   mayBeFull?: boolean;
+  /** Whether the server is restored, so that `Stopped` is. */
+  mayBeHeld?: boolean;
 }
 
 const SCREEN = 10;
@@ -82,8 +85,9 @@ export class User {
     try {
       await action();
     } catch (error) {
-      const isFull = this.world.mayBeFull && error instanceof Full;
-      const kind = error instanceof Unreachable || error instanceof OutcomeUnknown || isFull ? "unanswered" : "trouble";
+      const isShut =
+        (this.world.mayBeFull && error instanceof Full) || (this.world.mayBeHeld && error instanceof Stopped);
+      const kind = error instanceof Unreachable || error instanceof OutcomeUnknown || isShut ? "unanswered" : "trouble";
       this.world.note({ kind, what: error instanceof Error ? `${error.stack}` : `${error}` });
     }
   }
@@ -102,13 +106,25 @@ export class User {
           typeof result === "string"
             ? { refusal: result }
             : result && { receipt: { position: Number(result.position), id: result.id } };
-        this.world.note({ kind: "write", ...asked, stream, salt: entry.salt, deed: deedOf(entry.content), ...outcome });
+        this.world.note({ kind: "write", ...asked, stream, salt: entry.salt, deed: deedOf(entry), ...outcome });
       });
     }
   }
 
   async write(stream: string, content: Content): Promise<void> {
     await this.submit([await this.group.sign(stream, content)]);
+  }
+
+  /** Repeats all that the client lists as lost. */
+  async repeatLost(): Promise<void> {
+    await this.group.snapshot();
+    for (const lost of this.group.lost()) {
+      const [{ stream, entry }, start] = [lost.addressed, now()];
+      this.world.note({ kind: "listed", user: this.id, stream, position: Number(lost.position) });
+      const result = await this.group.repeat(lost);
+      const outcome = result && { receipt: { position: Number(result.position), id: result.id } };
+      this.world.note({ kind: "write", ...this.since(start), stream, salt: null, deed: deedOf(entry), ...outcome });
+    }
   }
 
   async snapshot(): Promise<void> {
@@ -213,6 +229,10 @@ export class User {
       let start = opened;
       for await (const event of session) {
         if (event.kind === "Snapshot") this.noteSnapshot(start, event.snapshot);
+        if (event.kind === "Lost") {
+          const [first, last] = [Number(event.start), Number(event.end)];
+          this.world.note({ kind: "dropped", reader: this.reader, stream: event.stream, first, last });
+        }
         if (event.kind === "Commits" || event.kind === "StreamRemoved") {
           const slots = event.kind === "Commits" ? event.commits.map(slotOf) : [];
           const { stream } = event;

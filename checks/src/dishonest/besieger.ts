@@ -66,12 +66,12 @@ export class Besieger {
       const twin = dice.pick(twins);
       await twin.join(this.world.link);
       await twin.hangUp();
-      await twin.write(group, { kind: "SetProfile", value: { name: "", home: this.liar.mock.key.public } });
+      await twin.write(group, { kind: "SetHome", value: this.liar.mock.key.public });
     };
     return [
       [4, admit],
       [2, comeBack],
-      [1, () => dice.pick(twins).write(group, { kind: "SetProfile", value: { name: "", home: null } })],
+      [1, () => dice.pick(twins).write(group, { kind: "SetHome", value: null })],
       [2, () => owner.write(circle(), { kind: "Kick", user: dice.pick(twins).id })],
       [14, () => owner.write(dice.pick(circles), message())],
     ];
