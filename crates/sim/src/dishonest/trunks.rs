@@ -112,3 +112,19 @@ impl Liar {
         Some((made, role, Down::Flush(sections).to_bytes()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use guildhall_protocol::{SecretKey, StreamId};
+
+    use super::*;
+
+    /// K340: one liar remembers the heads that another has altered.
+    #[test]
+    fn a_home_pries_from_the_largest_position() {
+        let (mut memory, group) = (Memory::default(), GroupId([1; 32]));
+        let user = SecretKey::from_seed([2; 32]).public();
+        memory.readers.insert((group, StreamId([1; 32]), user), u64::MAX);
+        assert_eq!(prying(&Dice::new(0), &memory, (group, 0)).len(), 7);
+    }
+}
