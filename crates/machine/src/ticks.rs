@@ -27,6 +27,8 @@ pub struct Ticks {
     runs: Vec<Run>,
     /// Ticks up to this time show nothing new: they are too old, or their loss is known.
     settled: Time,
+    /// See [`Tick::began`].
+    began: Time,
     pub witnessed: Witnessed,
 }
 
@@ -35,6 +37,7 @@ impl Ticks {
         // Whatever was signed before this log's first tick belongs to no group that it now serves.
         if self.runs.is_empty() {
             self.settled = self.settled.max(time.saturating_sub(1));
+            self.began = time;
         }
         let count = self.runs.extract_if(.., |run| run.id == id).last().map_or(0, |run| run.count);
         self.runs.push(Run { id, count: count + 1, time });
@@ -53,13 +56,17 @@ impl Ticks {
     /// The last tick of `run`, for `server` to sign.
     pub fn last(&self, server: PublicKey, run: u64) -> Option<Tick> {
         let Run { count, time, .. } = *self.runs.iter().rfind(|it| it.id == run)?;
-        Some(Tick { server, run, count, time })
+        Some(Tick { server, run, count, time, began: self.began })
     }
 
     /// Whether `tick` is accounted for. Once it is, it stays so in every later view.
     pub fn has(&self, tick: &Tick) -> bool {
         let last = self.last(tick.server, tick.run);
-        last.is_some_and(|last| last.count >= tick.count) || tick.time <= self.settled
+        // Machines that a restore has replaced go on ticking until they hear of it.
+        let is_of_replaced = tick.began < self.began;
+        last.is_some_and(|last| last.count >= tick.count)
+            || tick.time <= self.settled
+            || is_of_replaced
     }
 
     /// If this server's own `tick` shows a loss, the last time before it that the log has. The view
@@ -144,7 +151,9 @@ mod tests {
         assert_eq!(held.lost_since(&last(&[(2, 150)])), None);
         held.tick(3, 200);
         assert_eq!(held.lost_since(&last(&[(2, 150)])), None);
+        assert_eq!(held.lost_since(&last(&[(3, 200), (4, 210)])), Some(200));
         assert_eq!(held.lost_since(&last(&[(4, 210)])), Some(200));
+        assert_eq!(held.lost_since(&last(&[(1, 100), (5, 210)])), None);
 
         let long = after(&Vec::from_iter((1..=RUNS_MAX as u32 + 1).map(|it| (it.into(), it))));
         assert_eq!(long.lost_since(&last(&[(1, 1)])), None);
@@ -156,7 +165,7 @@ mod tests {
         for (run, count, time) in
             [(1, 1, 10), (2, 5, 60), (2, 4, 50), (3, 1, 70), (4, 1, 80), (1, 2, 15)]
         {
-            witnessed.keep(key.sign(Tick { server: key.public(), run, count, time }));
+            witnessed.keep(key.sign(Tick { server: key.public(), run, count, time, began: 10 }));
         }
         let kept = witnessed.of(&key.public()).iter().map(|it| (it.value.run, it.value.count));
         assert_eq!(Vec::from_iter(kept), [(4, 1), (3, 1), (2, 5)]);

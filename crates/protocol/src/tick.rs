@@ -15,6 +15,8 @@ pub struct Tick {
     pub run: u64,
     pub count: u64,
     pub time: Time,
+    /// The time of the first tick since the server's groups were last held.
+    pub began: Time,
 }
 
 tagged!(Tick => Tick);

@@ -384,6 +384,25 @@ async fn twin(scene: &Scene, name: &str, backup: &[Image]) -> Site {
     twin
 }
 
+/// K341: the old machines' last tick looked like one that the reopened copy had lost.
+#[test]
+fn old_machines_that_come_back_from_a_cut_do_not_stop_the_copy_that_has_replaced_them() {
+    run(async {
+        let (scene, home, member) = witnessed().await;
+        sleep(seconds(30)).await;
+        let (site, backup) = (&scene.first, back_up(&scene.first).await);
+        site.each(|node| scene.world.cut(node.address(), home.node(0).address()));
+        let twin = twin(&scene, "twin", &backup).await;
+        reopen_by(&twin, 1).await;
+        sleep(seconds(60)).await;
+        scene.world.heal();
+        sleep(seconds(120)).await;
+        assert_eq!((site.status(0).groups, twin.status(0).groups), (0, 1));
+        let receipt = member.group.send_text(scene.stream, "served").await.unwrap();
+        assert!((ONE..2 * ONE).contains(&receipt.position()));
+    });
+}
+
 #[test]
 fn two_copies_that_are_reopened_at_once_take_different_numbers_and_only_one_goes_on() {
     for seed in 0..12 {

@@ -114,7 +114,8 @@ fn power_cuts_changes_of_leader_and_a_witnesss_own_old_disks_hold_nothing() {
 fn a_witness_cannot_hold_a_server_with_a_tick_that_it_makes_up() {
     run(async {
         let (scene, home) = with_witness(1).await;
-        let tick = Tick { server: scene.first.key(), run: 7, count: 7, time: u32::MAX };
+        let tick =
+            Tick { server: scene.first.key(), run: 7, count: 7, time: u32::MAX, began: u32::MAX };
         let forged = home.config.key.sign(tick);
         home.alter(move |_, response| {
             let forged = forged.clone();
