@@ -1,6 +1,6 @@
 # K320: a backup followed a rollback, and erased the only copy
 
-**Fixed.** Found by a model that followed the manual on real processes.
+**Narrowed.** What remains is below, and in [K355](K355-an-old-group-hides-a-rollback-from-its-backup.md). Found by a model that followed the manual on real processes.
 
 **How it showed.** A server's disk image was copied block by block. A group was then founded, a circle made and an account registered, and `guildhall backup` ran. The image was put back. A witness showed the
 rollback, and the groups were held. The next `backup` into the same directory exited 0, and erased all three from it. The manual promised that it would fail. A nightly job or `--follow` would do this before anyone had looked.

@@ -302,3 +302,19 @@ The test of non-interference asked for no vouch. Each of its probes now wants st
 
 Two stories of `checks/` were changed by that reader, and still need a second. `swallowedRenew` signs its return for its turn. `twoReleases` pauses first the source and then the home, so that the
 honest code which plays the liar cannot poll that witness, hear of its own release and stand down. It had come to fail whenever a poll fell between those steps. Their rules are unchanged.
+
+## The testers' own changes
+
+Another model, which wrote none of these, compared each with what it replaced. Verdicts are by reading, unless they say otherwise.
+
+| Test | Verdict |
+|---|---|
+| The parcels of a carried handoff (`f60961f9`) | **Looser than its reason, and mended.** Counting a repeated parcel once is right. But it also took any count above 2, where it had 3. The exact counts are back, and passed 9 runs of 9. |
+| The twins' mask (`f60961f9`) | As strict. It adds only a name's salt, of 16 bytes, and sizes are still compared. |
+| `checks/`: returns are signed for their turn (`35da301f`, `swallowedRenew`), and new fields are read (`560af63e`) | As strict. No rule changed. Two stories now name a home through a real client. |
+| `twoReleases` | As strict: the same trials, and the two releases must still differ. A home that is awake during the true handoff is no longer played there. |
+| The page's double click (`560af63e`) | As strict. The count is exact, and has one more request for an acceptance's turn. |
+| `late_grants…`, the false removal, the privacy probes | Stricter: an exact count, evidence each time, and more requests compared. |
+| The tails of a distant home | Stricter as a test: its four cases keep their bound. The new, idle ones get 5 s more, so the stated limit is weaker than it was. |
+| The verdict's row `OEE` (K322) | As strict, and the safer outcome: it waits for the operator. A restore leaves no original, and is still held unasked. |
+| `--latest` in each upgrade (K321) | As strict. No assertion changed, and a new test has the refusal without it. |

@@ -382,6 +382,44 @@ fn a_server_that_has_gone_back_takes_no_group_circle_or_account_out_of_its_backu
 }
 
 #[test]
+#[should_panic(expected = "K355: the backup followed the rollback, and has lost the circle")]
+fn a_server_that_has_gone_back_takes_no_circle_of_an_old_group_out_of_its_backup() {
+    run(go_back_after(64));
+}
+
+#[test]
+fn a_server_that_has_gone_back_over_a_start_takes_no_circle_out_of_its_backup() {
+    run(go_back_after(3));
+}
+
+/// The `starts` all come before the snapshot, and one more between that and the first backup.
+async fn go_back_after(starts: usize) {
+    let (scene, keeper) = scene_and_keeper().await;
+    let site = &scene.first;
+    for _ in 0..starts {
+        site.crash_all();
+        site.start_all().await;
+        scene.say("another run").await;
+    }
+    sleep(seconds(30)).await;
+    let early = site.back_up();
+    site.crash_all();
+    site.start_all().await;
+    scene.repeat(scene.circle(&[]).await, "ONLY HERE", 3).await;
+    keeper.back_up().await.unwrap();
+    assert_ne!(keeper.find(b"ONLY HERE"), []);
+    site.restore(&early).await;
+    sleep(seconds(60)).await;
+    scene.say("the log's time moves on").await;
+    let outcome = keeper.back_up().await;
+    assert!(
+        !keeper.find(b"ONLY HERE").is_empty(),
+        "K355: the backup followed the rollback, and has lost the circle"
+    );
+    assert!(matches!(outcome, Err(BackupError::Parted { .. })), "{outcome:?}");
+}
+
+#[test]
 fn erased_circles_restarts_renewals_and_a_handoff_there_and_back_continue_a_backup() {
     run(async {
         let (scene, keeper) = scene_and_keeper().await;

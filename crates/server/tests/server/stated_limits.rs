@@ -140,5 +140,5 @@ fn an_owner_who_carries_a_handoff_learns_that_there_are_thousands_of_circles() {
             parcels.len()
         })
     });
-    assert!(few == 2 && many > few, "{few}, {many}");
+    assert_eq!((few, many), (2, 3));
 }
