@@ -98,3 +98,25 @@ By the same tester, from reading. The text above has been corrected.
 |---|---|
 | The two servers alone cannot end it | Holds, and the lease is rightly rejected |
 | Nobody but the owner can carry | Refuted. The reasons given were that others would see a handoff before its notice, and would all draw parcels at once. Neither holds. |
+
+## Does a reopening end it?
+
+If it did, this could be a stated limit. It does only where the owner acts and the source has a copy, so K68 stays a known issue. The tests are in `crates/server/tests/server/stranded.rs`.
+
+| Case | Result |
+|---|---|
+| The owner reopens at the source | Served, with nothing lost, at positions from 2⁴⁰ on. The target does not begin when the link is back, but [keeps its copy](K351-a-target-keeps-its-promised-copy.md). With no witness the order waits for `server reopen --anyway`. |
+| The same, but the target had begun and is down | Served. The target's commits are listed as lost, no position is used twice, and it stands down when it returns. |
+| The source is restored from before the order, and the owner reopens there | Served. Once she has seen the release she needs `--server`, or the order goes to the target. The advice of `handoff` had left that out. |
+| The same, but its operator reopens first | Served, but [not to whoever has seen the release](K350-a-reopening-shuts-out-who-saw-the-release.md) |
+| The owner is away | **Not ended.** `server reopen --anyway` lists nothing on either server. |
+| The source never comes back, and has no backup | **Not ended.** The target answers the owner's order with `UnknownGroup`, also after it has been restored itself. |
+
+What is missing:
+
+1. **A way with no owner**, which is this bug's main case. After the release the standing order is the target's (`may_declare_loss`), and the target lacks the record. So someone else must carry it, as under "What remains".
+2. **A reopening of a promised copy.** `Authority::reopen` wants the group in the directory, where a copy's chain is not, although the owner's request brings the release. `View::stopped` takes only halted and released tenures.
+   Both would have to take a promised copy whose key the shown record names. It must then never activate, and `check_copy` may find it torn.
+3. **K350 and K351**, so that the way out leaves nobody and nothing behind.
+
+Where the link passes only pings, one trial ended with the target serving and no loss declared. So it showed nothing about reopening.

@@ -94,6 +94,7 @@ mod spot_checks;
 mod stage;
 mod stated_limits;
 mod statuses;
+mod stranded;
 mod superseded;
 mod swept_history;
 mod switch_faults;

@@ -11,7 +11,7 @@ use crate::stage::*;
 type Wait = JoinHandle<Result<Tenure, guildhall_client::Error>>;
 
 /// Parts the two servers as the source releases the group.
-async fn strand(scene: &Scene) -> (Site, Wait) {
+pub async fn strand(scene: &Scene) -> (Site, Wait) {
     let target = scene.site("second").await;
     scene.world.set_uplink(&target.config.replicas, Uplink { delay: ms(40), ..Uplink::default() });
     let (wait, began) = (order(scene, &target), Instant::now());

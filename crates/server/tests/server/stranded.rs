@@ -1,0 +1,156 @@
+//! What a reopening does for a group that was released to a target which has not begun it.
+
+use guildhall_client::{Error, Group, Options};
+use guildhall_protocol::Policy;
+use guildhall_server::Reopening;
+
+use crate::harness::*;
+use crate::parcels::strand;
+use crate::stage::*;
+
+/// The position of index 0 after a first loss.
+const ONE: u64 = 1 << 40;
+
+/// A group with a member whose home is its witness.
+async fn witnessed() -> (Scene, Site) {
+    let scene = Scene::new(Policy::Full).await;
+    let home = scene.home("home").await;
+    scene.join(&scene.resident(&home).await).await;
+    (scene, home)
+}
+
+/// Strands the group, with an owner who has learnt of the release and carries nothing.
+async fn abandon(scene: &Scene) -> Site {
+    let (target, wait) = strand(scene).await;
+    wait.abort();
+    assert!(scene.owner.locate().await.is_err());
+    assert_eq!(scene.owner.chain().unwrap().current().server, target.key());
+    target
+}
+
+/// The same, and the source is then restored from a backup that was taken before the order.
+async fn abandon_and_restore(scene: &Scene) -> Site {
+    scene.first.settle().await;
+    let backup = vec![scene.first.back_up().remove(2); 3];
+    let target = abandon(scene).await;
+    scene.first.restore(&backup).await;
+    target
+}
+
+async fn reopen_at_source(scene: &Scene, owner: &Group) {
+    let tenure = owner.reopen(Some(&scene.first.hint())).await.unwrap();
+    assert_eq!((tenure.number, tenure.loss, tenure.server), (2, 1, scene.first.key()));
+}
+
+#[test]
+fn the_owner_reopens_it_at_the_source_with_nothing_lost_and_the_target_never_begins() {
+    run(async {
+        let (scene, _home) = witnessed().await;
+        let before = scene.say("before").await;
+        let target = abandon(&scene).await;
+        reopen_at_source(&scene, &scene.owner).await;
+        let after = scene.say("after").await;
+        assert!(after > ONE + before);
+        scene.world.heal();
+        assert!(!comes_true(seconds(120), || target.status(0).groups > 0).await);
+        assert_eq!(scene.say("still here").await, after + 1);
+        scene.owner.snapshot().await.unwrap();
+        assert_eq!(scene.owner.lost(), []);
+        scene.audit().await;
+    });
+}
+
+#[test]
+fn with_no_witness_the_owners_order_waits_for_the_sources_operator() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let _target = abandon(&scene).await;
+        let ordered = scene.owner.reopen(Some(&scene.first.hint())).await;
+        assert_eq!(ordered, Err(Error::Stopped { server: scene.first.key() }));
+        let outcomes = scene.first.server(1).reopen(true).await.unwrap();
+        assert!(matches!(outcomes[..], [(_, Reopening::Reopened { loss: 1, .. })]), "{outcomes:?}");
+        assert!(scene.say("after").await > ONE);
+    });
+}
+
+#[test]
+fn a_target_that_had_begun_unheard_shares_no_position_and_stands_down() {
+    run(async {
+        let (scene, _home) = witnessed().await;
+        let (target, wait) = strand(&scene).await;
+        wait.await.unwrap().unwrap();
+        let lost = scene.say("at the target").await;
+        target.crash_all();
+        assert!(scene.first.is_in_phase("released"));
+        reopen_at_source(&scene, &scene.owner).await;
+        assert!(lost < ONE && scene.say("after").await > ONE);
+        scene.owner.snapshot().await.unwrap();
+        assert_eq!(Vec::from_iter(scene.owner.lost().iter().map(|it| it.position)), [lost]);
+        target.start_all().await;
+        within(seconds(30), "it stands down", || target.is_in_phase("stood down")).await;
+    });
+}
+
+#[test]
+fn the_owner_reopens_it_at_a_source_that_was_restored() {
+    run(async {
+        let (scene, _home) = witnessed().await;
+        let _target = abandon_and_restore(&scene).await;
+        reopen_at_source(&scene, &scene.owner).await;
+        assert!(scene.say("after").await > ONE);
+    });
+}
+
+#[test]
+fn neither_operator_reopens_it_without_the_owner() {
+    run(async {
+        let (scene, _home) = witnessed().await;
+        let target = abandon(&scene).await;
+        for site in [&scene.first, &target] {
+            assert_eq!(site.server(1).reopen(true).await, Ok(vec![]));
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "K68: the target's copy was not reopened")]
+fn the_owner_reopens_it_at_the_target_if_the_source_never_comes_back() {
+    run(async {
+        let (scene, _home) = witnessed().await;
+        let target = abandon(&scene).await;
+        scene.first.crash_all();
+        let reopened = scene.owner.reopen(Some(&target.hint())).await;
+        assert!(reopened.is_ok(), "K68: the target's copy was not reopened: {reopened:?}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "K350: the owner is shut out")]
+fn an_owner_who_saw_the_release_goes_on_after_the_operator_has_reopened_a_restored_source() {
+    run(async {
+        let (scene, _home) = witnessed().await;
+        let _target = abandon_and_restore(&scene).await;
+        let outcomes = scene.first.server(1).reopen(false).await.unwrap();
+        assert!(matches!(outcomes[..], [(_, Reopening::Reopened { .. })]), "{outcomes:?}");
+        scene.world.heal();
+        sleep(seconds(120)).await;
+        let other = scene.device(&key_of("owner"), Options::default()).group;
+        other.send_text(scene.stream, "from another device").await.unwrap();
+        let reopened = scene.owner.reopen(Some(&scene.first.hint())).await;
+        let sent = scene.owner.send_text(scene.stream, "after").await;
+        assert!(sent.is_ok(), "K350: the owner is shut out: {reopened:?}, {sent:?}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "K351: the target keeps its copy")]
+fn the_target_erases_its_copy_of_a_group_that_was_reopened_at_the_source() {
+    run(async {
+        let (scene, _home) = witnessed().await;
+        let target = abandon(&scene).await;
+        reopen_at_source(&scene, &scene.owner).await;
+        scene.world.heal();
+        let is_erased = comes_true(seconds(300), || !target.is_in_phase("")).await;
+        assert!(is_erased, "K351: the target keeps its copy");
+    });
+}
