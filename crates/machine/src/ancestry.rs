@@ -78,10 +78,10 @@ impl Ancestry {
     }
 
     /// Whether this history is known not to [cover](Self::covers) `last`. Once it has dropped runs,
-    /// one that it lacks may be among those.
+    /// one that it lacks may be among those, if it began before all that are kept.
     pub(crate) fn misses(&self, last: Span) -> bool {
-        let has_run = self.runs.iter().any(|run| run.process == last.process);
-        !self.covers(last) && (has_run || self.runs.len() < RUNS_MAX)
+        let reaches = |run: &Span| run.process == last.process || run.from <= last.from;
+        !self.covers(last) && (self.runs.len() < RUNS_MAX || self.runs.iter().any(reaches))
     }
 
     pub(crate) fn add_keeper(&mut self, keeper: Keeper) {

@@ -382,7 +382,6 @@ fn a_server_that_has_gone_back_takes_no_group_circle_or_account_out_of_its_backu
 }
 
 #[test]
-#[should_panic(expected = "K355: the backup followed the rollback, and has lost the circle")]
 fn a_server_that_has_gone_back_takes_no_circle_of_an_old_group_out_of_its_backup() {
     run(go_back_after(64));
 }
@@ -414,7 +413,7 @@ async fn go_back_after(starts: usize) {
     let outcome = keeper.back_up().await;
     assert!(
         !keeper.find(b"ONLY HERE").is_empty(),
-        "K355: the backup followed the rollback, and has lost the circle"
+        "the backup followed the rollback, and has lost the circle"
     );
     assert!(matches!(outcome, Err(BackupError::Parted { .. })), "{outcome:?}");
 }
