@@ -318,3 +318,8 @@ Another model, which wrote none of these, compared each with what it replaced. V
 | The tails of a distant home | Stricter as a test: its four cases keep their bound. The new, idle ones get 5 s more, so the stated limit is weaker than it was. |
 | The verdict's row `OEE` (K322) | As strict, and the safer outcome: it waits for the operator. A restore leaves no original, and is still held unasked. |
 | `--latest` in each upgrade (K321) | As strict. No assertion changed, and a new test has the refusal without it. |
+
+## A paused tail held the profile's lock
+
+`a_tail_that_follows_a_change_of_home_skips_nothing_that_another_has_shown` hung a whole run of CI. It stops a `tail` just after `caught_up`, which is when that saves, and `home change` then waited for the lock.
+`paused` now holds the lock until the process has stopped. The story and the assertions are the same. Nobody else has read this. A command that a user stops during a save still holds up the others, whatever their `--timeout`.

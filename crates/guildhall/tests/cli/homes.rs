@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use guildhall::failure::Kind;
 use guildhall::local::{LocalServer, Port};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
@@ -291,9 +291,14 @@ fn a_running_tail_follows_a_change_of_home() {
 }
 
 /// Has `tail` sleep through `story`.
-fn paused(tail: &Running, story: impl FnOnce()) {
+fn paused((user, tail): (&User, &Running), story: impl FnOnce()) {
     let pid = Pid::from_raw(tail.id() as i32).unwrap();
+    // One that stopped in the middle of a save would hold up every other command.
+    let lock = File::open(user.profile.join("lock")).unwrap();
+    lock.lock().unwrap();
     kill_process(pid, Signal::STOP).unwrap();
+    waitpid(Some(pid), WaitOptions::UNTRACED).unwrap();
+    drop(lock);
     story();
     kill_process(pid, Signal::CONT).unwrap();
 }
@@ -307,7 +312,7 @@ fn a_tail_that_follows_a_change_of_home_skips_nothing_that_another_has_shown() {
     bob.ok(&format!("join {link}"));
     let tail = bob.spawn("--timeout 5s tail Guild");
     tail.until(|line| line["event"] == "caught_up");
-    paused(&tail, || {
+    paused((&bob, &tail), || {
         bob.ok(&format!("home change {}", new.hint));
         ada.ok("send Guild during");
         assert_eq!(bob.column("tail Guild --resume --no-follow", "text"), ["during"]);
@@ -349,7 +354,7 @@ fn a_signal_ends_a_tail_that_waits_for_its_new_home() {
     bob.ok(&format!("join {link}"));
     let tail = bob.spawn("--timeout 2s tail Guild");
     tail.until(|line| line["event"] == "caught_up");
-    paused(&tail, || {
+    paused((&bob, &tail), || {
         bob.ok(&format!("home change {}", new.hint));
         [&mut ember, &mut old, &mut new].into_iter().for_each(|it| stop_all(it, Signal::KILL));
     });
