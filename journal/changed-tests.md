@@ -322,4 +322,17 @@ Another model, which wrote none of these, compared each with what it replaced. V
 ## A paused tail held the profile's lock
 
 `a_tail_that_follows_a_change_of_home_skips_nothing_that_another_has_shown` hung a whole run of CI. It stops a `tail` just after `caught_up`, which is when that saves, and `home change` then waited for the lock.
-`paused` now holds the lock until the process has stopped. The story and the assertions are the same. Nobody else has read this. A command that a user stops during a save still holds up the others, whatever their `--timeout`.
+`paused` now holds the lock until the process has stopped. The story and the assertions are the same. A second reader agrees, [below](#the-last-changes). A command that a user stops during a save still holds up the others, whatever their `--timeout`.
+
+## The last changes
+
+Another model, which wrote none of these, read them. It ran nothing.
+
+| Change | Verdict |
+|---|---|
+| `hiddenLooksAbsent` passes over a `WrongTurn` (`0f929542`) | **Looser than its reason.** Someone who was never offered a place is judged as before. But the checker's fold keeps an offer that has died: by time, by a decline, with its maker's right, or because its holder left the group and came back. A `WrongTurn` for that one would show that the circle still exists, and pass. The product refuses such an `Accept` before it looks at the turn. Left. |
+| `circlesLeaveNoTrace` allows a `Home` | Right, and a little looser, as it must be. It allows one after each entry that names the home, and one for a card after a hint, but never asks whether that was needed, or when. So it would miss a circle that decided either. The product goes only by group-wide entries and the home's own card. Neither this exception nor the last has a planted fault. |
+| The checker's fold, the doctor of `wiresCarryNoSecrets`, the load | As strict, or stricter. Names and topics on a wire have rules of their own. The new part, `losses`, runs no rule of secrecy. |
+| A tick's `began` ([K341](K341-old-machines-stopped-their-successor.md)) | Right while clocks are, and **looser in one corner**. The disks go back to before their line's first tick, and the clocks go back too, to between the lost line's first tick and its last. The new line then begins later, so the lost ticks pass for those of replaced machines. They used to hold the server. With true clocks that rollback was missed already. Left, with no test. |
+| `Ancestry::misses` ([K355](K355-an-old-group-hides-a-rollback-from-its-backup.md)) | Right, and stricter: it refuses all that it did. An honest run that was dropped began before all that are kept, except across a handoff, as K355 says. |
+| `paused` (`998d8456`) | Right, and as strict. It takes the lock that every save takes, and keeps it until the process has stopped. No assertion changed. |
