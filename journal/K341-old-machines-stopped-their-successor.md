@@ -17,3 +17,6 @@ A sweep met it in 3 of 281 seeds, where it needs a tick to fall in a window of s
 By reading, one case is left: old machines whose very first tick comes no earlier than their successor's, so which have served for about 10 s at most. They can still have it held, and `server reopen` mends that.
 
 The test is `old_machines_that_come_back_from_a_cut_do_not_stop_the_copy_that_has_replaced_them` in `server/losses.rs`.
+
+**A second reading**, by a model, found a corner that this gives up. Disks go back to before their line's first tick, and the clocks go back to between the lost line's first and last ticks.
+Those ticks then pass for a replaced server's, where they held this one before. With true clocks that rollback was missed already. No test shows it.
