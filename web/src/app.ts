@@ -1,6 +1,6 @@
 // The way in: from the URL's fragment, or the form, to an open group.
 
-import { Client, Forked, type InviteLink, parseLink, Refused, type SecretKey, WebTransport } from "guildhall";
+import { Client, Forked, type InviteLink, parseLink, Refused, type SecretKey, Stopped, WebTransport } from "guildhall";
 import { Checks } from "./checks.js";
 import { byId, element, ignoreRepeatedClicks, quoted, short } from "./dom.js";
 import { Hall } from "./hall.js";
@@ -55,7 +55,9 @@ async function enter(key: SecretKey, home: Home, name: string, id: string, link:
     return link ? group.join(link) : group.resume();
   };
   try {
-    const session = await outlast(open, () => showProblem("this group cannot be reached. The page keeps trying"));
+    const session = await outlast(open, (error) =>
+      showProblem(error instanceof Stopped ? error : "this group cannot be reached. The page keeps trying"),
+    );
     clearProblem();
     askToKeep();
 
@@ -66,7 +68,12 @@ async function enter(key: SecretKey, home: Home, name: string, id: string, link:
   } catch (error) {
     // The group may have given up a former authority's heads, which must not stop the next visit too.
     if (error instanceof Forked) kept.save();
-    throw error;
+    if (!(error instanceof Stopped)) throw error;
+    // A hold ends the session. What it showed stays in view until the group has been reopened.
+    fail(error);
+    await outlast(() => group.snapshot());
+    kept.save();
+    location.reload();
   }
 }
 

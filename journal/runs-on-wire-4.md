@@ -1,0 +1,28 @@
+# The main job on wire 4
+
+**Question.** 0.4.0's questions to hints took `long-haul.toml`'s median join from 15 to 244 ms. Do vouches bring every scenario back to within a tenth of 0.3.0 (`2f16cb8`)?
+
+**Method.** Release builds with their own labs, in turn, on 32 quiet cores of an AMD EPYC. Every run was valid, and held every gate.
+
+`long-haul.toml` over real packets at 0.1% loss, three runs each:
+
+| | `2f16cb8` | `22d785ad`, the first vouches |
+|---|---|---|
+| Median, ms | 18.9, 15.4, 15.0 | 31.0, 17.9, 17.8 |
+| Calm p99 | 134, 143, 141 | 198, 197, 189 |
+| p99 around the switch | 171, 203, 176 | 273, 257, 261 |
+| Requests for a join | | 1.0 |
+
+The slow joins were those at the new authority's home, whose links named the former server. That was no witness, so it had no vouch and was asked. `c53b3765` made it one.
+
+One run each, after that:
+
+| Median join, ms | `2f16cb8` | `f60961f9` | Also |
+|---|---|---|---|
+| `smoke.toml` | 5.2 | 5.2 | |
+| `twins.toml` | 7.7 | 8.4 | |
+| `faults.toml` | 12.1 | 12.9 | p99 around the switch: 48, and 367 |
+| `stampede-direct.toml` | 13.1 | **27.5** | 2.0 requests. It misses three budgets. It was void with 0.4.0. |
+| `extra/long-tail-small.toml` | 33.2 | **54.6** | 1.5 requests. p99 around the switch: 276, and **1,620**. It misses two budgets. It was void with 0.4.0. |
+
+**Not traced.** Half a request more for each join in the last means that quiet groups still ask hints. Turns, names, cards and warrants were not timed singly, and nor were 0.4.0's other mends, which lie between these commits too.
