@@ -15,7 +15,15 @@
 
 The slow joins were those at the new authority's home, whose links named the former server. That was no witness, so it had no vouch and was asked. `c53b3765` made it one.
 
-One run each, after that:
+Three runs each after that, at `0ab9c1c9`, again with 1.0 requests for a join:
+
+| | `2f16cb8` | `0ab9c1c9` |
+|---|---|---|
+| Median, ms | 16.3, 15.2, 16.9 | 17.3, 18.1, 19.6 |
+| Calm p99 | 145, 131, 159 | 156, 160, 137 |
+| p99 around the switch | 196, 183, 177 | 205, 174, 248 |
+
+The median is 11% over, so that target is just missed. The other scenarios, one run each:
 
 | Median join, ms | `2f16cb8` | `f60961f9` | Also |
 |---|---|---|---|
