@@ -1,6 +1,8 @@
 # K350: A reopening shuts out whoever has seen a release that the backup lacks
 
-**Open.** Found by a model that tried reopening as a way out of [K68](K68-nobody-serves-a-released-group.md).
+**Fixed**, by [an order that overrules a branch](overruling-a-branch.md). Until the owner gives it, those who saw the release wait, as they do for any stranded handoff.
+
+Found by a model that tried reopening as a way out of [K68](K68-nobody-serves-a-released-group.md).
 
 A source releases a group, and the target never begins it. The owner's client learns of the release. The source is restored from a backup that is older than the order, and its operator runs `server reopen`.
 No witness knows of the release, so the group goes on by the standing order. The target then drops its copy.
@@ -12,4 +14,4 @@ By reading: `Authority::reopen` files the chain that it is shown only if the gro
 
 An owner who reopens before the operator avoids it, and the manual says so.
 
-The expected failure is `an_owner_who_saw_the_release_goes_on_after_the_operator_has_reopened_a_restored_source`, in `crates/server/tests/server/stranded.rs`.
+The test is `an_owner_who_saw_the_release_goes_on_after_the_operator_has_reopened_a_restored_source`, in `crates/server/tests/server/stranded.rs`.

@@ -109,7 +109,8 @@ impl Authority {
     }
 
     /// Files the owner's order, and reopens the group if a witness answers. Otherwise the order
-    /// waits for the operator.
+    /// waits for the operator. If what is held here is of a rival branch, the answer is that branch,
+    /// so that the owner can order the group to go on along it.
     pub async fn reopen(
         self: &Arc<Self>,
         chain: ChainPart,
@@ -124,11 +125,19 @@ impl Authority {
         let ours = replica.known(group).ok_or(Problem::UnknownGroup)?;
         let shown = Known::from_part(Some(&ours), group, &chain);
         let mut known = shown.and_then(|it| ours.improved_by(&it)).unwrap_or((*ours).clone());
-        let is_due = view.stopped(group).is_some() && order.value == known.chain.loss_order(own);
-        if is_due {
-            let claim = order.claim(known.chain.provisions().owner_key);
-            if !known.chain.may_declare_loss(own, true)
-                || !replica.signatures.holds(group, claim).await
+        // A tenure that serves stops once a better branch is filed.
+        let outdone = view.groups.get(&ours.tenure()).filter(|it| it.tenure.governs());
+        let outdone = outdone.filter(|it| it.tenure.chain.contest(&known.chain).is_better());
+        if let Some(copy) = view.stopped(group).or(outdone).map(|it| it.tenure.chain.clone()) {
+            let due = known.chain.loss_order_for(own, &copy);
+            let branch = if due.overrules.is_some() { copy } else { known.chain.clone() };
+            if order.value != due {
+                return Ok(Frame::Chain(replica.chain_part(&Known::new(branch, known.card), 0)));
+            }
+            let owner = known.chain.provisions().owner_key;
+            if !branch.may_declare_loss(own, true)
+                || branch.provisions().owner_key != owner
+                || !replica.signatures.holds(group, order.claim(owner)).await
             {
                 return Err(Problem::NotAllowed.into());
             }
@@ -194,6 +203,10 @@ impl Run<'_> {
         let mut heard = self.ask(&copy, &known.chain.clone(), &mut known).await;
         let mut tries = 0;
         let outcome = loop {
+            if known.order.as_ref().is_some_and(|order| order.value.overrules.is_some()) {
+                let left = std::mem::replace(&mut known.chain, copy.tenure.chain.clone());
+                known.rival_loss = known.rival_loss.max(left.current().loss);
+            }
             if let Some(refusal) = self.refusal(&known)? {
                 break refusal;
             }

@@ -1,9 +1,11 @@
 //! What an owner says about losses: the order to go on from a copy, and the standing order.
 
-use guildhall_protocol::verify::Lie;
-use guildhall_protocol::{Frame, Hint, Problem, Provision, Refusal, Request, Tenure};
+use std::sync::Arc;
 
-use crate::{Error, Group, Incident};
+use guildhall_protocol::verify::Lie;
+use guildhall_protocol::{ChainPart, Frame, Hint, Problem, Provision, Refusal, Request, Tenure};
+
+use crate::{Error, Group, Incident, Link};
 
 impl Group {
     /// As the owner, has a stopped group go on from the copy that `server` holds, by a declared loss.
@@ -23,14 +25,22 @@ impl Group {
         let link = server.map(|hint| self.client().link(hint));
         let link = link.or_else(|| Some(self.location()?.1));
         let Some((link, mut chain)) = link.zip(self.chain()) else { return Err(stopped) };
-        // The server may know of records that the order must come after.
+        // The server may know of records that the order must come after, or hold a rival branch.
+        let mut copy = chain.clone();
         loop {
-            if chain.provisions().owner_key != self.client().user() {
+            if [&chain, &copy].iter().any(|it| it.provisions().owner_key != self.client().user()) {
                 return Err(Refusal::NotAllowed.into());
             }
-            let order = self.client().key().sign(chain.loss_order(link.server()));
+            let due = chain.loss_order_for(link.server(), &copy);
+            let order = self.client().key().sign(due.clone());
             let request = Request::Reopen { chain: chain.part(0, None), order };
-            self.order_at(&link, &request).await?;
+            let part = self.chain_from(&link, &request).await?;
+            let rival = chain.rival(&part).filter(|it| !chain.contest(it).is_better());
+            if let Some(rival) = rival.filter(|_| due.overrules.is_none()) {
+                copy = rival.into();
+                continue;
+            }
+            self.learn(&part, &link).map_err(|fault| Incident { server: link.server(), fault })?;
             let ordered = std::mem::replace(&mut chain, self.chain().ok_or(Error::NotMember)?);
             if chain.last() == ordered.last() {
                 return Err(Error::Declined {
@@ -41,6 +51,7 @@ impl Group {
             if chain.current().copied.is_some() && !ordered.has(chain.current().record) {
                 return self.probe().await.and_then(|_| self.serving());
             }
+            copy = chain.clone();
         }
     }
 
@@ -61,17 +72,17 @@ impl Group {
         is_done().then_some(()).ok_or(Refusal::StaleChain.into())
     }
 
-    /// Sends an order whose answer is the chain.
-    async fn order_at(
-        &self,
-        link: &std::sync::Arc<crate::Link>,
-        order: &Request,
-    ) -> Result<(), Error> {
-        let server = link.server();
-        let Frame::Chain(part) = self.client().call(link, order).await? else {
-            return Err(Error::Lied { server, lie: Lie::Shape });
-        };
-        Ok(self.learn(&part, link).map_err(|fault| Incident { server, fault })?)
+    /// Sends an order whose answer is the chain, and learns that.
+    async fn order_at(&self, link: &Arc<Link>, order: &Request) -> Result<(), Error> {
+        let part = self.chain_from(link, order).await?;
+        Ok(self.learn(&part, link).map_err(|fault| Incident { server: link.server(), fault })?)
+    }
+
+    async fn chain_from(&self, link: &Arc<Link>, order: &Request) -> Result<ChainPart, Error> {
+        match self.client().call(link, order).await? {
+            Frame::Chain(part) => Ok(part),
+            _ => Err(Error::Lied { server: link.server(), lie: Lie::Shape }),
+        }
     }
 
     fn serving(&self) -> Result<Tenure, Error> {

@@ -93,7 +93,7 @@ impl Known {
         let cards = cards.filter(|card| card.value.hint.server == chain.current().server);
         let card = cards.max_by_key(|card| card.value.serial);
         let mut orders = other.order.iter().chain(&self.order);
-        let order = orders.find(|order| order.value == chain.loss_order(order.value.server));
+        let order = orders.find(|order| chain.awaits(&order.value));
         let is_same =
             (card, order, rival_loss) == (self.card.as_ref(), self.order.as_ref(), self.rival_loss);
         let (card, order) = (card.cloned(), order.cloned());

@@ -83,8 +83,8 @@ impl Chain {
     }
 
     /// Compares `other` with this chain, from where they part. A branch is weak if all its records
-    /// from there are. Lengths do not count, and of two strong ones neither wins: else a former
-    /// owner and a former server could seize the group.
+    /// from there are. Lengths do not count, and a strong one loses only by its own owner's
+    /// word: else a former owner and a former server could seize the group.
     pub fn contest(&self, other: &Self) -> Contest {
         let Some(fork) = self.fork(other) else {
             let is_longer = other.records().len() > self.records().len();
@@ -92,11 +92,25 @@ impl Chain {
         };
         let rank = |chain: &Self| (chain.current().loss, chain.last());
         match [self, other].map(|chain| chain.records()[fork..].iter().all(Record::is_weak)) {
+            [false, false] if other.overrules(self, fork) => Contest::Wins,
+            [false, false] if self.overrules(other, fork) => Contest::Loses,
             [false, false] => Contest::Undecided,
             [true, true] if rank(other) < rank(self) => Contest::Loses,
             [true, _] => Contest::Wins,
             [false, true] => Contest::Loses,
         }
+    }
+
+    /// Whether the owner of `rival` has left it for this branch, and signed nothing there since. Two
+    /// branches cannot overrule each other, since each order would hold the other's hash.
+    fn overrules(&self, rival: &Self, fork: usize) -> bool {
+        let (left, owner) = (Some(rival.last_strong()), rival.provisions().owner_key);
+        let at = self.records()[fork..].iter().rposition(|record| {
+            let Record::Loss(loss) = record else { return false };
+            loss.value.order.as_ref().is_some_and(|order| order.value.overrules == left)
+        });
+        let before = at.and_then(|at| self.up_to(fork + at).ok());
+        before.is_some_and(|before| before.provisions().owner_key == owner)
     }
 
     /// The branch that `part` is the end of, if it verifies and is a rival of this one.

@@ -21,6 +21,8 @@ pub struct LossOrder {
     /// The last record that an owner has signed.
     pub after: Hash,
     pub server: PublicKey,
+    /// The same of a rival branch, which its owner thereby leaves for this one.
+    pub overrules: Option<Hash>,
 }
 
 /// A server's declaration that it begins `tenure` from its copy. It follows the record `previous`.
@@ -55,10 +57,28 @@ tagged!(LossOrder => LossOrder, Loss => Loss);
 impl Chain {
     /// The order that would let `server` declare a loss.
     pub fn loss_order(&self, server: PublicKey) -> LossOrder {
-        let strong = self.records().iter().rposition(|record| !record.is_weak());
-        let after = strong.and_then(|at| self.records().get(at + 1)?.previous());
         let (version, group) = (RECORD_VERSION, self.group());
-        LossOrder { version, group, after: after.unwrap_or(self.last()), server }
+        LossOrder { version, group, after: self.last_strong(), server, overrules: None }
+    }
+
+    /// The order that would let `server` go on from a copy whose chain is `copy`. One with commits of
+    /// a rival branch can only go on along that branch, so its order overrules this one.
+    pub fn loss_order_for(&self, server: PublicKey, copy: &Self) -> LossOrder {
+        match self.fork(copy) {
+            None => self.loss_order(server),
+            Some(_) => LossOrder { overrules: Some(self.last_strong()), ..copy.loss_order(server) },
+        }
+    }
+
+    /// Whether the owner has signed no record here since `order`.
+    pub fn awaits(&self, order: &LossOrder) -> bool {
+        order.overrules.unwrap_or(order.after) == self.last_strong()
+    }
+
+    /// The hash of the last record that an owner has signed.
+    pub(crate) fn last_strong(&self) -> Hash {
+        let strong = self.records().iter().rposition(|record| !record.is_weak());
+        strong.and_then(|at| self.records().get(at + 1)?.previous()).unwrap_or(self.last())
     }
 
     /// The next loss, for `server` to sign. `rival` is the highest loss number on any other branch.
@@ -104,8 +124,9 @@ impl Chain {
     /// Whether `loss` may be the next record, if it follows the last and its signatures hold.
     pub(crate) fn admits(&self, loss: &Loss) -> bool {
         let last = self.current().loss;
+        let due = |overrules| LossOrder { overrules, ..self.loss_order(loss.server) };
         (last + 1..=last + LOSS_STEP_MAX).contains(&loss.number)
-            && loss.order.as_ref().is_none_or(|it| it.value == self.loss_order(loss.server))
+            && loss.order.as_ref().is_none_or(|it| it.value == due(it.value.overrules))
             && self.may_declare_loss(loss.server, loss.order.is_some())
     }
 }

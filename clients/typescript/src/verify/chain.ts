@@ -119,15 +119,29 @@ export class Chain {
 
   /**
    * Compares `other` with this chain, from where they part. A branch is weak if all its records from there are. Lengths
-   * do not count, and of two strong ones neither wins: else a former owner and a former server could seize the group.
+   * do not count, and a strong one loses only by its own owner's word: else a former owner and a former server could
+   * seize the group.
    */
   contest(other: Chain): Contest {
     const fork = this.hashes.findIndex((ours, index) => ours !== (other.hashes[index] ?? ours));
     if (fork < 0) return other.records.length > this.records.length ? "Longer" : "Known";
     const [ours, theirs] = [this, other].map((chain) => chain.records.slice(fork).every(isWeak));
-    if (!ours) return theirs ? "Loses" : "Undecided";
+    if (!ours && other.overrules(this, fork)) return "Wins";
+    if (!ours) return theirs || this.overrules(other, fork) ? "Loses" : "Undecided";
     const lead = other.current.loss - this.current.loss;
     return !theirs || lead > 0 || (lead === 0 && other.last > this.last) ? "Wins" : "Loses";
+  }
+
+  /** The hash of the last record that an owner has signed. */
+  get lastStrong(): Hash {
+    return this.hashes[this.records.map(isWeak).lastIndexOf(false)] ?? this.group;
+  }
+
+  /** Whether the owner of `rival` has left it for this branch, and signed nothing there since. */
+  private overrules(rival: Chain, fork: number): boolean {
+    const named = this.records.map((it) => (it.kind === "Loss" ? it.value.order?.value.overrules : null));
+    const at = named.lastIndexOf(rival.lastStrong);
+    return at >= fork && this.upTo(at).provisions.owner_key === rival.provisions.owner_key;
   }
 
   /** The index of the first record in which `part` differs from this chain. */

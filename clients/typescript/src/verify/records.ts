@@ -63,12 +63,11 @@ function handoff({ provisions, tenures, current }: Chain, { succession, release 
   return { named: order.value, holds, begins, provisions: { ...provisions, standby } };
 }
 
-function loss({ group, records, hashes, provisions, tenures, current }: Chain, record: Of<"Loss">): Step {
+function loss({ group, lastStrong, provisions, tenures, current }: Chain, record: Of<"Loss">): Step {
   const { tenure, server, key, number, copied, order } = record.value;
   check(tenure === tenures.length && number > current.loss && number <= current.loss + LOSS_STEP_MAX, "Chain.Link");
   if (order) {
-    const after = hashes[records.map(isWeak).lastIndexOf(false)];
-    const due = { version: RECORD_VERSION, group, after: after ?? group, server };
+    const due = { version: RECORD_VERSION, group, after: lastStrong, server, overrules: order.value.overrules };
     const hasCopy = provisions.standby === server || tenures.some((it) => it.server === server);
     check(hasCopy && hash.lossOrder(order.value) === hash.lossOrder(due), "Chain.Link");
   } else {

@@ -143,11 +143,14 @@ async fn continued(local: &LocalTenure, copy: &Arc<TenureState>, part: ChainPart
     local.replica().host.threads.bulk(move || Known::from_part(Some(&ours), group, &part)).await
 }
 
-/// Whether `chain` goes on from the copy's with another record than its own. `None` if it does not go
-/// on from it: anyone can file a chain, and one that forks from the copy's says nothing of this attempt.
+/// Whether `chain` goes on from the copy's with another record than its own, or past that by another
+/// server's loss. `None` if it does not go on from it: anyone can file a chain, and one that forks from
+/// the copy's says nothing of this attempt.
 fn has_passed_by(chain: &Chain, copy: &TenureState) -> Option<bool> {
     let next = chain.records().strip_prefix(copy.chain.records())?.first()?;
-    Some(!matches!(next, Record::Handoff(it) if it.succession.value.key == copy.key.public()))
+    let is_own = matches!(next, Record::Handoff(it) if it.succession.value.key == copy.key.public());
+    let server = |number| chain.tenure(number).map(|it| it.server);
+    Some(!is_own || server(copy.id.number) != Some(chain.current().server))
 }
 
 async fn discard(local: &LocalTenure, attempt: u64, even_ready: bool) -> Answer<()> {

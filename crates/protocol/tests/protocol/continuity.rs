@@ -229,12 +229,41 @@ pub fn contests() -> Value {
     let branches: [&[Step]; _] =
         [&[], &[weak], &[weak, weak, weak], &[higher], &[ordered], &[weak, Step::Handoff("b")]];
     let chains = branches.map(|steps| then(&founded(STANDING_CHARTER_VERSION), steps));
+    let chains = [&chains[..], &overrulings()].concat();
     let row = |ours: &Chain| {
         let others = chains.iter().map(|other| ours.contest(other));
         let records = hex::encode(encode(ours.records()));
         json!({ "group": ours.group(), "records": records, "others": Vec::from_iter(others) })
     };
     chains.iter().map(row).collect()
+}
+
+/// A handoff; the same with a later record of Olga's; with Ada as its owner; and the branches by
+/// which Olga overrules the first and the third.
+fn overrulings() -> [Chain; 5] {
+    let start = founded(STANDING_CHARTER_VERSION);
+    let moved = then(&start, &[Step::Handoff("b")]);
+    let [later, passed] = [Step::Handoff("c"), Step::PassToAda].map(|step| then(&moved, &[step]));
+    let [of_moved, of_passed] = [&moved, &passed].map(|rival| {
+        let copy = then(&start, &[Step::Loss("a", 0, None)]);
+        let order = key("olga").sign(rival.loss_order_for(id("a"), &copy));
+        let loss = copy.loss((id("a"), id("tenure")), 0, 60, Some(order));
+        copy.appended(&[Record::Loss(key("a").sign(loss))]).unwrap()
+    });
+    [moved, later, passed, of_moved, of_passed]
+}
+
+#[test]
+fn only_its_present_owner_overrules_a_branch_and_only_until_her_next_record_there() {
+    let [moved, later, passed, of_moved, of_passed] = overrulings();
+    let both = |one: &Chain, other: &Chain| [one.contest(other), other.contest(one)];
+    assert_eq!(both(&moved, &of_moved), [Contest::Wins, Contest::Loses]);
+    let reopened = then(&moved, &[Step::Loss("b", 0, None)]);
+    assert_eq!(both(&reopened, &of_moved), [Contest::Wins, Contest::Loses]);
+    assert_eq!(both(&later, &of_moved), [Contest::Undecided; 2]);
+    assert_eq!(both(&passed, &of_passed), [Contest::Undecided; 2]);
+    // Nor does it help to make Ada the owner of that branch too.
+    assert_eq!(both(&passed, &then(&of_passed, &[Step::PassToAda])), [Contest::Undecided; 2]);
 }
 
 #[test]

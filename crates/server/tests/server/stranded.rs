@@ -125,7 +125,6 @@ fn the_owner_reopens_it_at_the_target_if_the_source_never_comes_back() {
 }
 
 #[test]
-#[should_panic(expected = "K350: the owner is shut out")]
 fn an_owner_who_saw_the_release_goes_on_after_the_operator_has_reopened_a_restored_source() {
     run(async {
         let (scene, _home) = witnessed().await;
@@ -136,14 +135,19 @@ fn an_owner_who_saw_the_release_goes_on_after_the_operator_has_reopened_a_restor
         sleep(seconds(120)).await;
         let other = scene.device(&key_of("owner"), Options::default()).group;
         other.send_text(scene.stream, "from another device").await.unwrap();
-        let reopened = scene.owner.reopen(Some(&scene.first.hint())).await;
-        let sent = scene.owner.send_text(scene.stream, "after").await;
-        assert!(sent.is_ok(), "K350: the owner is shut out: {reopened:?}, {sent:?}");
+        let also_saw = scene.owner.client().restore(scene.owner.state());
+        let tenure = scene.owner.reopen(Some(&scene.first.hint())).await.unwrap();
+        assert_eq!((tenure.number, tenure.loss, tenure.server), (2, 2, scene.first.key()));
+        for device in [&scene.owner, &also_saw, &other] {
+            device.send_text(scene.stream, "after").await.unwrap();
+            device.snapshot().await.unwrap();
+            assert_eq!(device.lost(), []);
+        }
+        scene.audit().await;
     });
 }
 
 #[test]
-#[should_panic(expected = "K351: the target keeps its copy")]
 fn the_target_erases_its_copy_of_a_group_that_was_reopened_at_the_source() {
     run(async {
         let (scene, _home) = witnessed().await;
@@ -151,6 +155,6 @@ fn the_target_erases_its_copy_of_a_group_that_was_reopened_at_the_source() {
         reopen_at_source(&scene, &scene.owner).await;
         scene.world.heal();
         let is_erased = comes_true(seconds(300), || !target.is_in_phase("")).await;
-        assert!(is_erased, "K351: the target keeps its copy");
+        assert!(is_erased, "the target keeps its copy");
     });
 }
