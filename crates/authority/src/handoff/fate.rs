@@ -148,7 +148,8 @@ async fn continued(local: &LocalTenure, copy: &Arc<TenureState>, part: ChainPart
 /// the copy's says nothing of this attempt.
 fn has_passed_by(chain: &Chain, copy: &TenureState) -> Option<bool> {
     let next = chain.records().strip_prefix(copy.chain.records())?.first()?;
-    let is_own = matches!(next, Record::Handoff(it) if it.succession.value.key == copy.key.public());
+    let is_own =
+        matches!(next, Record::Handoff(it) if it.succession.value.key == copy.key.public());
     let server = |number| chain.tenure(number).map(|it| it.server);
     Some(!is_own || server(copy.id.number) != Some(chain.current().server))
 }
