@@ -15,10 +15,17 @@ use crate::{Error, Group, Unretractable, Writer};
 
 impl Group {
     /// Signs `content` with a deadline by the authority's time, for [`Group::submit`]. If it
-    /// [takes a turn](Content::takes_turn), the authority is first asked for the user's.
+    /// [takes a turn](Content::takes_turn), the authority is first asked for the user's. If it
+    /// [tightens history](Content::tightens_history), it is asked for the stream's head.
     pub async fn sign(&self, stream: StreamId, content: Content) -> Result<Addressed, Error> {
         content.check_size()?;
         let deadline = self.time().await?.saturating_add(LIFETIME_S);
+        if content.tightens_history() {
+            let size = self.read(stream, Window::NONE).await?.stream.tip().size();
+            let entry = self.sign_until(stream, content, deadline, None).entry.not_before(size);
+            let entry = entry.signed(self.client().key(), self.id(), stream);
+            return Ok(Addressed { stream, entry });
+        }
         if !content.takes_turn() {
             return Ok(self.sign_until(stream, content, deadline, None));
         }
@@ -53,9 +60,8 @@ impl Group {
     /// Signs `unsent` anew if it has waited away half of its lifetime. Nobody may have seen it.
     pub(crate) fn renew(&self, unsent: &mut Addressed, now: Time) {
         if unsent.entry.deadline < now.saturating_add(LIFETIME_S / 2) {
-            let (content, deadline) =
-                (unsent.entry.content.clone(), now.saturating_add(LIFETIME_S));
-            *unsent = self.sign_until(unsent.stream, content, deadline, unsent.entry.annex.turn);
+            let entry = Entry { deadline: now.saturating_add(LIFETIME_S), ..unsent.entry.clone() };
+            unsent.entry = entry.signed(self.client().key(), self.id(), unsent.stream);
         }
     }
 

@@ -223,6 +223,7 @@ impl State {
             }
             content if content.changes_profile() => require(group_wide, Misplaced),
             Content::Set(Setting::RetentionS(seconds)) => require(*seconds != Some(0), Misplaced),
+            Content::Set(_) => require(entry.earliest() <= place.position, Misplaced),
             Content::Invite { terms, .. } => require(terms.uses != Some(0), Misplaced),
             Content::Revoke { key } => require(self.invites.get(key).is_some(), NoSuchTarget),
             Content::Retract { position, salt_hash } => {

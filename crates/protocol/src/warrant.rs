@@ -2,6 +2,7 @@
 //!
 //! A warrant is bare entries. Each is signed for its group and stream, which no authority can forge.
 //! A proof of its position would add only that authority's word, and show the roots of that time.
+//! Order matters only for a floor, so the entry that ends full history signs its own place.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,9 +10,9 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::CIRCLE_OWNERS_MAX;
+use crate::limits::{CIRCLE_OWNERS_MAX, DEADLINE_S_MAX};
 use crate::{
-    Chain, Charter, Content, Entry, GroupId, Policy, PublicKey, Role, Salt, Setting, Slots,
+    Chain, Charter, Content, Entry, GroupId, Member, Policy, PublicKey, Role, Salt, Setting, Slots,
     StreamId,
 };
 
@@ -54,7 +55,38 @@ pub enum Right {
     Floor,
 }
 
+impl Content {
+    /// Whether it gives a floor to whoever joins after it. Its entry says [when](Entry::earliest).
+    pub fn tightens_history(&self) -> bool {
+        matches!(self, Self::Set(Setting::History(Policy::SinceJoin)))
+    }
+}
+
 impl Entry {
+    /// The lowest index that it can have. From format 3 on, one that
+    /// [tightens history](Content::tightens_history) ends its salt with the size of the stream as
+    /// its author found it.
+    pub fn earliest(&self) -> u64 {
+        let is_placed = self.version >= crate::FORMAT_3 && self.content.tightens_history();
+        self.salt.last_chunk().filter(|_| is_placed).map_or(0, |end| u64::from_le_bytes(*end))
+    }
+
+    /// Sets [`Self::earliest`], if it has one. It must then be signed.
+    pub fn not_before(mut self, index: u64) -> Self {
+        if self.version >= crate::FORMAT_3 && self.content.tightens_history() {
+            *self.salt.last_chunk_mut().expect("a salt is longer") = index.to_le_bytes();
+        }
+        self
+    }
+
+    /// Whether it gives floors, and can have been committed before `member` joined. The times
+    /// count too, or the authority could show them a past in which their join came later.
+    pub(crate) fn floors(&self, member: &Member) -> bool {
+        self.grants().contains(&Right::Floor)
+            && self.earliest() < member.joined
+            && self.deadline <= member.joined_at.saturating_add(DEADLINE_S_MAX)
+    }
+
     /// The right that this entry rests on, if it hides content or gives a right.
     pub fn needs(&self) -> Option<Right> {
         match self.content {
@@ -91,7 +123,7 @@ pub struct Due {
     for_purges: bool,
     /// Only in a stream that is known to have begun with full history. In any other the
     /// creation gave that right, or cannot be shown.
-    for_floor: bool,
+    pub(crate) for_floor: bool,
 }
 
 impl Due {

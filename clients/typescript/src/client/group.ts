@@ -1,4 +1,4 @@
-import { NO_TURN, signEntry, takesTurn } from "../rules/entry.js";
+import { NO_TURN, saltNotBefore, signEntry, takesTurn, tightensHistory } from "../rules/entry.js";
 import { hash } from "../rules/hashes.js";
 import { SecretKey } from "../rules/keys.js";
 import { contentFits, LIMITS } from "../rules/limits.js";
@@ -260,9 +260,9 @@ export class Group {
     const { requester } = this.parts;
     const sent: Addressed[] = [];
     const leaving = (unsent: Addressed) => {
-      const { content, annex } = unsent.entry;
+      const { content, annex, salt } = unsent.entry;
       // Nobody has seen it yet, so it can be replaced.
-      sent[0] = requester.isStale(unsent) ? this.signNow(unsent.stream, content, annex.turn) : unsent;
+      sent[0] = requester.isStale(unsent) ? this.signNow(unsent.stream, content, annex.turn, salt) : unsent;
       return sent[0];
     };
     const signed = signing.then((entry) => [entry]);
@@ -277,6 +277,10 @@ export class Group {
     // A circle's `Create` is signed without its stream.
     encode(Hash, stream);
     const { requester, reader } = this.parts;
+    if (tightensHistory(content)) {
+      const { state } = await this.read(stream, newest(0));
+      return this.signNow(stream, content, null, saltNotBefore(state.tip.tree.size));
+    }
     // A new home gets no snapshot until the profile names it.
     const probe = (signal: AbortSignal) => (takesTurn(content) ? requester.learnTime(signal) : reader.probe(signal));
     if (!requester.time.isKnown) await this.timing.untilDone(() => (requester.time.isKnown ? null : probe), never());
@@ -287,9 +291,9 @@ export class Group {
     return turn === null ? question : this.signNow(stream, content, turn);
   }
 
-  private signNow(stream: Hash, content: Content, turn: number | null): Addressed {
+  private signNow(stream: Hash, content: Content, turn: number | null, salt?: string): Addressed {
     const { user, requester } = this.parts;
-    return signEntry(user.key, this.id, stream, content, requester.deadline(), { ...NO_ANNEX, turn });
+    return signEntry(user.key, this.id, stream, content, requester.deadline(), { ...NO_ANNEX, turn }, salt);
   }
 
   /** A receipt or a refusal for each entry. Entries that were saved before get their first receipt. */

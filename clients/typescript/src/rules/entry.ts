@@ -1,3 +1,5 @@
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { decode, encode, u64 } from "../wire/bcs.js";
 import { type Addressed, type Annex, type Class, type Content, type Entry, NO_ANNEX } from "../wire/entries.js";
 import { FORMAT_1, FORMAT_3, FORMAT_VERSION, type Hash, type Key, type Policy, ZERO } from "../wire/state.js";
 import { hash } from "./hashes.js";
@@ -40,6 +42,21 @@ export function firstTurn(content: Content): number | null {
   return takesTurn(content) ? Number(content.kind !== "Join" && content.kind !== "Accept") : null;
 }
 
+/** Whether it gives a floor to whoever joins after it. */
+export function tightensHistory(content: Content): boolean {
+  return content.kind === "Set" && content.value.kind === "History" && content.value.value === "SinceJoin";
+}
+
+/** A salt for such content, which ends with the size of the stream as the author found it. */
+export function saltNotBefore(index: bigint): string {
+  return randomHex(8) + bytesToHex(encode(u64, index));
+}
+
+/** The lowest index that the entry can have. */
+export function earliest({ version, content, salt }: Entry): bigint {
+  return version >= FORMAT_3 && tightensHistory(content) ? decode(u64, hexToBytes(salt.slice(16))) : 0n;
+}
+
 export function signEntry(
   key: SecretKey,
   group: Hash,
@@ -47,11 +64,12 @@ export function signEntry(
   content: Content,
   deadline: number,
   annex: Annex = { ...NO_ANNEX, turn: firstTurn(content) },
+  salt: string = randomHex(16),
 ): Addressed {
   const unsigned = {
     version: FORMAT_VERSION,
     author: key.public,
-    salt: randomHex(16),
+    salt,
     deadline,
     content,
     annex: { ...annex, covers: newCovers(content) },

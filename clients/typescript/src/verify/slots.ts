@@ -10,7 +10,7 @@ import { append, openTip, type Tip } from "../rules/tip.js";
 import { decode, Reader } from "../wire/bcs.js";
 import { type Entry, type Head, type Header, Slot } from "../wire/entries.js";
 import type { Page, Span } from "../wire/frames.js";
-import { FORMAT_1, FORMAT_VERSION, type Hash, type Key, type Settings } from "../wire/state.js";
+import { FORMAT_1, FORMAT_VERSION, type Hash, type Key, type Member, type Settings } from "../wire/state.js";
 import type { Chain } from "./chain.js";
 import { type Verified, verified } from "./verified.js";
 import { checkWarrants } from "./warrants.js";
@@ -121,8 +121,8 @@ export class Linker {
   }
 
   /** See {@link checkWarrants}. */
-  warrant(stream: Hash, floor: bigint | null, commits: readonly Linked[], warrants: readonly Entry[]): void {
-    checkWarrants(this.chain, stream, floor, commits, warrants);
+  warrant(stream: Hash, reader: Member | null, commits: readonly Linked[], warrants: readonly Entry[]): void {
+    checkWarrants(this.chain, stream, reader, commits, warrants);
     for (const entry of warrants) this.signed.push({ stream, entry });
   }
 

@@ -118,7 +118,7 @@ export async function verifySnapshot(
       check(commit.position === numbering.position(commit.index), "Seal");
     }
     if (claimed.page || weight < LIMITS.pagesWeight) checkWindow(page, want?.window, member.floor, tip.tree.size);
-    linker.warrant(tip.stream, member.floor, [...page, ...purges], claimed.warrants);
+    linker.warrant(tip.stream, member, [...page, ...purges], claimed.warrants);
     if (claimed.page) weight += weightOf(claimed.page);
     return { tip, settings: claimed.settings, member, numbering, seal, page };
   });
@@ -199,7 +199,7 @@ function checkMembership(user: Key, { roots, tree }: Tip, { settings, membership
 /** The row and the settings name some commits, which must be what they are said to be. */
 function checkAgainstState(chain: Chain, commit: Linked, user: Key, member: Member, { seal }: Settings): void {
   const [{ index, header }, content, tenure] = [commit, commit.entry?.content, chain.current.number];
-  if (index === member.joined) check(admitterOf(commit, user), "Membership");
+  if (index === member.joined) check(header.time === member.joined_at && admitterOf(commit, user), "Membership");
   else if (index === member.floor) {
     const set = content?.kind === "Set" && content.value.kind === "History" && content.value.value;
     check((content?.kind === "Create" ? content.history : set) === "Full", "Membership");

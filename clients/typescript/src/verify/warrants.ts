@@ -1,9 +1,10 @@
 // Whatever hides content comes with its warrant: the signed entries that gave the right to hide it.
 
 import { check } from "../lie.js";
-import { circleOf, markedPolicy } from "../rules/entry.js";
+import { circleOf, earliest, markedPolicy, tightensHistory } from "../rules/entry.js";
+import { LIMITS } from "../rules/limits.js";
 import type { Entry } from "../wire/entries.js";
-import type { Hash, Key } from "../wire/state.js";
+import type { Hash, Key, Member } from "../wire/state.js";
 import type { Chain } from "./chain.js";
 import type { Linked } from "./slots.js";
 
@@ -25,14 +26,22 @@ export function grants({ author, content }: Entry): Right[] {
   if (content.kind === "SetRole") return content.role === "Moderator" ? [`Moderator ${content.user}`] : [];
   const set = content.kind === "Set" ? content.value : null;
   if (set?.kind === "RetentionS" && set.value !== null) return [`Retention ${set.value}`];
-  return set?.kind === "History" && set.value === "SinceJoin" ? ["Floor"] : [];
+  return tightensHistory(content) ? ["Floor"] : [];
 }
 
-/** Checks all but the signatures of `warrants`. A tail's frame is for readers of every `floor`, so that is null. */
+/**
+ * Whether the entry gives floors, and can have been committed before the member joined. The times count too, or the
+ * authority could show them a past in which their join came later.
+ */
+function floors(entry: Entry, { joined, joined_at }: Member): boolean {
+  return grants(entry).includes("Floor") && earliest(entry) < joined && entry.deadline <= joined_at + LIMITS.deadlineS;
+}
+
+/** Checks all but the signatures of `warrants`. A tail's frame is for every `reader`, so that is null. */
 export function checkWarrants(
   chain: Chain,
   stream: Hash,
-  floor: bigint | null,
+  reader: Member | null,
   commits: readonly Linked[],
   warrants: readonly Entry[],
 ): void {
@@ -40,11 +49,15 @@ export function checkWarrants(
   const charter = records[0]?.kind === "Genesis" ? records[0].charter.value : null;
   const first = markedPolicy(isCircle ? stream : (charter?.salt ?? ""));
   // An unmarked circle's creation holds its first name, so it is shown only to those who may read it.
-  const purges = !isCircle || first !== null || floor === 0n ? commits : [];
+  const purges = !isCircle || first !== null || reader?.floor === 0n ? commits : [];
   const needed = purges.flatMap(({ entry }) =>
     entry?.content.kind === "Purge" || entry?.content.kind === "Expire" ? [needs(entry)] : [],
   );
-  if (floor && first === "Full") needed.push("Floor");
+  if (reader?.floor && first === "Full")
+    check(
+      warrants.some((entry) => floors(entry, reader)),
+      "Warrant",
+    );
   if (needed.length === 0 && warrants.length === 0) return;
 
   const later = records.flatMap((record) => (record.kind === "Owner" ? [record.change.value.owner] : []));

@@ -233,6 +233,8 @@ impl Verifier<'_> {
             }
             let due = (head.stream, Due::at_floor(self.chain, head.stream, stream.member.floor));
             self.warrant(due, stream.page.iter().chain(&purges), &part.warrants, &mut claims)?;
+            let is_floored = || part.warrants.iter().any(|entry| entry.floors(&stream.member));
+            ensure(!due.1.for_floor || is_floored(), Lie::Warrant)?;
             streams.push(stream);
         }
         let is_signed_for = Verdict::on_pages(parts).as_ref() == pages;
@@ -304,7 +306,8 @@ impl Verifier<'_> {
         for commit in &stream.page {
             let (header, content) = (commit.header(), commit.entry().map(|entry| &entry.content));
             if header.position == *joined {
-                ensure(commit.admitter_of(ask.user).is_some(), Lie::Membership)?;
+                let is_then = header.time == stream.member.joined_at;
+                ensure(is_then && commit.admitter_of(ask.user).is_some(), Lie::Membership)?;
             } else if header.position == *floor {
                 let opens_history = matches!(
                     content,

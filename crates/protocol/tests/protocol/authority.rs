@@ -230,7 +230,8 @@ impl Authority {
         if let (Some(turn), Some(held)) = (&mut entry.annex.turn, self.streams.get(&stream)) {
             *turn = held.state().turn(&entry.author);
         }
-        entry.signed(author, group, stream)
+        let size = self.streams.get(&stream).map_or(0, Stream::size);
+        entry.not_before(size).signed(author, group, stream)
     }
 
     fn stream_or_empty(&self, stream: StreamId) -> Stream {

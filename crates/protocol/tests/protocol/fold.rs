@@ -124,7 +124,8 @@ fn run(seed: u64) -> (Authority, StreamId, BTreeSet<(String, bool)>) {
             let usual = entry.annex.turn.map(|_| model.turn(entry.author));
             let odd = [None, Some(0), usual.map(|turn| turn + 1)];
             entry.annex.turn = odd.get(dice.below(20) as usize).copied().unwrap_or(usual);
-            entry = entry.signed(&key(author), group.group(), stream);
+            let earliest = (model.log.len() as u64 + dice.below(3)).saturating_sub(1);
+            entry = entry.not_before(earliest).signed(&key(author), group.group(), stream);
         }
         let expected = model.after(&entry, group.time, tenure);
         let outcome = group.commit(stream, entry.clone());

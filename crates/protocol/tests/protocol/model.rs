@@ -165,6 +165,11 @@ impl Model {
             }
             _ => next.by_member(entry, time)?,
         }
+        if entry.version >= 3 && entry.content == Content::Set(Setting::History(Policy::SinceJoin))
+        {
+            let earliest = u128::from_le_bytes(entry.salt) >> 64;
+            check(earliest <= self.log.len() as u128, Misplaced)?;
+        }
         check(entry.version == next.settings.format, Misplaced)?;
         let turn = self.turn(author);
         check(entry.annex.turn.is_none_or(|named| named == turn), WrongTurn(turn))?;

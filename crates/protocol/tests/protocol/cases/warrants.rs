@@ -121,6 +121,30 @@ fn floors(cases: &mut Cases) {
     cases.honest("warrant: of a floor", tightened(Some("olga")));
     cases.signed("Warrant", "warrant: none for a floor", tightened(None));
     cases.signed("Warrant", "warrant: a puppet's floor", tightened(Some("mallory")));
+
+    // Ada joins under full history, and the authority gives her a floor once that has ended.
+    let strict = || Content::Set(Setting::History(Policy::SinceJoin));
+    let open = || founded_with(Authority::found_for("olga", Policy::Full), Policy::Full);
+    let amend = |group: &mut Authority, change: &dyn Fn(&mut Member)| {
+        let any = group.entry(&key("olga"), group.main(), Content::Set(Setting::KeysOpen(false)));
+        group.force(group.main(), any, |it| it.roster.update(&id("ada"), change));
+    };
+    let mut group = open();
+    group.join("ada");
+    group.post("olga", strict());
+    cases.honest("warrant: none for a floor of 0", group.open(None));
+    amend(&mut group, &|row| row.floor = row.joined);
+    cases.signed("Warrant", "warrant: of a floor, signed after the join", group.open(None));
+
+    // Or it shows her a past in which that came first, although it was signed an hour later.
+    let mut group = open();
+    let late = Authority { time: group.time + 3600, ..group.clone() };
+    let late = late.entry(&key("olga"), group.main(), strict());
+    group.force(group.main(), late, |it| Arc::make_mut(&mut it.settings).full_since = None);
+    group.join("ada");
+    cases.signed("Warrant", "warrant: of a floor, moved before the join", group.open(None));
+    amend(&mut group, &|row| row.joined_at += 3600);
+    cases.signed("Membership", "warrant: of a floor, for a join that is misdated", group.newest(2));
 }
 
 fn circles(cases: &mut Cases) {
