@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
-import { type Commit, SecretKey } from "../src/index.js";
+import { type Commit, parseLink, SecretKey } from "../src/index.js";
 import { type Fixture, startFixture } from "./fixture.js";
 
 const limit = { timeout: 120_000 };
@@ -40,6 +40,24 @@ function cases(format: string): void {
       unread.map(({ id }) => id),
     );
     await group.sendText(group.id, "back again");
+  });
+
+  test("a resume delivers a stay in a circle that ended unread under the release", limit, async () => {
+    const enter = async (name: string) => {
+      const key = new SecretKey(fixture.read(`users/${name}/user.key`));
+      const { group, session } = await (await fixture.client(name, key)).join(fixture.read("links/after-handoff"));
+      session.close();
+      return group;
+    };
+    const [ada, user] = [await enter("ada"), new SecretKey(fixture.read("users/mal/user.key")).public];
+    await ada.write(ada.id, { kind: "Unban", user });
+    const [group, authors] = [await enter("mal"), [] as string[]];
+    for await (const event of await group.join(parseLink(fixture.read("links/circle")), { screen: 1 })) {
+      if (event.kind === "CaughtUp") break;
+      if (event.kind !== "Commits" || event.stream === group.id) continue;
+      for (const { entry } of event.commits) if (entry?.content.kind === "Message") authors.push(entry.author);
+    }
+    assert.equal(authors[0], user);
   });
 
   test("a link from before the handoff admits, and all of the old history verifies", limit, async () => {

@@ -115,7 +115,7 @@ impl Grant {
 
     /// Where the user's first stay began, or their floor, if they may read one before the present.
     pub fn earlier_stay(&self) -> Option<(StreamId, u64)> {
-        let first = self.stream.state().turns.get(&self.user)?.first_joined.max(self.floor);
+        let first = self.stream.first_stay(&self.user)?.max(self.floor);
         (first < self.joined.1).then(|| (self.stream(), first))
     }
 

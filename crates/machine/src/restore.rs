@@ -20,7 +20,7 @@ pub fn restore(
     let (space, retries_from) = (tenure.space(saved.head.stream), saved.retries_from);
     let mut stream = Stream::restore((archive, space), tenure.id.group, saved).map_err(damaged)?;
     if format < 4 {
-        stream.recall_warrants(archive);
+        stream.recall_indexes(archive);
     }
     stream.recall_makers(archive).map_err(damaged)?;
     stream.recall_retries(archive, (retries_from, format), time).map_err(damaged)?;

@@ -113,6 +113,11 @@ impl Ledger {
         self.state.makers = makers;
     }
 
+    /// Notes the stay that `entry` began at `position`, for a state that was stored with no turns.
+    pub fn recall_stay(&mut self, entry: &Entry, position: u64) {
+        self.state.recall_stay(entry, position);
+    }
+
     /// The tip.
     pub fn tip(&self) -> &Tip {
         &self.tip

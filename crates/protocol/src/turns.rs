@@ -13,12 +13,12 @@ use crate::{Content, Entry, FORMAT_3, MapValue, PublicKey, State};
 pub const NO_TURN: u32 = u32::MAX;
 
 /// What is kept for good of a user who has been removed, or has changed their name or home. It
-/// follows from the stream's entries of format 3, and no root covers it, so nobody can list it.
+/// follows from the stream's entries, and no root covers it, so nobody can list it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Turns {
-    /// All but the admission of a present stay, so that a first join needs no row.
+    /// All in format 3 but the admission of a present stay, so that a first join needs no row.
     pub past: u32,
-    /// The position of their first admission.
+    /// The position of their first admission, in any format.
     pub first_joined: u64,
 }
 
@@ -48,9 +48,11 @@ impl State {
     /// Counts `entry`, which is allowed, before it changes the roster.
     pub(crate) fn count_turns(&mut self, entry: &Entry) {
         let (user, count) = match entry.removes() {
-            _ if entry.version < FORMAT_3 => return,
+            Some(user) if entry.version < FORMAT_3 => (user, 0),
             Some(user) => (user, 2),
-            None if entry.content.changes_profile() => (entry.author, 1),
+            None if entry.version >= FORMAT_3 && entry.content.changes_profile() => {
+                (entry.author, 1)
+            }
             None => return,
         };
         let Some(member) = self.roster.get(&user) else { return };
@@ -58,6 +60,16 @@ impl State {
         let turns = self.turns.get(&user).copied().unwrap_or(first);
         let past = turns.past.saturating_add(count).min(NO_TURN - 2);
         self.turns.insert(user, Turns { past, ..turns });
+    }
+
+    /// Completes a state that was stored before there were turns. It is given its whole stream, in order.
+    pub(crate) fn recall_stay(&mut self, entry: &Entry, position: u64) {
+        if let Some(user) = entry.admits()
+            && self.roster.get(&user).is_none_or(|member| member.joined != position)
+            && self.turns.get(&user).is_none()
+        {
+            self.turns.insert(user, Turns { past: 0, first_joined: position });
+        }
     }
 }
 

@@ -13,7 +13,7 @@ use guildhall_protocol::decode;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::fixture::{PROGRAM, World, assert_consecutive, eventually, start, stop_all};
+use crate::fixture::{PROGRAM, User, World, assert_consecutive, eventually, start, stop_all};
 
 /// Runs the cases that hold for every format on one of them.
 macro_rules! cases_of {
@@ -24,7 +24,8 @@ macro_rules! cases_of {
                 profiles_accounts_and_links_go_on_working,
                 the_library_resumes_from_its_saved_state,
                 old_history_takes_new_writes_and_is_handed_off,
-                an_old_link_whose_maker_was_banned_admits_nobody
+                an_old_link_whose_maker_was_banned_admits_nobody,
+                a_resume_shows_a_stay_that_ended_unread_under_the_release
             );
         }
     };
@@ -243,6 +244,30 @@ fn an_old_link_whose_maker_was_banned_admits_nobody(released: Released) {
     user.ok(&join("banned-maker"));
     assert!(user.json("circle list Guild").is_empty());
     released.audit();
+}
+
+fn a_resume_shows_a_stay_that_ended_unread_under_the_release(released: Released) {
+    let (ada, mal) = (released.world.user("ada"), released.world.user("mal"));
+    let key = servers::read_key(&mal.profile.join("user.key")).public();
+    released.confirm_time();
+    ada.ok(&format!("unban Guild {key}"));
+    let join = format!("join {}", released.read("links/after-handoff"));
+    // Two devices, which have read the group and never the circle.
+    let devices = ["phone", "laptop"].map(|name| {
+        let device = released.world.user(name);
+        fs::create_dir_all(&device.profile).unwrap();
+        fs::copy(mal.profile.join("user.key"), device.profile.join("user.key")).unwrap();
+        device.ok(&format!("register {} mal", released.frost.hint));
+        drop((device.ok(&join), device.ok("tail Guild --resume --no-follow")));
+        device
+    });
+    drop((ada.ok(&format!("add Guild/Staff {key}")), devices[0].ok("accept Guild/Staff")));
+    let is_shown = |device: &User| {
+        device.ok("tail Guild --resume --no-follow -n 1").contains("staff, before the handoff")
+    };
+    assert!(is_shown(&devices[0]), "by a server that loaded a checkpoint");
+    released.world.user("bob").ok(&format!("--direct handoff Guild {}", released.ember.hint));
+    assert!(is_shown(&devices[1]), "by a server that folded the stream");
 }
 
 #[test]

@@ -198,7 +198,8 @@ fn a_warrant_in_a_block_that_was_damaged_at_an_upgrade_is_found_once_that_is_men
         archive.store.commit(Batch { removals: Vec::new(), puts }).unwrap();
     };
     put(Vec::new());
-    stream.recall_warrants(&archive);
+    stream.recall_indexes(&archive);
+    assert_eq!(stream.first_stay(&self::key(GUEST).public()), Some(0), "the block may hold a stay");
 
     let purge = Slots::from_iter(&story.slots[PURGED_AT..=PURGED_AT]);
     let due = stream.shared_warrants();

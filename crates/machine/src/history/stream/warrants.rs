@@ -1,16 +1,17 @@
-//! Finds the warrants of a stream, in an index that earlier releases did not keep.
+//! Finds a stream's warrants and its members' first stays, in indexes that earlier releases did not keep.
 
-use guildhall_protocol::{Due, Entry, Right, Slot, Slots, Warrants};
+use guildhall_protocol::{Due, Entry, PublicKey, Right, Slot, Slots, Warrants};
 
 use super::Stream;
 use crate::history::{Archive, BLOCK_SLOTS, Reach, ReadError, Reader, blocks_of, stored_slot};
 
-fn note_all(warrants: &mut Warrants, block: u64, slots: &Slots) {
+/// Gives `note` each entry of a block that is no message, and its position.
+fn note_all(block: u64, slots: &Slots, mut note: impl FnMut(&Entry, u64)) {
     for (position, encoded) in (block * BLOCK_SLOTS..).zip(slots.encoded()) {
-        if Slot::plain_time(encoded).is_none()
+        if Slot::message_time(encoded).is_none()
             && let Some(entry) = stored_slot(encoded).entry()
         {
-            warrants.note(entry, position);
+            note(entry, position);
         }
     }
 }
@@ -20,19 +21,29 @@ impl Stream {
         Due::in_tail(self.tip().group(), self.tip().stream())
     }
 
-    /// Builds the index in one pass over the history. A damaged block must not keep the server from
+    /// Builds both indexes in one pass over the history. A damaged block must not keep the server from
     /// starting, so it is left until a warrant cannot be found without it.
-    pub fn recall_warrants(&mut self, archive: &Archive) {
+    pub fn recall_indexes(&mut self, archive: &Archive) {
         let (mut warrants, mut unread, all) = (Warrants::default(), Vec::new(), 0..self.size());
-        let reader = Reader::new(self, archive, Reach::Bulk);
+        let (reader, mut ledger) = (Reader::new(self, archive, Reach::Bulk), self.ledger.clone());
         for (block, piece) in blocks_of(&all).zip(reader.pieces(all.clone())) {
             match piece {
-                Ok(slots) => note_all(&mut warrants, block, &slots),
+                Ok(slots) => note_all(block, &slots, |entry, position| {
+                    warrants.note(entry, position);
+                    ledger.recall_stay(entry, position);
+                }),
                 Err(_) => unread.push(block),
             }
         }
-        self.warrants = warrants;
+        (self.warrants, self.ledger) = (warrants, ledger);
         self.unread = unread.into_iter().map(|block| (block, ())).collect();
+    }
+
+    /// Where the first stay of `user` began, unless that is their present one. A block that was not
+    /// read may hold anyone's, so this errs towards the earlier.
+    pub fn first_stay(&self, user: &PublicKey) -> Option<u64> {
+        let unread = self.unread.get_min().map(|(block, ())| block * BLOCK_SLOTS);
+        self.state().turns.get(user).map(|it| it.first_joined).into_iter().chain(unread).min()
     }
 }
 
@@ -51,7 +62,7 @@ impl Reader<'_> {
         }
         let mut warrants = self.stream.warrants.clone();
         for &block in self.stream.unread.keys() {
-            note_all(&mut warrants, block, &self.block(block)?.slots);
+            note_all(block, &self.block(block)?.slots, |entry, at| warrants.note(entry, at));
         }
         Ok(warrants.select(due, &rights, end).0)
     }
