@@ -1,6 +1,6 @@
 # K325: a damaged block of recent history stops a whole restore
 
-**Open.** Found by a model on real processes.
+**Closed.** A checkpoint opens without reading a full block, and damage to a group's state costs that group alone. Found by a model on real processes.
 
 **How it shows.** One byte of a message was changed in a backup that had been taken seconds after that message. `restore --accept-damage` refused it with "a block cannot be read", so none of the server's groups could be restored from it.
 The backup's own test lets the history age first, and passes.
@@ -11,6 +11,13 @@ state, and not to history. By reading, so is any block of a stream of format 1 t
 | Option | Verdict |
 |---|---|
 | Skip the block | An entry in it could land again, if the group is reopened within its deadline. The restored replica would also have to skip it at each start. |
-| Skip it, and move the restored log's time past every such deadline | Not built. It needs a way to open a checkpoint as of a later time, and leaves `recall_makers`. |
+| Skip it, and move the restored log's time past every such deadline | It leaves `recall_makers`, and plain copies of a disk. Two replicas from differently damaged copies of one backup would also judge a retry differently. |
+| Store the index among each stream's rows | A table writes all its rows again as they double. At full rate that is one value of hundreds of megabytes. |
+| **Store it as values that are written once and expire** | Chosen. It costs 32 bytes for each commit, and a start no longer hashes five minutes of history. |
 
-Until then, check backups, and keep an older one. The expected failure is in `server/tests/known/damaged_backups.rs`.
+**Fix.** The state depended on history, so now it holds all that it needs: the retries (`machine/src/checkpoint/retries.rs`), and the two indexes of earlier formats. If the stored retries are what is damaged, the history gives them.
+
+A stream's unfinished block is state, since its head is computed from it, and so a changed byte in the very last message still stopped everything. The check now names such a group, and `--accept-damage` restores the others.
+To cut that stream back to its last full block was rejected: its group would no longer be one cut, and a withheld slot could lose its purge.
+
+The tests are in `server/tests/server/damaged_backups.rs`.

@@ -5,15 +5,19 @@
 //! | Root | The format, the log's mark, the time, the mandates and the ticks | Tenures, the directory, offers, accounts |
 //! | Tenure | Its state, with the key | Its streams, its refusals, its homes |
 //! | Stream | The head, the settings and the open block | Roster, bans, invites, purged ranges, warrants, turns, slots with names |
+//!
+//! Each tenure also has its [retries]. A stream's header ends with the two indexes that only entries of
+//! earlier formats fill.
 
+mod retries;
 mod save;
 mod table;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use guildhall_protocol::{
-    GroupId, Hash, Invite, Member, PublicKey, Refusal, Right, Source, StreamId, Tag, Time, Turns,
+    GroupId, Hash, Invite, Makers, Member, PublicKey, Refusal, Right, Source, StreamId, Tag, Time, Turns,
     hash,
 };
 use guildhall_store::{Batch, Key, Space, StoreError};
@@ -24,7 +28,7 @@ pub use self::save::{Saved, save};
 use self::table::{Rows, fold};
 use super::homes::{HomeRow, HomeRows};
 use super::{FORMAT, Group, Known, Mandates, Refused, TenureId, TenureState, Ticks, View};
-use crate::history::{Archive, SavedStream, Stream};
+use crate::history::{Archive, Leaves, Retries, SavedStream, Stream};
 use crate::legacy::{cards, format1, format2, format3};
 use crate::restore::{damaged, restore};
 
@@ -49,6 +53,7 @@ type RootChanges = (
 type TenureChanges<Name = PublicKey, Home = Arc<HomeRow>> =
     (Rows<StreamId, ()>, RefusalRows, Rows<Name, Home>);
 type RefusalRows = Rows<(Time, Hash), (Refusal, PublicKey)>;
+type StreamHeader = (SavedStream, Leaves, Makers);
 /// The roster, the bans, the invites, and the ends of purged ranges.
 type StreamChanges =
     (Rows<PublicKey, Member>, Rows<PublicKey, u64>, Rows<PublicKey, Invite>, Rows<u64, u64>);
@@ -62,9 +67,10 @@ type IndexChanges = (
     Rows<(u64, u64), ()>,
 );
 
-fn tenure_table(id: TenureId, arrival: u64) -> Space {
+/// Those of its table and of its retries.
+fn spaces_of_tenure(id: TenureId, arrival: u64) -> [Space; 2] {
     let digest = hash(Tag::Server, &("tenure", id, arrival));
-    std::array::from_fn(|index| digest.0[index])
+    [0, 16].map(|start| std::array::from_fn(|index| digest.0[start + index]))
 }
 
 fn stream_table(blocks: Space) -> Space {
@@ -77,7 +83,7 @@ pub fn spaces_of_stream(blocks: Space) -> [Space; 2] {
 }
 
 fn spaces(view: &View) -> BTreeSet<Space> {
-    let tenures = view.groups.values().map(|group| tenure_table(group.id(), group.tenure.arrival));
+    let tenures = view.groups.values().flat_map(|group| spaces_of_tenure(group.id(), group.tenure.arrival));
     let streams = view.groups.values().flat_map(|group| group.streams.values());
     let streams = streams.flat_map(|stream| spaces_of_stream(stream.space));
     streams.chain(tenures).chain([ROOT.space]).collect()
@@ -85,8 +91,16 @@ fn spaces(view: &View) -> BTreeSet<Space> {
 
 /// The last checkpoint with its mark, or an empty view.
 pub fn load(archive: &Archive) -> Result<(View, Option<Vec<u8>>), StoreError> {
+    salvage(archive, |_, error| Err(error))
+}
+
+/// [`load`], without each tenure whose state cannot be read, if `excuse` passes over its error.
+pub fn salvage(
+    archive: &Archive,
+    excuse: impl FnMut(TenureId, StoreError) -> Result<(), StoreError>,
+) -> Result<(View, Option<Vec<u8>>), StoreError> {
     match archive.store.get(ROOT)? {
-        Some(root) => load_from(archive, &root).map(|(view, mark)| (view, Some(mark))),
+        Some(root) => load_from(archive, &root, excuse).map(|(view, mark)| (view, Some(mark))),
         None => Ok((View::default(), None)),
     }
 }
@@ -106,7 +120,7 @@ pub fn remove_unused(archive: &Archive, view: &View) -> Result<(), StoreError> {
     }
 }
 
-fn load_from(archive: &Archive, root: &[u8]) -> Result<(View, Vec<u8>), StoreError> {
+fn load_from(archive: &Archive, root: &[u8], mut excuse: impl FnMut(TenureId, StoreError) -> Result<(), StoreError>) -> Result<(View, Vec<u8>), StoreError> {
     let store = &*archive.store;
     let (header, changes): ((Root, Mandates, Ticks), Vec<RootChanges>) =
         match root.first_chunk().map(|format| u32::from_le_bytes(*format)) {
@@ -123,12 +137,17 @@ fn load_from(archive: &Archive, root: &[u8]) -> Result<(View, Vec<u8>), StoreErr
     let (Root { format, mark, time }, mandates, ticks) = header;
     let (tenures, directory, offers, handles): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
         changes.into_iter().collect();
-    let group =
-        |(id, arrival)| Ok((id, Arc::new(load_group(archive, (id, arrival), format, time)?)));
+    let mut groups = OrdMap::new();
+    for (id, arrival) in fold(tenures) {
+        match load_group(archive, (id, arrival), format, time) {
+            Ok(group) => drop(groups.insert(id, Arc::new(group))),
+            Err(error) => excuse(id, error)?,
+        }
+    }
     let view = View {
         time,
         older_format: u8::try_from(format).ok().filter(|format| *format < FORMAT),
-        groups: fold(tenures).map(group).collect::<Result<_, StoreError>>()?,
+        groups,
         directory: OrdMap::from_iter(fold(directory)).into(),
         offers: fold(offers).collect(),
         mandates,
@@ -145,7 +164,7 @@ fn load_group(
     format: u32,
     time: Time,
 ) -> Result<Group, StoreError> {
-    let (store, space) = (&*archive.store, tenure_table(id, arrival));
+    let (store, [space, retries]) = (&*archive.store, spaces_of_tenure(id, arrival));
     let (mut tenure, (streams, refusals, homes)): (TenureState, _) = match format {
         2 => table::load::<format2::TenureState, _>(store, space).map(|(tenure, changes)| {
             (tenure.into(), with_homes(changes, cards::rows::<PublicKey>))
@@ -160,7 +179,12 @@ fn load_group(
     for ((deadline, entry), (refusal, account)) in fold(refusals) {
         tenure.refusals.insert(Refused { deadline, entry, refusal, account });
     }
-    let stream = |(id, ())| Ok((id, Arc::new(load_stream(archive, &tenure, id, (format, time))?)));
+    // If they are damaged, the history gives them too.
+    let mut retries = retries::load(store, retries, time).ok().filter(|_| format >= 4);
+    let stream = |(id, ())| {
+        let own = retries.as_mut().map(|all: &mut BTreeMap<_, _>| all.remove(&id).unwrap_or_default());
+        Ok((id, Arc::new(load_stream(archive, &tenure, (id, own), (format, time))?)))
+    };
     let streams = fold(streams).map(stream).collect::<Result<_, StoreError>>()?;
     Ok(Group::with_streams(Arc::new(tenure), streams).with_homes(homes))
 }
@@ -178,16 +202,22 @@ fn with_homes<Name: Ord, Home>(
 fn load_stream(
     archive: &Archive,
     tenure: &TenureState,
-    id: StreamId,
+    (id, mut retries): (StreamId, Option<Retries>),
     (format, time): (u32, Time),
 ) -> Result<Stream, StoreError> {
     let (store, space) = (&*archive.store, stream_table(tenure.space(id)));
-    let (mut saved, changes): (SavedStream, Vec<(StreamChanges, IndexChanges)>) = match format {
+    let (header, changes): (StreamHeader, Vec<(StreamChanges, IndexChanges)>) = match format {
         ..4 => table::load(store, space).map(|(saved, changes): (_, Vec<StreamChanges>)| {
-            (saved, changes.into_iter().map(|it| (it, IndexChanges::default())).collect())
+            let header = (saved, Leaves::default(), Makers::default());
+            (header, changes.into_iter().map(|it| (it, IndexChanges::default())).collect())
         })?,
         _ => table::load(store, space)?,
     };
+    let (mut saved, leaves, makers) = header;
+    saved.state.makers = makers;
+    if let Some(retries) = &mut retries {
+        retries.leaves = leaves;
+    }
     let (changes, (warrants, unread, turns, former, awaited)): (
         Vec<_>,
         (Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>),
@@ -202,5 +232,5 @@ fn load_stream(
     saved.state.names.former = fold(former).collect();
     saved.state.names.awaited = fold(awaited).collect();
     saved.purged = fold(purged).collect();
-    restore(archive, tenure, (saved, format), time)
+    restore(archive, tenure, (saved, format), (retries, time))
 }

@@ -53,7 +53,7 @@ mod view;
 
 pub use ancestry::{Ancestry, Keeper, Process, Span, process_of};
 pub use checked::{Checked, Flaw, Hashed, Run};
-pub use checkpoint::{Saved, load, remove_unused, save, spaces_of_stream, unused};
+pub use checkpoint::{Saved, load, remove_unused, salvage, save, spaces_of_stream, unused};
 pub use command::{
     Command, Foretold, HomeStep, NextStep, Outcome, SourceStep, TargetStep, Write, Written,
 };

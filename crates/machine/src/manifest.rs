@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use guildhall_protocol::{GroupId, Head, MerkleMap, Names, Owed, Time, Turns, Warrants};
+use guildhall_protocol::{GroupId, Head, Makers, MerkleMap, Names, Owed, Time, Turns, Warrants};
 use guildhall_store::{Space, StoreError};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::homes::HomeRows;
 use super::{Accounts, Directory, FORMAT, Group, Mandates, TenureState, Ticks, View};
-use crate::history::{Archive, BLOCK_SLOTS, SavedStream, Stream};
+use crate::history::{Archive, BLOCK_SLOTS, Leaves, Retries, Retry, SavedStream, Stream};
 use crate::restore::restore;
 
 /// A view without its streams' contents.
@@ -105,6 +105,7 @@ pub struct Folded(
     OrdMap<u64, ()>,
     MerkleMap<Turns>,
     Names,
+    (Vec<Retry>, Leaves, Makers),
 );
 
 impl Folded {
@@ -116,6 +117,7 @@ impl Folded {
             stream.unread.clone(),
             stream.state().turns.clone(),
             stream.state().names.clone(),
+            (stream.retries.rows_since(&Retries::default(), 0), stream.retries.leaves.clone(), stream.state().makers.clone()),
         )
     }
 
@@ -131,9 +133,12 @@ impl Folded {
         tenure: &TenureState,
         time: Time,
     ) -> Result<Stream, StoreError> {
-        let Self(saved, purged, warrants, unread, turns, names) = self;
+        let Self(saved, purged, warrants, unread, turns, names, (rows, leaves, makers)) = self;
         let mut saved = SavedStream { purged, warrants, unread, ..saved };
         (saved.state.turns, saved.state.names) = (turns, names);
-        restore(archive, tenure, (saved, FORMAT.into()), time)
+        let mut retries = Retries::default();
+        retries.extend(rows, time);
+        (retries.leaves, saved.state.makers) = (leaves, makers);
+        restore(archive, tenure, (saved, FORMAT.into()), (Some(retries), time))
     }
 }

@@ -4,25 +4,29 @@ use guildhall_protocol::Time;
 use guildhall_store::StoreError;
 
 use crate::TenureState;
-use crate::history::{Archive, SavedStream, Stream};
+use crate::history::{Archive, Retries, SavedStream, Stream};
 
 pub fn damaged(error: impl ToString) -> StoreError {
     StoreError::Damaged(error.to_string())
 }
 
-/// A saved stream, with the retries that are live at `time`.
+/// A saved stream, with the retries that are live at `time`. In the present format and with its
+/// stored `retries` it reads no full block, so damage to history never costs the state.
 pub fn restore(
     archive: &Archive,
     tenure: &TenureState,
     (saved, format): (SavedStream, u32),
-    time: Time,
+    (retries, time): (Option<Retries>, Time),
 ) -> Result<Stream, StoreError> {
     let (space, retries_from) = (tenure.space(saved.head.stream), saved.retries_from);
     let mut stream = Stream::restore((archive, space), tenure.id.group, saved).map_err(damaged)?;
     if format < 4 {
         stream.recall_indexes(archive);
+        stream.recall_makers(archive).map_err(damaged)?;
     }
-    stream.recall_makers(archive).map_err(damaged)?;
-    stream.recall_retries(archive, (retries_from, format), time).map_err(damaged)?;
+    match retries {
+        Some(retries) => stream.retries = retries,
+        None => stream.recall_retries(archive, (retries_from, format), time).map_err(damaged)?,
+    }
     Ok(stream)
 }

@@ -1,10 +1,12 @@
 //! Who made the invites of a stream in format 1, whose rows do not say.
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Content, Entry, Invite, MerkleMap, Origin, PublicKey, Role, Time};
 
 /// It follows from the stream's entries alone, and no root covers it. The
 /// [upgrade](Content::Upgrade) reads it, and so does whoever lists the invites before that.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Makers {
     /// The last commit that made each invite.
     origins: MerkleMap<Origin>,

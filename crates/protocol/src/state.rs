@@ -98,9 +98,9 @@ pub struct State {
     /// Stored beside the rest too.
     #[serde(skip)]
     pub names: Names,
-    /// Not stored: see [`Self::needs_makers`].
+    /// The same. See [`Self::needs_makers`].
     #[serde(skip)]
-    pub(crate) makers: Makers,
+    pub makers: Makers,
 }
 
 impl State {

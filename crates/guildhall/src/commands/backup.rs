@@ -46,7 +46,7 @@ pub struct Restore {
     /// The replica of this host, whose directories must be empty. Not needed for a server of one
     #[arg(long, value_name = "N")]
     replica: Option<usize>,
-    /// Restore a backup whose history is damaged, without the blocks that cannot be read
+    /// Restore a damaged backup, without the blocks and the groups that cannot be read
     #[arg(long)]
     accept_damage: bool,
 }
@@ -174,7 +174,7 @@ async fn showing<T>(
 }
 
 fn report(output: Output, host: &Host, done: &str, summary: &Summary) {
-    let Summary { server, time, groups, commits, accounts, bytes, lost_blocks } = *summary;
+    let Summary { server, time, groups, commits, accounts, bytes, lost_blocks, .. } = *summary;
     let age_s = (host.clock.wall().as_secs() as u32).saturating_sub(time);
     let mut value = json!(summary);
     value["age_s"] = json!(age_s);
@@ -188,6 +188,9 @@ fn report(output: Output, host: &Host, done: &str, summary: &Summary) {
             bytes as f64 / 1e6
         ),
     );
+    for group in &summary.lost_groups {
+        output.warn(format_args!("the group {group} is left out: its state is damaged"));
+    }
     if lost_blocks > 0 {
         output
             .warn(format_args!("{lost_blocks} blocks of 64 commits are lost, and cannot be read"));
@@ -207,7 +210,7 @@ impl From<BackupError> for Failure {
             BackupError::Damaged { .. } => {
                 "use another backup, and take the next in a new directory"
             }
-            BackupError::DamagedHistory { .. } => {
+            BackupError::DamagedHistory { .. } | BackupError::DamagedGroups { .. } => {
                 "use another backup, and take the next in a new directory; if there is no other, \
                  `guildhall restore --accept-damage` restores all the rest"
             }

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::mem::take;
 use std::sync::Arc;
 
-use guildhall_protocol::{State, encode};
+use guildhall_protocol::{State, Time, encode};
 use guildhall_store::{Batch, Space, Store, StoreError};
 use imbl::OrdMap;
 
 use super::table::{self, rows};
-use super::{ROOT, Root, stream_table, tenure_table};
+use super::{ROOT, Root, retries, spaces_of_tenure, stream_table};
 use crate::history::{Archive, BlockWriter, Purges, Stream};
 use crate::{FORMAT, Group, Refusals, TenureId, TenureState, View, diff};
 
@@ -53,7 +53,7 @@ pub fn save(
     let (last, empty) = (Some(last).filter(|_| !rewrite), OrdMap::new());
     for (_, old, new) in diff(last.map_or(&empty, |last| &last.groups), &view.groups) {
         if let Some(new) = new {
-            saver.group(old.filter(|old| is_same_copy(old, new)), new)?;
+            saver.group(old.filter(|old| is_same_copy(old, new)), new, view.time)?;
         }
     }
     let root = (Root { format: FORMAT.into(), mark, time: view.time }, &view.mandates, &view.ticks);
@@ -84,13 +84,14 @@ impl Saver<'_> {
         let lost = streams.filter_map(|(_, old, new)| old.filter(|_| new.is_none()));
         let spaces = lost.flat_map(|stream| [stream.space, stream_table(stream.space)]);
         let is_over = new.is_none_or(|new| new.id() != old.id());
-        for space in spaces.chain(is_over.then(|| tenure_table(old.id(), old.tenure.arrival))) {
+        let own = spaces_of_tenure(old.id(), old.tenure.arrival).into_iter().filter(|_| is_over);
+        for space in spaces.chain(own) {
             self.tables.removals.push(space);
             self.saved.to_erase.insert(space);
         }
     }
 
-    fn group(&mut self, old: Option<&Arc<Group>>, new: &Group) -> Result<(), StoreError> {
+    fn group(&mut self, old: Option<&Arc<Group>>, new: &Group, now: Time) -> Result<(), StoreError> {
         let empty = OrdMap::new();
         let mut is_changed = old.is_none_or(|old| {
             !Arc::ptr_eq(&old.tenure, &new.tenure) || !old.homes.rows.ptr_eq(&new.homes.rows)
@@ -102,8 +103,9 @@ impl Saver<'_> {
                 self.stream(new.id(), old, stream)?;
             }
         }
+        let [space, retries] = spaces_of_tenure(new.id(), new.tenure.arrival);
+        retries::save(self.output(), retries, (old.map(Arc::as_ref), new), now);
         if is_changed {
-            let space = tenure_table(new.id(), new.tenure.arrival);
             let header = TenureState { refusals: Refusals::default(), ..(*new.tenure).clone() };
             table::save(self.output(), space, &header, old, |old| tenure_changes(old, new));
         }
@@ -132,6 +134,7 @@ impl Saver<'_> {
         let mut header = new.save();
         let State { roster, bans, invites, .. } = &mut header.state;
         drop((take(roster), take(bans), take(invites)));
+        let header = (header, &new.retries.leaves, &new.state().makers);
         // A table holds each row that it has stored until its next base, although that is replaced.
         let old = old.filter(|_| !has_purged_name);
         table::save(self.output(), space, &header, old, |old| stream_changes(old, new));

@@ -4,20 +4,21 @@
 use guildhall_protocol::limits::{DEADLINE_S_MAX, LIFETIME_S};
 use guildhall_protocol::{Content, Entry, FORMAT_2, PublicKey, Slot, Time};
 use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
 
 /// Began the salt of a join whose deadline was a guess.
 const UNDATED: &[u8] = b"time";
 
 /// It follows from the stream's slots. Replicas forget at different moments, but only what
 /// [`Self::outdate`] no longer counts.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Leaves {
     /// Each user's latest.
     by_user: OrdMap<PublicKey, Leave>,
     by_position: OrdMap<u64, PublicKey>,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Leave {
     position: u64,
     /// No join that is signed after it has an earlier one.

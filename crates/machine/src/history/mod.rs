@@ -18,3 +18,5 @@ pub use page::{Blanks, PAGE_BYTES_MAX};
 pub use purges::Purges;
 pub use reader::{Reach, Reader, blocks_of};
 pub use stream::{SavedStream, Stream};
+pub(crate) use leaves::Leaves;
+pub(crate) use retries::{Retries, Retry};

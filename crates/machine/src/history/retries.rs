@@ -3,8 +3,10 @@
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{Class, Entry, EntryHashes, Hash, Slot, Tag, Time, hash};
 use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
 
 use super::leaves::Leaves;
+use crate::diff;
 
 /// Entries by deadline, and then by hash. A clone shares nothing that either can change. Entries
 /// that arrive together have about the same deadline, so a write copies few nodes.
@@ -27,6 +29,22 @@ struct Bucket {
 }
 
 type Key = [u64; 2];
+
+/// One entry of the index, as a checkpoint stores it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Retry {
+    bucket: Time,
+    key: Key,
+    position: u64,
+    latest: Time,
+}
+
+impl Retry {
+    /// It is forgotten once this has passed.
+    pub fn expiry(&self) -> Time {
+        self.bucket
+    }
+}
 
 fn key(entry: &Hash) -> Key {
     let (words, _) = entry.0.as_chunks();
@@ -66,15 +84,41 @@ impl Retries {
         let deadline = slot.entry().map(|entry| entry.deadline);
         let latest = deadline.unwrap_or(slot.time().saturating_add(DEADLINE_S_MAX));
         if latest >= now {
-            let new = || Bucket { first_position: position, entries: OrdMap::new() };
-            let bucket = self.buckets.entry(deadline.unwrap_or(coarse(latest))).or_insert_with(new);
             let key = match slot {
                 Slot::Full { .. } | Slot::Stripped { .. } => key(&entry()),
                 Slot::Withheld { entry, author, .. } => withheld_key(entry, author),
             };
-            let is_new = bucket.entries.insert(key, (position, latest)).is_none();
-            self.count += usize::from(is_new);
+            self.insert(Retry { bucket: deadline.unwrap_or(coarse(latest)), key, position, latest });
         }
+    }
+
+    fn insert(&mut self, Retry { bucket, key, position, latest }: Retry) {
+        let new = || Bucket { first_position: position, entries: OrdMap::new() };
+        let bucket = self.buckets.entry(bucket).or_insert_with(new);
+        bucket.first_position = bucket.first_position.min(position);
+        match bucket.entries.insert(key, (position, latest)) {
+            // A copy from another server may hold an entry twice, and stored rows come in any order.
+            Some(later) if later.0 > position => drop(bucket.entries.insert(key, later)),
+            Some(_) => {}
+            None => self.count += 1,
+        }
+    }
+
+    /// Takes those of `rows` that are live at `now`.
+    pub fn extend(&mut self, rows: Vec<Retry>, now: Time) {
+        rows.into_iter().filter(|row| row.expiry() >= now).for_each(|row| self.insert(row));
+    }
+
+    /// The rows that are live at `now`, and that `old` lacks.
+    pub fn rows_since(&self, old: &Self, now: Time) -> Vec<Retry> {
+        let (empty, mut rows) = (OrdMap::new(), Vec::new());
+        for (&bucket, new) in self.buckets.range(now..) {
+            let old = old.buckets.get(&bucket).map_or(&empty, |old| &old.entries);
+            rows.extend(diff(old, &new.entries).filter_map(|(&key, _, row)| {
+                row.map(|&(position, latest)| Retry { bucket, key, position, latest })
+            }));
+        }
+        rows
     }
 
     pub fn forget(&mut self, now: Time) {

@@ -90,6 +90,7 @@ impl Backup {
             let (disk, path) = (host.disk.clone(), part_path(directory, log, config.logs));
             let part = host.threads.bulk(move || Part::open(disk, path, log)).await?;
             part.belongs_to(config.key.public())?;
+            part.check_groups()?;
             // A log's leader has the most to do, and is at first the replica of its number.
             let count = config.replicas.len();
             let all = (1..=count).map(|step| (usize::from(log) + step) % count);

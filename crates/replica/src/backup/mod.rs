@@ -19,7 +19,7 @@ mod stored;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use guildhall_protocol::{PublicKey, Time};
+use guildhall_protocol::{GroupId, PublicKey, Time};
 use guildhall_store::StoreError;
 use serde::Serialize;
 
@@ -41,6 +41,8 @@ pub struct Summary {
     pub bytes: u64,
     /// Blocks of 64 commits that it lacks: those that the server had lost, and any damaged ones.
     pub lost_blocks: usize,
+    /// The groups whose state is damaged, which a restore leaves out.
+    pub lost_groups: Vec<GroupId>,
 }
 
 /// How far the work has come, in commits. Another task may read it meanwhile.
@@ -77,6 +79,13 @@ pub enum BackupError {
     /// Only history is damaged, so the rest could be restored.
     #[error("the backup is damaged: in {}, {first} cannot be read; blocks of history like that: {count}", path.display())]
     DamagedHistory { path: PathBuf, first: String, count: usize },
+    /// The other groups, and the accounts, could be restored.
+    #[error(
+        "the backup is damaged: in {}, the state of these groups cannot be read: {}",
+        path.display(),
+        Vec::from_iter(groups.iter().map(GroupId::to_string)).join(", ")
+    )]
+    DamagedGroups { path: PathBuf, groups: Vec<GroupId> },
     #[error("the backup is foreign: {} is of {whose}", path.display())]
     Foreign { path: PathBuf, whose: String },
     #[error("{} was written by a later release", .0.display())]

@@ -11,6 +11,7 @@ use futures::future::join_all;
 use guildhall_host::{Disk, Host};
 use guildhall_machine::history::Archive;
 use guildhall_machine::{Changes, View};
+use guildhall_protocol::{Tag, hash};
 use guildhall_store::{PackStore, StoreError};
 
 use super::stored::{Part, check_history, list, open_whole, summarize};
@@ -22,7 +23,7 @@ const HARMLESS: [&str; 2] = ["lock", "lost+found"];
 
 /// Checks the backup in `directory` of the host's disk, and then writes the replica of `config` to
 /// `disk`. Its directories must be empty, or hold a restore that was cut short. With `accepts_damage`,
-/// blocks of history that cannot be read are left out.
+/// blocks of history that cannot be read are left out, and so are groups whose state cannot.
 pub async fn restore(
     (host, directory): (&Host, &Path),
     (disk, config): (Arc<dyn Disk>, &Config),
@@ -39,7 +40,7 @@ pub async fn restore(
     // Each block is read twice.
     parts.iter().for_each(|part| progress.expect(part.commits()));
     match check_history(host, &parts, progress).await {
-        Err(BackupError::DamagedHistory { .. }) if accepts_damage => {}
+        Err(BackupError::DamagedHistory { .. } | BackupError::DamagedGroups { .. }) if accepts_damage => {}
         checked => checked?,
     }
     let (root, marker) = (&config.directory, config.directory.join(Config::RESTORING));
@@ -79,7 +80,10 @@ fn lay_out(
     view.time = label.time;
     view.keep_leaps(&label.leaps);
     view.hold_backup(&mut Changes::default());
-    let mark = guildhall_log::lay_out(&*disk, &settings, view.time, label.name).map_err(failed)?;
+    // A replica that lacks a group must not join one that has it from a sound copy of this backup.
+    let name = hash(Tag::Server, &("restored", label.name, &part.lost_groups));
+    let name = u64::from_le_bytes(std::array::from_fn(|index| name.0[index]));
+    let mark = guildhall_log::lay_out(&*disk, &settings, view.time, name).map_err(failed)?;
     let (known_lost, write) = (part.archive.damaged(), || {
         let archive = Archive::new(Arc::new(PackStore::open(disk, &current, &sealed)?));
         let mut writer = archive.writer();

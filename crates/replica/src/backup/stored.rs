@@ -10,7 +10,7 @@ use guildhall_host::{Disk, Host};
 use guildhall_log::History;
 use guildhall_machine::history::{Archive, BLOCK_SLOTS, Block, Stream, block_positions};
 use guildhall_machine::{Misdated, TenureId, View};
-use guildhall_protocol::{PublicKey, StreamId, Time, decode, encode};
+use guildhall_protocol::{GroupId, PublicKey, StreamId, Time, decode, encode};
 use guildhall_store::{Key, Limits, PackStore, Space, Store, StoreError};
 use serde::{Deserialize, Serialize};
 
@@ -80,6 +80,8 @@ pub struct Part {
     pub view: View,
     /// `None` until the first checkpoint.
     pub label: Option<Label>,
+    /// The groups that `view` lacks, since their state is damaged.
+    pub lost_groups: Vec<GroupId>,
 }
 
 /// The names in `path`, which need not exist.
@@ -120,12 +122,23 @@ impl Part {
         let opened = PackStore::open_as_it_is(disk, &path, &path, Limits::default());
         let store = Arc::new(opened.map_err(BackupError::at(&path))?);
         let archive = Arc::new(Archive::new(store.clone()));
-        let (view, mark) = guildhall_machine::load(&archive).map_err(BackupError::at(&path))?;
+        let mut lost_groups = Vec::new();
+        let loaded = guildhall_machine::salvage(&archive, |tenure, error| {
+            lost_groups.push(tenure.group);
+            matches!(error, StoreError::Damaged(_) | StoreError::DamagedValue(_)).then_some(()).ok_or(error)
+        });
+        let (view, mark) = loaded.map_err(BackupError::at(&path))?;
         let label = mark.map(|mark| Label::decode(&mark, &path)).transpose()?;
         if let Some(other) = label.as_ref().filter(|label| label.log != log) {
             return Err(BackupError::Foreign { path, whose: format!("log {}", other.log) });
         }
-        Ok(Self { path, store, archive, view, label })
+        Ok(Self { path, store, archive, view, label, lost_groups })
+    }
+
+    /// Fails if a group's state is damaged.
+    pub fn check_groups(&self) -> Result<(), BackupError> {
+        let (path, groups) = (self.path.clone(), self.lost_groups.clone());
+        groups.is_empty().then_some(()).ok_or(BackupError::DamagedGroups { path, groups })
     }
 
     /// Fails if it is another server's.
@@ -197,6 +210,7 @@ pub fn summarize<'a>(parts: impl IntoIterator<Item = &'a Part>) -> Result<Summar
         accounts: 0,
         bytes: 0,
         lost_blocks: 0,
+        lost_groups: Vec::new(),
     };
     for part in parts {
         let label = part.label()?;
@@ -205,6 +219,7 @@ pub fn summarize<'a>(parts: impl IntoIterator<Item = &'a Part>) -> Result<Summar
         all.commits += part.commits();
         all.accounts += part.view.accounts.len();
         all.bytes += part.store.size();
+        all.lost_groups.extend(&part.lost_groups);
         let damaged = part.archive.damaged().into_iter().filter(|key| !label.has_hole(*key));
         all.lost_blocks += label.holes.len() + damaged.count();
     }
@@ -234,7 +249,7 @@ pub async fn open_whole(
     Ok(parts)
 }
 
-/// The first fault in the history of `parts`, once all of it has been read.
+/// The worst fault in the groups of `parts`, once all their history has been read.
 pub async fn check_history(
     host: &Host,
     parts: &[Arc<Part>],
@@ -245,7 +260,8 @@ pub async fn check_history(
         progress.expect(part.commits());
         host.threads.bulk(move || part.check(&progress))
     };
-    futures::future::join_all(parts.iter().map(check)).await.into_iter().collect()
+    let history = futures::future::join_all(parts.iter().map(check)).await;
+    parts.iter().map(|part| part.check_groups()).chain(history).collect()
 }
 
 /// Reads all of the backup in `directory`, and changes nothing. Each stream's state must match its head.

@@ -8,7 +8,6 @@
 #[path = "../server/harness/mod.rs"]
 mod harness;
 
-mod damaged_backups;
 mod disk_shares;
 mod floods;
 mod full_servers;

@@ -20,7 +20,7 @@ async fn scene_and_keeper() -> (Scene, Keeper) {
     (Scene::on(world, first, Policy::Full).await, keeper)
 }
 
-/// Has the replicas store all that was said so far, for too long for a start to read it.
+/// Has the replicas store all that was said so far, and lets its deadlines pass.
 async fn age(scene: &Scene) {
     scene.owner.retract(scene.stream, scene.chatter(200).await).await.unwrap();
     sleep(seconds(400)).await;

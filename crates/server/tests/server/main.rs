@@ -10,6 +10,7 @@ mod cards;
 mod carrying;
 mod chain_first;
 mod circles;
+mod damaged_backups;
 mod dead_handshakes;
 mod delaying_homes;
 mod disk_shares;

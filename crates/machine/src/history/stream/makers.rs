@@ -1,4 +1,4 @@
-//! What a checkpoint does not hold of a stream in format 1.
+//! What the checkpoints of earlier releases do not hold of a stream in format 1.
 
 use guildhall_protocol::{Makers, Slot};
 

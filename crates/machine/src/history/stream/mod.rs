@@ -42,7 +42,7 @@ pub struct Stream {
     expired: u64,
     /// Purges that imported slots name, and that have not come yet.
     pub owed: Owed,
-    retries: Retries,
+    pub(crate) retries: Retries,
     pub(crate) warrants: Warrants,
     /// The blocks that were damaged when [`Self::warrants`] was built from an earlier release's data.
     pub(crate) unread: OrdMap<u64, ()>,

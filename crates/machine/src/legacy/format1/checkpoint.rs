@@ -42,7 +42,7 @@ pub fn load(archive: &Archive, root: &[u8]) -> Result<(View, Vec<u8>), StoreErro
         let tenure = Arc::new(now::TenureState::from(tenure));
         let stream = |head: &Head| {
             let saved: SavedStream = get(archive, state_key(tenure.space(head.stream)))?;
-            let stream = restore(archive, &tenure, (saved.into(), 1), time)?;
+            let stream = restore(archive, &tenure, (saved.into(), 1), (None, time))?;
             match stream.tip().previous() == head.id {
                 true => Ok((head.stream, Arc::new(stream))),
                 false => Err(damaged("a stream's state is not the checkpoint's")),

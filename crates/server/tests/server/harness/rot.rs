@@ -17,7 +17,7 @@ impl Site {
 }
 
 impl Scene {
-    /// Stops the first server. The block is too old for a start to read it.
+    /// Stops the first server.
     pub async fn backup_with_a_rotten_block(&self) -> Image {
         self.say("a message").await;
         self.owner.retract(self.stream, self.chatter(200).await).await.unwrap();
