@@ -51,21 +51,21 @@ fn random_scripts_break_nothing() {
     assert!(taken > 1000 && refused > 500 && activated > 50, "{taken} {refused} {activated}");
 }
 
-/// What a replica that restarted, and one that did not, make of an entry from a failed command.
-fn outcomes_after_a_failed_command() -> [String; 2] {
+/// What a replica that was refilled, one that restarted, and a third make of an entry from a failed command.
+fn outcomes_after_a_failed_command() -> [String; 3] {
     let (mut source, mut target, [stream, _]) = copied();
     assert!(target.takes(Vec::new(), source.ready()));
     let (mut fork, entry) = (source.clone(), source.sign(stream, GUEST, text("hello")));
     fork.push(entry.clone());
     assert!(!target.takes(fork.parts(), NextStep::Ready(Hash::ZERO)));
     assert!(activate(&mut source, &mut target));
-    [target.restarted(), target].map(|mut replica| replica.write(entry.clone()))
+    [target.refilled(1 << 20), target.restarted(), target].map(|mut replica| replica.write(entry.clone()))
 }
 
 #[test]
 fn an_entry_in_a_failed_command_is_new_to_every_replica() {
-    let [restarted, other] = outcomes_after_a_failed_command();
-    assert_eq!(restarted, other);
+    let [refilled, restarted, other] = outcomes_after_a_failed_command();
+    assert_eq!([&refilled, &restarted], [&other; 2]);
     assert!(other.contains("New("));
 }
 
@@ -74,9 +74,9 @@ fn with_the_planted_fault_it_is_a_retry_to_some() {
     guildhall_machine::planted::set(Some(
         guildhall_machine::planted::Fault::FailedImportLeavesRetries,
     ));
-    let [restarted, other] = outcomes_after_a_failed_command();
+    let [refilled, _, other] = outcomes_after_a_failed_command();
     guildhall_machine::planted::set(None);
-    assert!(restarted.contains("New(") && other.contains("Earlier("));
+    assert!(refilled.contains("New(") && other.contains("Earlier("));
 }
 
 #[test]
