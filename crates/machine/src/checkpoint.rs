@@ -17,8 +17,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use guildhall_protocol::{
-    GroupId, Hash, Invite, Makers, Member, PublicKey, Refusal, Right, Source, StreamId, Tag, Time, Turns,
-    hash,
+    GroupId, Hash, Invite, Makers, Member, PublicKey, Refusal, Right, Source, StreamId, Tag, Time,
+    Turns, hash,
 };
 use guildhall_store::{Batch, Key, Space, StoreError};
 use imbl::OrdMap;
@@ -83,7 +83,8 @@ pub fn spaces_of_stream(blocks: Space) -> [Space; 2] {
 }
 
 fn spaces(view: &View) -> BTreeSet<Space> {
-    let tenures = view.groups.values().flat_map(|group| spaces_of_tenure(group.id(), group.tenure.arrival));
+    let tenures =
+        view.groups.values().flat_map(|group| spaces_of_tenure(group.id(), group.tenure.arrival));
     let streams = view.groups.values().flat_map(|group| group.streams.values());
     let streams = streams.flat_map(|stream| spaces_of_stream(stream.space));
     streams.chain(tenures).chain([ROOT.space]).collect()
@@ -120,7 +121,11 @@ pub fn remove_unused(archive: &Archive, view: &View) -> Result<(), StoreError> {
     }
 }
 
-fn load_from(archive: &Archive, root: &[u8], mut excuse: impl FnMut(TenureId, StoreError) -> Result<(), StoreError>) -> Result<(View, Vec<u8>), StoreError> {
+fn load_from(
+    archive: &Archive,
+    root: &[u8],
+    mut excuse: impl FnMut(TenureId, StoreError) -> Result<(), StoreError>,
+) -> Result<(View, Vec<u8>), StoreError> {
     let store = &*archive.store;
     let (header, changes): ((Root, Mandates, Ticks), Vec<RootChanges>) =
         match root.first_chunk().map(|format| u32::from_le_bytes(*format)) {
@@ -182,7 +187,8 @@ fn load_group(
     // If they are damaged, the history gives them too.
     let mut retries = retries::load(store, retries, time).ok().filter(|_| format >= 4);
     let stream = |(id, ())| {
-        let own = retries.as_mut().map(|all: &mut BTreeMap<_, _>| all.remove(&id).unwrap_or_default());
+        let own =
+            retries.as_mut().map(|all: &mut BTreeMap<_, _>| all.remove(&id).unwrap_or_default());
         Ok((id, Arc::new(load_stream(archive, &tenure, (id, own), (format, time))?)))
     };
     let streams = fold(streams).map(stream).collect::<Result<_, StoreError>>()?;

@@ -117,7 +117,11 @@ impl Folded {
             stream.unread.clone(),
             stream.state().turns.clone(),
             stream.state().names.clone(),
-            (stream.retries.rows_since(&Retries::default(), 0), stream.retries.leaves.clone(), stream.state().makers.clone()),
+            (
+                stream.retries.rows_since(&Retries::default(), 0),
+                stream.retries.leaves.clone(),
+                stream.state().makers.clone(),
+            ),
         )
     }
 

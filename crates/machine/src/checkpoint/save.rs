@@ -91,7 +91,12 @@ impl Saver<'_> {
         }
     }
 
-    fn group(&mut self, old: Option<&Arc<Group>>, new: &Group, now: Time) -> Result<(), StoreError> {
+    fn group(
+        &mut self,
+        old: Option<&Arc<Group>>,
+        new: &Group,
+        now: Time,
+    ) -> Result<(), StoreError> {
         let empty = OrdMap::new();
         let mut is_changed = old.is_none_or(|old| {
             !Arc::ptr_eq(&old.tenure, &new.tenure) || !old.homes.rows.ptr_eq(&new.homes.rows)

@@ -13,10 +13,10 @@ mod stream;
 
 pub use archive::{Archive, BlockWriter, ReadError, Room};
 pub use block::{BLOCK_SLOTS, Block, block_positions, stored_slot};
+pub(crate) use leaves::Leaves;
 pub use links::Links;
 pub use page::{Blanks, PAGE_BYTES_MAX};
 pub use purges::Purges;
 pub use reader::{Reach, Reader, blocks_of};
-pub use stream::{SavedStream, Stream};
-pub(crate) use leaves::Leaves;
 pub(crate) use retries::{Retries, Retry};
+pub use stream::{SavedStream, Stream};

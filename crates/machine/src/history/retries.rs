@@ -88,7 +88,12 @@ impl Retries {
                 Slot::Full { .. } | Slot::Stripped { .. } => key(&entry()),
                 Slot::Withheld { entry, author, .. } => withheld_key(entry, author),
             };
-            self.insert(Retry { bucket: deadline.unwrap_or(coarse(latest)), key, position, latest });
+            self.insert(Retry {
+                bucket: deadline.unwrap_or(coarse(latest)),
+                key,
+                position,
+                latest,
+            });
         }
     }
 

@@ -40,7 +40,8 @@ pub async fn restore(
     // Each block is read twice.
     parts.iter().for_each(|part| progress.expect(part.commits()));
     match check_history(host, &parts, progress).await {
-        Err(BackupError::DamagedHistory { .. } | BackupError::DamagedGroups { .. }) if accepts_damage => {}
+        Err(BackupError::DamagedHistory { .. } | BackupError::DamagedGroups { .. })
+            if accepts_damage => {}
         checked => checked?,
     }
     let (root, marker) = (&config.directory, config.directory.join(Config::RESTORING));

@@ -125,7 +125,9 @@ impl Part {
         let mut lost_groups = Vec::new();
         let loaded = guildhall_machine::salvage(&archive, |tenure, error| {
             lost_groups.push(tenure.group);
-            matches!(error, StoreError::Damaged(_) | StoreError::DamagedValue(_)).then_some(()).ok_or(error)
+            matches!(error, StoreError::Damaged(_) | StoreError::DamagedValue(_))
+                .then_some(())
+                .ok_or(error)
         });
         let (view, mark) = loaded.map_err(BackupError::at(&path))?;
         let label = mark.map(|mark| Label::decode(&mark, &path)).transpose()?;

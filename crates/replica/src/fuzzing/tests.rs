@@ -59,7 +59,8 @@ fn outcomes_after_a_failed_command() -> [String; 3] {
     fork.push(entry.clone());
     assert!(!target.takes(fork.parts(), NextStep::Ready(Hash::ZERO)));
     assert!(activate(&mut source, &mut target));
-    [target.refilled(1 << 20), target.restarted(), target].map(|mut replica| replica.write(entry.clone()))
+    [target.refilled(1 << 20), target.restarted(), target]
+        .map(|mut replica| replica.write(entry.clone()))
 }
 
 #[test]

@@ -31,7 +31,8 @@ fn a_restore_leaves_a_recent_block_out_and_none_of_its_entries_lands_again() {
         site.start_all().await;
         site.server(1).reopen(true).await.unwrap();
         scene.say("after").await;
-        let commits = async |name| Keeper::new(&scene.world, name, site).back_up().await.unwrap().commits;
+        let commits =
+            async |name| Keeper::new(&scene.world, name, site).back_up().await.unwrap().commits;
         let before = commits("before").await;
         let _ = scene.owner.commit(entry).await;
         assert_eq!(commits("after").await, before);
