@@ -68,12 +68,7 @@ async function enter(key: SecretKey, home: Home, name: string, id: string, link:
   } catch (error) {
     // The group may have given up a former authority's heads, which must not stop the next visit too.
     if (error instanceof Forked) kept.save();
-    if (!(error instanceof Stopped)) throw error;
-    // A hold ends the session. What it showed stays in view until the group has been reopened.
-    fail(error);
-    await outlast(() => group.snapshot());
-    kept.save();
-    location.reload();
+    throw error;
   }
 }
 

@@ -1,6 +1,6 @@
 // Whether what is on screen is current. The tail is green only while nothing that the page knows says otherwise.
 
-import { type Event, type Session, Unreachable } from "guildhall";
+import { type Event, type Session, Stopped, Unreachable } from "guildhall";
 import type { Checks } from "./checks.js";
 import { byId } from "./dom.js";
 import { explain, isSaid, lieIn, showProblem } from "./problems.js";
@@ -56,7 +56,7 @@ export class Liveness {
     else if (event.kind === "Reachable") this.isOut = !event.isReachable;
     else if (event.kind === "Reconnecting") {
       this.pause = `Reconnecting. ${explain(event.cause)}`;
-      this.isOut ||= event.cause instanceof Unreachable;
+      this.isOut ||= event.cause instanceof Unreachable || event.cause instanceof Stopped;
       this.isBroken ||= ["Rollback", "Fork"].includes(lieIn(event.cause)?.failure ?? "");
       if (isSaid(event.cause, "NotRegistered")) void this.registerAgain();
     } else return;

@@ -22,3 +22,14 @@ test("a lost message leaves the timeline, and its author is offered to send it a
   assert.deepEqual(await messages("Restored"), ["kept", "later", "taken"]);
   assert.equal(await page.locator("#problem").textContent(), "");
 });
+
+test("the page waits out a hold, and keeps a draft through it", async (context) => {
+  const page = await member(context, "Held");
+  const restore = await cluster.backUpEmber();
+  await say(page, "taken");
+  await page.getByLabel("Message").fill("half a thought");
+  await restore(() => sees(page, "#check-tail", /stopped/i));
+  await sees(page, "#lost", "taken");
+  await sees(page, "#check-tail.passed");
+  assert.equal(await page.getByLabel("Message").inputValue(), "half a thought");
+});

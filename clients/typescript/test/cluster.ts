@@ -75,12 +75,12 @@ export async function startCluster() {
       await owner("group", "create", name, "--server", ember, "--history", history, "--as", "Olga");
       return (await owner("invite", "create", name)).link;
     },
-    /** Backs ember up. The result replaces it by a restore of that backup, and reopens its groups. */
-    async backUpEmber(): Promise<() => Promise<void>> {
+    /** Backs ember up. The result replaces it by a restore of that backup, and reopens its groups after `whileHeld`. */
+    async backUpEmber(): Promise<(whileHeld?: () => Promise<unknown>) => Promise<void>> {
       const [ember, backup] = [join(directory, "ember"), mkdtempSync(join(directory, "backup-"))];
       const config = ["--config", join(ember, "guildhall.toml")];
       await owner("backup", backup, ...config);
-      return async () => {
+      return async (whileHeld) => {
         const ended = restored.map((replica) => once(replica, "exit"));
         if (restored.length === 0) for (const id of processes.slice(0, 3)) process.kill(id, "SIGKILL");
         for (const replica of restored.splice(0)) replica.kill("SIGKILL");
@@ -88,15 +88,20 @@ export async function startCluster() {
         for (const path of readdirSync(ember, { recursive: true, encoding: "utf8" }))
           if (/(^|\/)replica-\d$/.test(path)) rmSync(join(ember, path), { recursive: true });
         await owner("restore", backup, ...config, "--replica", "0");
-        const reopen = () => {
+        let isReleased = false;
+        const held = Promise.resolve(whileHeld?.()).finally(() => {
+          isReleased = true;
+        });
+        const reopen = async () => {
           // A start fails while the process that was killed still holds the port.
           for (const replica of [0, 1, 2])
             if (restored[replica]?.exitCode !== null)
               restored[replica] = spawn(program, ["serve", ...config, "--replica", `${replica}`], { stdio: "ignore" });
-          return owner("server", "reopen", "--anyway", ...config);
+          return isReleased && owner("server", "reopen", "--anyway", ...config);
         };
         for (let tries = 0; !(await reopen().catch((error) => void assert.ok(++tries < 300, error))); )
           await sleep(100);
+        await held;
       };
     },
     async stop() {

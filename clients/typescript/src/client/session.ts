@@ -14,7 +14,7 @@ import type { TailMode, Window } from "../wire/requests.js";
 import type { Hash } from "../wire/state.js";
 import type { GroupCursors, SessionCursors } from "./cursors.js";
 import type { Directory, User } from "./directory.js";
-import { Declined, Forked, Full, Incompatible, Refused, Stopped, Unreachable } from "./errors.js";
+import { Declined, Forked, Full, Incompatible, Refused, Unreachable } from "./errors.js";
 import type { Terms, Won } from "./exchange.js";
 import { type Cursor, cursorAfter, cursorAt, isDue, renumbered, smaller } from "./progress.js";
 import { type GroupReader, newest } from "./reader.js";
@@ -479,9 +479,9 @@ function endOf({ state, numbering }: StreamView): bigint {
   return numbering.position(state.head.position + 1n);
 }
 
-/** Whether no other tail would do better. */
+/** Whether no other tail would do better. One would after a hold, which a reopening ends. */
 function isFinal(cause: unknown): boolean {
   // `NoAccess` comes from a gap in a stream that the user has just left, and the next snapshot says so.
   if (cause instanceof Refused) return cause.refusal !== "NoAccess";
-  return [Stopped, Incompatible, Full, Forked].some((kind) => cause instanceof kind);
+  return [Incompatible, Full, Forked].some((kind) => cause instanceof kind);
 }
