@@ -1,6 +1,6 @@
 # K355: a backup still follows a rollback in a group that has had 64 runs
 
-**Fixed.** A second reader, a model, found it in the mend of [K320](K320-a-backup-followed-a-rollback.md), and showed it in a test.
+**Fixed**, and the fix below has since made way for [the lineage](K320-a-backup-followed-a-rollback.md#the-lineage). A second reader, a model, found it in the mend of [K320](K320-a-backup-followed-a-rollback.md), and showed it in a test.
 
 **How it shows.** A group has been written to under 64 starts of replicas, at any time in its life. Its server is stopped for a snapshot, and started again. A circle is made, and `backup` runs. The disks go back
 to the snapshot, and the server takes one more write. The next `backup` drops the circle, of which it had the only copy. With 3 earlier starts it is refused.

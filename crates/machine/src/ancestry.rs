@@ -77,13 +77,6 @@ impl Ancestry {
         self.runs.iter().filter(is_same).any(|run| last.to.is_some() && last.to <= run.to)
     }
 
-    /// Whether this history is known not to [cover](Self::covers) `last`. Once it has dropped runs,
-    /// one that it lacks may be among those, if it began before all that are kept.
-    pub(crate) fn misses(&self, last: Span) -> bool {
-        let reaches = |run: &Span| run.process == last.process || run.from <= last.from;
-        !self.covers(last) && (self.runs.len() < RUNS_MAX || self.runs.iter().any(reaches))
-    }
-
     pub(crate) fn add_keeper(&mut self, keeper: Keeper) {
         self.keepers.push(keeper);
         self.keepers.drain(..self.keepers.len().saturating_sub(KEEPERS_MAX));

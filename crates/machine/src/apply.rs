@@ -13,6 +13,9 @@ const DIRECTORY_GROUPS_MAX: usize = 200_000;
 impl View {
     pub fn apply(&mut self, time: Time, command: Command, changes: &mut Changes) -> Outcome {
         self.time = time;
+        if self.rules().has(Rule::Ancestry) {
+            self.lineage = self.lineage.begun(&self.groups);
+        }
         let outcome = match command {
             Command::Write { tenure, writes, salt } => {
                 self.write(tenure, (writes, None), salt, changes)

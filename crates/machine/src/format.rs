@@ -40,7 +40,8 @@ pub(crate) enum Rule {
     HomesInStream,
     /// A circle is upgraded before a removal, which thus ends a turn.
     Turns,
-    /// A tenure keeps the runs of its history, and which former servers may hold a copy.
+    /// A tenure keeps the runs of its history, and which former servers may hold a copy. The log
+    /// keeps its lineage.
     Ancestry,
 }
 

@@ -22,6 +22,7 @@ pub struct Outline {
     pub offers: OrdMap<GroupId, (u32, u64)>,
     pub mandates: Mandates,
     pub ticks: Arc<Ticks>,
+    pub lineage: crate::Lineage,
 }
 
 impl Outline {
@@ -41,6 +42,7 @@ impl Outline {
             offers: view.offers.clone(),
             mandates: view.mandates.clone(),
             ticks: view.ticks.clone(),
+            lineage: view.lineage.clone(),
         }
     }
 
@@ -59,6 +61,7 @@ impl Outline {
             offers: self.offers,
             mandates: self.mandates,
             ticks: self.ticks,
+            lineage: self.lineage,
             accounts,
             ..View::default()
         }

@@ -75,6 +75,9 @@ impl View {
     ) -> Option<Outcome> {
         // Text that comes after its tenure was erased is in the log all the same.
         self.erasures += u64::from(!self.groups.contains_key(&id));
+        if self.rules().has(Rule::Ancestry) {
+            self.lineage.count_write(&salt);
+        }
         let tells_homes = self.rules().has(Rule::HomesAreTold);
         let mut sequencer =
             self.sequencer(id, salt, changes).filter(|it| it.group.tenure.takes_writes())?;

@@ -126,3 +126,22 @@ fn a_command_says_which_format_it_is_in() {
         assert_eq!(Command::decode(&bytes).ok().map(|it| it.0), newer.is_none().then_some(format));
     }
 }
+
+#[test]
+fn data_of_an_earlier_format_shows_a_lost_circle_from_an_erased_one() {
+    let (chain, id) = (chain(), TenureId::current(&chain()));
+    let stored = |founders: &[u8]| {
+        let streams = founders.iter().map(|who| created(&chain, *who, NOW)).collect();
+        let tenure = TenureState::new(id, 0, chain.clone(), key(TENURE), Phase::Serving);
+        view_of(Group::with_streams(Arc::new(tenure), streams))
+    };
+    let (backup, mut rolled_back) = (stored(&[OWNER, GUEST]), stored(&[OWNER]));
+    assert!(rolled_back.first_loss_since(&backup).is_some());
+    let mut honest = backup.clone();
+    for view in [&mut honest, &mut rolled_back] {
+        view.apply(NOW, Command::Tick, &mut Changes::default());
+    }
+    honest.group_mut(id).unwrap().streams.remove(&created(&chain, GUEST, NOW).0).unwrap();
+    assert_eq!(honest.first_loss_since(&backup), None);
+    assert!(rolled_back.first_loss_since(&backup).is_some());
+}

@@ -91,26 +91,22 @@ impl View {
     pub fn first_loss_since(&self, old: &Self) -> Option<String> {
         let mut groups = diff(&old.groups, &self.groups).filter_map(|(_, old, _)| old);
         let mut accounts = diff(old.accounts.handles(), self.accounts.handles());
+        let [ours, theirs] = [self, old].map(|view| view.lineage.begun(&view.groups));
         match groups.find(|old| !old.tenure.is_copy() && self.has_lost(old)) {
             Some(group) => Some(format!("commits of group {}", group.id().group)),
-            None => accounts.any(|(_, old, _)| old.is_some()).then(|| "an account".into()),
+            None if accounts.any(|(_, old, _)| old.is_some()) => Some("an account".into()),
+            None => (!ours.descends_from(&theirs)).then(|| "writes that the backup has".into()),
         }
     }
 
-    /// Whether `old` has commits that are neither here, nor erased, nor handed on.
+    /// Whether the tenure of `old` is gone, with no later one and no other branch in its place.
     fn has_lost(&self, old: &Group) -> bool {
         let (id, chain) = (old.id(), &old.tenure.chain);
-        let Some(began) = chain.tenure(id.number).map(|it| it.record) else { return false };
-        let mut later = self.groups.range(id.onwards()).map(|(_, it)| it);
-        let heir = later.find(|it| it.id() == id || !it.tenure.is_copy());
-        match heir.filter(|it| it.id() == id || !it.tenure.chain.continues(began)) {
-            Some(heir) => {
-                old.final_ancestry().last_run().is_some_and(|it| heir.final_ancestry().misses(it))
-            }
-            None => self.directory.get(&id.group).is_none_or(|known| {
-                known.tenure() <= id && chain.has(known.chain.current().record)
-            }),
-        }
+        !self.groups.contains_key(&id)
+            && self
+                .directory
+                .get(&id.group)
+                .is_none_or(|known| known.tenure() <= id && chain.has(known.chain.current().record))
     }
 
     /// This view, with the groups and chains of `old` in place of those that equal them.

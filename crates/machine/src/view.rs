@@ -26,6 +26,7 @@ pub struct View {
     /// Only the first log has any.
     pub accounts: Arc<Accounts>,
     pub ticks: Arc<Ticks>,
+    pub lineage: crate::Lineage,
     /// Rises whenever text or a key must leave the disk. Not replicated.
     pub erasures: u64,
     /// The bytes of each incoming copy that no checkpoint has stored. Not replicated.

@@ -56,7 +56,11 @@ pub fn save(
             saver.group(old.filter(|old| is_same_copy(old, new)), new, view.time)?;
         }
     }
-    let root = (Root { format: FORMAT.into(), mark, time: view.time }, &view.mandates, &view.ticks);
+    let root = (
+        Root { format: FORMAT.into(), mark, time: view.time },
+        &view.mandates,
+        (&view.ticks, &view.lineage),
+    );
     table::save(saver.output(), ROOT.space, &root, last, |old| root_changes(old, view));
 
     let Saver { mut blocks, tables, mut saved, .. } = saver;

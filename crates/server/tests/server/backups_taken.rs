@@ -383,23 +383,46 @@ fn a_server_that_has_gone_back_takes_no_group_circle_or_account_out_of_its_backu
 
 #[test]
 fn a_server_that_has_gone_back_takes_no_circle_of_an_old_group_out_of_its_backup() {
-    run(go_back_after(64));
+    run(go_back_after(64, async |_| ()));
 }
 
 #[test]
 fn a_server_that_has_gone_back_over_a_start_takes_no_circle_out_of_its_backup() {
-    run(go_back_after(3));
+    run(go_back_after(3, async |_| ()));
+}
+
+#[test]
+fn no_number_of_starts_hides_a_rollback_from_a_backup() {
+    run(go_back_after(0, async |scene| restart(scene, 70).await));
+}
+
+#[test]
+fn no_renewal_or_handoff_hides_a_rollback_from_a_backup() {
+    run(go_back_after(0, async |scene| {
+        scene.owner.hand_off(&scene.first.hint()).await.unwrap();
+    }));
+    run(go_back_after(0, async |scene| {
+        // The device that made the circle would ask the target for its head.
+        let (second, owner) = (scene.site("second").await, scene.through(&scene.first, 0));
+        owner.hand_off(&second.hint()).await.unwrap();
+        sleep(seconds(60)).await;
+    }));
+}
+
+async fn restart(scene: &Scene, times: usize) {
+    for _ in 0..times {
+        scene.first.crash_all();
+        scene.first.start_all().await;
+        scene.say("another run").await;
+    }
 }
 
 /// The `starts` all come before the snapshot, and one more between that and the first backup.
-async fn go_back_after(starts: usize) {
+/// `then` comes between the rollback and the second backup.
+async fn go_back_after(starts: usize, then: impl AsyncFnOnce(&Scene)) {
     let (scene, keeper) = scene_and_keeper().await;
     let site = &scene.first;
-    for _ in 0..starts {
-        site.crash_all();
-        site.start_all().await;
-        scene.say("another run").await;
-    }
+    restart(&scene, starts).await;
     sleep(seconds(30)).await;
     let early = site.back_up();
     site.crash_all();
@@ -410,6 +433,7 @@ async fn go_back_after(starts: usize) {
     site.restore(&early).await;
     sleep(seconds(60)).await;
     scene.say("the log's time moves on").await;
+    then(&scene).await;
     let outcome = keeper.back_up().await;
     assert!(
         !keeper.find(b"ONLY HERE").is_empty(),
@@ -429,11 +453,7 @@ fn erased_circles_restarts_renewals_and_a_handoff_there_and_back_continue_a_back
         sleep(seconds(600)).await;
         keeper.back_up().await.unwrap();
         assert!(keeper.find(b"ERASED").is_empty());
-        for _ in 0..70 {
-            site.crash_all();
-            site.start_all().await;
-            scene.say("another run").await;
-        }
+        restart(&scene, 70).await;
         keeper.back_up().await.unwrap();
         scene.owner.hand_off(&site.hint()).await.unwrap();
         keeper.back_up().await.unwrap();
