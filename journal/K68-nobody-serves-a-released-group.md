@@ -1,6 +1,6 @@
 # K68: Nobody serves a released group while source and target cannot talk
 
-**Partly open.** Found by a model that read the journal and the manual.
+**A stated limit,** since nothing is lost by it any more: [the owner can reopen the target's copy](#reopening-at-the-target). Found by a model that read the journal and the manual.
 
 ## How it showed
 
@@ -70,7 +70,7 @@ The three scripts pass, with and without their controls.
 
 **Cost.** An order whose source or target is silent can take about one more time limit to fail.
 
-**The fourth is open.** Its expected failure is `a_source_gives_its_parcel_although_the_link_passes_pings`. Taking the ping out was built, and all four scripts passed.
+**The fourth stays.** Its test is `a_source_gives_no_parcel_while_the_link_passes_pings`. Taking the ping out was built, and all four scripts passed.
 But parcels then compete with the seals on a slow link that both cross, and `the_seals_of_fewer_circles_do_not_flood_a_very_slow_link` failed. So it was undone.
 The owner's probe also queued behind a parcel, until parcels took the lane for history.
 
@@ -85,7 +85,7 @@ Parcels that stay equal while the target makes no progress would show the owner 
 
 ## What remains
 
-The owner is away too (`a_released_group_is_served_although_its_owner_is_away_too`, an expected failure), the link passes pings and no seals, or the source runs 0.3.0. If nobody reaches both servers, the argument above holds.
+The owner is away too (`with_its_owner_away_too_a_released_group_waits_until_its_servers_can_talk`), or the link passes pings and no seals. If nobody reaches both servers, the argument above holds.
 
 Where a member or a home reaches both, this could be closed, and is not. A carrier could show the target the signed record, which exists only after the release, and the source could give one parcel at a time.
 The carrier would learn the thousands of circles, or one bit if others could carry only for a fixed number of rounds. It needs a new rule of access on both servers, and carrying in homes or in both clients.
@@ -101,7 +101,7 @@ By the same tester, from reading. The text above has been corrected.
 
 ## Does a reopening end it?
 
-If it did, this could be a stated limit. It does only where the owner acts and the source has a copy, so K68 stays a known issue. The tests are in `crates/server/tests/server/stranded.rs`.
+At first it did only where the owner acted and the source had a copy. The tests are in `crates/server/tests/server/stranded.rs`.
 
 | Case | Result |
 |---|---|
@@ -120,3 +120,22 @@ What is missing:
 3. **K350 and K351**, so that the way out leaves nobody and nothing behind.
 
 Where the link passes only pings, one trial ended with the target serving and no loss declared. So it showed nothing about reopening.
+
+## Reopening at the target
+
+A promised copy now counts as stopped, and the owner's order reopens it. The tests are in `crates/server/tests/server/lost_sources.rs`.
+
+**With no release known,** which is the likelier case, no record names the target, so the chain refused its loss.
+
+| Option | Verdict |
+|---|---|
+| Let an owner's order name any server | A former owner could then make a strong rival with a server of her own, from any point at which she owned the group |
+| Give the target the release early, sealed | It could begin while the source still serves |
+| Make each target a standby for the attempt | A public record before the copy lets members time it, and costs two of the chain's records |
+| **The source signs an *entrustment* after the promise** | It rides in a request that is sent anyway, and shows only in a loss that uses it. Any later record ends it. |
+
+If the source had released unheard, the loss is a rival of that release, and both name the target. The source erases its copy once the target shows the loss, and then moves to that branch on the target's word.
+
+**A copy between two cuts** was refused as torn if anyone was in a circle and not in the group. That is a join or half a removal that was lost, and in both cases the reopening now removes them from their circles.
+
+**Still refused:** a copy with a withheld slot whose purge has not come, which needs a pass of several requests after the promise. So is one with only some of its seals whose release nobody has seen, which needs over a thousand circles.

@@ -34,7 +34,8 @@ impl Authority {
         let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
         let view = self.replica.shard(tenure.group).confirmed_view().await?;
         if view.directory.contains_key(&tenure.group) {
-            self.witness(tenure.group, chain, None).await?;
+            self.witness(tenure.group, chain.clone(), None).await?;
+            self.replica.hear(caller, tenure.group, &chain).await?;
         }
         let known = self.replica.known(tenure.group);
         let may_ask = known.is_none_or(|known| known.chain.current().server == caller);

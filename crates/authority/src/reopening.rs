@@ -5,7 +5,7 @@
 //! none shows a record that it lacked. Nothing is stored before that: a record whose tenure never
 //! begins only uses up its number.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -15,8 +15,8 @@ use guildhall_flow::{RETRY_MAX, WAIT_LIMIT, backoff};
 use guildhall_host::Lane;
 use guildhall_machine::{Command, Group, Known, NoCopy, Outcome, Phase};
 use guildhall_protocol::{
-    Amendment, Chain, ChainPart, Contest, Frame, GroupId, Hint, LossOrder, Problem, Provision,
-    PublicKey, Record, Request, SecretKey, Signed, Time,
+    Amendment, Chain, ChainPart, Contest, Frame, GroupId, Hint, Loss, LossOrder, Problem,
+    Provision, PublicKey, Record, Request, SecretKey, Signed, Time,
 };
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
 use parking_lot::Mutex;
@@ -48,7 +48,7 @@ pub enum Reopening {
     Objections,
     /// The copy has commits of a branch that has lost, or is of a handoff that did not happen.
     OtherBranch,
-    /// The copy is a handoff's, caught between two cuts.
+    /// The copy came from another server, and lacks a purge whose text it has withheld.
     Torn,
     /// Its chain is at the limit of records.
     ChainFull,
@@ -122,20 +122,26 @@ impl Authority {
         }
         let _ticket = replica.admission.admit(vec![Load::Errands])?;
         let view = replica.shard(group).confirmed_view().await?;
-        let ours = replica.known(group).ok_or(Problem::UnknownGroup)?;
+        // The chain of a handoff's copy is not in the directory.
+        let held = view.stopped(group).map(|it| Known::from(it.tenure.chain.clone()));
+        let ours = match replica.known(group) {
+            Some(ours) => held.and_then(|it| ours.improved_by(&it)).map_or(ours, Arc::new),
+            None => Arc::new(held.ok_or(Problem::UnknownGroup)?),
+        };
         let shown = Known::from_part(Some(&ours), group, &chain);
         let mut known = shown.and_then(|it| ours.improved_by(&it)).unwrap_or((*ours).clone());
         // A tenure that serves stops once a better branch is filed.
         let outdone = view.groups.get(&ours.tenure()).filter(|it| it.tenure.governs());
         let outdone = outdone.filter(|it| it.tenure.chain.contest(&known.chain).is_better());
-        if let Some(copy) = view.stopped(group).or(outdone).map(|it| it.tenure.chain.clone()) {
-            let due = known.chain.loss_order_for(own, &copy);
-            let branch = if due.overrules.is_some() { copy } else { known.chain.clone() };
+        if let Some(copy) = view.stopped(group).or(outdone) {
+            let due = known.chain.loss_order_for(own, &copy.tenure.chain);
+            let branch =
+                if due.overrules.is_some() { &copy.tenure.chain } else { &known.chain }.clone();
             if order.value != due {
                 return Ok(Frame::Chain(replica.chain_part(&Known::new(branch, known.card), 0)));
             }
             let owner = known.chain.provisions().owner_key;
-            if !branch.may_declare_loss(own, true)
+            if !copy.may_declare_loss(&branch, own, true)
                 || branch.provisions().owner_key != owner
                 || !replica.signatures.holds(group, order.claim(owner)).await
             {
@@ -221,6 +227,7 @@ impl Run<'_> {
             let key = SecretKey::from_seed(replica.host.random.bytes());
             let (order, copied) = (known.order.as_deref().cloned(), copy.copied());
             let loss = known.chain.loss((own, key.public()), known.rival_loss, copied, order);
+            let loss = Loss { entrustment: copy.entrustment(&known.chain, own), ..loss };
             let (number, record) = (loss.number, Record::Loss(replica.config.key.sign(loss)));
             let Ok(chain) = Chain::clone(&known.chain).appended(&[record]).map(Arc::new) else {
                 break Reopening::ChainFull;
@@ -257,8 +264,10 @@ impl Run<'_> {
     fn refusal(&self, Known { chain, order, .. }: &Known) -> Option<Option<Reopening>> {
         let replica = &self.authority.replica;
         let (own, server) = (replica.config.key.public(), chain.current().server);
-        let may_declare = chain.may_declare_loss(own, order.is_some());
-        Some(match replica.shard(chain.group()).view().copy_for(chain) {
+        let view = replica.shard(chain.group()).view();
+        let may_declare =
+            view.stopped(chain.group())?.may_declare_loss(chain, own, order.is_some());
+        Some(match view.copy_for(chain) {
             Err(NoCopy::NotHeld) => return None,
             _ if !may_declare && server != own => Some(Reopening::Elsewhere { server }),
             Err(NoCopy::OtherBranch) => Some(Reopening::OtherBranch),
@@ -273,8 +282,9 @@ impl Run<'_> {
         let (replica, group) = (&self.authority.replica, chain.group());
         let hints = crate::witnesses::witnesses_of(copy, replica.shard(group).log.now())
             .chain(copy.tenure.counterpart());
-        let hints = hints.chain(known.hint());
-        let others = hints.filter(|hint| hint.server != replica.config.key.public());
+        let hints =
+            BTreeSet::from_iter(hints.chain(known.hint()).chain(&copy.tenure.awaited.homes));
+        let others = hints.into_iter().filter(|hint| hint.server != replica.config.key.public());
         let witnesses = Vec::from_iter(others.map(|hint| self.witness(hint)));
         let card = (chain.current().server == replica.config.key.public()).then(|| replica.card());
         let request = Request::Declare { group, chain: chain.part(0, card) };

@@ -9,14 +9,19 @@ use crate::{Error, Group, Incident, Link};
 
 impl Group {
     /// As the owner, has a stopped group go on from the copy that `server` holds, by a declared loss.
-    /// That is any server that has governed it, and by default the last. Returns the tenure that
+    /// That is any server that has governed it or has promised to take it, and by default the last. Returns the tenure that
     /// serves. If one does already, nothing is ordered.
     ///
     /// [`Error::Stopped`] means that no witness has answered that server. It then keeps the order
     /// for its operator.
     pub async fn reopen(&self, server: Option<&Hint>) -> Result<Tenure, Error> {
         server.into_iter().for_each(|server| self.add_hint(server.clone()));
-        let stopped = match self.probe().await {
+        let probed = match server {
+            // If the source still answers, its parcels lose nothing.
+            Some(target) => self.once_finished(target, || self.probe()).await,
+            None => self.probe().await,
+        };
+        let stopped = match probed {
             Ok(_) => return self.serving(),
             Err(error) => error,
         };

@@ -6,7 +6,7 @@
 //! back only while no process of theirs lives. So whatever follows a rollback is in a run of its own,
 //! and two copies that are in the same run differ only in how far it got.
 
-use guildhall_protocol::{Hint, Salt};
+use guildhall_protocol::{Hint, Salt, Signature};
 use serde::{Deserialize, Serialize};
 
 /// Runs that are kept. A copy from before them is kept until its operator drops it.
@@ -40,6 +40,8 @@ pub struct Ancestry {
     /// The commits of the circles that were erased here.
     pub(crate) erased: u64,
     pub keepers: Vec<Keeper>,
+    /// What the source has [entrusted](guildhall_protocol::Chain::entrust) this copy with. Unverified.
+    pub entrustment: Option<Signature>,
 }
 
 pub fn process_of(salt: &Salt) -> Process {

@@ -1,13 +1,15 @@
 //! Begins a new tenure on a copy that may lack commits, by a declared loss, and keeps the standing
 //! order for that.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use guildhall_protocol::{
-    Amendment, Chain, Content, GroupId, Record, Salt, SecretKey, Signed, StreamId, Time,
+    Amendment, Chain, Content, GroupId, PublicKey, Record, Salt, SecretKey, Signature, Signed,
+    StreamId, Time,
 };
 
-use super::{Awaited, Changes, Group, Halt, Known, Outcome, Phase, TenureId, View};
+use super::{Awaited, Changes, Group, Halt, Keeper, Known, Outcome, Phase, TenureId, View};
 
 /// Why a server cannot go on from what it holds of a group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,7 +18,7 @@ pub enum NoCopy {
     NotHeld,
     /// The copy has commits of a branch that has lost, or is of a handoff that did not happen.
     OtherBranch,
-    /// A handoff's copy that was caught between two of its source's cuts.
+    /// A copy that has a withheld slot, and lacks the purge that would be its reason.
     Torn,
 }
 
@@ -33,18 +35,29 @@ impl Group {
 
     fn check_copy(&self, chain: &Chain) -> Result<(), NoCopy> {
         let tenure = &self.tenure;
-        let key = chain.tenure(tenure.id.number).map(|it| it.key);
-        if !chain.has(tenure.chain.last()) || key != Some(tenure.key.public()) {
+        // A copy that never began has signed nothing, so a loss may have taken its tenure's number.
+        let is_own = match chain.tenure(tenure.id.number) {
+            Some(it) if it.key == tenure.key.public() => true,
+            other => {
+                tenure.is_copy() && self.sealed == 0 && other.is_none_or(|it| it.copied.is_some())
+            }
+        };
+        if !chain.has(tenure.chain.last()) || !is_own {
             return Err(NoCopy::OtherBranch);
         }
-        let is_whole = || {
-            self.streams.values().all(|stream| stream.is_settled())
-                && self
-                    .circles
-                    .users()
-                    .all(|user| self.circles_of(user).is_empty() || self.member(user).is_some())
-        };
+        let is_whole = || self.streams.values().all(|stream| stream.is_settled());
         if tenure.is_copy() && !is_whole() { Err(NoCopy::Torn) } else { Ok(()) }
+    }
+
+    /// What lets `own` server declare a loss after `chain` from this copy, although no record names it.
+    pub fn entrustment(&self, chain: &Chain, own: PublicKey) -> Option<Signature> {
+        self.tenure.ancestry.entrustment.filter(|it| chain.entrustment(own, *it).holds())
+    }
+
+    /// Whether `own` server may declare a loss after `chain` from this copy.
+    pub fn may_declare_loss(&self, chain: &Chain, own: PublicKey, is_ordered: bool) -> bool {
+        chain.may_declare_loss(own, is_ordered)
+            || is_ordered && self.entrustment(chain, own).is_some()
     }
 
     /// What the first commit of `chain`'s last tenure says in `stream`.
@@ -58,11 +71,12 @@ impl Group {
 
 impl View {
     /// The latest tenure of `group` that is held here and has stopped, unless another serves. A
-    /// released one counts, since its target may never begin.
+    /// released one counts, since its target may never begin. So does a promised copy, whose source may be lost.
     pub fn stopped(&self, group: GroupId) -> Option<&Arc<Group>> {
         let held = || self.groups.range(TenureId { group, number: 0 }.onwards()).map(|it| it.1);
         let has_stopped = |held: &&Arc<Group>| {
             matches!(held.tenure.phase, Phase::Halted(_) | Phase::Released { activated: false, .. })
+                || held.tenure.incoming().is_some_and(|copy| copy.ready.is_some())
         };
         held().rfind(has_stopped).filter(|_| !held().any(|held| held.tenure.governs()))
     }
@@ -105,15 +119,19 @@ impl View {
         let known = filed.improved_by(&known).unwrap_or_else(|| Known::clone(filed));
         let mut group = Group::clone(self.copy_for(&chain).ok()?);
         let from = group.id();
-        if !known.is_unrivalled(&chain) || from >= id {
+        if !known.is_unrivalled(&chain) || from > id || from == id && !group.tenure.is_copy() {
             return None;
         }
         let slot = |stream: &StreamId| Some((*stream, group.loss_slot(*stream, &chain)?));
         let slots = group.streams.keys().map(slot).collect::<Option<Vec<_>>>()?;
+        // One stream of a copy may be ahead of another, so it can lack a join or half of a removal.
+        let users = group.tenure.is_copy().then(|| group.circles.users()).into_iter().flatten();
+        let outsiders = BTreeSet::from_iter(users.filter(|it| group.member(it).is_none()).copied());
         let latest = group.group_wide().map_or(self.time, |stream| stream.tip().time());
         let tenure = Arc::make_mut(&mut group.tenure);
-        if tenure.is_copy() {
+        if let Some(hint) = tenure.counterpart().filter(|_| tenure.is_copy()).cloned() {
             tenure.dating.begin(self.time, latest);
+            tenure.ancestry.add_keeper(Keeper { tenure: from.number - 1, hint });
         }
         (tenure.chain, tenure.release_by, tenure.awaited) = (chain, Time::MAX, Awaited::default());
         // A copy of a handoff to that number is of a rival, which has lost.
@@ -127,6 +145,7 @@ impl View {
                 sequencer.after_upgrade(stream);
             }
         }
+        outsiders.into_iter().for_each(|user| sequencer.remove_from_circles(user));
         Some(self.learn(known, changes))
     }
 }

@@ -215,17 +215,22 @@ impl Sequencer<'_> {
             if self.rules.has(Rule::OffersEndWithStays) {
                 self.group.note_departure(user, self.time);
             }
-            for &circle in self.group.circles.take(&user).iter() {
-                let role = self.role_in(circle, &user);
-                if self.rules.has(Rule::Turns) {
-                    self.bring_up_to_date(circle).expect("the index follows the rosters");
-                }
-                self.author(circle, Content::Removal { user }, None)
-                    .expect("the index follows the rosters");
-                self.after_removal(circle, user, role);
-            }
+            self.remove_from_circles(user);
         }
         Ok(header)
+    }
+
+    /// Ends the stays of one who is not in the group.
+    pub fn remove_from_circles(&mut self, user: PublicKey) {
+        for &circle in self.group.circles.take(&user).iter() {
+            let role = self.role_in(circle, &user);
+            if self.rules.has(Rule::Turns) {
+                self.bring_up_to_date(circle).expect("the index follows the rosters");
+            }
+            self.author(circle, Content::Removal { user }, None)
+                .expect("the index follows the rosters");
+            self.after_removal(circle, user, role);
+        }
     }
 
     /// Moves a stream to the format of `entry`, if that is the first of its format from a member or

@@ -68,6 +68,12 @@ impl View {
         (self.has_copy(order, attempt) && copy.tenure.incoming()?.ready.is_none()).then_some(copy)
     }
 
+    fn has_loss_after(&self, chain: &Chain) -> bool {
+        self.directory.get(&chain.group()).is_some_and(|known| {
+            known.chain.current().loss > chain.current().loss && known.chain.has(chain.last())
+        })
+    }
+
     /// How much of the copies' blocks no checkpoint has stored.
     pub fn unsaved_copy_bytes(&self) -> usize {
         self.unsaved_copies.values().sum()
@@ -293,6 +299,8 @@ impl View {
                 return None;
             }
             NextStep::Promise(heads) => group.is_whole(heads, false),
+            // The tenure has ended before it began, so the copy can go on only by a further loss.
+            NextStep::Activate(_) if self.has_loss_after(&group.tenure.chain) => return None,
             NextStep::Activate(handoff) => group.activate(handoff, &incoming),
         };
         if !fits {

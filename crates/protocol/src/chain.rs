@@ -321,6 +321,7 @@ impl Chain {
             {
                 claims.push(signed.claim(value.server));
                 claims.extend(value.order.iter().map(|order| order.claim(owner_key)));
+                claims.extend(value.entrustment.map(|it| self.entrustment(value.server, it)));
                 (loss, copied, self.provisions.standby) = (value.number, Some(value.copied), None);
                 (value.version, Some((value.server, value.key)))
             }

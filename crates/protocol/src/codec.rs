@@ -116,6 +116,7 @@ pub enum Tag {
     Amendment = 62,
     Consent = 63,
     AmendmentWitness = 64,
+    Entrustment = 65,
 }
 
 /// SHA-256 of `tag` followed by the encoding of `value`.

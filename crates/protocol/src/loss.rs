@@ -6,7 +6,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::codec::tagged;
-use crate::{Chain, Content, GroupId, Hash, PublicKey, RECORD_VERSION, Signed, Tenure, Time};
+use crate::{
+    Chain, Claim, Content, GroupId, Hash, PublicKey, RECORD_VERSION, SecretKey, Signature, Signed,
+    Tag, Tenure, Time, hash,
+};
 
 /// How far a loss number may be above its chain's last. With the limit on records, this keeps every
 /// position below 2⁵³.
@@ -41,6 +44,8 @@ pub struct Loss {
     pub copied: Time,
     /// Without one the record is *weak*, and rests on the standing order.
     pub order: Option<Signed<LossOrder>>,
+    /// See [`Chain::entrust`].
+    pub entrustment: Option<Signature>,
 }
 
 /// The chain's owner, where a copy is from before they became that.
@@ -92,7 +97,33 @@ impl Chain {
         let (version, group, previous) = (RECORD_VERSION, self.group(), self.last());
         let (tenure, last) = (self.tenures().len() as u32, self.current().loss);
         let number = rival.clamp(last, last + LOSS_STEP_MAX - 1) + 1;
-        Loss { version, group, previous, tenure, server, key, number, copied, order }
+        Loss {
+            version,
+            group,
+            previous,
+            tenure,
+            server,
+            key,
+            number,
+            copied,
+            order,
+            entrustment: None,
+        }
+    }
+
+    /// The last `tenure`'s word that `server` has a whole copy for a handoff. If the source is lost
+    /// before its release is known, the owner can have the group go on there.
+    pub fn entrust(&self, server: PublicKey, tenure: &SecretKey) -> Signature {
+        tenure.sign_digest(&hash(Tag::Entrustment, &self.order(server)))
+    }
+
+    /// That `signature` is that word.
+    pub fn entrustment(&self, server: PublicKey, signature: Signature) -> Claim {
+        Claim {
+            key: self.current().key,
+            digest: hash(Tag::Entrustment, &self.order(server)),
+            signature,
+        }
     }
 
     /// Whether `server` may declare a loss, with or without the owner's order.
@@ -127,6 +158,7 @@ impl Chain {
         let due = |overrules| LossOrder { overrules, ..self.loss_order(loss.server) };
         (last + 1..=last + LOSS_STEP_MAX).contains(&loss.number)
             && loss.order.as_ref().is_none_or(|it| it.value == due(it.value.overrules))
-            && self.may_declare_loss(loss.server, loss.order.is_some())
+            && (self.may_declare_loss(loss.server, loss.order.is_some())
+                || loss.order.is_some() && loss.entrustment.is_some())
     }
 }

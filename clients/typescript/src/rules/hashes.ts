@@ -81,6 +81,7 @@ export const hash = {
   loss: tagged(61, Loss),
   amendment: tagged(62, Amendment),
   consent: tagged(63, signed(Amendment)),
+  entrustment: tagged(65, Order),
   amendmentWitness: tagged(64, pair(signed(Amendment), option(Signature))),
 };
 

@@ -63,18 +63,21 @@ function handoff({ provisions, tenures, current }: Chain, { succession, release 
   return { named: order.value, holds, begins, provisions: { ...provisions, standby } };
 }
 
-function loss({ group, lastStrong, provisions, tenures, current }: Chain, record: Of<"Loss">): Step {
-  const { tenure, server, key, number, copied, order } = record.value;
+function loss({ group, last, lastStrong, provisions, tenures, current }: Chain, record: Of<"Loss">): Step {
+  const { tenure, server, key, number, copied, order, entrustment } = record.value;
   check(tenure === tenures.length && number > current.loss && number <= current.loss + LOSS_STEP_MAX, "Chain.Link");
   if (order) {
     const due = { version: RECORD_VERSION, group, after: lastStrong, server, overrules: order.value.overrules };
-    const hasCopy = provisions.standby === server || tenures.some((it) => it.server === server);
+    const hasCopy = entrustment !== null || provisions.standby === server || tenures.some((it) => it.server === server);
     check(hasCopy && hash.lossOrder(order.value) === hash.lossOrder(due), "Chain.Link");
   } else {
     check(provisions.has_standing_order && !provisions.standby && current.server === server, "Chain.Link");
   }
+  const handoff = { version: RECORD_VERSION, group, previous: last, tenure, server };
   const holds = () =>
-    signedBy(server, hash.loss, record) && (!order || signedBy(provisions.owner_key, hash.lossOrder, order));
+    signedBy(server, hash.loss, record) &&
+    (!order || signedBy(provisions.owner_key, hash.lossOrder, order)) &&
+    (entrustment === null || signatureHolds(current.key, hash.entrustment(handoff), entrustment));
   const begins = { server, key, loss: number, copied };
   return { named: record.value, holds, begins, provisions: { ...provisions, standby: null } };
 }

@@ -18,6 +18,7 @@ export const Loss = struct({
   number: u32,
   copied: u32,
   order: option(signed(LossOrder)),
+  entrustment: option(Signature),
 });
 export const Provision = variants({
   StandingOrder: { value: bool },

@@ -148,6 +148,11 @@ async fn continued(local: &LocalTenure, copy: &Arc<TenureState>, part: ChainPart
 /// the copy's says nothing of this attempt.
 fn has_passed_by(chain: &Chain, copy: &TenureState) -> Option<bool> {
     let next = chain.records().strip_prefix(copy.chain.records())?.first()?;
+    // Its own server's loss was to go on from this very copy, and may yet.
+    let own = copy.incoming().map(|it| it.succession.value.order.value.server);
+    if chain.current().copied.is_some() && own == Some(chain.current().server) {
+        return Some(false);
+    }
     let is_own =
         matches!(next, Record::Handoff(it) if it.succession.value.key == copy.key.public());
     let server = |number| chain.tenure(number).map(|it| it.server);

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use guildhall_flow::{CALL_LIMIT, backoff};
 use guildhall_host::Lane;
 use guildhall_machine::{Command, Known, Outcome, Phase, SourceStep, TenureId};
-use guildhall_protocol::{GroupId, Hint};
+use guildhall_protocol::{Chain, GroupId, Hint};
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
 use tokio::time::sleep;
 
@@ -137,8 +137,14 @@ impl LocalTenure {
     pub(super) async fn ends_at(&self, hint: &Hint, tenure: TenureId) -> bool {
         let Some(Some(part)) = self.ask_for_chain(hint).await else { return false };
         self.later_chain().is_some_and(|known| {
+            // A target that never heard of the release may have begun that tenure by a loss.
+            let is_reopened = |rival: Chain| {
+                let same = rival.tenure(tenure.number);
+                same.is_some_and(|it| it.server == hint.server && it.copied.is_some())
+            };
             known.tenure() == tenure
-                && known.chain.records().get(part.skipped as usize..) == Some(&part.records[..])
+                && (known.chain.records().get(part.skipped as usize..) == Some(&part.records[..])
+                    || known.chain.rival(&part).is_some_and(is_reopened))
         })
     }
 

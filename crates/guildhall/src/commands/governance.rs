@@ -131,7 +131,7 @@ async fn hand_off(
         }
         Error::HandoffUnknown { .. } => Failure::from(error).next(
             "`guildhall group show GROUP` says who governs; repeat this once the group's server is back. \
-             If that is gone for good, its operator must restore a backup, and then: guildhall group reopen GROUP --server SERVER",
+             If that is gone for good, go on from the target's copy, or from a restored backup: guildhall group reopen GROUP --server SERVER",
         ),
         Error::HandoffFailed(HandoffOutcome::Stalled) => {
             Failure { kind: Kind::Unreachable, ..error.into() }

@@ -44,7 +44,7 @@ pub enum GroupCommand {
     Reopen {
         /// The group
         group: String,
-        /// An earlier server of the group that holds a copy [default: its last]
+        /// An earlier server of the group, or a handoff's target, that holds a copy [default: its last]
         #[arg(long)]
         server: Option<Hint>,
     },

@@ -87,7 +87,7 @@ impl Saver<'_> {
         let streams = diff(&old.streams, new.map_or(&empty, |new| &new.streams));
         let lost = streams.filter_map(|(_, old, new)| old.filter(|_| new.is_none()));
         let spaces = lost.flat_map(|stream| [stream.space, stream_table(stream.space)]);
-        let is_over = new.is_none_or(|new| new.id() != old.id());
+        let is_over = new.is_none_or(|new| new.id() != old.id() || !is_same_copy(old, new));
         let own = spaces_of_tenure(old.id(), old.tenure.arrival).into_iter().filter(|_| is_over);
         for space in spaces.chain(own) {
             self.tables.removals.push(space);

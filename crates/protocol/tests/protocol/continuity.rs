@@ -185,6 +185,12 @@ pub fn chains() -> Vec<(&'static str, Vec<Record>, Option<&'static str>)> {
     };
     let (named, standby) = (Step::Standby(Some("b")), Provision::Standby(Some(id("b"))));
     let (rescue, withdrawn) = (Step::Loss("b", 0, Some("olga")), Step::StandingOrder(false));
+    let entrusted = |chain: &Chain, tenure, is_ordered: bool| {
+        altered(chain, "b", &|loss| {
+            loss.order = is_ordered.then(|| key("olga").sign(chain.loss_order(id("b"))));
+            (loss.server, loss.entrustment) = (id("b"), Some(new.entrust(id("b"), &key(tenure))));
+        })
+    };
     let (link, signature) = (Some("Chain.Link"), Some("Chain.Signature"));
     vec![
         ("a weak reopening", after(&new, &[], weak), None),
@@ -202,6 +208,10 @@ pub fn chains() -> Vec<(&'static str, Vec<Record>, Option<&'static str>)> {
         ("one from before the owner's next", altered(&then(&new, &[withdrawn]), "a", &early), link),
         ("a rescue", after(&new, &[named], rescue), None),
         ("a rescue by a stranger", after(&new, &[], rescue), link),
+        ("a reopening by a handoff's target", entrusted(&new, "tenure", true), None),
+        ("one that it entrusted to itself", entrusted(&new, "b", true), signature),
+        ("one with no order", entrusted(&new, "tenure", false), link),
+        ("one after a later record", entrusted(&then(&new, &[named]), "tenure", true), signature),
         ("a handoff to the standby", after(&new, &[named], Step::Handoff("b")), None),
         ("the highest loss number", after(&new, &[], Step::Loss("a", 99, None)), None),
         ("a loss number too high", altered(&new, "a", &|it| it.number = 9), link),

@@ -47,6 +47,7 @@ mod losses;
 mod lost_foundings;
 mod lost_handoffs;
 mod lost_links;
+mod lost_sources;
 mod mandates;
 mod many_circles;
 mod many_homes;

@@ -113,18 +113,6 @@ fn neither_operator_reopens_it_without_the_owner() {
 }
 
 #[test]
-#[should_panic(expected = "K68: the target's copy was not reopened")]
-fn the_owner_reopens_it_at_the_target_if_the_source_never_comes_back() {
-    run(async {
-        let (scene, _home) = witnessed().await;
-        let target = abandon(&scene).await;
-        scene.first.crash_all();
-        let reopened = scene.owner.reopen(Some(&target.hint())).await;
-        assert!(reopened.is_ok(), "K68: the target's copy was not reopened: {reopened:?}");
-    });
-}
-
-#[test]
 fn an_owner_who_saw_the_release_goes_on_after_the_operator_has_reopened_a_restored_source() {
     run(async {
         let (scene, _home) = witnessed().await;

@@ -261,7 +261,8 @@ impl Driver {
         let mut misdated = self.group.tenure.dating.misdated(&self.local.shard().misdated());
         misdated.extend((target_lead_s > 0).then(|| Misdated::everything(target_lead_s)));
         let (tenure, attempt) = (self.local.id.next(), self.number);
-        let ancestry = self.group.final_ancestry();
+        let (own, mut ancestry) = (&self.group.tenure, self.group.final_ancestry());
+        ancestry.entrustment = Some(own.chain.entrust(self.attempt.target.server, &own.key));
         let answer =
             self.call(PeerRequest::Misdated { tenure, attempt, misdated, ancestry }).await?;
         Ok(matches!(answer, PeerFrame::Yes).into())
