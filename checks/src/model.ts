@@ -30,7 +30,7 @@ const LEAST_RANK: Record<string, number> = { Message: 0, Leave: 0, Retract: 0, S
 export const TAKE_TURNS = ["Join", "Accept", "Leave", ...PROFILES];
 /** For so long a tail that is behind may still be sent what was purged. */
 export const PURGE_GRACE_MS = 11_000;
-export const BY_TENURE = ["Removal", "Expire", "Seal", "HandoffAborted", "Upgrade", "Close", "Home"];
+export const BY_TENURE = ["Removal", "Expire", "Seal", "HandoffAborted", "Upgrade", "Close", "Home", "Certify"];
 
 /** Why a user's entry would be refused in this state, or null. */
 export function refusal(state: State, author: string, deed: Deed, inCircle: boolean): string | null {

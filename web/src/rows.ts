@@ -74,6 +74,8 @@ function describe(
       return [author, " joined"];
     case "Decline":
       return [author, " declined a place"];
+    case "Certify":
+      return [people.label(content.user), content.certificate.number ? " replaced their key" : " added a recovery key"];
     case "Upgrade":
       return ["The server moved this stream to a newer format"];
     case "Close":

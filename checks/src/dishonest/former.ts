@@ -99,7 +99,16 @@ export async function formerAuthority({ root, keep, dice, note }: Stage): Promis
       if (request.kind !== "Ask") continue;
       const { user, nonce } = request.ask.value;
       for (const stream of circles) await spy.backfill(1, stream, user, 1);
-      const value = { user, home: parseHint(hearth.hint).server, group, known: 0, tenure: 0, last: null, hints: [] };
+      const value = {
+        user,
+        home: parseHint(hearth.hint).server,
+        group,
+        known: 0,
+        tenure: 0,
+        last: null,
+        hints: [],
+        certificate: null,
+      };
       for (const secret of [nonce, "00".repeat(16)]) {
         const lookup = { value, signature: "00".repeat(64) };
         await atHome.send(

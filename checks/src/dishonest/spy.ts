@@ -33,7 +33,16 @@ export function signAsk(
   operation: Ask["operation"],
 ): Buffer {
   const [nonce, expires] = [randomBytes(16).toString("hex"), Math.floor(Date.now() / 1000) + 120];
-  const ask = { tenure: 0, record: to.via ? null : to.group, ...to, user: user.public, nonce, expires, operation };
+  const ask = {
+    tenure: 0,
+    record: to.via ? null : to.group,
+    ...to,
+    user: user.public,
+    nonce,
+    expires,
+    operation,
+    certificate: null,
+  };
   return versioned(Request, { kind: "Ask", value: user.signed(hash.ask, ask) });
 }
 

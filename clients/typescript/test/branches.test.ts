@@ -117,7 +117,7 @@ test("a member who was shown a dead release is set right by its target", async (
 
 test("a server that shows another branch moves nobody, and is not called a liar", async () => {
   const rival = branchTo(source);
-  const directory = new Directory({ cards: new Map() } as User, id);
+  const directory = new Directory({ cards: new Map() } as unknown as User, id);
   directory.learn(rival.part);
   assert.throws(() => directory.learn(truth.part, target.public), OtherBranch);
   const { misled } = scene(rival);
@@ -154,7 +154,7 @@ test("a newcomer whose home is on a rival branch follows the link's", async () =
 });
 
 test("an answer to what was asked on a branch that is left is no lie", () => {
-  const user = { key: new SecretKey(), cards: new Map() } as User;
+  const user = { key: new SecretKey(), cards: new Map() } as unknown as User;
   const directory = new Directory(user, id);
   const late = () => directory.learn({ skipped: 3, records: [], card: null });
   directory.learn(branchTo(target).part);

@@ -67,7 +67,16 @@ export class Stream {
   admit(key = reader, content: Content = { kind: "Accept" }, from = this.settings.full_since): this {
     const joined = this.tip.tree.size;
     const [floor, profile] = [from ?? joined, { name: "", home: null }];
-    this.row = { role: "Member", joined, joined_at: 0, floor, profile, demoted: null, naming: null };
+    this.row = {
+      role: "Member",
+      joined,
+      joined_at: 0,
+      floor,
+      profile,
+      demoted: null,
+      naming: null,
+      keys: { recovery: null, number: 0 },
+    };
     const root = hash.mapLeaf(Row)([reader.public, this.row]);
     return this.commit(this.sign(key, content), [{ kind: "Roster", root, members: 1n }]);
   }

@@ -143,8 +143,9 @@ impl Authority {
         self.witness(group, chain.clone(), None).await?;
         // Not refused, since the chain may have been filed by now.
         let _ticket = self.replica.admission.force(vec![Load::Errands]);
-        let owner = self.replica.known(group).ok_or(Problem::UnknownGroup)?.chain.owner();
-        if self.replica.signatures.holds(group, signed.claim(owner)).await {
+        let known = self.replica.known(group).ok_or(Problem::UnknownGroup)?;
+        let (owner, key) = (known.chain.owner(), known.chain.provisions().owner_key);
+        if self.replica.signatures.holds(group, signed.claim(key)).await {
             self.replica.hear(owner, group, chain).await?;
         }
         Ok(Frame::Done)

@@ -7,6 +7,7 @@ mod access;
 mod assemblies;
 mod authority;
 mod cards;
+mod certificates;
 mod debts;
 mod dispatch;
 mod formers;

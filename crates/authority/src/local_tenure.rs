@@ -7,8 +7,8 @@ use std::time::Duration;
 use guildhall_flow::WAIT_LIMIT;
 use guildhall_machine::{Command, Known, Outcome, Phase, TenureId, TenureState, Write, Written};
 use guildhall_protocol::{
-    Ask, Chain, Contact, Content, Frame, HandoffOutcome, Hash, Head, Problem, Refusal, Signed,
-    Statement, Verdict, Wanted,
+    Ask, ByUser, Chain, Contact, Content, Frame, HandoffOutcome, Hash, Head, Problem, Refusal,
+    Signed, Statement, Verdict, Wanted,
 };
 use guildhall_replica::{Answer, Replica, Reply, Shard, bad_request};
 
@@ -187,6 +187,17 @@ impl LocalTenure {
         }
     }
 
+    /// The local view, once the tenure takes writes.
+    pub(crate) async fn writable(&self) -> Answer<Cut> {
+        loop {
+            match self.glance_when(TenureState::takes_writes).await? {
+                Some(cut) => return Ok(cut),
+                None if self.follows_halted() => drop(self.current().await?),
+                None => return Err(Problem::UnknownGroup.into()),
+            }
+        }
+    }
+
     /// Commits `writes`. The cut that follows is current, because the command is new to the log
     /// even if its entries are not.
     pub async fn write(&self, mut writes: Vec<Write>) -> Answer<(ConfirmedCut, Vec<Written>)> {
@@ -196,13 +207,7 @@ impl LocalTenure {
         self.check_invites(&writes).await?;
         let salt = self.shard().state.salt();
         loop {
-            let Some(cut) = self.glance_when(TenureState::takes_writes).await? else {
-                if !self.follows_halted() {
-                    return Err(Problem::UnknownGroup.into());
-                }
-                self.current().await?;
-                continue;
-            };
+            let cut = self.writable().await?;
             if cut.group.is_too_soon(&writes, cut.time) {
                 tokio::time::sleep(RETURN_PAUSE).await;
                 continue;
@@ -270,6 +275,7 @@ impl LocalTenure {
         if !authentic {
             return Err(bad_request("the request is not signed by its user"));
         }
+        self.heed(cut, ask.value.signer()).await?;
         let check = |cut: &Cut| ask.value.check_expiry(cut.time);
         if check(cut).is_ok() {
             return Ok(());

@@ -54,7 +54,9 @@ impl LocalTenure {
                 Some(home) => flow_of_home(cut, home, is_invited),
                 None if is_invited => unweighted(DIRECT, Source::Joiners),
                 // By a member's name alone, the wait would tell anyone who is in the group.
-                None if ask.claim(user).holds() && cut.group.member(&user).is_some() => {
+                None if ask.claims().iter().all(|claim| claim.holds())
+                    && cut.group.member(&user).is_some() =>
+                {
                     unweighted(DIRECT, Source::Others)
                 }
                 None => unweighted(STRANGERS, Source::Others),

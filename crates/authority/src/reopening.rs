@@ -172,8 +172,8 @@ impl Authority {
         let (replica, Amendment { group, previous, change, .. }) =
             (&self.replica, &amendment.value);
         let (group, previous) = (*group, *previous);
-        if !matches!(change, Provision::StandingOrder(_)) {
-            return Err(bad_request("this server takes no standby and no recovery key"));
+        if !matches!(change, Provision::StandingOrder(_) | Provision::OwnerKey(_)) {
+            return Err(bad_request("this server takes no standby"));
         }
         let _ticket = replica.admission.admit(vec![Load::Errands])?;
         let tenure = replica.known(group).ok_or(Problem::UnknownGroup)?.tenure();

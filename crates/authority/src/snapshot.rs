@@ -8,8 +8,8 @@ use guildhall_machine::Written;
 use guildhall_machine::history::{Archive, Blanks, PAGE_BYTES_MAX, Reach, ReadError};
 use guildhall_protocol::limits::{LISTING_ROWS_MAX, SNAPSHOT_PAGES_WEIGHT};
 use guildhall_protocol::{
-    Ask, Frame, Hash, Operation, Page, Problem, PublicKey, Refusal, Signed, Statement, StreamId,
-    StreamSnapshot, Verdict, Want, Window,
+    Ask, Claim, Frame, Hash, Operation, Page, Problem, PublicKey, Refusal, Signed, Statement,
+    StreamId, StreamSnapshot, Verdict, Want, Window,
 };
 use guildhall_replica::{
     Answer, Load, PAGE_PART_BYTES, Reader, SNAPSHOT_PART_BYTES, bad_request, one,
@@ -77,8 +77,9 @@ impl LocalTenure {
         let (user, admission) = (ask.value.user, &self.replica().admission);
         let _turn = self.turn_to_open((&ask, &open.joins), relay).await?;
         let _ticket = admission.admit(vec![Load::Replica])?;
-        let claim = ask.claim(user);
-        let (joins, authentic) = self.check_signatures(open.joins.clone(), Some(claim)).await;
+        let claims = ask.claims();
+        let claim = claims[0];
+        let (joins, authentic) = self.check_signatures(open.joins.clone(), claims).await;
         let recent = self.recent().await?;
         self.check_ask(&recent, &ask, claim.digest, authentic).await?;
 
@@ -88,7 +89,7 @@ impl LocalTenure {
         }
 
         let (cut, written) = self.commit(recent, joins).await?;
-        cut.check_relay(user, relay).map_err(|refusal| cut.refuse(claim.digest, refusal))?;
+        cut.check_asker(&ask.value, relay).map_err(|refusal| cut.refuse(claim.digest, refusal))?;
 
         let grants = cut.grants(user);
         #[cfg(feature = "planted")]
@@ -146,10 +147,11 @@ impl LocalTenure {
         let _turn = self.turn_to_open((&ask, &[]), relay).await?;
         let _ticket = self.replica().admission.admit(vec![Load::Replica])?;
         let (user, cut) = (ask.value.user, self.current().await?);
-        let claim = ask.claim(user);
-        let authentic = self.replica().signatures.holds(self.id.group, claim).await;
+        let claims = ask.claims();
+        let claim = claims[0];
+        let authentic = self.replica().signatures.all_hold(self.id.group, claims).await;
         self.check_ask(&cut, &ask, claim.digest, authentic).await?;
-        cut.check_relay(user, relay).map_err(|refusal| cut.refuse(claim.digest, refusal))?;
+        cut.check_asker(&ask.value, relay).map_err(|refusal| cut.refuse(claim.digest, refusal))?;
         if ask.value.operation == Operation::Homes {
             cut.group.member(&user).ok_or_else(|| cut.refuse(claim.digest, Refusal::NoAccess))?;
             let (homes, last) = (
@@ -176,8 +178,9 @@ impl LocalTenure {
             Some(home) => vec![Load::HomePages(home), Load::HomesHistory],
             None => vec![Load::History],
         })?;
-        let claim = ask.claim(user);
-        self.check_ask(&recent, &ask, claim.digest, claim.holds()).await?;
+        let claims = ask.claims();
+        let claim = claims[0];
+        self.check_ask(&recent, &ask, claim.digest, Claim::all_hold(&claims)).await?;
         let own = Load::Pages(Reader { user, relay });
         let share = admission.admit(vec![own])?;
 
@@ -188,7 +191,7 @@ impl LocalTenure {
         }
         let cut = self.current().await?;
         let grant = |stream| {
-            let grant = cut.check_relay(user, relay);
+            let grant = cut.check_asker(&ask.value, relay);
             let grant = grant.and_then(|()| cut.grant(user, stream).ok_or(Refusal::NoAccess));
             grant.map_err(|refusal| cut.refuse(claim.digest, refusal))
         };

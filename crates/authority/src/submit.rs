@@ -30,7 +30,7 @@ impl LocalTenure {
             submit.entries.iter().map(|addressed| addressed.stream).collect();
         let by_authority =
             Vec::from_iter(submit.entries.iter().map(|it| it.entry.content.is_by_authority()));
-        let (checked, _) = self.check_signatures(submit.entries, None).await;
+        let (checked, _) = self.check_signatures(submit.entries, Vec::new()).await;
         drop(turn);
         // Entries count against their streams only from here, so forgeries that wait fill none.
         let cut = self.recent().await?;
@@ -86,21 +86,21 @@ impl LocalTenure {
             let hashes = entry.hashes(group, *stream);
             // A former member may hold entries that are committed and still fresh.
             let is_new = || cut.group.streams[stream].position_of(entry, &hashes).is_none();
-            if *stream == group.stream() || is_new() && entry.author_claim(&hashes).holds() {
+            if *stream == group.stream() || is_new() && entry.is_authentic(group, *stream) {
                 return Err(admission.refuse(loads[index]));
             }
         }
         Ok(())
     }
 
-    /// Checks `entries`, and the request's own signature in the same batch.
+    /// Checks `entries`, and the request's own `claims` in the same batch.
     pub async fn check_signatures(
         &self,
         entries: Vec<Addressed>,
-        request: Option<Claim>,
+        mut claims: Vec<Claim>,
     ) -> (CheckedWrites, bool) {
         let group = self.id.group;
-        let mut claims: Vec<Claim> = request.into_iter().collect();
+        let request = ..claims.len();
         let hash = |addressed: Addressed| {
             let hashes = addressed.entry.hashes(group, addressed.stream);
             let first = claims.len();
@@ -111,7 +111,7 @@ impl LocalTenure {
         let holds = self.replica().signatures.check(group, claims).await;
         let writes =
             writes.into_iter().map(|(write, own)| (write, holds[own].iter().all(|&holds| holds)));
-        (CheckedWrites(writes.collect()), request.is_none() || holds[0])
+        (CheckedWrites(writes.collect()), !holds[request].contains(&false))
     }
 
     /// The outcome of each entry, and a current cut that shows them all.
@@ -120,6 +120,10 @@ impl LocalTenure {
         recent: Cut,
         CheckedWrites(checked): CheckedWrites,
     ) -> Answer<(ConfirmedCut, Vec<Written>)> {
+        for (Write { addressed: Addressed { entry, .. }, .. }, authentic) in &checked {
+            let certificate = entry.annex.signer.certificate().filter(|_| *authentic);
+            self.heed(&recent, (entry.author, certificate)).await?;
+        }
         let unheard = |cut: &Cut| {
             let outcome = |(write, authentic): &(Write, bool)| {
                 prejudge(cut, write, *authentic).or_else(|| judge_stranger(cut, write))
@@ -207,7 +211,11 @@ fn prejudge(cut: &Cut, write: &Write, authentic: bool) -> Option<Written> {
     let refusal =
         entry.check_form(cut.time).err().filter(|refusal| *refusal != Refusal::DeadlineTooFar);
     // Whether an expired entry is still remembered depends on how busy its stream has been since.
-    refusal.map(Written::Refused).or(earlier.map(Written::Earlier))
+    refusal.map(Written::Refused).or(earlier.map(Written::Earlier)).or_else(|| {
+        // The search for a newcomer in the roster waits for memory, and the log checks it anyway.
+        let check = || cut.group.check_key(&entry.author, entry.keys()).err();
+        entry.admits().is_none().then(check)?.map(Written::Refused)
+    })
 }
 
 /// The refusal that the log would give an author who is outside the group and has no way in.

@@ -68,7 +68,18 @@ fn sign(
     let (user, secret) = (client.user(), client.random().bytes());
     let nonce = Ask::nonce_of(&secret);
     let record = group.knowledge().directory.record_of(tenure).filter(|_| via.is_none());
-    let ask = Ask { group: group.id(), tenure, record, user, via, nonce, expires, operation };
+    let certificate = client.keyring().credential();
+    let ask = Ask {
+        group: group.id(),
+        tenure,
+        record,
+        user,
+        via,
+        nonce,
+        expires,
+        operation,
+        certificate,
+    };
     let signed = client.key().sign(ask.clone());
     let request = match via {
         Some(home) => group.via_home(home, Relayed::Ask { ask: signed, secret }),

@@ -177,7 +177,7 @@ impl Inquiry<'_> {
         let is_seal = |entry: &&Entry| {
             matches!(entry.content, Content::Seal { .. })
                 && entry.author == tenure.key
-                && entry.author_claim(&entry.hashes(self.reader.id(), stream)).holds()
+                && entry.is_authentic(self.reader.id(), stream)
         };
         let entry = seal.entry().filter(is_seal).ok_or_else(|| self.forked())?.clone();
         // A true seal can be set on any tree. Only the commit that it names ties the two together,

@@ -7,7 +7,9 @@ use std::time::Duration;
 use guildhall_host::{Clock, Host, Net, Random};
 use guildhall_link::Link;
 use guildhall_protocol::verify::{AuthorCheck, CheckAll};
-use guildhall_protocol::{Addressed, Card, Charter, Hint, Profile, PublicKey, SecretKey, Signed};
+use guildhall_protocol::{
+    Addressed, Card, Charter, Hint, Keyring, Profile, PublicKey, SecretKey, Signed,
+};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::dispatcher::Dispatcher;
@@ -80,7 +82,7 @@ impl Default for Options {
 pub struct Client(Arc<Shared>);
 
 struct Shared {
-    key: SecretKey,
+    keyring: Keyring,
     environment: Environment,
     options: Options,
     home: Option<Arc<Link>>,
@@ -95,15 +97,15 @@ struct Shared {
 type Unfounded = BTreeMap<(PublicKey, String, bool), Signed<Charter>>;
 
 impl Client {
-    /// A client for the user with `key`. It opens nothing yet.
-    pub fn new(key: SecretKey, environment: Environment, options: Options) -> Self {
+    /// A client for the user with these `keys`, which may be one [`SecretKey`]. It opens nothing yet.
+    pub fn new(keys: impl Into<Keyring>, environment: Environment, options: Options) -> Self {
         let Environment { net, random, .. } = &environment;
         let link = |home| Link::new(home, net.clone(), random.clone());
         let home = options.home.as_ref().map(link).map(Arc::new);
         let used = home.clone().filter(|_| !options.direct);
         let dispatcher = Arc::new(Dispatcher::new(used, random.clone(), options.outage_limit));
         Self(Arc::new(Shared {
-            key,
+            keyring: keys.into(),
             environment,
             options,
             home,
@@ -116,7 +118,12 @@ impl Client {
 
     /// The user.
     pub fn user(&self) -> PublicKey {
-        self.0.key.public()
+        self.0.keyring.user()
+    }
+
+    /// The keys that it was made with.
+    pub fn keyring(&self) -> &Keyring {
+        &self.0.keyring
     }
 
     /// The options that it was made with.
@@ -142,7 +149,7 @@ impl Client {
     }
 
     pub(crate) fn key(&self) -> &SecretKey {
-        &self.0.key
+        self.0.keyring.signing()
     }
 
     pub(crate) fn cards(&self) -> MutexGuard<'_, BTreeMap<PublicKey, Signed<Card>>> {

@@ -101,6 +101,9 @@ pub enum Error {
     /// The attempt was abandoned, and the authority is unchanged.
     #[error("the handoff was abandoned: {0}; check with the target's operator and order it again")]
     HandoffFailed(HandoffOutcome),
+    /// The keys that the client has do not allow it.
+    #[error(transparent)]
+    Keys(#[from] guildhall_protocol::KeyError),
     /// An audit starts at position 0, which the user may not read.
     #[error("your history starts at position {floor}; an audit needs a member who can read it all")]
     HistoryHidden { floor: u64 },
@@ -197,6 +200,7 @@ fn after_refusal(refusal: Refusal) -> &'static str {
         DeadlinePassed | DeadlineTooFar => "sign new entries by the authority's time",
         Unsettled => "read the stream once the entry's deadline has passed",
         WrongTurn(_) => "check what your other devices have done, and repeat it",
+        WrongKey(_) => "restore this device from your recovery phrase",
         BadSignature => "check the key that signed it",
         WrongHome => "change your home in this group, or connect directly",
         StaleChain => "check who governs the group, and try again",

@@ -42,7 +42,12 @@ impl Client {
     pub async fn register(&self, handle: &str) -> Result<(), Error> {
         let link = self.account().ok_or(Error::NoHome)?;
         let (user, home) = (self.user(), link.server());
-        let registration = self.key().sign(Registration { user, home, handle: handle.into() });
+        let registration = self.key().sign(Registration {
+            user,
+            home,
+            handle: handle.into(),
+            certificate: self.keyring().credential(),
+        });
         match self.call(link, &Request::Register(registration)).await? {
             Frame::Done => Ok(()),
             _ => Err(Error::Lied { server: home, lie: Lie::Shape }),
@@ -73,7 +78,12 @@ impl Client {
     /// If `history` is full, readers take no floor that the owner or a moderator has not signed for.
     pub fn charter_for(&self, server: PublicKey, history: Policy) -> Signed<Charter> {
         let (owner, salt) = (self.user(), Charter::salt_for(self.random().bytes(), history));
-        self.key().sign(Charter { version: STANDING_CHARTER_VERSION, owner, server, salt })
+        self.keyring().first().sign(Charter {
+            version: STANDING_CHARTER_VERSION,
+            owner,
+            server,
+            salt,
+        })
     }
 
     /// The group that `charter` founds, or has founded. It is empty until [`Group::create`].

@@ -197,7 +197,7 @@ impl Group {
 
     /// The present tenure, once its server, `target`, has said that it is handing the group to no other.
     async fn stay(&self, chain: &Chain, target: &Hint) -> Result<Tenure, Error> {
-        let order = self.client().key().sign(chain.order(NOBODY));
+        let order = self.client().owner_key(chain)?.sign(chain.order(NOBODY));
         let mut question = HandOff { order, target, attempt: None, asker: Asker::default() };
         self.exchange(&mut question).await.map(|_| *chain.current())
     }
@@ -209,7 +209,7 @@ impl Group {
         target: &Hint,
         terms: Terms,
     ) -> Result<Tenure, Error> {
-        let order = self.client().key().sign(with_room(chain)?.order(target.server));
+        let order = self.client().owner_key(chain)?.sign(with_room(chain)?.order(target.server));
         let mut end = self.attempt(chain, &order, target, &terms, Start::Beside).await;
         if matches!(end, End::Missed) {
             end = self.attempt(chain, &order, target, &terms, Start::After).await;
@@ -336,6 +336,7 @@ impl Group {
     /// too, but only those whose cards the source has passed on.
     async fn endorse(&self, homes: Vec<Hint>) {
         let (client, mut told) = (self.client(), BTreeSet::new());
+        let Some(Ok(key)) = self.chain().map(|chain| client.owner_key(&chain)) else { return };
         let (chain, mut hints) = {
             let directory = &self.knowledge().directory;
             let Some(chain) = &directory.chain else { return };
@@ -346,7 +347,7 @@ impl Group {
         hints.retain(|hint| told.insert(hint.server));
         let tell = async |hint: &Hint| {
             let word = Endorsement { server: hint.server, group: self.id(), chain: chain.clone() };
-            self.tell(&client.link(hint), &Request::Endorse(client.key().sign(word))).await;
+            self.tell(&client.link(hint), &Request::Endorse(key.sign(word))).await;
         };
         futures::future::join_all(hints.iter().map(tell)).await;
     }
@@ -360,12 +361,15 @@ impl Group {
         let group = self.clone();
         let content = async move {
             let record = match stream == group.id().stream() {
-                true => Some(
-                    group
-                        .client()
-                        .key()
-                        .sign(with_room(&*group.locate().await?)?.owner_change(user)),
-                ),
+                true => {
+                    let chain = group.locate().await?;
+                    Some(
+                        group
+                            .client()
+                            .owner_key(&chain)?
+                            .sign(with_room(&chain)?.owner_change(user)),
+                    )
+                }
                 false => None,
             };
             Ok(Content::PassOwnership { user, record })

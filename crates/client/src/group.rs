@@ -304,6 +304,7 @@ impl Group {
             tenure,
             last: record,
             hints,
+            certificate: self.client().keyring().credential(),
         };
         last.take_if(|last| last.value != lookup);
         last.get_or_insert_with(|| self.client().key().sign(lookup)).clone()

@@ -56,6 +56,7 @@ mod history;
 mod invite;
 mod join;
 mod join_log;
+mod keys;
 mod listing;
 mod losses;
 mod mandate;

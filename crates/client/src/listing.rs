@@ -228,12 +228,16 @@ fn repeat(members: &mut MerkleMap<Member>, settings: &mut Settings, commit: &Com
                 profile,
                 demoted: None,
                 naming: None,
+                keys: entry.keys(),
             },
         );
     }
     match &entry.content {
         content if content.changes_profile() || matches!(content, Content::Join { .. }) => {
             members.update(&entry.author, |member| member.take_on(entry, joined));
+        }
+        Content::Certify { user, certificate } => {
+            members.update(user, |member| member.certify(certificate.keys(*user), joined))
         }
         Content::SetRole { user, role } => {
             members.update(user, |member| member.set_role(*role, entry, joined))

@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::query::Query;
 use crate::question::Routing;
-use crate::{Client, Error, Group, Link};
+use crate::{Error, Group, Link};
 
 /// 64 kbit/s.
 const SLOW_BYTES_PER_S: u32 = 8000;
@@ -102,7 +102,7 @@ impl Mandated {
         let start = Duration::from_secs(encode(&mandate).len() as u64) / SLOW_BYTES_PER_S;
         let is_known = group.knowledge().directory.sources().any(|it| it.server == server);
         let (told, hint) = (group.clone(), target.clone());
-        let call = tell(client.clone(), link.clone(), mandate.clone());
+        let call = tell(group.clone(), link.clone(), mandate.clone());
         // Until it is withdrawn the target is kept as a hint, so that it hears of the next handoff.
         let answer = set_off(call.inspect_ok(move |()| {
             if !is_known {
@@ -123,7 +123,7 @@ impl Mandated {
     pub async fn uphold(&mut self) -> Infallible {
         if self.answer().await.is_ok() {
             sleep(WAIT_LIMIT / 2).await;
-            let again = tell(self.group.client().clone(), self.link.clone(), self.mandate.clone());
+            let again = tell(self.group.clone(), self.link.clone(), self.mandate.clone());
             self.answer = set_off(again.map(|_| Ok(())));
         }
         std::future::pending().await
@@ -133,7 +133,7 @@ impl Mandated {
     pub async fn withdraw(self) {
         if timeout(WAIT_LIMIT, self.answer).await == Ok(Ok(())) {
             let withdrawal = Mandate { terms: None, ..self.mandate };
-            let call = tell(self.group.client().clone(), self.link.clone(), withdrawal);
+            let call = tell(self.group.clone(), self.link.clone(), withdrawal);
             if timeout(WAIT_LIMIT, call).await == Ok(Ok(())) && !self.is_known {
                 self.group.knowledge().directory.hints.retain(|hint| !self.link.is_to(hint));
             }
@@ -147,8 +147,10 @@ fn set_off(call: impl Future<Output = Result<(), Error>> + Send + 'static) -> An
     answer
 }
 
-async fn tell(client: Client, link: Arc<Link>, mandate: Mandate) -> Result<(), Error> {
-    let answer = client.call(&link, &Request::Mandate(client.key().sign(mandate))).await;
+async fn tell(group: Group, link: Arc<Link>, mandate: Mandate) -> Result<(), Error> {
+    let client = group.client();
+    let key = client.owner_key(&*group.chain().ok_or(Error::NotMember)?)?;
+    let answer = client.call(&link, &Request::Mandate(key.sign(mandate))).await;
     client.dispatcher().release(&link);
     answer.map(drop)
 }

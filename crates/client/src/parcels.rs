@@ -98,7 +98,8 @@ impl Group {
         parcel: Option<Parcel>,
     ) -> Option<Frame> {
         let delivery = Delivery { server: link.server(), group: self.id(), tenure, parcel };
-        let request = Request::Deliver(self.client().key().sign(delivery));
+        let request =
+            Request::Deliver(self.client().owner_key(&*self.chain()?).ok()?.sign(delivery));
         // The source first waits for the target.
         let limit = self.client().options().time_limit.saturating_add(WAIT_LIMIT);
         let answer = self.client().call_within(limit, link, &request).await;

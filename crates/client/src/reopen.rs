@@ -33,11 +33,11 @@ impl Group {
         // The server may know of records that the order must come after, or hold a rival branch.
         let mut copy = chain.clone();
         loop {
-            if [&chain, &copy].iter().any(|it| it.provisions().owner_key != self.client().user()) {
+            if [&chain, &copy].iter().any(|it| it.owner() != self.client().user()) {
                 return Err(Refusal::NotAllowed.into());
             }
             let due = chain.loss_order_for(link.server(), &copy);
-            let order = self.client().key().sign(due.clone());
+            let order = self.client().owner_key(&copy)?.sign(due.clone());
             let request = Request::Reopen { chain: chain.part(0, None), order };
             let part = self.chain_from(&link, &request).await?;
             let rival = chain.rival(&part).filter(|it| !chain.contest(it).is_better());
@@ -64,7 +64,7 @@ impl Group {
     /// a loss without them. New groups have it.
     pub async fn set_standing_order(&self, is_given: bool) -> Result<(), Error> {
         let chain = self.locate().await?;
-        if chain.provisions().owner_key != self.client().user() {
+        if chain.owner() != self.client().user() {
             return Err(Refusal::NotAllowed.into());
         }
         let is_done =
@@ -72,7 +72,8 @@ impl Group {
         if let Some((_, link)) = self.location().filter(|_| !is_done()) {
             let amendment =
                 crate::govern::with_room(&chain)?.amendment(Provision::StandingOrder(is_given));
-            self.order_at(&link, &Request::Amend(self.client().key().sign(amendment))).await?;
+            self.order_at(&link, &Request::Amend(self.client().owner_key(&chain)?.sign(amendment)))
+                .await?;
         }
         is_done().then_some(()).ok_or(Refusal::StaleChain.into())
     }

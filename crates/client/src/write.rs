@@ -54,7 +54,7 @@ impl Group {
             annex: Annex { turn, ..Annex::default() },
             ..Entry::unsigned(key, salt, deadline, content)
         };
-        Addressed { stream, entry: entry.signed(key, self.id(), stream) }
+        Addressed { stream, entry: self.client().keyring().sign_entry(entry, self.id(), stream) }
     }
 
     /// Signs `unsent` anew if it has waited away half of its lifetime. Nobody may have seen it.

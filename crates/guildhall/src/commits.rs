@@ -106,6 +106,10 @@ pub fn content_json(content: &Content) -> (&'static str, Value) {
             let addresses = contacts.iter().flat_map(|contact| &contact.hint().addresses);
             ("home", json!({ "home": home, "addresses": Vec::from_iter(addresses) }))
         }
+        Content::Certify { user, certificate } => (
+            "certify",
+            json!({ "user": user, "number": certificate.number, "key": certificate.key }),
+        ),
         Content::Upgrade => ("upgrade", json!({})),
         Content::Offer { user } => about("offer", user),
         Content::Accept => ("accept", json!({})),
@@ -206,6 +210,10 @@ impl Names {
             Content::Offer { user } => format!("offered a place to {}", self.of(user)),
             Content::Accept => "accepted a place".into(),
             Content::Decline => "declined a place".into(),
+            Content::Certify { user, certificate } => match certificate.number {
+                0 => format!("noted the recovery key of {}", self.of(user)),
+                _ => format!("noted that {} has replaced their key", self.of(user)),
+            },
             Content::Upgrade => "moved the stream to a newer format".into(),
             Content::Home { home, .. } => {
                 format!("noted the addresses of the home {}", short(home))

@@ -3,7 +3,7 @@
 //! The authority's check of a signature is no substitute: it may be a former one that lies, and it
 //! has seen every ask that the user sent through this home.
 
-use guildhall_protocol::{Ask, Claim, GroupId, Lookup, Problem, PublicKey, Secret, Signed};
+use guildhall_protocol::{Ask, ByUser, GroupId, Lookup, Problem, PublicKey, Secret, Signed};
 use guildhall_serving::{Answer, Load, bad_request};
 
 use crate::Home;
@@ -53,7 +53,7 @@ impl Home {
         if guildhall_machine::planted::has(guildhall_machine::planted::Fault::HomeSkipsSignature) {
             return Ok(Caller(ask.value.user));
         }
-        self.caller(ask.value.group, ask.claim(ask.value.user)).await
+        self.caller(ask.value.group, ask).await
     }
 
     /// A lookup needs no secret, because no other server ever sees it.
@@ -61,7 +61,7 @@ impl Home {
         if lookup.value.home != self.base.server() {
             return Err(bad_request("the lookup names another home"));
         }
-        self.caller(lookup.value.group, lookup.claim(lookup.value.user)).await
+        self.caller(lookup.value.group, lookup).await
     }
 
     /// Ends the request unless all of `users` are registered here.
@@ -78,10 +78,11 @@ impl Home {
         Ok(())
     }
 
-    async fn caller(&self, group: GroupId, claim: Claim) -> Answer<Caller> {
-        let (user, _ticket) = (claim.key, self.base.serving.admission.admit(vec![Load::Replica])?);
+    async fn caller(&self, group: GroupId, request: &Signed<impl ByUser>) -> Answer<Caller> {
+        let (user, _ticket) =
+            (request.value.signer().0, self.base.serving.admission.admit(vec![Load::Replica])?);
         self.check_registered([user].into_iter()).await?;
-        match self.base.serving.signatures.holds(group, claim).await {
+        match self.base.serving.signatures.all_hold(group, request.claims()).await {
             true => Ok(Caller(user)),
             false => Err(bad_request("the request is not signed by its user")),
         }

@@ -113,8 +113,8 @@ impl Home {
         let Some(join) = joins.iter().find(|join| directory.has_account(&join.author)) else {
             return Ok(());
         };
-        let claim = join.author_claim(&join.hashes(group, group.stream()));
-        if self.base.serving.signatures.holds(GroupId::ZERO, claim).await {
+        let claims = join.author_claims(&join.hashes(group, group.stream())).collect();
+        if self.base.serving.signatures.all_hold(GroupId::ZERO, claims).await {
             let records = Vec::from_iter(chain.records.first().cloned());
             self.learn_for(join.author, group, &ChainPart { skipped: 0, records, card: None })?;
         }

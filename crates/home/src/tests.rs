@@ -139,7 +139,16 @@ fn start(world: &World) -> (Arc<Home>, Cache) {
 fn lookup(who: u8) -> Signed<Lookup> {
     let (user, home, group) = (key(who).public(), key(HOME).public(), chain().group());
     let hints = vec![authority(0).value.hint];
-    key(who).sign(Lookup { user, home, group, known: 0, tenure: 0, last: None, hints })
+    key(who).sign(Lookup {
+        user,
+        home,
+        group,
+        known: 0,
+        tenure: 0,
+        last: None,
+        hints,
+        certificate: None,
+    })
 }
 
 #[test]

@@ -70,6 +70,18 @@ fn setting(setting: &protocol::Setting, cover: Option<Cover>) -> Setting {
 
 /// What an entry does. Only a message can be withheld, so a missing entry was one.
 pub fn fact(users: &mut impl Numbering, entry: Option<&Entry>) -> Fact {
+    let fact = content_fact(users, entry);
+    match entry.filter(|it| it.admits().is_some()).and_then(|it| keys(it.keys())) {
+        Some(keys) => Fact::Keyed((keys, fact).into()),
+        None => fact,
+    }
+}
+
+fn keys(keys: protocol::Keys) -> Option<Keys> {
+    Some((keys.recovery?, keys.number))
+}
+
+fn content_fact(users: &mut impl Numbering, entry: Option<&Entry>) -> Fact {
     let Some(Entry { author, content, version, annex, .. }) = entry else { return Fact::Message };
     let [first, last] = [annex.covers.first(), annex.covers.last()].map(|it| it.copied().flatten());
     match content {
@@ -135,6 +147,10 @@ pub fn fact(users: &mut impl Numbering, entry: Option<&Entry>) -> Fact {
         }
         Content::Purge { ranges } => Fact::Purge(ranges[..].into()),
         Content::Expire { before, .. } => Fact::Expire { before: *before },
+        Content::Certify { user, certificate } => {
+            let recovery = protocol::recovery_id(*user, certificate.recovery);
+            Fact::Certify(users.number(user), (recovery, certificate.number).into())
+        }
         Content::Upgrade => Fact::Upgrade,
         Content::Close(closing) => Fact::Close(users.number(&closing.user)),
         Content::Seal { .. } => Fact::Seal,
@@ -168,8 +184,9 @@ pub fn mode(mode: TailMode) -> Mode {
 }
 
 fn row(member: &Member) -> Row {
-    let Member { role: given, joined, joined_at, floor, profile: ref stated, demoted, naming } =
-        *member;
+    let Member {
+        role: given, joined, joined_at, floor, profile: ref stated, demoted, naming, ..
+    } = *member;
     let naming = naming.and_then(|it| Some((it.position, hashed(&stated.name, Some(it.cover))?)));
     let name = if naming.is_some() { String::new() } else { stated.name.clone() };
     Row {
@@ -180,6 +197,7 @@ fn row(member: &Member) -> Row {
         profile: Profile { name, ..profile(stated) },
         demoted,
         naming,
+        keys: keys(member.keys),
     }
 }
 

@@ -56,7 +56,11 @@ impl Crowd {
             author,
             salt,
             deadline,
-            annex: Annex { turn: content.first_turn(), covers: content.covers(|_| [7; 16]) },
+            annex: Annex {
+                turn: content.first_turn(),
+                covers: content.covers(|_| [7; 16]),
+                ..Annex::default()
+            },
             content,
             ..self.template.clone()
         }

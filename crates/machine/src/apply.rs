@@ -44,6 +44,9 @@ impl View {
             Command::ChangeBranch { known, left } => self.change_branch(known, left, changes),
             Command::Reopen { known, key, salt } => self.reopen(known, key, salt, changes),
             Command::Amend { tenure, amendment } => self.amend(tenure, amendment, changes),
+            Command::Certify { tenure, user, certificate, salt } => {
+                self.certify(tenure, (user, certificate), salt, changes)
+            }
             Command::Register { user, handle } => Some(self.register(user, handle)),
             Command::Halt { tenure, halt } => self.halt(tenure, halt, changes),
             Command::Source { tenure, attempt, step } => {

@@ -98,6 +98,13 @@ pub enum Command {
         since: Time,
         shown: Time,
     },
+    /// Commits the certificate in each of the user's streams, if it is news.
+    Certify {
+        tenure: TenureId,
+        user: PublicKey,
+        certificate: Box<guildhall_protocol::Certificate>,
+        salt: Salt,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

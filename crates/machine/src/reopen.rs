@@ -95,6 +95,9 @@ impl View {
         changes: &mut Changes,
     ) -> Option<Outcome> {
         let group = self.group_mut(id).filter(|it| matches!(it.tenure.phase, Phase::Serving))?;
+        if !group.may_amend(amendment.value.change) {
+            return Some(Outcome::Rejected);
+        }
         let record = Record::amendment(amendment, None, &group.tenure.key);
         let Ok(chain) = Chain::clone(&group.tenure.chain).appended(&[record]).map(Arc::new) else {
             return Some(Outcome::Rejected);

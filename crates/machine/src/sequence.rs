@@ -1,6 +1,7 @@
 //! Puts entries in order. The fold judges each within its stream; this adds the rules that span
 //! streams.
 
+mod certificates;
 mod homes;
 
 use std::hint::black_box;
@@ -38,7 +39,7 @@ fn warm(group: &Group, writes: &[Write]) {
     };
     MerkleMap::warm_inserts(searches(true));
     if writes.len() > 1 {
-        black_box(MerkleMap::count_found(searches(false)));
+        black_box(MerkleMap::count_found(searches(false), |_, _| true));
     }
 }
 
@@ -147,6 +148,11 @@ impl Sequencer<'_> {
         }
         if let Some((_, position)) = earlier {
             return Written::Earlier(position);
+        }
+        // No key comes back, so this is final without a record, which a thief could use up.
+        let signed = &write.addressed.entry;
+        if let Err(refusal) = self.group.check_key(&signed.author, signed.keys()) {
+            return Written::Refused(refusal);
         }
         let sender = Sender::of(self.group.id().group, &write.addressed);
         match form.and_then(|()| self.write_new(write)) {
@@ -383,7 +389,7 @@ impl Sequencer<'_> {
         // Also one who enters the group may have a tail here, opened through a replica that is ahead.
         let admitted = entry.admits();
         let is_profile = entry.content.changes_profile();
-        let mover = entry.admits().or(entry.removes()).or(is_profile.then_some(entry.author));
+        let mover = entry.admits().or(entry.ends_reads()).or(is_profile.then_some(entry.author));
         let mover = mover.filter(|_| id == tenure.id.group.stream());
         let home_of_mover = |group: &Group| group.member(&mover?)?.profile.home;
         let is_newcomer = entry.admits().is_some();

@@ -34,12 +34,12 @@ pub enum Provision {
 }
 
 impl Provision {
-    /// The key that it names, which must consent.
+    /// The server that it names, which must consent. A recovery key need not, or no group could be
+    /// founded without the phrase.
     pub fn named(self) -> Option<PublicKey> {
         match self {
-            Self::StandingOrder(_) => None,
+            Self::StandingOrder(_) | Self::OwnerKey(_) => None,
             Self::Standby(server) => server,
-            Self::OwnerKey(key) => Some(key),
         }
     }
 }

@@ -3,7 +3,7 @@
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Cover, Entry, FORMAT_3};
+use crate::{Cover, Entry, FORMAT_3, Signer};
 
 /// Signed with the content, and encoded after it. Earlier formats have none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,6 +13,9 @@ pub struct Annex {
     /// One for each of the content's names and topics, absent where that is empty.
     #[serde(deserialize_with = "crate::bounded::list::<2, _, _>")]
     pub covers: Vec<Option<Cover>>,
+    /// See [`Signer`].
+    #[serde(default)]
+    pub signer: Signer,
 }
 
 impl Serialize for Entry {

@@ -107,6 +107,12 @@ pub enum Tag {
     Text = 82,
     /// Only an author computes it.
     TextSalt = 83,
+    Appointment = 90,
+    Certificate = 91,
+    /// Only a user computes these three.
+    RecoverySeed = 92,
+    SigningSeed = 93,
+    SealingKey = 94,
     Vouch = 50,
     VouchLeaf = 51,
     VouchNode = 52,

@@ -47,6 +47,7 @@ impl State {
         time: Time,
     ) -> Option<(PublicKey, Member)> {
         let floor = self.settings.full_since.unwrap_or(position);
+        let keys = self.admitted_keys(entry);
         let member = |role, profile: &Profile| Member {
             role,
             joined: position,
@@ -55,6 +56,7 @@ impl State {
             profile: profile.clone(),
             demoted: None,
             naming: entry.author_naming(position),
+            keys,
         };
         let origin = |is_offer| {
             (entry.version > FORMAT_1).then_some(Origin { maker: entry.author, position, is_offer })
@@ -122,6 +124,7 @@ impl State {
                 self.bans.remove(&user);
                 return is_admitted.then(|| (user, member(Role::Owner, &Profile::default())));
             }
+            Content::Certify { user, certificate } => self.certify(*user, certificate, position),
             Content::Revoke { key } => self.invites.remove(key),
             Content::PassOwnership { user, .. } => {
                 self.roster.update(&entry.author, |member| member.role = Role::Moderator);

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::codec::hash_parts;
 use crate::limits::HOME_CONTACTS_MAX;
 use crate::{
-    Annex, Claim, Closing, CommitId, Contact, FORMAT_3, FORMAT_VERSION, GroupId, Hash, InviteTerms,
-    NewOwner, OwnerChange, Policy, Profile, PublicKey, Role, SecretKey, Setting, Signature, Signed,
-    StreamId, Tag, Time, bounded, hash, index_of,
+    Annex, Certificate, Claim, Closing, CommitId, Contact, FORMAT_3, FORMAT_VERSION, GroupId, Hash,
+    InviteTerms, NewOwner, OwnerChange, Policy, Profile, PublicKey, Role, SecretKey, Setting,
+    Signature, Signed, StreamId, Tag, Time, bounded, hash, index_of,
 };
 
 /// Random bytes that make an entry unique, and its hash unguessable once it is purged.
@@ -88,6 +88,8 @@ pub enum Content {
     /// By the authority: the first commit of `tenure`, which began with a loss. It ends all earlier
     /// tenures, and what they committed from `first_lost` on is gone. Also upgrades the stream.
     Loss { tenure: u32, first_lost: u64, owner: Option<NewOwner> },
+    /// By the authority: `certificate` says which key signs for `user` from here.
+    Certify { user: PublicKey, certificate: Box<Certificate> },
 }
 
 /// The part of an entry's kind that its commit id shows even after a purge.
@@ -133,6 +135,7 @@ impl Content {
                 | Self::Close(_)
                 | Self::Home { .. }
                 | Self::Loss { .. }
+                | Self::Certify { .. }
         )
     }
 
@@ -350,9 +353,19 @@ impl Entry {
         StreamId(id)
     }
 
-    /// The author's signature, to be checked.
-    pub fn author_claim(&self, hashes: &EntryHashes) -> Claim {
-        Claim { key: self.author, digest: hashes.digest, signature: self.signature }
+    /// The signatures that every reader checks: the author's, and those of a certificate.
+    pub fn author_claims(&self, hashes: &EntryHashes) -> impl Iterator<Item = Claim> + use<> {
+        let own = Claim { key: self.author, digest: hashes.digest, signature: self.signature };
+        let certified = match &self.content {
+            Content::Certify { user, certificate } => Some(certificate.claims(*user)),
+            _ => None,
+        };
+        own.under(self.annex.signer.certificate()).chain(certified.into_iter().flatten())
+    }
+
+    /// Whether [those](Self::author_claims) hold.
+    pub fn is_authentic(&self, group: GroupId, stream: StreamId) -> bool {
+        self.author_claims(&self.hashes(group, stream)).all(|claim| claim.holds())
     }
 
     /// Every signature in the entry. The fold assumes that they all hold.
@@ -366,14 +379,17 @@ impl Entry {
             &Content::Join { invite: key, proof: signature, .. } => {
                 Some(Claim { key, digest: admission(group, stream, self.author), signature })
             }
-            Content::PassOwnership { record: Some(record), .. } => Some(record.claim(self.author)),
+            // Later it may be a recovery key's, which the chain knows and checks.
+            Content::PassOwnership { record: Some(record), .. } if self.version < FORMAT_3 => {
+                Some(record.claim(self.author))
+            }
             _ => None,
         };
         let cards = match &self.content {
             Content::Home { contacts, .. } => contacts.iter().filter_map(Contact::claim).collect(),
             _ => Vec::new(),
         };
-        std::iter::once(self.author_claim(hashes)).chain(inner).chain(cards)
+        self.author_claims(hashes).chain(inner).chain(cards)
     }
 
     /// Who this entry takes out of its stream, if they were in it.

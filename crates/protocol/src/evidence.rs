@@ -86,9 +86,8 @@ impl Evidence {
             }
             Self::BeyondSeal { statement, seal: Addressed { stream, entry }, .. } => {
                 let statement = signed(statement)?;
-                let claim = entry.author_claim(&entry.hashes(chain.group(), *stream));
                 let key = chain.tenure(statement.tenure).map(|tenure| tenure.key);
-                if key != Some(entry.author) || !claim.holds() {
+                if key != Some(entry.author) || !entry.is_authentic(chain.group(), *stream) {
                     return Err(EvidenceError::Signature);
                 }
                 let beyond = |head: &Head| {

@@ -71,6 +71,9 @@ impl State {
             _ => entry.version == self.settings.format,
         };
         require(fits, Refusal::Misplaced)?;
+        if !entry.content.is_by_authority() {
+            self.check_key(&entry.author, entry.keys())?;
+        }
         if let Some(named) = entry.annex.turn {
             let turn = self.turn(&entry.author);
             require(named == turn, Refusal::WrongTurn(turn))?;
@@ -111,7 +114,11 @@ impl State {
     /// changes nothing.
     pub(crate) fn fold_messages(&self, messages: &[Authorship]) -> Result<(), Refusal> {
         let authors = messages.iter().map(|message| (&self.roster, &message.author));
-        require(MerkleMap::count_found(authors) == messages.len(), Refusal::NoAccess)?;
+        let is_current = |at: usize, row: &crate::Member| match messages[at].keys.number {
+            0 => row.keys.number == 0,
+            _ => self.keys(&messages[at].author).admit(messages[at].keys),
+        };
+        require(MerkleMap::count_found(authors, is_current) == messages.len(), Refusal::NoAccess)?;
         let format = self.settings.format;
         require(messages.iter().all(|message| message.version == format), Refusal::Misplaced)
     }
@@ -263,6 +270,10 @@ impl State {
                 [place.position, tip.size()] == [position; 2] && previous == tip.previous()
             }
             Content::Upgrade => true,
+            Content::Certify { user, ref certificate } => {
+                self.takes_certificate(user, certificate)
+                    && (tip.is_group_wide() || certificate.number > 0)
+            }
             Content::Home { home, ref contacts } => {
                 tip.is_group_wide()
                     && !contacts.is_empty()

@@ -21,6 +21,7 @@ impl Content {
             Self::Home { .. } | Self::SetName(_) | Self::SetHome(_) | Self::Loss { .. } => {
                 FORMAT_3..=FORMAT_VERSION
             }
+            Self::Certify { .. } => FORMAT_3..=FORMAT_VERSION,
             Self::Add { .. } => FORMAT_1..=FORMAT_1,
             _ => FORMAT_1..=FORMAT_VERSION,
         }
@@ -57,7 +58,7 @@ impl Entry {
         require(self.content.formats().contains(&self.version), Refusal::Misplaced)?;
         let takes_turn = self.version >= FORMAT_3 && self.content.takes_turn();
         require(self.annex.turn.is_some() == takes_turn, Refusal::Misplaced)?;
-        require(self.covers_fit(), Refusal::Misplaced)?;
+        require(self.covers_fit() && self.signer_fits(), Refusal::Misplaced)?;
         self.content.check_size_in(self.version)?;
         crate::request::check_deadline(self.deadline, time)
     }

@@ -51,7 +51,11 @@ impl Refold<'_> {
         match slot {
             Slot::Withheld { .. } => {}
             Slot::Full { entry, .. } if entry.content.class() == Class::Message => {
-                self.authors.push(Authorship { version: entry.version, author: entry.author });
+                self.authors.push(Authorship {
+                    version: entry.version,
+                    author: entry.author,
+                    keys: entry.keys(),
+                });
             }
             Slot::Full { changes, .. } | Slot::Stripped { changes, .. } => {
                 self.judge_messages()?;

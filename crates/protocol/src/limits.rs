@@ -58,6 +58,8 @@ pub const MANDATE_HEADS_MAX: usize = 4096;
 pub const MANDATE_STATEMENTS_MAX: usize = 64;
 /// Homes in a mandate.
 pub const MANDATE_HOMES_MAX: usize = 4;
+/// Certificates that a group takes of a former member, until they are back.
+pub const ABSENT_CERTIFICATES_MAX: u8 = 8;
 /// Entries in one request.
 pub const ENTRIES_MAX: usize = 256;
 /// A member in this many circles cannot enter another. One that they were the last to leave counts

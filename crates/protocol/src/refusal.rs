@@ -62,6 +62,11 @@ pub enum Refusal {
     /// The entry was signed for another [turn](crate::State::turn) than this one, which is its author's.
     #[error("your place in the stream has changed since the entry was signed")]
     WrongTurn(u32),
+    /// The user's key here has this number. The one that signed has a lower one, or another recovery key.
+    #[error(
+        "the key on this device has been replaced, or is not from the recovery phrase that the group knows"
+    )]
+    WrongKey(u32),
 }
 
 impl Refusal {

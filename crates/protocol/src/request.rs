@@ -9,9 +9,10 @@ use crate::codec::tagged;
 use crate::limits::*;
 use crate::message::decode_request;
 use crate::{
-    Addressed, Attestation, ChainPart, Charter, Content, DecodeError, Delivery, Endorsement, Entry,
-    GroupId, Hash, Hint, LossOrder, Mandate, Order, Positions, PublicKey, Refusal, SecretKey,
-    Signed, Statement, StreamId, Tag, Tick, Time, Wanted, encode_versioned, hash,
+    Addressed, Attestation, Certificate, ChainPart, Charter, Content, DecodeError, Delivery,
+    Endorsement, Entry, GroupId, Hash, Hint, LossOrder, Mandate, Order, Positions, PublicKey,
+    Refusal, SecretKey, Signed, Statement, StreamId, Tag, Tick, Time, Wanted, encode_versioned,
+    hash,
 };
 
 /// Random bytes that tie an answer to one request.
@@ -71,6 +72,8 @@ pub enum Request {
     Reopen { chain: ChainPart, order: Signed<LossOrder> },
     /// From the owner, to the authority: give or withdraw the standing order.
     Amend(Signed<crate::Amendment>),
+    /// From anyone, to the authority: commit this certificate, if it is news.
+    Certify { group: GroupId, tenure: u32, user: PublicKey, certificate: Box<Certificate> },
 }
 
 /// What a home carries. Its tenure is the least that may answer.
@@ -102,6 +105,8 @@ pub struct Lookup {
     pub last: Option<Hash>,
     /// Whom the home may ask.
     pub hints: Vec<Hint>,
+    /// That of the key which signs, unless it is the user's first.
+    pub certificate: Option<Box<Certificate>>,
 }
 
 /// A user's claim to a handle at a home.
@@ -111,6 +116,8 @@ pub struct Registration {
     pub user: PublicKey,
     pub home: PublicKey,
     pub handle: String,
+    /// That of the key which signs, unless it is the user's first.
+    pub certificate: Option<Box<Certificate>>,
 }
 
 /// Entries of any authors, each judged on its own and in order. They need no further signature.
@@ -147,6 +154,8 @@ pub struct Ask {
     pub expires: Time,
     /// What is asked.
     pub operation: Operation,
+    /// That of the key which signs. The first key needs none. If it is news, it is committed first.
+    pub certificate: Option<Box<Certificate>>,
 }
 
 tagged!(Lookup => Lookup, Registration => Registration, Submit => Submit, Ask => Ask);
@@ -311,8 +320,16 @@ impl Request {
             Relayed::Ask { ask, .. } => (ask.value.group, ask.value.tenure),
         };
         let (known, last, hints) = (u32::MAX, None, Vec::new());
-        let lookup =
-            user.sign(Lookup { user: user.public(), home, group, known, tenure, last, hints });
+        let lookup = user.sign(Lookup {
+            user: user.public(),
+            home,
+            group,
+            known,
+            tenure,
+            last,
+            hints,
+            certificate: None,
+        });
         Self::ViaHome { lookup, request, time_left_ms: u32::MAX, chain: None }
     }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::extension::{Ending, extended};
-use crate::{Naming, PublicKey, Time};
+use crate::{Keys, Naming, PublicKey, Time};
 
 /// A member's rank in one stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -39,20 +39,25 @@ pub struct Member {
     pub floor: u64,
     /// Their name and home.
     pub profile: Profile,
-    /// The position of the last commit of format 2 that made them a plain member.
+    /// The position of the last commit that ended their invites: it made them a plain member, in
+    /// format 2 or later, or it replaced their key.
     pub demoted: Option<u64>,
     /// Of their name, if it was set in format 3 and is not empty.
     #[serde(default)]
     pub naming: Option<Naming>,
+    /// See [`Keys`].
+    #[serde(default)]
+    pub keys: Keys,
 }
 
-/// An [`Ending`] of the home and the demotion, with one more case for format 3.
+/// An [`Ending`] of the home and the demotion, with two more cases for format 3.
 #[derive(Serialize, Deserialize)]
 enum RowEnding {
     Homeless,
     Home(PublicKey),
     Demoted(Option<PublicKey>, u64),
     Named(Option<PublicKey>, Option<u64>, Naming),
+    Keyed(Option<PublicKey>, Option<u64>, Option<Naming>, crate::RecoveryId, u32),
 }
 
 type PackedMember<Name> = (Role, u64, Time, u64, Name, RowEnding);
@@ -64,8 +69,11 @@ impl Member {
     }
 
     fn packed(&self) -> PackedMember<&str> {
-        let Self { role, joined, joined_at, floor, ref profile, demoted, naming } = *self;
+        let Self { role, joined, joined_at, floor, ref profile, demoted, naming, keys } = *self;
         let ending = match (profile.home, demoted, naming) {
+            (home, demoted, naming) if let Some(recovery) = keys.recovery => {
+                RowEnding::Keyed(home, demoted, naming, recovery, keys.number)
+            }
             (home, demoted, Some(naming)) => RowEnding::Named(home, demoted, naming),
             (home, Some(demoted), None) => RowEnding::Demoted(home, demoted),
             (home, None, None) => home.map_or(RowEnding::Homeless, RowEnding::Home),
@@ -74,13 +82,27 @@ impl Member {
     }
 
     fn unpacked((role, joined, joined_at, floor, name, ending): PackedMember<String>) -> Self {
+        let mut keys = Keys::default();
         let (home, demoted, naming) = match ending {
             RowEnding::Homeless => (None, None, None),
             RowEnding::Home(home) => (Some(home), None, None),
             RowEnding::Demoted(home, demoted) => (home, Some(demoted), None),
             RowEnding::Named(home, demoted, naming) => (home, demoted, Some(naming)),
+            RowEnding::Keyed(home, demoted, naming, recovery, number) => {
+                keys = Keys { recovery: Some(recovery), number };
+                (home, demoted, naming)
+            }
         };
-        Self { role, joined, joined_at, floor, profile: Profile { name, home }, demoted, naming }
+        Self {
+            role,
+            joined,
+            joined_at,
+            floor,
+            profile: Profile { name, home },
+            demoted,
+            naming,
+            keys,
+        }
     }
 }
 

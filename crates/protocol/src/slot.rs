@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode_prefix, encode_into, hash_parts};
 use crate::{
-    Annex, Class, CommitId, DecodeError, Entry, FORMAT_3, Facts, GroupId, Hash, Head, PublicKey,
-    RootChange, StreamId, Tag, Tagged, Time, decode,
+    Annex, Class, CommitId, DecodeError, Entry, FORMAT_3, Facts, GroupId, Hash, Head, Keys,
+    PublicKey, RootChange, StreamId, Tag, Tagged, Time, decode,
 };
 
 /// What cannot be recomputed of one position.
@@ -52,6 +52,8 @@ pub struct Authorship {
     pub version: u8,
     /// Its author.
     pub author: PublicKey,
+    /// What it shows of their keys.
+    pub keys: Keys,
 }
 
 impl Slot {
@@ -149,13 +151,19 @@ impl Slot {
         Some((time_of(encoded)?, rest.get(64..)?))
     }
 
-    /// The author of a well-formed encoded slot, if it holds a message that is not withheld.
+    /// The author of a well-formed encoded slot, if it holds a message under their first key.
     #[inline]
     pub fn message_author(encoded: &[u8]) -> Option<Authorship> {
         let author =
             encoded.get(AUTHOR_OFFSET..)?.first_chunk().filter(|_| holds(encoded, MESSAGE));
-        author
-            .map(|key| Authorship { version: encoded[AUTHOR_OFFSET - 1], author: PublicKey(*key) })
+        let (author, content) = (PublicKey(*author?), &encoded[CONTENT_OFFSET + 1..]);
+        let (_, annex) = decode_prefix::<(&[u8], &[u8])>(content, &mut 0).ok()?;
+        let (version, keys) = (encoded[ENTRY_OFFSET], Keys::default());
+        (version < FORMAT_3 || annex.starts_with(&EMPTY_ANNEX)).then_some(Authorship {
+            version,
+            author,
+            keys,
+        })
     }
 
     /// The purge that an encoded slot names, if any. Cheaper than decoding it.
@@ -174,6 +182,8 @@ const ENTRY_OFFSET: usize = 1 + 4;
 const AUTHOR_OFFSET: usize = ENTRY_OFFSET + 1;
 /// After the author, the salt and the deadline.
 const CONTENT_OFFSET: usize = AUTHOR_OFFSET + 32 + 16 + 4;
+/// The encoding of the default [`Annex`].
+const EMPTY_ANNEX: [u8; 3] = [0; 3];
 /// Variants of [`crate::Content`].
 const MESSAGE: u8 = 0;
 const JOIN: u8 = 2;

@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Content, Entry, FORMAT_3, MapValue, PublicKey, State};
+use crate::{Content, Entry, FORMAT_3, Keys, MapValue, PublicKey, State};
 
 /// No user ever has this turn, so an entry with it only asks for theirs.
 pub const NO_TURN: u32 = u32::MAX;
@@ -20,6 +20,10 @@ pub struct Turns {
     pub past: u32,
     /// The position of their first admission, in any format.
     pub first_joined: u64,
+    /// Their keys, while they have no row in the roster.
+    pub keys: Keys,
+    /// How many certificates have been committed since they last had one.
+    pub certificates: u8,
 }
 
 impl Content {
@@ -56,10 +60,11 @@ impl State {
             None => return,
         };
         let Some(member) = self.roster.get(&user) else { return };
-        let first = Turns { past: 0, first_joined: member.joined };
-        let turns = self.turns.get(&user).copied().unwrap_or(first);
-        let past = turns.past.saturating_add(count).min(NO_TURN - 2);
-        self.turns.insert(user, Turns { past, ..turns });
+        let (past, first_joined) =
+            self.turns.get(&user).map_or((0, member.joined), |it| (it.past, it.first_joined));
+        let past = past.saturating_add(count).min(NO_TURN - 2);
+        self.turns
+            .insert(user, Turns { past, first_joined, keys: self.keys(&user), certificates: 0 });
     }
 
     /// Completes a state that was stored before there were turns. It is given its whole stream, in order.

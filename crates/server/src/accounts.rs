@@ -9,8 +9,8 @@ use crate::Server;
 impl Server {
     /// Gives a user an account, if the operator lets them have one.
     pub(crate) async fn register(&self, registration: Signed<Registration>) -> Answer<Frame> {
-        let claim = registration.claim(registration.value.user);
-        let Registration { user, home, handle } = registration.value;
+        let claims = registration.claims();
+        let Registration { user, home, handle, .. } = registration.value;
         if handle.is_empty()
             || handle.chars().any(|letter| letter.is_whitespace() || letter.is_control())
         {
@@ -20,7 +20,7 @@ impl Server {
         }
         let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
         if home != self.replica.config.key.public()
-            || !self.replica.signatures.holds(GroupId::ZERO, claim).await
+            || !self.replica.signatures.all_hold(GroupId::ZERO, claims).await
         {
             return Err(bad_request("the registration is not signed for this server"));
         }

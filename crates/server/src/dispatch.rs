@@ -131,6 +131,10 @@ impl Server {
                 Box::pin(self.authority.reopen(chain, order)).await?
             }
             Request::Amend(signed) => Box::pin(self.authority.amend(signed)).await?,
+            Request::Certify { group, tenure, user, certificate } => {
+                let id = TenureId { group, number: tenure };
+                Box::pin(self.authority.certify(id, user, &certificate)).await?
+            }
             Request::Lookup(lookup) => self.home.lookup(lookup).await?,
             Request::Register(registration) => Box::pin(self.register(registration)).await?,
             Request::Found(charter) => Box::pin(self.authority.found(charter)).await?,

@@ -113,6 +113,10 @@ impl Signatures {
         self.check(group, vec![claim]).await[0]
     }
 
+    pub async fn all_hold(&self, group: GroupId, claims: Vec<Claim>) -> bool {
+        !self.check(group, claims).await.contains(&false)
+    }
+
     /// Run one for each core.
     pub fn worker(&self) -> impl Future<Output = ()> + use<> {
         let shared = self.0.clone();

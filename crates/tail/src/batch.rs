@@ -55,10 +55,10 @@ impl Batch {
         Arc::new(Self { start, end, slots, warrants, statement, before, removals, for_clients })
     }
 
-    /// Whom an encoded slot removes from its stream.
+    /// Whom an encoded slot removes from its stream, or whose key it replaces.
     pub fn removed_by(slot: &[u8]) -> Option<PublicKey> {
         let slot = Slot::plain_time(slot).is_none().then(|| decode::<Slot>(slot).ok())??;
-        slot.entry()?.removes()
+        slot.entry()?.ends_reads()
     }
 
     /// Links what `tenure` sent on a trunk to `tip`, and moves that past it. `None` if it does not

@@ -165,6 +165,8 @@ impl<'a> Coder<'a> {
                 self.known(1 + 4 + 1)?;
                 let cover = self.length()?.min(1) * (1 + 16);
                 self.copy(cover)?;
+                let recovery = self.length()?.min(1) * 16;
+                self.copy(recovery)?;
                 // The signature and the roster's root. Of its count, only the low byte is news.
                 self.copy(64 + 2 + 32 + 1)?;
                 self.known(7)

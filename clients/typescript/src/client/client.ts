@@ -2,6 +2,7 @@ import { Lie } from "../lie.js";
 import type { Server, Transport } from "../net/transport.js";
 import { PAUSE_MAX } from "../routing/step.js";
 import { hash } from "../rules/hashes.js";
+import { Keyring } from "../rules/keyring.js";
 import type { SecretKey } from "../rules/keys.js";
 import { fits, LIMITS } from "../rules/limits.js";
 import { isValidHint, parseLink } from "../rules/link.js";
@@ -16,7 +17,8 @@ import type { Session, View } from "./session.js";
 import { backoffMs, never, race, sleep } from "./timing.js";
 
 export interface Options {
-  readonly key: SecretKey;
+  /** One `SecretKey` is a user with no recovery key. */
+  readonly key: Keyring | SecretKey;
   /** `PinnedTransport` from "guildhall/node", or `WebTransport`. */
   readonly transport: Transport;
   /** Where the user is registered. With no home, every request goes direct. */
@@ -54,7 +56,7 @@ export class Client {
     const hint = home?.addresses && { server: home.server, addresses: home.addresses };
     const homeHint = hint && isValidHint(hint) ? hint : null;
     this.user = {
-      key,
+      key: key instanceof Keyring ? key : Keyring.import(key.exportSeed()),
       name,
       home: homeLink,
       homeHint,
@@ -71,7 +73,12 @@ export class Client {
   async register(handle: string): Promise<void> {
     const { key, home, dispatcher, timeLimitMs } = this.user;
     if (!home) throw new RangeError("the client has no home");
-    const value = key.signed(hash.registration, { user: key.public, home: home.server, handle });
+    const value = key.signed(hash.registration, {
+      user: key.public,
+      home: home.server,
+      handle,
+      certificate: key.credential,
+    });
     let cause: unknown = "no answer";
     // There is no way to choose, since only the home can answer. Only a busy one is asked again.
     const ask = async (signal: AbortSignal): Promise<boolean> => {

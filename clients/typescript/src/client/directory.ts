@@ -3,7 +3,7 @@
 import { check, Lie } from "../lie.js";
 import type { Server } from "../net/transport.js";
 import { hash } from "../rules/hashes.js";
-import type { SecretKey } from "../rules/keys.js";
+import type { Keyring } from "../rules/keyring.js";
 import { LIMITS } from "../rules/limits.js";
 import { type InviteLink, isValidHint } from "../rules/link.js";
 import { Chain, verifyCard } from "../verify/chain.js";
@@ -20,7 +20,7 @@ import { never } from "./timing.js";
 
 /** What all of one user's groups share. */
 export interface User {
-  readonly key: SecretKey;
+  readonly key: Keyring;
   readonly name: string;
   readonly home: Link | null;
   /** The home as other servers would call it, if the application has said. */
@@ -188,7 +188,7 @@ export class Directory {
     const { group, tenure } = this;
     // While a record is wanted, those that are known may be of another branch.
     const held = this.wanted ? { known: 0, last: this.wanted } : this.held;
-    const lookup = { user: key.public, home, group, ...held, tenure, hints };
+    const lookup = { user: key.public, home, group, ...held, tenure, hints, certificate: key.credential };
     const digest = hash.lookup(lookup);
     if (this.signedLookup?.digest !== digest) this.signedLookup = { digest, lookup: key.signed(hash.lookup, lookup) };
     return this.signedLookup.lookup;

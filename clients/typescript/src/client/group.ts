@@ -293,7 +293,8 @@ export class Group {
 
   private signNow(stream: Hash, content: Content, turn: number | null, salt?: string): Addressed {
     const { user, requester } = this.parts;
-    return signEntry(user.key, this.id, stream, content, requester.deadline(), { ...NO_ANNEX, turn }, salt);
+    const signer = user.key.signerOf(content, stream === this.id);
+    return signEntry(user.key, this.id, stream, content, requester.deadline(), { ...NO_ANNEX, turn, signer }, salt);
   }
 
   /** A receipt or a refusal for each entry. Entries that were saved before get their first receipt. */

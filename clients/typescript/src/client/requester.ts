@@ -189,7 +189,7 @@ export class Requester {
     // Only the home gets the secret, so an authority cannot send the ask there as the user.
     const secret = randomHex(16);
     const nonce = hash.nonce(secret).slice(0, 32);
-    const ask = { ...this.address(via), nonce, user: key.public, via, expires, operation };
+    const ask = { ...this.address(via), nonce, user: key.public, via, expires, operation, certificate: key.credential };
     return { ask, request: { kind: "Ask", ask: key.signed(hash.ask, ask), secret } };
   }
 

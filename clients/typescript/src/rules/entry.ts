@@ -58,7 +58,7 @@ export function earliest({ version, content, salt }: Entry): bigint {
 }
 
 export function signEntry(
-  key: SecretKey,
+  key: Pick<SecretKey, "public" | "sign">,
   group: Hash,
   stream: Hash,
   content: Content,
@@ -83,7 +83,7 @@ export function classOf({ kind }: Content): Class {
 }
 
 export function isByAuthority({ kind }: Content): boolean {
-  return ["Removal", "Expire", "Seal", "HandoffAborted", "Upgrade", "Close", "Home", "Loss"].includes(kind);
+  return ["Removal", "Expire", "Seal", "HandoffAborted", "Upgrade", "Close", "Home", "Loss", "Certify"].includes(kind);
 }
 
 /** The home that this content gives its author. */
@@ -102,8 +102,14 @@ export function removedBy({ author, content }: Entry): Key | null {
 function isInFormat({ version, content, annex }: Entry): boolean {
   const { kind } = content;
   if ((annex.turn !== null) !== (version >= FORMAT_3 && takesTurn(content))) return false;
-  if (version < FORMAT_3 && ["Home", "SetName", "SetHome", "Loss"].includes(kind)) return false;
+  if (version < FORMAT_3 && ["Home", "SetName", "SetHome", "Loss", "Certify"].includes(kind)) return false;
   return !(version === FORMAT_1 ? ["Upgrade", "Offer", "Accept", "Decline", "Close"] : ["Add"]).includes(kind);
+}
+
+function signerFits({ version, content, annex: { signer } }: Entry): boolean {
+  if (signer.kind === "First") return true;
+  if (version < FORMAT_3 || isByAuthority(content)) return false;
+  return signer.kind === "Certified" ? signer.value.number > 0 : content.kind === "Create" || content.kind === "Join";
 }
 
 function isOrderly(ranges: readonly Range[]): boolean {
@@ -113,7 +119,8 @@ function isOrderly(ranges: readonly Range[]): boolean {
 /** Whether the fold could have taken this entry here and then, as far as that shows without the state. */
 export function isWellFormed(group: Hash, entry: Entry, at: { stream: Hash; position: bigint; time: number }): boolean {
   const { content, deadline } = entry;
-  if (!isInFormat(entry) || !coversFit(entry) || !contentFits(content, entry.version)) return false;
+  if (!isInFormat(entry) || !coversFit(entry) || !signerFits(entry) || !contentFits(content, entry.version))
+    return false;
   if (deadline < at.time || deadline > at.time + LIMITS.deadlineS) return false;
   if (content.kind === "Purge") {
     const indexes = content.ranges.map(({ start, end }) => ({ start: indexOf(start), end: indexOf(end) }));

@@ -84,7 +84,7 @@ function loss({ group, last, lastStrong, provisions, tenures, current }: Chain, 
 
 function amended({ provisions, current }: Chain, { amendment, consent, witness }: Of<"Amendment">): Step {
   const { change } = amendment.value;
-  const consenter = change.kind === "StandingOrder" ? null : change.value;
+  const consenter = change.kind === "Standby" ? change.value : null;
   check((consenter === null) === (consent === null), "Chain.Link");
   const holds = () =>
     signedBy(provisions.owner_key, hash.amendment, amendment) &&

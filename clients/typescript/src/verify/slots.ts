@@ -1,6 +1,7 @@
 // Slots, spans and pages.
 
 import { check } from "../lie.js";
+import { authorClaims } from "../rules/certificates.js";
 import { entryDigest, isByAuthority, isWellFormed } from "../rules/entry.js";
 import { hash } from "../rules/hashes.js";
 import { allHold, type Claim } from "../rules/keys.js";
@@ -130,7 +131,7 @@ export class Linker {
   async finish(): Promise<(commit: Linked) => Commit> {
     const { group } = this.chain;
     const claims = this.signed.flatMap(({ stream, entry }): Claim[] =>
-      entry ? [[entry.author, entryDigest(group, stream, entry), entry.signature]] : [],
+      entry ? authorClaims(entry, entryDigest(group, stream, entry)) : [],
     );
     check(await allHold(claims), "Author");
     return verified;

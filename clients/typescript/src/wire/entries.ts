@@ -16,6 +16,7 @@ import {
   u64,
   variants,
 } from "./bcs.js";
+import { Certificate, Signer } from "./keys.js";
 import { Contact, OwnerChange } from "./records.js";
 import {
   Closing,
@@ -74,13 +75,14 @@ export const Content = variants({
   SetName: { value: string },
   SetHome: { value: option(Key) },
   Loss: { tenure: u32, first_lost: u64, owner: option(struct({ user: Key, is_admitted: bool })) },
+  Certify: { user: Key, certificate: Certificate },
 });
 export type Content = Infer<typeof Content>;
 
 /** What format 3 adds to an entry. Earlier formats encode none, and read as having `NO_ANNEX`. */
-export const Annex = struct({ turn: option(u32), covers: list(option(Cover), 2) });
+export const Annex = struct({ turn: option(u32), covers: list(option(Cover), 2), signer: Signer });
 export type Annex = Infer<typeof Annex>;
-export const NO_ANNEX: Annex = { turn: null, covers: [] };
+export const NO_ANNEX: Annex = { turn: null, covers: [], signer: { kind: "First" } };
 
 const firstFields = struct({ version: u8, author: Key, salt: Salt, deadline: u32, content: Content });
 

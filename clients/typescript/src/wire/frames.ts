@@ -38,15 +38,17 @@ export const Refusal = choice(
   "NotMember",
   "Unsettled",
   "WrongTurn",
+  "WrongKey",
 );
 export type Refusal = Infer<typeof Refusal>;
 
-/** A refusal as it is sent: that of a turn comes with the right one. */
-export type Reason = Exclude<Refusal, "WrongTurn"> | { readonly kind: "WrongTurn"; readonly value: number };
+type Numbered = "WrongTurn" | "WrongKey";
+/** A refusal as it is sent: that of a turn or a key comes with the right number. */
+export type Reason = Exclude<Refusal, Numbered> | { readonly kind: Numbered; readonly value: number };
 const Reason: Codec<Reason> = {
   read(reader) {
     const kind = Refusal.read(reader);
-    return kind === "WrongTurn" ? { kind, value: u32.read(reader) } : kind;
+    return kind === "WrongTurn" || kind === "WrongKey" ? { kind, value: u32.read(reader) } : kind;
   },
   write(writer, reason) {
     Refusal.write(writer, refusalOf(reason));
@@ -60,7 +62,12 @@ export function refusalOf(reason: Reason): Refusal {
 
 /** The turn that a verdict tells its entry's author, if it does. */
 export function toldTurn(verdict: Verdict | undefined): number | null {
-  return verdict?.kind === "Refused" && typeof verdict.value !== "string" ? verdict.value.value : null;
+  return toldNumber(verdict, "WrongTurn");
+}
+
+export function toldNumber(verdict: Verdict | undefined, kind: Numbered): number | null {
+  const reason = verdict?.kind === "Refused" && verdict.value;
+  return typeof reason === "object" && reason.kind === kind ? reason.value : null;
 }
 
 /** A place in a circle, which the member can accept or decline. */

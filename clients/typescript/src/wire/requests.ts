@@ -3,6 +3,7 @@
 import { choice, type Infer, list, option, string, struct, u32, u64, variants } from "./bcs.js";
 import { Addressed } from "./entries.js";
 import { Attestation, Statement } from "./frames.js";
+import { Certificate } from "./keys.js";
 import { ChainPart, Charter, Hint, Order } from "./records.js";
 import { Hash, Key, Salt, signed } from "./state.js";
 
@@ -14,10 +15,11 @@ export const Lookup = struct({
   tenure: u32,
   last: option(Hash),
   hints: list(Hint),
+  certificate: option(Certificate),
 });
 export type Lookup = Infer<typeof Lookup>;
 
-export const Registration = struct({ user: Key, home: Key, handle: string });
+export const Registration = struct({ user: Key, home: Key, handle: string, certificate: option(Certificate) });
 
 export const Submit = struct({
   group: Hash,
@@ -62,6 +64,7 @@ export const Ask = struct({
   nonce: Salt,
   expires: u32,
   operation: Operation,
+  certificate: option(Certificate),
 });
 export type Ask = Infer<typeof Ask>;
 

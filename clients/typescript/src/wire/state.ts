@@ -67,20 +67,33 @@ export type Cover = Infer<typeof Cover>;
 export const Naming = struct({ position: u64, cover: Cover });
 export type Naming = Infer<typeof Naming>;
 
+/** Stands for one user's recovery key, in half its size. */
+export const RecoveryId = fixed(16);
+
+/** What a stream knows of a user's keys: the first recovery key, and the highest number. */
+export interface Keys {
+  readonly recovery: Hex | null;
+  readonly number: number;
+}
+
 const RowEnding = variants({
   Homeless: {},
   Home: { home: Key },
   Demoted: { home: option(Key), demoted: u64 },
   Named: { home: option(Key), demoted: option(u64), naming: Naming },
+  Keyed: { home: option(Key), demoted: option(u64), naming: option(Naming), recovery: RecoveryId, number: u32 },
 });
 
 export const Member = reshaped(
   struct({ role: Role, joined: u64, joined_at: u32, floor: u64, name: string, end: RowEnding }),
   ({ name, end, ...rest }) => {
     const { home, demoted, naming } = { home: null, demoted: null, naming: null, ...end };
-    return { ...rest, profile: { name, home }, demoted, naming };
+    const keys: Keys =
+      end.kind === "Keyed" ? { recovery: end.recovery, number: end.number } : { recovery: null, number: 0 };
+    return { ...rest, profile: { name, home }, demoted, naming, keys };
   },
-  ({ profile: { name, home }, demoted, naming, ...rest }) => {
+  ({ profile: { name, home }, demoted, naming, keys: { recovery, number }, ...rest }) => {
+    if (recovery) return { ...rest, name, end: { kind: "Keyed", home, demoted, naming, recovery, number } as const };
     const plain = home === null ? ({ kind: "Homeless" } as const) : ({ kind: "Home", home } as const);
     const old = demoted === null ? plain : ({ kind: "Demoted", home, demoted } as const);
     return { ...rest, name, end: naming ? ({ kind: "Named", home, demoted, naming } as const) : old };

@@ -125,7 +125,7 @@ pub async fn heed_owner(authority: &Arc<Authority>, word: &Signed<Endorsement>) 
     let copy = held.map(|(_, held)| held.tenure.clone()).find(|it| it.incoming().is_some());
     drop(view);
     let Some(copy) = copy else { return Ok(()) };
-    if !replica.signatures.holds(group, word.claim(copy.chain.owner())).await {
+    if !replica.signatures.holds(group, word.claim(copy.chain.provisions().owner_key)).await {
         return Ok(());
     }
     let (_ticket, local) =

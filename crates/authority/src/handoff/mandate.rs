@@ -54,7 +54,7 @@ impl Authority {
         let unverified = |error: ChainError| bad_request(&error.to_string());
         let claimed = Chain::restore(group, &signed.value.records).map_err(unverified)?;
         if signed.value.server != replica.config.key.public()
-            || !signed.claim(claimed.owner()).holds()
+            || !signed.claim(claimed.provisions().owner_key).holds()
         {
             return Err(bad_request("the mandate is not the owner's, to this server"));
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use guildhall_machine::{Aborted, Command, Outcome, Phase, SourceStep, TenureId};
 use guildhall_protocol::limits::STATUS_PERIOD;
-use guildhall_protocol::{Ask, Operation, PublicKey, Refusal, Signed, Verdict};
+use guildhall_protocol::{Ask, Claim, Operation, PublicKey, Refusal, Signed, Verdict};
 use guildhall_replica::peer::PeerFrame;
 use guildhall_replica::{Answer, Load, bad_request};
 
@@ -20,13 +20,16 @@ pub async fn order(local: LocalTenure, ask: Signed<Ask>, relay: Option<PublicKey
     };
     let (user, cut) = (ask.value.user, local.current().await?);
     let _ticket = local.replica().admission.admit(vec![Load::Errands])?;
-    let claim = ask.claim(user);
-    local.check_ask(&cut, &ask, claim.digest, claim.holds()).await?;
+    let claims = ask.claims();
+    let claim = claims[0];
+    local.check_ask(&cut, &ask, claim.digest, Claim::all_hold(&claims)).await?;
     let refuse = |refusal| cut.refuse(claim.digest, refusal);
-    if !order.claim(user).holds() {
+    let chain = &cut.group.tenure.chain;
+    let signer = if user == chain.owner() { chain.provisions().owner_key } else { user };
+    if !order.claim(signer).holds() {
         return Err(refuse(Refusal::BadSignature));
     }
-    cut.check_relay(user, relay).map_err(refuse)?;
+    cut.check_asker(&ask.value, relay).map_err(refuse)?;
     cut.group.member(&user).ok_or_else(|| refuse(Refusal::NoAccess))?;
 
     let mut phases = local.shard().state.phases.subscribe();

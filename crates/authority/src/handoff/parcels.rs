@@ -36,8 +36,9 @@ impl Authority {
         let local = self.tenure(TenureId { group, number });
         let held = local.shard().confirmed_view().await?.groups.get(&local.id).cloned();
         // It is checked in any case, so that the time shows nothing either.
-        let is_owners =
-            signed.claim(held.as_ref().map_or(server, |it| it.tenure.chain.owner())).holds();
+        let is_owners = signed
+            .claim(held.as_ref().map_or(server, |it| it.tenure.chain.provisions().owner_key))
+            .holds();
         let Some(held) = held.filter(|_| is_owners) else { return Ok(Frame::Done) };
         match (&held.tenure.phase, parcel) {
             (Phase::Released { .. }, Some(parcel)) => {

@@ -65,8 +65,8 @@ pub async fn offer(
     // Any server can ask, so the signatures, of which there may be thousands, are checked last.
     let unverified = |error: ChainError| bad_request(&error.to_string());
     let claimed = Chain::restore(id.group, &records).map_err(unverified)?;
-    let is_ordered =
-        order.value == claimed.order(config.key.public()) && order.claim(claimed.owner()).holds();
+    let is_ordered = order.value == claimed.order(config.key.public())
+        && order.claim(claimed.provisions().owner_key).holds();
     if !is_ordered
         || [claimed.current().server, source.server] != [caller; 2]
         || !source.within_limits()

@@ -188,6 +188,7 @@ mod tests {
             nonce: [0; 16],
             expires: 0,
             operation,
+            certificate: None,
         };
         let (request, heads, verdicts) = (Some(ask.digest()), Vec::new(), Vec::new());
         let statement = Statement { group, tenure: 0, time: 0, request, heads, verdicts };

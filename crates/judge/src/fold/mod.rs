@@ -14,7 +14,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Rule;
 use crate::record::{
-    Digest, Fact, Invite, Names, Profile, Role, Setting, Stated, UserNumber, Values, digest,
+    Digest, Fact, Invite, Keys, Names, Profile, Role, Setting, Stated, UserNumber, Values, digest,
     text_digest,
 };
 
@@ -31,13 +31,17 @@ pub enum Breach {
     NoConsent,
     RepeatedEntry,
     EarlyExpiry,
+    /// A user came to have another recovery key, or a signing key that they had replaced.
+    StolenKey,
 }
 
 impl Breach {
     pub fn rule(self) -> Rule {
         match self {
             Self::SecondJoin | Self::RepeatedEntry => Rule::Once,
-            Self::BannedJoin | Self::DeadInvite | Self::NoConsent => Rule::Private,
+            Self::BannedJoin | Self::DeadInvite | Self::NoConsent | Self::StolenKey => {
+                Rule::Private
+            }
             Self::EarlyExpiry => Rule::Timely,
         }
     }
@@ -52,6 +56,9 @@ pub struct State<'a> {
     named: FxHashMap<u64, UserNumber>,
     texts_at: [Option<u64>; 2],
     bans: FxHashSet<UserNumber>,
+    /// Of present and former members, and those that the commit in hand shows.
+    keys: FxHashMap<UserNumber, Keys>,
+    shown: Option<Keys>,
     invites: BTreeMap<Digest, Admission>,
     roster_root: MapRoot,
     bans_root: MapRoot,
@@ -73,6 +80,8 @@ impl<'a> State<'a> {
             named: FxHashMap::default(),
             texts_at: [None; 2],
             bans,
+            keys: FxHashMap::default(),
+            shown: None,
             invites,
             roster_root,
             bans_root,
@@ -168,6 +177,11 @@ impl<'a> State<'a> {
                 });
             }
             Fact::Revoke(invite) => self.remove_invite(invite),
+            Fact::Keyed(ref keyed) => {
+                self.shown = Some(keyed.0);
+                self.apply(position, time, &keyed.1);
+            }
+            Fact::Certify(user, ref keys) => self.certify(user, **keys, position),
             Fact::Upgrade => self.upgrade(time),
             Fact::Close(user) => self.settings.closed = Some((self.names.key(user), time)),
             Fact::Seal => self.settings.seal = Some(position),
@@ -225,7 +239,8 @@ impl<'a> State<'a> {
     }
 
     fn admit(&mut self, user: UserNumber, role: Role, stated: &Stated, place: (u64, u32)) {
-        let (joined, joined_at) = place;
+        let ((joined, joined_at), keys) = (place, self.shown.take());
+        self.set_keys(user, keys, joined);
         if self.roster.contains_key(&user) {
             return self.breaches.push((joined, Breach::SecondJoin));
         }
@@ -235,8 +250,30 @@ impl<'a> State<'a> {
         let (floor, profile) =
             (self.settings.full_since.unwrap_or(joined), self.profile(user, stated));
         let (demoted, naming) = (None, self.name(user, stated, joined));
-        self.set_row(user, Some(Row { role, joined, joined_at, floor, profile, demoted, naming }));
+        self.set_row(
+            user,
+            Some(Row { role, joined, joined_at, floor, profile, demoted, naming, keys }),
+        );
         self.end_offer(user);
+    }
+
+    fn set_keys(&mut self, user: UserNumber, keys: Option<Keys>, position: u64) {
+        let goes_on = |old: &Keys| keys.map_or(old.1 == 0, |new| new.0 == old.0 && new.1 >= old.1);
+        if !self.keys.get(&user).is_none_or(goes_on) {
+            self.breaches.push((position, Breach::StolenKey));
+        }
+        self.keys.extend(keys.map(|keys| (user, keys)));
+    }
+
+    /// A later key ends the user's invites, and clears their home.
+    fn certify(&mut self, user: UserNumber, keys: Keys, position: u64) {
+        self.set_keys(user, Some(keys), position);
+        self.change_row(user, |row| row.keys = Some(keys));
+        if keys.1 > 0 {
+            self.change_row(user, |row| (row.demoted, row.profile.home) = (Some(position), None));
+            let made = self.invites.values_mut().filter(|one| one.invite.maker == user);
+            made.for_each(|one| one.is_orphaned = true);
+        }
     }
 
     fn change_row(&mut self, user: UserNumber, change: impl FnOnce(&mut Row)) {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use super::map::{self, Hash, MapRoot};
-use crate::record::{Digest, Invite, Key, Profile, Role, Setting, digest, text_digest};
+use crate::record::{Digest, Invite, Key, Keys, Profile, Role, Setting, digest, text_digest};
 
 /// A stream's settings. Texts and values are digests.
 #[derive(Clone, Debug)]
@@ -59,6 +59,8 @@ const EXTENDED: u8 = 2;
 /// The same for a member whose name is hashed, and the kind of cover that a leaf has.
 const NAMED: u8 = 3;
 const STRIPPED: u8 = 1;
+/// The same for a member with a recovery key.
+const KEYED: u8 = 4;
 
 fn leaf(
     key: &Key,
@@ -83,6 +85,7 @@ pub struct Row {
     pub demoted: Option<u64>,
     /// Where a name of format 3 was set, and its hash. The profile then has none.
     pub naming: Option<(u64, Hash)>,
+    pub keys: Option<Keys>,
 }
 
 impl Row {
@@ -95,12 +98,17 @@ impl Row {
             profile: Profile { name, home },
             demoted,
             naming,
+            keys,
         } = self;
+        let first = (role, joined, joined_at, floor, name);
+        if let Some(keys) = keys {
+            let naming = naming.map(|(position, hash)| (position, STRIPPED, hash));
+            return map::leaf(key, &(first, KEYED, home, demoted, naming, keys));
+        }
         if let Some((position, hash)) = naming {
-            let first = (role, joined, joined_at, floor, name);
             return map::leaf(key, &(first, NAMED, home, demoted, position, STRIPPED, hash));
         }
-        leaf(key, (role, joined, joined_at, floor, name), home, *demoted)
+        leaf(key, first, home, *demoted)
     }
 
     /// The start of its leaf's hash.

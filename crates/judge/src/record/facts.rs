@@ -33,6 +33,9 @@ pub struct Profile {
     pub home: Option<Key>,
 }
 
+/// What stands for a recovery key, and the number of a signing key.
+pub type Keys = ([u8; 16], u32);
+
 /// The profile in an entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stated {
@@ -116,6 +119,10 @@ pub enum Fact {
     Close(UserNumber),
     /// Changes no state.
     Notice,
+    /// The authority commits a certificate of the user's.
+    Certify(UserNumber, Box<Keys>),
+    /// An admission that shows the user's keys.
+    Keyed(Box<(Keys, Fact)>),
 }
 
 /// One commit.

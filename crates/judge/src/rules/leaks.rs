@@ -8,7 +8,7 @@ use crate::record::{Disclosure, Fact, Role, Setting};
 
 fn gives_a_right(fact: &Fact) -> bool {
     matches!(
-        fact,
+        if let Fact::Keyed(keyed) = fact { &keyed.1 } else { fact },
         Fact::Create { .. }
             | Fact::PassOwnership { .. }
             | Fact::SetRole(_, Role::Moderator)

@@ -67,6 +67,7 @@ impl<'a> Line<'a> {
             nonce: Ask::nonce_of(&secret),
             expires: world.clock.wall(world.clock.now()) + VALID_S,
             operation,
+            certificate: None,
         });
         Request::for_ask(key, ask, secret)
     }

@@ -7,13 +7,16 @@ use super::{Link, MapValue, MerkleMap, bit, path_of};
 use crate::PublicKey;
 
 impl<V: MapValue> MerkleMap<V> {
-    /// How many of the keys have a value, each in its own map. The searches go down together, a
-    /// level at a time, so that their waits for memory overlap.
-    pub fn count_found<'a>(searches: impl Iterator<Item = (&'a Self, &'a PublicKey)>) -> usize
+    /// How many of the keys have a value that `fits`, each in its own map. The searches go down together,
+    /// a level at a time, so that their waits for memory overlap.
+    pub fn count_found<'a>(
+        searches: impl Iterator<Item = (&'a Self, &'a PublicKey)>,
+        fits: impl Fn(usize, &V) -> bool,
+    ) -> usize
     where
         V: 'a,
     {
-        Self::descend(searches, |_| {})
+        Self::descend(searches, fits, |_| {})
     }
 
     /// Brings into the cache what inserting the keys will read: their paths, and the nodes beside
@@ -23,25 +26,28 @@ impl<V: MapValue> MerkleMap<V> {
         V: 'a,
     {
         let mut sum = 0;
-        Self::descend(inserts, |beside| sum ^= beside.touch());
+        Self::descend(inserts, |_, _| true, |beside| sum ^= beside.touch());
         black_box(sum);
     }
 
     fn descend<'a>(
         searches: impl Iterator<Item = (&'a Self, &'a PublicKey)>,
+        fits: impl Fn(usize, &V) -> bool,
         mut beside: impl FnMut(&Link<V>),
     ) -> usize
     where
         V: 'a,
     {
         let mut searches: Vec<_> =
-            searches.map(|(map, key)| (&map.root, path_of(key), key)).collect();
+            searches.zip(0..).map(|((map, key), at)| (&map.root, path_of(key), key, at)).collect();
         let (mut depth, mut found) = (0, 0);
         while !searches.is_empty() {
-            searches.retain_mut(|(link, path, key)| {
+            searches.retain_mut(|(link, path, key, at)| {
                 match link {
                     Link::Empty => {}
-                    Link::Leaf(leaf) => found += usize::from(leaf.key == **key),
+                    Link::Leaf(leaf) => {
+                        found += usize::from(leaf.key == **key && fits(*at, &leaf.value))
+                    }
                     Link::Branch(branch) => {
                         let side = bit(path, depth);
                         beside(&branch.children[1 - side]);

@@ -177,7 +177,7 @@ impl Verifier<'_> {
             let tenure = tenure.ok_or(Lie::Tenure)?;
             if let (Some(entry), Some(hashes)) = (slot.entry(), hashes) {
                 self.check_entry(entry, &header, tenure)?;
-                linked.claims.push(entry.author_claim(&hashes));
+                linked.claims.extend(entry.author_claims(&hashes));
             }
             let settings_root = tip.roots().settings;
             let position = tenure.position(header.position);

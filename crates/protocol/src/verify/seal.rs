@@ -16,7 +16,7 @@ impl Verifier<'_> {
         let Some(entry) = entry.as_deref() else { return Ok(None) };
         let is_right = matches!(entry.content, Content::Seal { .. })
             && self.chain.tenure(tenure).is_some_and(|it| it.key == entry.author)
-            && entry.author_claim(&entry.hashes(ask.group, stream)).holds();
+            && entry.is_authentic(ask.group, stream);
         ensure(is_right, Lie::Seal).map(|()| Some(entry.clone()))
     }
 }

@@ -43,7 +43,7 @@ impl Verifier<'_> {
             let grants = entry.grants();
             ensure(is_allowed && !grants.is_empty(), Lie::Warrant)?;
             held.extend(grants);
-            claims.push(entry.author_claim(&entry.hashes(group, stream)));
+            claims.extend(entry.author_claims(&entry.hashes(group, stream)));
         }
         #[cfg(feature = "planted")]
         if super::planted::has(super::planted::Fault::NoWarrants) {

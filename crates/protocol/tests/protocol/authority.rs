@@ -328,6 +328,7 @@ impl Authority {
             nonce,
             expires,
             operation,
+            certificate: None,
         })
     }
 

@@ -111,7 +111,16 @@ fn requests_are_limited() {
         }))
     });
     let lookup = |hints| {
-        let lookup = Lookup { user, home: user, group, known: 0, tenure: 0, last: None, hints };
+        let lookup = Lookup {
+            user,
+            home: user,
+            group,
+            known: 0,
+            tenure: 0,
+            last: None,
+            hints,
+            certificate: None,
+        };
         taken(Request::Lookup(key("ada").sign(lookup)))
     };
     limit(HINTS_MAX, |count| lookup(vec![hint(); count]));
@@ -119,7 +128,8 @@ fn requests_are_limited() {
         lookup(vec![Hint { addresses: vec!["a:1".into(); count], ..hint() }])
     });
     limit(LABEL_BYTES_MAX, |size| {
-        let registration = Registration { user, home: user, handle: "h".repeat(size) };
+        let registration =
+            Registration { user, home: user, handle: "h".repeat(size), certificate: None };
         taken(Request::Register(key("ada").sign(registration)))
     });
 }

@@ -42,7 +42,7 @@ fn record(chain: &Chain, step: Step) -> Record {
         Step::PassToAda => Record::owner(owner.sign(chain.owner_change(id("ada"))), &tenure),
         Step::StandingOrder(is_given) => amend(Provision::StandingOrder(is_given), None),
         Step::Standby(server) => amend(Provision::Standby(server.map(id)), server),
-        Step::RecoveryKey => amend(Provision::OwnerKey(id("recovery")), Some("recovery")),
+        Step::RecoveryKey => amend(Provision::OwnerKey(id("recovery")), None),
         Step::Loss(server, rival, signer) => {
             let order = signer.map(|signer| key(signer).sign(chain.loss_order(id(server))));
             let loss = chain.loss((id(server), tenure.public()), rival, 60, order);

@@ -7,6 +7,7 @@ mod continuity;
 mod evidence;
 mod fold;
 mod formats;
+mod keys;
 mod links;
 mod messages;
 mod model;

@@ -46,6 +46,7 @@ impl Model {
             profile: profile.clone(),
             demoted: None,
             naming: None,
+            keys: Default::default(),
         };
         self.end_offer(user);
         self.roster.insert(user, member);

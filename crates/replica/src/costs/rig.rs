@@ -159,7 +159,11 @@ impl Rig {
             author,
             salt: self.salt(),
             deadline: self.now + self.lifetime_s,
-            annex: Annex { turn: content.first_turn(), covers: content.covers(|_| [7; 16]) },
+            annex: Annex {
+                turn: content.first_turn(),
+                covers: content.covers(|_| [7; 16]),
+                ..Annex::default()
+            },
             content,
             ..self.template.clone()
         }

@@ -235,6 +235,7 @@ fn a_home_works_only_for_its_own_users_and_keeps_handles_apart() {
                 user: user.public(),
                 home,
                 handle: handle.into(),
+                certificate: None,
             }))
         };
         let at = (&home, 0);
@@ -255,6 +256,7 @@ fn a_home_works_only_for_its_own_users_and_keeps_handles_apart() {
             tenure: 0,
             last: None,
             hints,
+            certificate: None,
         };
         let unregistered = Frame::Problem(Problem::NotRegistered);
         assert_eq!(wire.call(at, &Request::Lookup(ben.sign(lookup.clone()))).await, unregistered);

@@ -194,8 +194,16 @@ fn one_user_has_a_home_look_up_and_file_only_so_many_chains() {
         let wire = scene.wire(None);
         let look_up = async |user: &User, group| {
             let (known, tenure, hints) = (0, 0, vec![hint.clone()]);
-            let lookup =
-                Lookup { user: user.id, home: home.key(), group, known, tenure, last: None, hints };
+            let lookup = Lookup {
+                user: user.id,
+                home: home.key(),
+                group,
+                known,
+                tenure,
+                last: None,
+                hints,
+                certificate: None,
+            };
             wire.call((&home, 0), &Request::Lookup(user.key.sign(lookup))).await
         };
 

@@ -81,8 +81,16 @@ fn invented(scene: &Scene, user: PublicKey, number: u64, content: Content) -> St
     tip.append(&Slot::Withheld { time: 0, author: Hash::ZERO, entry: Hash::ZERO, purge: 0 })
         .unwrap();
     let (role, profile) = (Role::Member, <_>::default());
-    let row =
-        Member { role, joined: 1, joined_at: 0, floor: 1, profile, demoted: None, naming: None };
+    let row = Member {
+        role,
+        joined: 1,
+        joined_at: 0,
+        floor: 1,
+        profile,
+        demoted: None,
+        naming: None,
+        keys: Default::default(),
+    };
     state.roster.insert(user, row);
     let entry = Entry::sign_in(FORMAT_1, &key_of("puppet"), group, stream, [0; 16], 0, content);
     let slot = Slot::Full { time: 0, entry, changes: state.roots().changes_from(tip.roots()) };

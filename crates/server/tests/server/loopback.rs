@@ -78,6 +78,7 @@ async fn a_users_hint_leads_a_server_to_a_private_address_only_if_its_operator_a
             known: 0,
             tenure: 0,
             hints,
+            certificate: None,
         };
         call(&host, &server.hint, &Request::Lookup(key_of("ada").sign(lookup))).await;
         let patience = if allowed { seconds(30) } else { ms(200) };

@@ -56,6 +56,7 @@ async fn look_up(
         tenure: 0,
         last: None,
         hints,
+        certificate: None,
     };
     let body = Request::Lookup(key.sign(lookup)).to_bytes();
     let call =

@@ -4,6 +4,7 @@ mod chains;
 mod formats;
 mod hindsight;
 mod honest;
+mod keys;
 pub mod losses;
 mod names;
 mod pages;
@@ -34,6 +35,7 @@ pub static CASES: LazyLock<Vec<Case>> = LazyLock::new(|| {
     formats::add(&mut cases);
     hindsight::add(&mut cases);
     warrants::add(&mut cases);
+    keys::add(&mut cases);
     losses::add(&mut cases);
     names::add(&mut cases);
     cases.0

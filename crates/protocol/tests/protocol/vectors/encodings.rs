@@ -37,10 +37,12 @@ pub fn requests() -> Vec<Request> {
         tenure: 2,
         last: Some(moved.chain.last()),
         hints: vec![hint()],
+        certificate: None,
     };
     let ask = Ask {
         via: Some(home),
         record: None,
+        certificate: crate::keys::eve(1).credential(),
         ..moved.ask("ada", Operation::Open(Open::default())).value
     };
     let submit = of_case("submit: receipts and a refusal").request.submit().unwrap();
@@ -55,7 +57,12 @@ pub fn requests() -> Vec<Request> {
         Request::Chain { group, known: 2, last: Some(moved.chain.tenures()[1].record) },
         Request::Lookup(key("ada").sign(lookup)),
         Request::Ask(key("ada").sign(ask.clone())),
-        Request::Register(key("ada").sign(Registration { user, home, handle: "ada".into() })),
+        Request::Register(key("ada").sign(Registration {
+            user,
+            home,
+            handle: "ada".into(),
+            certificate: None,
+        })),
         Request::Found(genesis.charter.clone()),
         Request::Witness { group, chain, statement: Some(moved.statement(None, vec![], vec![])) },
         via_home(Relayed::Ask { ask: key("ada").sign(ask), secret: [3; 16] }),
@@ -151,6 +158,7 @@ fn contents(group: &Authority) -> Vec<Content> {
         Content::Expire { before: u64::MAX, retention_s: 30 },
         group.seal(group.main()),
         Content::HandoffAborted { server: id("server 1") },
+        crate::keys::certify(&crate::keys::eve(1)),
         Content::Upgrade,
         Content::Offer { user },
         Content::Accept,

@@ -1,6 +1,7 @@
 //! Makes the files in `vectors/`, and fails if the committed ones differ.
 
 mod encodings;
+mod keys;
 mod released;
 mod vouches;
 
@@ -276,6 +277,7 @@ fn the_committed_vectors_are_current() {
         ("evidence", evidence()),
         ("hashes", hashes()),
         ("histories", histories(&twice_handed_off())),
+        ("keys", keys::all()),
         ("links", links()),
         ("maps", maps()),
         ("positions", positions()),

@@ -125,6 +125,7 @@ impl Wire {
             nonce,
             expires,
             operation,
+            certificate: None,
         };
         match self.is_server {
             true => Request::Ask(user.sign(ask)),

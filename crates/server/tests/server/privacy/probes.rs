@@ -193,12 +193,18 @@ impl Twin {
             tenure: 0,
             last: None,
             hints: Vec::new(),
+            certificate: None,
         };
         let stale = key.sign(guildhall_protocol::Order { tenure: 9, ..chain.order(server) });
         let requests = [
             Request::Chain { group, known: 0, last: None },
             Request::Lookup(key.sign(lookup)),
-            Request::Register(key.sign(Registration { user, home: server, handle: name.into() })),
+            Request::Register(key.sign(Registration {
+                user,
+                home: server,
+                handle: name.into(),
+                certificate: None,
+            })),
             Request::Found(key.sign(Charter {
                 version: RECORD_VERSION,
                 owner: user,

@@ -1,0 +1,24 @@
+// Which signatures make an entry its author's, whichever of their keys has signed it.
+
+import type { Entry } from "../wire/entries.js";
+import type { Certificate } from "../wire/keys.js";
+import type { Hash, Key } from "../wire/state.js";
+import { hash } from "./hashes.js";
+import type { Claim } from "./keys.js";
+
+function certificateClaims(user: Key, { recovery, appointment, number, key, signature }: Certificate): Claim[] {
+  return [
+    [user, hash.appointment([user, recovery]), appointment],
+    [recovery, hash.certificate({ user, number, key }), signature],
+  ];
+}
+
+/** The author's signature over `digest`, and those of any certificate in the entry. */
+export function authorClaims({ author, content, annex: { signer }, signature }: Entry, digest: Hash): Claim[] {
+  const carried = signer.kind === "Certified" ? signer.value : null;
+  return [
+    [carried?.key ?? author, digest, signature],
+    ...(carried ? certificateClaims(author, carried) : []),
+    ...(content.kind === "Certify" ? certificateClaims(content.user, content.certificate) : []),
+  ];
+}

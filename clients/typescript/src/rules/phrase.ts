@@ -1,0 +1,72 @@
+// The recovery phrase: twelve words of BIP-39's English list, from which a user's keys follow.
+
+import { bytesToHex, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
+import { entropyToMnemonic, mnemonicToEntropy, validateMnemonic } from "@scure/bip39";
+import { wordlist } from "@scure/bip39/wordlists/english.js";
+import type { Hex } from "../wire/bcs.js";
+import { hash } from "./hashes.js";
+import { SecretKey } from "./keys.js";
+
+const WORDS = 12;
+/** No two words of the list share so many first letters, and people often write down no more. */
+const PREFIX_LETTERS = 4;
+/** A soft hyphen, and the joiners that have no width. */
+const UNSEEN = /\u00ad|\u200c|\u200d|\u2060/g;
+
+/** Text that is no phrase. No message repeats any of it. */
+export class PhraseError extends Error {
+  override readonly name = "PhraseError";
+}
+
+/** Whoever has it is the user, for good. Its bytes are a private field, so that logging it does not show them. */
+export class Phrase {
+  readonly #entropy: Hex;
+
+  private constructor(entropy: Uint8Array) {
+    this.#entropy = bytesToHex(entropy);
+  }
+
+  /** Use `Keyring.generate` or `withRecovery`. */
+  static random(isAdded: boolean): Phrase {
+    return new Phrase(randomBytes(16).map((byte, at) => (at < 15 ? byte : (byte & ~1) | Number(isAdded))));
+  }
+
+  /** Takes any case and width, any marks or numbers between the words, and words cut after four letters. */
+  static parse(text: string): Phrase {
+    const typed =
+      text
+        .normalize("NFKD")
+        .replace(UNSEEN, "")
+        .match(/[a-zA-Z]+/g) ?? [];
+    if (typed.length !== WORDS)
+      throw new PhraseError(`a recovery phrase has ${WORDS} words, and this has ${typed.length}`);
+    const words = typed.map((anyCase, at) => {
+      const start = anyCase.toLowerCase();
+      const word = wordlist.find((it) => it === start || (start.length >= PREFIX_LETTERS && it.startsWith(start)));
+      if (!word) throw new PhraseError(`word ${at + 1} is not one that a recovery phrase can have; check its spelling`);
+      return word;
+    });
+    if (!validateMnemonic(words.join(" "), wordlist))
+      throw new PhraseError("a word of the recovery phrase is wrong, or two have changed places");
+    return new Phrase(mnemonicToEntropy(words.join(" "), wordlist));
+  }
+
+  /** What to show its user, with a space between the words. */
+  words(): string {
+    return entropyToMnemonic(hexToBytes(this.#entropy), wordlist);
+  }
+
+  /** Whether the user's first key is older than the phrase, so that only their home can bring it back. */
+  get isAdded(): boolean {
+    return Number.parseInt(this.#entropy.slice(-1), 16) % 2 === 1;
+  }
+
+  recovery(): SecretKey {
+    return new SecretKey(hash.recoverySeed(this.#entropy));
+  }
+
+  /** The signing key with that number. All devices that hold the phrase thus make the same one. */
+  signing(number: number): SecretKey {
+    return new SecretKey(hash.signingSeed([this.#entropy, number]));
+  }
+}

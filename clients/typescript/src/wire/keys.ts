@@ -1,0 +1,29 @@
+// The formats of a user's certificates, and of what their home keeps for their phrase.
+
+import { bytes, type Infer, list, option, struct, u32, variants } from "./bcs.js";
+import { Hint } from "./records.js";
+import { Hash, Key, RecoveryId, Signature } from "./state.js";
+
+/** A recovery key's word that `key` signs for a user, whose first key has appointed it. */
+export const Certificate = struct({
+  recovery: Key,
+  appointment: Signature,
+  number: u32,
+  key: Key,
+  signature: Signature,
+});
+export type Certificate = Infer<typeof Certificate>;
+
+/** Which of its author's keys has signed an entry. */
+export const Signer = variants({ First: {}, Appointing: { value: RecoveryId }, Certified: { value: Certificate } });
+export type Signer = Infer<typeof Signer>;
+
+export const Note = variants({ First: { value: Hash }, Group: { id: Hash, hints: list(Hint) } });
+export type Note = Infer<typeof Note>;
+
+/** A note under the signing key with that number, or else under the recovery key. */
+export const Sealed = struct({ number: option(u32), bytes });
+export type Sealed = Infer<typeof Sealed>;
+
+export const Vault = struct({ user: Key, certificate: Certificate, notes: list(Sealed), groups: list(Hash) });
+export type Vault = Infer<typeof Vault>;

@@ -1,0 +1,69 @@
+//! Brings certificates into a group. Whatever shows one that is news has it committed first, so a
+//! device's next request also makes good what a loss has undone.
+
+use std::sync::Arc;
+
+use guildhall_machine::{Command, Outcome, TenureId};
+use guildhall_protocol::{Ask, ByUser, Certificate, Frame, PublicKey, Refusal};
+use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
+
+use crate::{Authority, Cut, LocalTenure};
+
+impl Cut {
+    /// Whether `ask` may be answered under its key, and by way of `relay`.
+    pub fn check_asker(&self, ask: &Ask, relay: Option<PublicKey>) -> Result<(), Refusal> {
+        self.group.check_key(&ask.user, ask.keys())?;
+        self.check_relay(ask.user, relay)
+    }
+}
+
+impl LocalTenure {
+    /// Commits `certificate`, whose signatures hold, if it is news to `cut`.
+    pub(crate) async fn heed(
+        &self,
+        cut: &Cut,
+        (user, certificate): (PublicKey, Option<&Certificate>),
+    ) -> Answer<()> {
+        match certificate.filter(|it| cut.group.takes_certificate(user, it)) {
+            // Boxed, because few requests get this far.
+            Some(news) => Box::pin(self.certify(user, news)).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn certify(&self, user: PublicKey, certificate: &Certificate) -> Answer<()> {
+        let (space, salt) = (&self.replica().space, self.shard().state.salt());
+        let certificate = Box::new(certificate.clone());
+        let command = Command::Certify { tenure: self.id, user, certificate, salt };
+        loop {
+            let cut = self.writable().await?;
+            // Like a removal, it shuts someone out, so a member's goes on when the disk is full.
+            let booking = space.book(Floor::Additions, COMMAND_BYTES).await;
+            if booking.is_err() || cut.group.member(&user).is_some() {
+                space.admit_member(&cut.group, user, COMMAND_BYTES)?;
+            }
+            drop(cut);
+            if let Outcome::Done = self.shard().propose(&command).await? {
+                return Ok(());
+            }
+        }
+    }
+}
+
+impl Authority {
+    /// Takes a certificate from anyone. The answer does not say whether the group knows `user`.
+    pub async fn certify(
+        self: &Arc<Self>,
+        id: TenureId,
+        user: PublicKey,
+        certificate: &Certificate,
+    ) -> Answer<Frame> {
+        let (replica, local) = (&self.replica, self.tenure(id));
+        let _ticket = replica.admission.admit(vec![Load::Errands])?;
+        if !replica.signatures.all_hold(id.group, certificate.claims(user).into()).await {
+            return Err(bad_request("the certificate is not signed by its user's keys"));
+        }
+        local.heed(&*local.current().await?, (user, Some(certificate))).await?;
+        Ok(Frame::Done)
+    }
+}

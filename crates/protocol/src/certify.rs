@@ -1,0 +1,87 @@
+//! The part of the fold that keeps each user's [`Keys`]: in their row while they are a member, and
+//! with their [turns](crate::Turns) while they are not. Or a thief could leave, and come back with a
+//! recovery key of their own.
+
+use crate::fold::require;
+use crate::limits::ABSENT_CERTIFICATES_MAX;
+use crate::{
+    Certificate, Content, Entry, FORMAT_3, Keys, Member, PublicKey, Refusal, Signer, State,
+};
+
+impl Entry {
+    /// What it shows of its author's keys.
+    pub fn keys(&self) -> Keys {
+        self.annex.signer.keys(self.author)
+    }
+
+    /// Whose reads end with it: those of a user whom it removes, or whose key it replaces.
+    pub fn ends_reads(&self) -> Option<PublicKey> {
+        match &self.content {
+            Content::Certify { user, certificate } => (certificate.number > 0).then_some(*user),
+            _ => self.removes(),
+        }
+    }
+
+    pub(crate) fn signer_fits(&self) -> bool {
+        match &self.annex.signer {
+            Signer::First => true,
+            _ if self.version < FORMAT_3 || self.content.is_by_authority() => false,
+            Signer::Appointing(_) => {
+                matches!(self.content, Content::Create { .. } | Content::Join { .. })
+            }
+            Signer::Certified(certificate) => certificate.number > 0,
+        }
+    }
+}
+
+impl Member {
+    /// What a [`Content::Certify`] at `position` does to the row. A new key ends all that the old
+    /// one could have left open: the member's invites and offers, and their home's right to read.
+    pub fn certify(&mut self, keys: Keys, position: u64) {
+        self.keys = keys;
+        if keys.number > 0 {
+            (self.demoted, self.profile.home) = (Some(position), None);
+        }
+    }
+}
+
+impl State {
+    /// All that is kept. A row lacks the recovery key of one who came back under their first key alone.
+    pub fn keys(&self, user: &PublicKey) -> Keys {
+        let shown = self.roster.get(user).map(|it| it.keys).filter(|it| it.recovery.is_some());
+        shown.or_else(|| Some(self.turns.get(user)?.keys)).unwrap_or_default()
+    }
+
+    /// Refuses a key of `user` that has been replaced, or that another recovery key has certified.
+    pub fn check_key(&self, user: &PublicKey, shown: Keys) -> Result<(), Refusal> {
+        let kept = self.keys(user);
+        require(kept.admit(shown), Refusal::WrongKey(kept.number))
+    }
+
+    /// Whether `certificate` may be committed: it must be news of someone who is or was a member.
+    pub fn takes_certificate(&self, user: PublicKey, certificate: &Certificate) -> bool {
+        // Nobody can ban one who is banned already, so they must not be able to fill the stream.
+        let absent =
+            || self.turns.get(&user).filter(|it| it.certificates < ABSENT_CERTIFICATES_MAX);
+        let old = self.roster.get(&user).map(|it| it.keys).or_else(|| Some(absent()?.keys));
+        let new = certificate.keys(user);
+        old.is_some_and(|old| old != new) && self.keys(&user).admit(new)
+    }
+
+    /// Those in the row of whoever `entry` admits. An author's follow from the entry alone, so that a
+    /// reader can bring a roster up to date.
+    pub(crate) fn admitted_keys(&self, entry: &Entry) -> Keys {
+        let other = entry.admits().filter(|user| *user != entry.author);
+        other.map_or_else(|| entry.keys(), |user| self.keys(&user))
+    }
+
+    pub(crate) fn certify(&mut self, user: PublicKey, certificate: &Certificate, position: u64) {
+        let keys = certificate.keys(user);
+        match self.roster.get(&user) {
+            Some(_) => self.roster.update(&user, |member| member.certify(keys, position)),
+            None => self.turns.update(&user, |turns| {
+                (turns.keys, turns.certificates) = (keys, turns.certificates.saturating_add(1))
+            }),
+        }
+    }
+}
