@@ -14,7 +14,7 @@ pub const NO_TURN: u32 = u32::MAX;
 
 /// What is kept for good of a user who has been removed, or has changed their name or home. It
 /// follows from the stream's entries, and no root covers it, so nobody can list it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Turns {
     /// All in format 3 but the admission of a present stay, so that a first join needs no row.
     pub past: u32,
@@ -73,7 +73,7 @@ impl State {
             && self.roster.get(&user).is_none_or(|member| member.joined != position)
             && self.turns.get(&user).is_none()
         {
-            self.turns.insert(user, Turns { past: 0, first_joined: position });
+            self.turns.insert(user, Turns { first_joined: position, ..Turns::default() });
         }
     }
 }
