@@ -27,7 +27,7 @@ use crate::witnesses::witnesses_of;
 
 /// A reader takes a vouch for 10 s, so two in a row can be lost.
 const PERIOD: Duration = Duration::from_secs(3);
-/// The longest wait between two calls to a witness that does not answer.
+/// The longest wait between two calls to a witness that has never answered. Any member can name one.
 const PAUSE_MAX: Duration = Duration::from_secs(60);
 
 /// The chains of the groups that one server is a witness of.
@@ -118,11 +118,12 @@ async fn poll(
             .filter(|_| has_answered)
             .and_then(|run| signed_tick(&authority.replica, *run));
         let Some(tree) = authority.fetch_vouch(&link, &chains, tick, CALL_LIMIT).await else {
-            pause = PAUSE_MAX.min(2 * pause);
+            // While a real witness has no vouch here, every joiner calls it instead.
+            pause = if has_answered { PERIOD } else { PAUSE_MAX.min(2 * pause) };
             sleep(pause).await;
             continue;
         };
-        (pause, has_answered) = (PERIOD, true);
+        has_answered = true;
         let next = timeout(PERIOD, witnessed.changed());
         tokio::select! {
             biased;

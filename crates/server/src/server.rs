@@ -10,7 +10,7 @@ use guildhall_home::{Home, LocalAuthority, Place};
 use guildhall_host::Host;
 use guildhall_log::Doubt;
 use guildhall_machine::{Command, TenureId, Witnessed};
-use guildhall_protocol::{Ask, GroupId, Problem, Signed, Submit, Wanted};
+use guildhall_protocol::{Time, Ask, GroupId, Problem, Signed, Submit, Wanted};
 use guildhall_replica::{Answer, Config, OpenError, Replica, Shard, upkeep};
 use parking_lot::Mutex;
 
@@ -27,6 +27,8 @@ pub struct Server {
     pub(crate) draining: AtomicBool,
     /// Other servers' ticks that are not in the log yet.
     pub(crate) unsaved_ticks: Arc<Mutex<Witnessed>>,
+    /// The last second in which the logs were confirmed for a vouch.
+    pub(crate) vouched_at: Mutex<Option<Time>>,
 }
 
 struct Local(Arc<Authority>);
@@ -72,7 +74,8 @@ impl Server {
         let (draining, unsaved_ticks) =
             (AtomicBool::new(false), Arc::<Mutex<Witnessed>>::default());
         replica.spawn(save_ticks(replica.shards[0].clone(), unsaved_ticks.clone()));
-        Ok(Arc::new(Self { replica, home, authority, draining, unsaved_ticks }))
+        let vouched_at = Mutex::default();
+        Ok(Arc::new(Self { replica, home, authority, draining, unsaved_ticks, vouched_at }))
     }
 
     /// What still depends on this server. It asks the authorities of the groups that it knows.

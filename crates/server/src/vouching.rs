@@ -25,9 +25,14 @@ impl Server {
     ) -> Answer<Frame> {
         let replica = self.replica.clone();
         let _ticket = replica.admission.admit(vec![Load::Errands])?;
-        // The time comes first, so every chain that was filed by then is in the views.
+        // The time comes first, so every chain that was filed by then is in the views. It is in
+        // whole seconds, so one round serves all who ask in that second.
         let time = replica.shards[0].log.now();
-        let views = try_join_all(replica.shards.iter().map(Shard::confirmed_view)).await?;
+        if *self.vouched_at.lock() != Some(time) {
+            try_join_all(replica.shards.iter().map(|shard| shard.log.confirm())).await?;
+            *self.vouched_at.lock() = Some(time);
+        }
+        let views = Vec::from_iter(replica.shards.iter().map(Shard::view));
         let ticks = servers.first().map(|caller| self.exchange_ticks(&views, caller, tick));
         let sign = move || {
             let servers = BTreeSet::from_iter(servers);

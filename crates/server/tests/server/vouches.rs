@@ -155,6 +155,19 @@ fn a_replica_that_restarts_and_a_new_leader_have_vouches_within_a_period() {
 }
 
 #[test]
+fn a_witness_that_comes_back_vouches_again_within_a_period() {
+    run(async {
+        let (scene, homes, link) = with_witnesses().await;
+        homes[2].crash_all();
+        sleep(seconds(50)).await;
+        homes[2].start_all().await;
+        sleep(seconds(4)).await;
+        let resident = scene.resident(&homes[0]).await;
+        assert_eq!(cost_of_join(&scene, &resident, &link, &Vec::from_iter(&homes)).await, [1, 1]);
+    });
+}
+
+#[test]
 fn a_witness_is_called_once_in_three_seconds_for_any_number_of_groups_and_whatever_their_use() {
     run(async {
         let (scene, homes, _) = with_witnesses().await;
