@@ -10,7 +10,7 @@ use guildhall_home::{Home, LocalAuthority, Place};
 use guildhall_host::Host;
 use guildhall_log::Doubt;
 use guildhall_machine::{Command, TenureId, Witnessed};
-use guildhall_protocol::{Time, Ask, GroupId, Problem, Signed, Submit, Wanted};
+use guildhall_protocol::{Ask, GroupId, Problem, Signed, Submit, Time, Wanted};
 use guildhall_replica::{Answer, Config, OpenError, Replica, Shard, upkeep};
 use parking_lot::Mutex;
 
