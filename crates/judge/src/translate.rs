@@ -78,7 +78,7 @@ pub fn fact(users: &mut impl Numbering, entry: Option<&Entry>) -> Fact {
 }
 
 fn keys(keys: protocol::Keys) -> Option<Keys> {
-    Some((keys.recovery?, keys.number))
+    Some((keys.recovery?.0, keys.number))
 }
 
 fn content_fact(users: &mut impl Numbering, entry: Option<&Entry>) -> Fact {
@@ -149,7 +149,7 @@ fn content_fact(users: &mut impl Numbering, entry: Option<&Entry>) -> Fact {
         Content::Expire { before, .. } => Fact::Expire { before: *before },
         Content::Certify { user, certificate } => {
             let recovery = protocol::recovery_id(*user, certificate.recovery);
-            Fact::Certify(users.number(user), (recovery, certificate.number).into())
+            Fact::Certify(users.number(user), (recovery.0, certificate.number).into())
         }
         Content::Upgrade => Fact::Upgrade,
         Content::Close(closing) => Fact::Close(users.number(&closing.user)),

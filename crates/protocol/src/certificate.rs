@@ -4,12 +4,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ask, Claim, Hash, Lookup, PublicKey, Registration, SecretKey, Signature, Signed, Tag, Tagged,
+    Ask, Claim, Hash, Lookup, PublicKey, RecoveryId, Registration, SecretKey, Signature, Signed, Tag, Tagged,
     hash,
 };
-
-/// Stands for one user's recovery key, in half its size. It only has to resist a second preimage.
-pub type RecoveryId = [u8; 16];
 
 /// A recovery key's word that `key` signs for a user, whose first key travels beside it. It has no
 /// deadline, and is good in every group.
@@ -58,7 +55,7 @@ fn digests(user: PublicKey, recovery: PublicKey, number: u32, key: PublicKey) ->
 /// See [`RecoveryId`].
 pub fn recovery_id(user: PublicKey, recovery: PublicKey) -> RecoveryId {
     let digest = hash(Tag::Appointment, &(user, recovery));
-    std::array::from_fn(|index| digest.0[index])
+    RecoveryId(std::array::from_fn(|index| digest.0[index]))
 }
 
 /// What a stream knows of a user's keys. The default is that of a first key with no recovery key.

@@ -107,6 +107,8 @@ fixed_bytes! {
     CommitId(32) as [u128; 2];
     /// An Ed25519 public key: a user, a server, a tenure or an invite.
     PublicKey(32) as [u128; 2];
+    /// Half a hash of a user and their recovery key. It only has to resist a second preimage.
+    RecoveryId(16) as [u128; 1];
     /// An Ed25519 signature.
     Signature(64) as [u128; 4];
 }

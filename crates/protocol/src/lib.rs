@@ -60,7 +60,7 @@ mod warrant;
 pub use amendment::{Amendment, Provision, Provisions, STANDING_CHARTER_VERSION};
 pub use annex::Annex;
 pub use branches::{Contest, Endorsement};
-pub use certificate::{ByUser, Certificate, Keys, RecoveryId, Signer, recovery_id};
+pub use certificate::{ByUser, Certificate, Keys, Signer, recovery_id};
 pub use chain::{
     Card, Chain, ChainError, ChainPart, Charter, Genesis, Handoff, Order, OwnerChange,
     RECORD_VERSION, Record, Succession, Tenure,
@@ -78,7 +78,7 @@ pub use frame::{
     Attestation, ClockFault, Frame, HandoffOutcome, Head, HeadProof, Inclusion, Listing, Offer,
     Page, Problem, Span, Statement, Status, Step, StreamSnapshot, TailFrame, Verdict,
 };
-pub use ids::{CommitId, GroupId, Hash, ParseIdError, PublicKey, Signature, StreamId, Time};
+pub use ids::{CommitId, GroupId, Hash, ParseIdError, PublicKey, RecoveryId, Signature, StreamId, Time};
 pub use invite::{Hint, InviteLink, LinkError};
 pub use keyring::{KeyError, Keyring};
 pub use keys::{Claim, SecretKey, Signed};

@@ -39,7 +39,7 @@ pub(super) fn add(cases: &mut Cases) {
     cases.signed(
         "Entry",
         "keys: appointed by a message",
-        with(Signer::Appointing([1; 16]), &eve(0)),
+        with(Signer::Appointing(RecoveryId::ZERO), &eve(0)),
     );
     let first = Signer::Certified(eve(0).certificate().unwrap().clone().into());
     cases.signed("Entry", "keys: the first with its certificate", with(first, &eve(0)));
