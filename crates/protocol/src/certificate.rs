@@ -4,8 +4,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ask, Claim, Hash, Lookup, PublicKey, RecoveryId, Registration, SecretKey, Signature, Signed, Tag, Tagged,
-    hash,
+    Ask, Claim, Hash, Lookup, PublicKey, RecoveryId, Registration, SecretKey, Signature, Signed,
+    Tag, Tagged, hash,
 };
 
 /// A recovery key's word that `key` signs for a user, whose first key travels beside it. It has no

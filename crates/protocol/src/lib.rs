@@ -78,7 +78,9 @@ pub use frame::{
     Attestation, ClockFault, Frame, HandoffOutcome, Head, HeadProof, Inclusion, Listing, Offer,
     Page, Problem, Span, Statement, Status, Step, StreamSnapshot, TailFrame, Verdict,
 };
-pub use ids::{CommitId, GroupId, Hash, ParseIdError, PublicKey, RecoveryId, Signature, StreamId, Time};
+pub use ids::{
+    CommitId, GroupId, Hash, ParseIdError, PublicKey, RecoveryId, Signature, StreamId, Time,
+};
 pub use invite::{Hint, InviteLink, LinkError};
 pub use keyring::{KeyError, Keyring};
 pub use keys::{Claim, SecretKey, Signed};
