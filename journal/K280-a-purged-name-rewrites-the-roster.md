@@ -1,6 +1,6 @@
 # K280: Purging a stored name writes the whole roster again
 
-**Open.** Found by a model while it built [hashed names](hashed-names.md). Nothing is lost, and no answer is wrong.
+**Closed.** Names are stored apart from the rows, and a purge rewrites one page of them. Found by a model while it built [hashed names](hashed-names.md). Nothing is lost, and no answer is wrong.
 
 ## How it shows
 
@@ -11,10 +11,11 @@ It is work of the checkpoint's thread and of the disk, and holds up no commit.
 
 A stream's rows are stored as one base and its deltas. An old row stays in those until a new base is written, and the name must be gone within 35 s. A name that no checkpoint has stored is spared this.
 
-## What would close it
+## Fix
 
-Store a large table as several bases, by ranges of keys, and write only the one that held the row. The fold would have to say whose name each former slot held. It was not built.
+| Option | Verdict |
+|---|---|
+| Several bases, by ranges of keys | The fold would have to say whose name each former slot held, and a rush would write to every range at each checkpoint |
+| **Rows without their names, and the names in pages of 1,024 positions** | Chosen (`machine/src/checkpoint/names.rs`). A purge names a position, and a rush fills one page after another. |
 
-## Expected failure
-
-`a_retracted_name_in_a_large_group_does_not_rewrite_the_roster`, in `crates/replica/src/costs/checkpoints.rs`.
+The test is `a_retracted_name_in_a_large_group_does_not_rewrite_the_roster`, in `crates/replica/src/costs/checkpoints.rs`: under 128 KiB are written among 30,000 named members.

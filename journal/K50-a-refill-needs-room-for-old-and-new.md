@@ -1,6 +1,6 @@
 # K50: A refill needs room for the old data and the new
 
-**Partly open.** Found by the tester of the operator's procedures, a model, with their script `operator/07`.
+**Closed.** A refill that cannot fit erases what only its own store holds, once both peers are whole. Found by the tester of the operator's procedures, a model, with their script `operator/07`.
 
 Three disks of 32 MiB held 18 MB. While one replica was down that was erased, and another 18 MB were written. The replica had not caught up after two minutes. Emptied, it did.
 
@@ -27,7 +27,9 @@ It costs nothing on a disk with room. On one without, what the replica's own str
 `a_replica_catches_up_if_what_the_others_hold_fits_its_disk`, in `crates/server/tests/server/refills.rs`: after an erasure, which was the expected failure, after a purge, and with a crash in the middle.
 `operator/07` passes in all three stories, and so does its control.
 
-## Left
+## The rest
 
-A withheld slot keeps its hashes until the refill ends. If the erased streams held mostly very short messages, and the others have filled that room to the brim, the refill still does not fit. Only removing the blocks
-would free it, which the table rules out. The replica catches up when it is started empty. The expected failure is `a_replica_catches_up_beside_short_messages_that_the_others_have_erased`, in `crates/server/tests/known/lagging_replicas.rs`.
+A withheld slot keeps its hashes, so erased streams of very short messages still left no room. The same held for a damaged store, which was kept aside until its refill had ended: one that took over half of its disk never came back.
+
+Now both go as soon as a refill lacks room and both peers say that they are whole (`replica/src/discards.rs`). The last checkpoint then no longer opens, so a crash before the next leads to a refill from nothing, by the rule for a damaged store.
+Withholding stays, because it needs no second peer, and a leader may be waiting for this very replica. The tests are in `crates/server/tests/server/lagging_replicas.rs`.

@@ -6,9 +6,10 @@
 //! | Tenure | Its state, with the key | Its streams, its refusals, its homes |
 //! | Stream | The head, the settings and the open block | Roster, bans, invites, purged ranges, warrants, turns, slots with names |
 //!
-//! Each tenure also has its [retries]. A stream's header ends with the two indexes that only entries of
+//! Each tenure also has its [retries], and each stream its [names]. A stream's header ends with the two indexes that only entries of
 //! earlier formats fill.
 
+mod names;
 mod retries;
 mod save;
 mod table;
@@ -73,13 +74,9 @@ fn spaces_of_tenure(id: TenureId, arrival: u64) -> [Space; 2] {
     [0, 16].map(|start| std::array::from_fn(|index| digest.0[start + index]))
 }
 
-fn stream_table(blocks: Space) -> Space {
-    blocks.map(|byte| !byte)
-}
-
-/// Those of its blocks and of its table.
-pub fn spaces_of_stream(blocks: Space) -> [Space; 2] {
-    [blocks, stream_table(blocks)]
+/// Those of its blocks, its table and its names.
+pub fn spaces_of_stream(blocks: Space) -> [Space; 3] {
+    [0, 0xff, 0x0f].map(|mask| blocks.map(|byte| byte ^ mask))
 }
 
 fn spaces(view: &View) -> BTreeSet<Space> {
@@ -212,7 +209,7 @@ fn load_stream(
     (id, mut retries): (StreamId, Option<Retries>),
     (format, time): (u32, Time),
 ) -> Result<Stream, StoreError> {
-    let (store, space) = (&*archive.store, stream_table(tenure.space(id)));
+    let (store, [_, space, names]) = (&*archive.store, spaces_of_stream(tenure.space(id)));
     let (header, changes): (StreamHeader, Vec<(StreamChanges, IndexChanges)>) = match format {
         ..4 => table::load(store, space).map(|(saved, changes): (_, Vec<StreamChanges>)| {
             let header = (saved, Leaves::default(), Makers::default());
@@ -232,7 +229,9 @@ fn load_stream(
     (saved.warrants.0, saved.unread) = (fold(warrants).collect(), fold(unread).collect());
     let (roster, bans, invites, purged): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
         changes.into_iter().collect();
-    saved.state.roster = fold(roster).collect();
+    let mut names = names::Pages::new(store, names);
+    let named = |(user, member)| Ok((user, names.named(member)?));
+    saved.state.roster = fold(roster).map(named).collect::<Result<_, StoreError>>()?;
     saved.state.bans = fold(bans).collect();
     saved.state.invites = fold(invites).collect();
     saved.state.turns = fold(turns).collect();

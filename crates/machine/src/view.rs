@@ -6,7 +6,7 @@ use std::sync::Arc;
 use guildhall_protocol::{GroupId, PublicKey, StreamId, Time};
 use imbl::OrdMap;
 
-use super::{Accounts, Directory, Group, Known, Mandates, Outcome, Phase, TenureId, Ticks};
+use super::{Accounts, Directory, Group, Known, Mandates, Outcome, Phase, TenureId, Ticks, diff};
 use crate::history::Stream;
 
 /// Cloning is cheap. A reader that keeps to one view sees one atomic cut.
@@ -81,6 +81,19 @@ impl View {
                 ours.forget(stream);
             }
         }
+    }
+
+    /// How much larger its unfinished blocks are than those of `old`. It looks only at what differs.
+    pub fn unfinished_bytes_over(&self, old: &Self) -> i64 {
+        let (none, mut growth) = (OrdMap::new(), 0);
+        for (_, old, new) in diff(&old.groups, &self.groups) {
+            let [old, new] = [old, new].map(|group| group.map_or(&none, |it| &it.streams));
+            for (_, old, new) in diff(old, new) {
+                let [old, new] = [old, new].map(|it| it.map_or(0, |it| it.unfinished_bytes()));
+                growth += new as i64 - old as i64;
+            }
+        }
+        growth
     }
 
     pub fn stream_mut(&mut self, id: TenureId, name: StreamId) -> Option<&mut Stream> {

@@ -7,7 +7,7 @@ use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
 
-use crate::{Class, Content, Entry, PublicKey, ReplayError, Settings, State};
+use crate::{Class, Content, Entry, Positions, PublicKey, ReplayError, Settings, State};
 
 /// It follows from the stream's entries, and no root covers it. Cloning is cheap.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -30,13 +30,26 @@ impl Names {
         self.users.len() + self.former.len() + self.awaited.len()
     }
 
-    /// Whether a text that `old`, an earlier version, had in a row or as a former one is now in neither.
-    pub fn has_dropped_any_of(&self, old: &Self) -> bool {
-        let is_dropped =
-            |item| matches!(item, DiffItem::Remove(slot, _) if !self.former.contains_key(slot));
-        old.users.diff(&self.users).any(is_dropped)
-            || old.former.diff(&self.former).any(|item| matches!(item, DiffItem::Remove(..)))
+    /// The slots whose text `old`, an earlier version, had in a row or as a former one, and this has not.
+    pub fn dropped_since<'a>(&'a self, old: &'a Self) -> impl Iterator<Item = u64> {
+        let released = old.users.diff(&self.users).filter_map(removed);
+        let purged = released.filter(|slot| !self.former.contains_key(slot));
+        purged.chain(old.former.diff(&self.former).filter_map(removed))
     }
+
+    /// The slots whose name is in use, and was not in `old`.
+    pub fn added_since<'a>(&'a self, old: &'a Self) -> impl Iterator<Item = u64> {
+        self.users.diff(&old.users).filter_map(removed)
+    }
+
+    /// Those whose present names were set at `positions`.
+    pub fn users_in(&self, positions: Positions) -> impl Iterator<Item = &PublicKey> {
+        self.users.range(positions).map(|(_, user)| user)
+    }
+}
+
+fn removed<V>(item: DiffItem<'_, '_, u64, V>) -> Option<u64> {
+    if let DiffItem::Remove(slot, _) = item { Some(*slot) } else { None }
 }
 
 impl State {

@@ -13,7 +13,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, AtomicUsize, Ordering};
 
 use guildhall_machine::history::{Archive, Stream};
 use guildhall_machine::{Saved, View};
@@ -44,6 +44,10 @@ pub struct Refill {
     /// A catch-up or a failed checkpoint has stored blocks, and no checkpoint has looked for
     /// unwanted ones since.
     pub strays: AtomicBool,
+    /// Told whenever a catch-up does not fit, or is not begun because it would not.
+    pub lacks_room: Notify,
+    /// The spaces of streams that the log has erased by the time of the catch-up's manifest.
+    pub erased_elsewhere: Mutex<Vec<Space>>,
 }
 
 #[derive(Default)]
@@ -51,6 +55,8 @@ pub struct Checkpoints {
     pub refill: Refill,
     /// The size of the states in the last checkpoint.
     pub state_bytes: AtomicUsize,
+    /// The size of its unfinished blocks, which go to the sealed directory once they are full.
+    pub unfinished_bytes: AtomicI64,
     /// The stored state is damaged or in an older format, so the next checkpoint writes all of it.
     pub rewrite: AtomicBool,
     /// The daily check wants what the log holds to be in the store.
@@ -72,6 +78,7 @@ impl Checkpoints {
         Self {
             refill: Refill { strays, ..Refill::default() },
             strays_of_last_run: Mutex::new(unused),
+            unfinished_bytes: view.unfinished_bytes_over(&View::default()).into(),
             rewrite: AtomicBool::new(view.older_format.is_some()),
             // The last run may have stopped between a checkpoint and its erasure.
             erasure_due: Mutex::new(Erasure { everything: true, ..Erasure::default() }),
@@ -91,6 +98,7 @@ impl Checkpoints {
         let saved = guildhall_machine::save(archive, view, last, mark, rewrite)
             .inspect_err(|_| self.refill.strays.store(true, Ordering::SeqCst))?;
         self.state_bytes.store(saved.state_bytes, Ordering::Relaxed);
+        self.unfinished_bytes.fetch_add(view.unfinished_bytes_over(last), Ordering::Relaxed);
         self.rewrite.fetch_and(!rewrite, Ordering::Relaxed);
         let is_refilled = self.refilled.swap(false, Ordering::Relaxed);
         if self.remove_strays(archive, view) || rewrite || is_refilled {

@@ -26,6 +26,7 @@ mod config;
 mod costs;
 mod cuts;
 mod directory;
+mod discards;
 mod disk;
 mod driver;
 mod fitness;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use guildhall_flow::UPKEEP_PERIOD;
-use guildhall_host::{Host, erase_set_aside};
+use guildhall_host::Host;
 use guildhall_log::{History, Log, may_refill};
 use guildhall_machine::View;
 use guildhall_machine::history::Archive;
@@ -194,11 +194,11 @@ impl OpenError {
 }
 
 /// Asks both peers, and has the log's own rule judge their answers.
-async fn may_be_refilled(host: &Host, config: &Config, survey: &Survey) -> bool {
-    let request = ReplicaRequest::Standing { log: survey.settings.number };
+pub(crate) async fn may_be_refilled(host: &Host, config: &Config, (log, history): (u8, Option<History>)) -> bool {
+    let request = ReplicaRequest::Standing { log };
     match join_all(config.peers().map(|it| ask_replica(host, config, it, &request))).await[..] {
         [Some(PeerFrame::Standing(one)), Some(PeerFrame::Standing(other))] => {
-            may_refill(survey.history, [one, other])
+            may_refill(history, [one, other])
         }
         _ => false,
     }
@@ -232,28 +232,11 @@ async fn open_or_set_aside<T, F: Future<Output = Result<T, OpenError>>>(
                     error
                 });
             }
-            if may_be_refilled(host, config, survey).await {
+            if may_be_refilled(host, config, (log, survey.history)).await {
                 return open(true).await;
             }
         }
         tokio::time::sleep(Duration::from_secs(1)).await;
-    }
-}
-
-/// Erases what was set aside of a store, once this replica has all that its log has committed.
-pub async fn erase_damaged_store(shard: Shard) {
-    let ShardState { host, config, .. } = &*shard.state;
-    loop {
-        shard.until_confirmed().await;
-        let disk = host.disk.clone();
-        let directories = config.store_directories(shard.log.status().number);
-        let erase = move || directories.iter().try_for_each(|it| erase_set_aside(&*disk, it));
-        let done = host.threads.bulk(erase).await;
-        shard.state.chores.note("erase the files of a damaged store", done.as_ref().err());
-        if done.is_ok() {
-            return;
-        }
-        tokio::time::sleep(UPKEEP_PERIOD).await;
     }
 }
 

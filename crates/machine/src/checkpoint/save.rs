@@ -8,8 +8,9 @@ use guildhall_protocol::{State, Time, encode};
 use guildhall_store::{Batch, Space, Store, StoreError};
 use imbl::OrdMap;
 
+use super::names::{self, Nameless};
 use super::table::{self, rows};
-use super::{ROOT, Root, retries, spaces_of_tenure, stream_table};
+use super::{ROOT, Root, retries, spaces_of_stream, spaces_of_tenure};
 use crate::history::{Archive, BlockWriter, Purges, Stream};
 use crate::{FORMAT, Group, Refusals, TenureId, TenureState, View, diff};
 
@@ -86,8 +87,8 @@ impl Saver<'_> {
         let empty = OrdMap::new();
         let streams = diff(&old.streams, new.map_or(&empty, |new| &new.streams));
         let lost = streams.filter_map(|(_, old, new)| old.filter(|_| new.is_none()));
-        let spaces = lost.flat_map(|stream| [stream.space, stream_table(stream.space)]);
         let is_over = new.is_none_or(|new| new.id() != old.id() || !is_same_copy(old, new));
+        let spaces = lost.flat_map(|stream| spaces_of_stream(stream.space));
         let own = spaces_of_tenure(old.id(), old.tenure.arrival).into_iter().filter(|_| is_over);
         for space in spaces.chain(own) {
             self.tables.removals.push(space);
@@ -130,22 +131,22 @@ impl Saver<'_> {
         if !new.has_unsaved() && old.is_some_and(|old| old.head() == new.head()) {
             return Ok(());
         }
-        let space = stream_table(new.space);
+        let spaces @ [_, space, names] = spaces_of_stream(new.space);
         self.archive.save_blocks(new, &mut self.blocks)?;
         self.saved.streams.push((tenure, new.clone()));
         // Pending purges do not tell, since a copier stores the blocks and forgets those by itself.
+        let old_names = old.map(|old| &old.state().names);
         let has_purged_name =
-            old.is_some_and(|old| new.state().names.has_dropped_any_of(&old.state().names));
+            old_names.is_some_and(|old| new.state().names.dropped_since(old).next().is_some());
         if new.has_purges() || has_purged_name {
             // Earlier headers hold the text that was then in the open block.
-            self.saved.to_erase.extend([new.space, space]);
+            self.saved.to_erase.extend(spaces);
         }
+        names::save(&mut self.tables, names, old_names, new.state());
         let mut header = new.save();
         let State { roster, bans, invites, .. } = &mut header.state;
         drop((take(roster), take(bans), take(invites)));
         let header = (header, &new.retries.leaves, &new.state().makers);
-        // A table holds each row that it has stored until its next base, although that is replaced.
-        let old = old.filter(|_| !has_purged_name);
         table::save(self.output(), space, &header, old, |old| stream_changes(old, new));
         Ok(())
     }
@@ -159,8 +160,9 @@ fn stream_changes(old: Option<&Arc<Stream>>, new: &Stream) -> Vec<u8> {
         let [old, new] = [old, new].map(|end| end.filter(|end| Purges::is_kept(start, **end)));
         (old != new).then_some((start, new))
     });
+    let roster = new.state().roster.changes_from(&state.roster).into_iter();
     encode(&(
-        new.state().roster.changes_from(&state.roster),
+        Vec::from_iter(roster.map(|(user, member)| (user, member.map(Nameless)))),
         new.state().bans.changes_from(&state.bans),
         new.state().invites.changes_from(&state.invites),
         Vec::from_iter(purged),

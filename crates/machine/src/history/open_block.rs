@@ -21,6 +21,8 @@ pub struct OpenBlock {
     opening: Arc<Opening>,
     /// How many of the first slots are only in the store.
     pub left_out: u64,
+    /// Their size, before any purge since they were stored.
+    pub left_out_bytes: usize,
     /// The other slots, packed.
     pieces: Vec<Bytes>,
     last_piece: Vec<u8>,
@@ -38,6 +40,7 @@ impl Clone for OpenBlock {
         Self {
             opening: self.opening.clone(),
             left_out: self.left_out,
+            left_out_bytes: self.left_out_bytes,
             pieces: self.pieces.clone(),
             last_piece: with_room(&self.last_piece, ROOM_BYTES),
             ids: with_room(&self.ids, 2),
@@ -50,15 +53,16 @@ impl OpenBlock {
         Self {
             opening: Arc::new(opening),
             left_out: 0,
+            left_out_bytes: 0,
             pieces: Vec::new(),
             last_piece: Vec::new(),
             ids: Vec::new(),
         }
     }
 
-    pub fn of(block: &Block, group: GroupId, stream: StreamId) -> Self {
+    pub fn of((block, left_out_bytes): (&Block, usize), group: GroupId, stream: StreamId) -> Self {
         let (pieces, ids) = (vec![block.slots.0.clone()], block.ids(group, stream).to_vec());
-        Self { pieces, ids, left_out: block.left_out, ..Self::new(block.opening.clone()) }
+        Self { pieces, ids, left_out: block.left_out, left_out_bytes, ..Self::new(block.opening.clone()) }
     }
 
     pub fn push(&mut self, packed: &[u8], id: Hash) {
@@ -97,6 +101,7 @@ impl OpenBlock {
         if saved.is_large() && saved.opening.position == self.opening.position {
             let stored = saved.ids.len() as u64;
             let rest = self.block().slots.slice(stored - self.left_out, u64::MAX);
+            self.left_out_bytes += self.bytes() - rest.0.len();
             (self.left_out, self.last_piece) = (stored, Vec::new());
             self.pieces = vec![Bytes::copy_from_slice(&rest.0)];
         }

@@ -32,6 +32,7 @@ fn is_a_retracted_name_cheap(is_stored: bool) -> bool {
     let mut rig = Rig::new();
     let stream = rig.group_wide();
     rig.admit(1..30_000);
+    rig.write(stream, (10..30_000).map(|it| (user(it), Content::SetName(it.to_string()))));
     let round = |rig: &mut Rig, number: u32| {
         rig.write(stream, [(user(number), Content::SetName("name".into()))]);
         if is_stored {
@@ -50,9 +51,8 @@ fn a_name_that_is_retracted_before_it_is_stored_does_not_rewrite_the_roster() {
 }
 
 #[test]
-#[should_panic(expected = "K280: one retracted name rewrote the roster")]
 fn a_retracted_name_in_a_large_group_does_not_rewrite_the_roster() {
-    assert!(is_a_retracted_name_cheap(true), "K280: one retracted name rewrote the roster");
+    assert!(is_a_retracted_name_cheap(true));
 }
 
 #[test]

@@ -56,7 +56,7 @@ impl Volumes {
             last_tightest: Mutex::default(),
         };
         // Opening a store may need the ballast's room.
-        volumes.tightest().map(|_| volumes)
+        volumes.tightest(0).map(|_| volumes)
     }
 
     /// For each log's store.
@@ -69,9 +69,9 @@ impl Volumes {
     }
 
     /// The volume that is nearest to its reserve, or furthest into it. Then the one for blocks, if
-    /// that is another.
-    pub fn tightest(&self) -> io::Result<(Volume, Option<Volume>)> {
-        self.find_tightest().inspect(|found| *self.last_tightest.lock() = Some(*found))
+    /// that is another. It is charged for the `unfinished_bytes` of blocks that wait in the first.
+    pub fn tightest(&self, unfinished_bytes: i64) -> io::Result<(Volume, Option<Volume>)> {
+        self.find_tightest(unfinished_bytes).inspect(|found| *self.last_tightest.lock() = Some(*found))
     }
 
     /// What [`Self::tightest`] gave when it last worked.
@@ -79,10 +79,11 @@ impl Volumes {
         *self.last_tightest.lock()
     }
 
-    fn find_tightest(&self) -> io::Result<(Volume, Option<Volume>)> {
+    fn find_tightest(&self, unfinished_bytes: i64) -> io::Result<(Volume, Option<Volume>)> {
         let data = self.room_in(&self.directories[0])?;
         let Some(sealed) = self.directories.get(1) else { return Ok((data, None)) };
-        let (sealed, room) = (self.room_in(sealed)?, |it: Volume| it.free_bytes - it.reserve_bytes);
+        let (mut sealed, room) = (self.room_in(sealed)?, |it: Volume| it.free_bytes - it.reserve_bytes);
+        sealed.free_bytes -= unfinished_bytes;
         Ok(if room(data) < room(sealed) { (data, Some(sealed)) } else { (sealed, None) })
     }
 

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 use guildhall_copy::{Copier, CopyError, Found, Sink, Source, Wanted, own_start};
 use guildhall_machine::history::{Archive, BLOCK_SLOTS, BlockWriter, Stream};
-use guildhall_machine::{Folded, Manifest, Outline, TenureId, TenureState, View};
+use guildhall_machine::{Folded, Manifest, Outline, TenureId, TenureState, View, spaces_of_stream};
 use guildhall_protocol::{Head, StreamId, Time, decode};
 use guildhall_store::Space;
 
@@ -78,8 +78,8 @@ async fn streams(
     copier.threads.bulk(move || shared.sink.check_room(unsaved)).await.map(|()| streams)
 }
 
-/// Withholds every stored message that is purged or erased by `outline`. The blocks themselves
-/// stay, since the last checkpoint must still open, and the log may yet be applied to it. No
+/// Withholds every stored message that is purged or erased by `outline`. The rest of the
+/// erased streams goes only [if both peers are whole](crate::discards). No
 /// reader sees them: a view that is confirmed is at least as far on as the outline.
 async fn free_room(copier: &CatchUp, outline: &Outline) -> Result<(), CopyError> {
     let shrink = |streams: Vec<Stream>| {
@@ -90,6 +90,9 @@ async fn free_room(copier: &CatchUp, outline: &Outline) -> Result<(), CopyError>
     let local = copier.sink.local.groups.values().flat_map(|group| group.streams.values());
     let mut erased =
         Vec::from_iter(local.filter(|it| !kept.contains(&it.space)).map(|it| Stream::clone(it)));
+    let refill = &copier.sink.state.checkpoints.refill;
+    *refill.erased_elsewhere.lock() = erased.iter().flat_map(|it| spaces_of_stream(it.space)).collect();
+    refill.lacks_room.notify_one();
     erased.iter_mut().for_each(Stream::foresee_erasure);
     shrink(erased).await?;
     for (tenure, head) in outline.streams() {

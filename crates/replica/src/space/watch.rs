@@ -27,7 +27,8 @@ pub fn measure(volumes: &Volumes, shards: &[Shard]) -> io::Result<(Reading, u64)
         failing += if usage.is_failing.load(Ordering::Relaxed) { waiting } else { 0 };
         stored += archive.store.size() as i64;
     }
-    let measured = volumes.tightest();
+    let unfinished = shards.iter().map(|it| it.state.checkpoints.unfinished_bytes.load(Ordering::Relaxed));
+    let measured = volumes.tightest(unfinished.sum());
     shards[0].state.chores.note("measure the free space", measured.as_ref().err());
     // What waits in memory must be counted all the more while a disk fails.
     let (volume, sealed) = measured.or_else(|error| volumes.last_tightest().ok_or(error))?;
@@ -118,6 +119,9 @@ impl Space {
             state.spent.retain(|(group, _), _| is_past_share(*group));
         }
         for shard in &self.shards {
+            if sits_out {
+                shard.state.checkpoints.refill.lacks_room.notify_one();
+            }
             if shard.state.usage.sits_out.swap(sits_out, Ordering::Relaxed) != sits_out {
                 tracing::warn!(
                     log = shard.log.status().number,

@@ -24,7 +24,7 @@ const ERASE_PAUSE: Duration = Duration::from_secs(20);
 pub fn start(replica: &Arc<Replica>, shard: &Shard) {
     replica.spawn(compare::compare(shard.clone()));
     replica.spawn(apply_lag::watch(shard.clone()));
-    replica.spawn(crate::open::erase_damaged_store(shard.clone()));
+    replica.spawn(crate::discards::discard(shard.clone()));
     replica.spawn(crate::open::stamp_store(shard.clone()));
     replica.spawn(rewrite_files(shard.clone()));
     replica.spawn(sweep::run(shard.clone()));

@@ -8,11 +8,9 @@
 #[path = "../server/harness/mod.rs"]
 mod harness;
 
-mod disk_shares;
 mod floods;
 mod full_servers;
 mod greedy_users;
-mod lagging_replicas;
 mod leaving;
 mod slow_phones;
 #[allow(dead_code)]

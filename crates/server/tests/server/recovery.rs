@@ -270,7 +270,7 @@ fn a_replica_that_falls_seconds_behind_its_log_stops_saying_that_it_serves() {
     });
 }
 
-fn spoil_store(image: &mut Image) {
+pub fn spoil_store(image: &mut Image) {
     let manifest = image.files.iter_mut().find(|(path, _)| path.ends_with("manifest"));
     manifest.unwrap().1[20] ^= 1;
 }

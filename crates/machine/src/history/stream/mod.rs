@@ -210,7 +210,7 @@ impl Stream {
             && self.purges.meet(open..self.size())
             && let Some(block) = self.open.block().purged(group, stream, &self.purges)
         {
-            self.open = OpenBlock::of(&block, group, stream);
+            self.open = OpenBlock::of((&block, self.open.left_out_bytes), group, stream);
         }
     }
 
@@ -300,6 +300,11 @@ impl Stream {
         self.unsaved.values().map(|block| block.slots.0.len()).sum::<usize>() + self.open.bytes()
     }
 
+    /// The size of the slots in the block that is not full, stored or not.
+    pub(crate) fn unfinished_bytes(&self) -> usize {
+        self.open.left_out_bytes + self.open.bytes()
+    }
+
     /// What the block that is not full takes. A checkpoint leaves up to 32 KiB of its slots.
     pub(crate) fn open_bytes(&self) -> usize {
         self.open.footprint()
@@ -346,7 +351,7 @@ impl Stream {
             Block::new(open.opening, Slots::default(), ids).with_slots(open.left_out, open.slots);
         Ok(Self {
             head: Some(head),
-            open: OpenBlock::of(&open, group, head.stream),
+            open: OpenBlock::of((&open, whole.slots.0.len() - open.slots.0.len()), group, head.stream),
             purges: Purges::restore(purged, head.position),
             // In a refill the caches may hold blocks from before its purges.
             scrubbed: head.position,

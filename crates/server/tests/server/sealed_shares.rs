@@ -42,7 +42,7 @@ async fn assert_room_is_left(volume: &str) {
     }
     flood(&scene).await;
     let room = scene.first.status(0).disk.room_bytes;
-    assert!(room > 2 << 20, "K159: the group has gone past its share: {room} bytes are left");
+    assert!(room > 2 << 20, "the group has gone past its share: {room} bytes are left");
 }
 
 #[test]
@@ -51,7 +51,6 @@ fn purges_and_renewals_take_no_group_past_its_share_of_a_single_volume() {
 }
 
 #[test]
-#[should_panic(expected = "K159: the group has gone past its share")]
 fn purges_and_renewals_take_no_group_past_its_share_of_a_sealed_volume() {
     run(assert_room_is_left("/sealed"));
 }

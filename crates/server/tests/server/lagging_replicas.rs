@@ -31,9 +31,8 @@ fn a_replica_that_has_missed_12_mb_catches_up_at_8_mbit_a_second() {
     });
 }
 
-/// The signed part of a message stays until the refill has ended, and is most of a short one.
+/// A withheld slot is most of a short message, so only removing the blocks makes room.
 #[test]
-#[should_panic(expected = "K50: after two minutes the replica has not caught up")]
 fn a_replica_catches_up_beside_short_messages_that_the_others_have_erased() {
     run(async {
         let scene = scene_on_disks_of(4).await;
@@ -52,12 +51,24 @@ fn a_replica_catches_up_beside_short_messages_that_the_others_have_erased() {
         scene.owner.leave(old).await.unwrap();
         sleep(seconds(360)).await;
         fill(new).await;
-        let has_caught_up = catches_up(site, behind, seconds(120)).await;
-        if !has_caught_up {
-            site.crash(behind);
-            site.node(behind).disk().wipe();
-            assert!(catches_up(site, behind, seconds(120)).await, "it fits an empty disk");
+        assert!(catches_up(site, behind, seconds(120)).await);
+    });
+}
+
+#[test]
+fn a_damaged_store_that_takes_over_half_of_its_disk_is_refilled() {
+    run(async {
+        let scene = scene_on_disks_of(32).await;
+        let (site, behind) = (&scene.first, follower(&scene.first));
+        for _ in 0..6 {
+            let last = write_mb(&scene, scene.stream, 3).await;
+            scene.owner.retract(scene.stream, last).await.unwrap();
+            sleep(seconds(30)).await;
         }
-        assert!(has_caught_up, "K50: after two minutes the replica has not caught up");
+        site.crash(behind);
+        let mut damaged = site.back_up().remove(behind);
+        crate::recovery::spoil_store(&mut damaged);
+        site.node(behind).disk().restore(&damaged);
+        assert!(catches_up(site, behind, seconds(120)).await);
     });
 }

@@ -1,0 +1,65 @@
+//! The names in a roster, stored apart from its rows, in pages by the positions that set them.
+//!
+//! A table holds each row that it has stored until its next base, and a purged name must go at once.
+//! Here that takes one page. A name that has only been replaced may stay, as it does in the history.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use guildhall_protocol::{Cover, MapValue, Member, Names, State, decode, encode};
+use guildhall_store::{Batch, Key, Life, Space, Store, StoreError};
+use serde::{Serialize, Serializer};
+
+use super::damaged;
+
+const PAGE_POSITIONS: u64 = 1024;
+
+/// A row as its table holds it.
+pub struct Nameless<'a>(pub &'a Member);
+
+impl Serialize for Nameless<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.0.stripped().as_ref().unwrap_or(self.0).serialize(serializer)
+    }
+}
+
+/// Adds to `batch` the pages that have gained a name or must lose one since `old`, which is stored.
+pub fn save(batch: &mut Batch, space: Space, old: Option<&Names>, new: &State) {
+    batch.removals.extend(old.is_none().then_some(space));
+    let none = Names::default();
+    let old = old.unwrap_or(&none);
+    let changed = new.names.added_since(old).chain(new.names.dropped_since(old));
+    for index in BTreeSet::from_iter(changed.map(|position| position / PAGE_POSITIONS)) {
+        let users = new.names.users_in(index * PAGE_POSITIONS..(index + 1) * PAGE_POSITIONS);
+        let page = Vec::from_iter(users.filter_map(|user| {
+            let Member { naming, profile, .. } = new.roster.get(user)?;
+            Some((naming.as_ref()?.position, (naming.as_ref()?.cover, &profile.name)))
+        }));
+        batch.puts.push((Key { space, index }, Life::Changing, encode(&page).into()));
+    }
+}
+
+/// Gives stored rows their names back, reading each page when it is first needed.
+pub struct Pages<'a> {
+    store: &'a dyn Store,
+    space: Space,
+    read: BTreeMap<u64, BTreeMap<u64, (Cover, String)>>,
+}
+
+impl<'a> Pages<'a> {
+    pub fn new(store: &'a dyn Store, space: Space) -> Self {
+        Self { store, space, read: BTreeMap::new() }
+    }
+
+    pub fn named(&mut self, mut member: Member) -> Result<Member, StoreError> {
+        let Some(naming) = &mut member.naming else { return Ok(member) };
+        let index = naming.position / PAGE_POSITIONS;
+        if !self.read.contains_key(&index) {
+            let page = self.store.get(Key { space: self.space, index })?.unwrap_or_default();
+            let page: Vec<_> = decode(&page).map_err(damaged)?;
+            self.read.insert(index, page.into_iter().collect());
+        }
+        let name = self.read.get_mut(&index).and_then(|page| page.remove(&naming.position));
+        (naming.cover, member.profile.name) = name.ok_or_else(|| damaged("a name is missing"))?;
+        Ok(member)
+    }
+}
