@@ -194,7 +194,11 @@ impl OpenError {
 }
 
 /// Asks both peers, and has the log's own rule judge their answers.
-pub(crate) async fn may_be_refilled(host: &Host, config: &Config, (log, history): (u8, Option<History>)) -> bool {
+pub(crate) async fn may_be_refilled(
+    host: &Host,
+    config: &Config,
+    (log, history): (u8, Option<History>),
+) -> bool {
     let request = ReplicaRequest::Standing { log };
     match join_all(config.peers().map(|it| ask_replica(host, config, it, &request))).await[..] {
         [Some(PeerFrame::Standing(one)), Some(PeerFrame::Standing(other))] => {

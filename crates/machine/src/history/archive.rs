@@ -285,7 +285,8 @@ impl Archive {
     /// The bytes of a stream's blocks, stored or not. Reads no file.
     pub fn size_of(&self, stream: &Stream) -> u64 {
         let open = (stream.size() / BLOCK_SLOTS, stream.open.left_out);
-        let (first, left_out) = stream.unsaved.get_min().map_or(open, |(at, it)| (*at, it.left_out));
+        let (first, left_out) =
+            stream.unsaved.get_min().map_or(open, |(at, it)| (*at, it.left_out));
         let stored = self.store.lengths(stream.space, 0..first + u64::from(left_out > 0));
         stored.into_iter().map(u64::from).sum::<u64>() + stream.unsaved_bytes() as u64
     }

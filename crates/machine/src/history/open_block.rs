@@ -62,7 +62,13 @@ impl OpenBlock {
 
     pub fn of((block, left_out_bytes): (&Block, usize), group: GroupId, stream: StreamId) -> Self {
         let (pieces, ids) = (vec![block.slots.0.clone()], block.ids(group, stream).to_vec());
-        Self { pieces, ids, left_out: block.left_out, left_out_bytes, ..Self::new(block.opening.clone()) }
+        Self {
+            pieces,
+            ids,
+            left_out: block.left_out,
+            left_out_bytes,
+            ..Self::new(block.opening.clone())
+        }
     }
 
     pub fn push(&mut self, packed: &[u8], id: Hash) {

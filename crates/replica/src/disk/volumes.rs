@@ -71,7 +71,8 @@ impl Volumes {
     /// The volume that is nearest to its reserve, or furthest into it. Then the one for blocks, if
     /// that is another. It is charged for the `unfinished_bytes` of blocks that wait in the first.
     pub fn tightest(&self, unfinished_bytes: i64) -> io::Result<(Volume, Option<Volume>)> {
-        self.find_tightest(unfinished_bytes).inspect(|found| *self.last_tightest.lock() = Some(*found))
+        self.find_tightest(unfinished_bytes)
+            .inspect(|found| *self.last_tightest.lock() = Some(*found))
     }
 
     /// What [`Self::tightest`] gave when it last worked.
@@ -82,7 +83,8 @@ impl Volumes {
     fn find_tightest(&self, unfinished_bytes: i64) -> io::Result<(Volume, Option<Volume>)> {
         let data = self.room_in(&self.directories[0])?;
         let Some(sealed) = self.directories.get(1) else { return Ok((data, None)) };
-        let (mut sealed, room) = (self.room_in(sealed)?, |it: Volume| it.free_bytes - it.reserve_bytes);
+        let (mut sealed, room) =
+            (self.room_in(sealed)?, |it: Volume| it.free_bytes - it.reserve_bytes);
         sealed.free_bytes -= unfinished_bytes;
         Ok(if room(data) < room(sealed) { (data, Some(sealed)) } else { (sealed, None) })
     }

@@ -91,7 +91,8 @@ async fn free_room(copier: &CatchUp, outline: &Outline) -> Result<(), CopyError>
     let mut erased =
         Vec::from_iter(local.filter(|it| !kept.contains(&it.space)).map(|it| Stream::clone(it)));
     let refill = &copier.sink.state.checkpoints.refill;
-    *refill.erased_elsewhere.lock() = erased.iter().flat_map(|it| spaces_of_stream(it.space)).collect();
+    *refill.erased_elsewhere.lock() =
+        erased.iter().flat_map(|it| spaces_of_stream(it.space)).collect();
     refill.lacks_room.notify_one();
     erased.iter_mut().for_each(Stream::foresee_erasure);
     shrink(erased).await?;

@@ -27,7 +27,8 @@ pub fn measure(volumes: &Volumes, shards: &[Shard]) -> io::Result<(Reading, u64)
         failing += if usage.is_failing.load(Ordering::Relaxed) { waiting } else { 0 };
         stored += archive.store.size() as i64;
     }
-    let unfinished = shards.iter().map(|it| it.state.checkpoints.unfinished_bytes.load(Ordering::Relaxed));
+    let unfinished =
+        shards.iter().map(|it| it.state.checkpoints.unfinished_bytes.load(Ordering::Relaxed));
     let measured = volumes.tightest(unfinished.sum());
     shards[0].state.chores.note("measure the free space", measured.as_ref().err());
     // What waits in memory must be counted all the more while a disk fails.

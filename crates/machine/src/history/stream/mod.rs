@@ -351,7 +351,11 @@ impl Stream {
             Block::new(open.opening, Slots::default(), ids).with_slots(open.left_out, open.slots);
         Ok(Self {
             head: Some(head),
-            open: OpenBlock::of((&open, whole.slots.0.len() - open.slots.0.len()), group, head.stream),
+            open: OpenBlock::of(
+                (&open, whole.slots.0.len() - open.slots.0.len()),
+                group,
+                head.stream,
+            ),
             purges: Purges::restore(purged, head.position),
             // In a refill the caches may hold blocks from before its purges.
             scrubbed: head.position,
