@@ -14,7 +14,8 @@ import { button, byId } from "./dom.js";
 import { loadKey } from "./storage.js";
 
 const REFUSALS: Partial<Record<Refusal, string>> = {
-  InviteInvalid: "This invite has expired, is used up or was revoked, or its circle has banned you. Ask for a new one.",
+  InviteInvalid:
+    "This invite has expired, is used up or was revoked, or its circle has banned you or is holding it back. Ask for a new one.",
   Banned: "You are banned from this group.",
   NoAccess: "You are not a member here. To come in, you need an invite.",
 };
@@ -33,7 +34,8 @@ export function isSaid(error: unknown, kind: string): boolean {
 }
 
 export function explain(error: unknown): string {
-  if (error instanceof Refused) return REFUSALS[error.refusal] ?? `The group's authority refused: ${error.refusal}.`;
+  const refusal = error instanceof Refused && REFUSALS[error.refusal];
+  if (refusal) return refusal;
   if (error instanceof Declined && error.problem.kind === "Full") {
     return "This server is full, and takes no more accounts. Ask its operator for more room.";
   }

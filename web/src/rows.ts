@@ -1,6 +1,6 @@
 // One commit as a row of a timeline.
 
-import type { Commit, Content, Key, Setting } from "guildhall";
+import type { Commit, Content, Key, Rule, Setting } from "guildhall";
 import type { Checks } from "./checks.js";
 import { button, count, element, quoted } from "./dom.js";
 import type { People } from "./people.js";
@@ -102,6 +102,10 @@ function describe(
       return [author, " made an invite"];
     case "Revoke":
       return [author, " revoked an invite"];
+    case "PauseInvite":
+      return [author, content.is_paused ? " paused an invite" : " resumed an invite"];
+    case "RateInvite":
+      return [author, ` let an invite admit ${content.per_minute ?? "any number"} a minute`];
     case "Retract":
       return [author, ` retracted #${content.position}`];
     case "Purge":
@@ -124,6 +128,24 @@ function describe(
   }
 }
 
+function describeRule({ kind, value }: Rule): string {
+  const who = value ? "only moderators" : "every member";
+  switch (kind) {
+    case "ReadOnly":
+      return ` let ${who} post`;
+    case "SlowS":
+      return value ? ` made members wait ${count(value, "second")} between posts` : " turned slow mode off";
+    case "NoCircles":
+      return ` let ${who} make circles`;
+    case "Guarded":
+      return ` let ${value ? "only the owner" : "moderators"} set expiry and make large purges`;
+    case "Heir":
+      return value ? " named the circle's heir" : " named no heir";
+    case "Closed":
+      return value ? " closed the group" : " opened the group again";
+  }
+}
+
 function describeSetting(setting: Setting): Words {
   switch (setting.kind) {
     case "Name":
@@ -138,6 +160,8 @@ function describeSetting(setting: Setting): Words {
       ];
     case "KeysOpen":
       return [` let ${setting.value ? "every member" : "only moderators"} set application keys`];
+    case "Rule":
+      return [describeRule(setting.value)];
     case "Key":
       return [setting.value ? " set the key " : " removed the key ", quoted(setting.name)];
   }

@@ -15,6 +15,7 @@ export {
 } from "./client/errors.js";
 export type { Group } from "./client/group.js";
 export type { Lost } from "./client/losses.js";
+export { clearRaid, purgeAuthors, type Raid, raiders, retractAll } from "./client/moderation.js";
 export type { Event, Session, View } from "./client/session.js";
 export { type Failure, Lie } from "./lie.js";
 export type { Call, Lane, Server, Transport } from "./net/transport.js";
@@ -32,8 +33,8 @@ export { type Commit, withholds } from "./verify/slots.js";
 export type { Snapshot, StreamState, StreamView } from "./verify/snapshot.js";
 export type { Receipt } from "./verify/statement.js";
 export type { Verified } from "./verify/verified.js";
-export type { Addressed, Content, Entry, Head, Header, Setting } from "./wire/entries.js";
+export type { Addressed, Content, Entry, Head, Header, Rule, Setting } from "./wire/entries.js";
 export type { Offer, Problem, Refusal } from "./wire/frames.js";
 export type { Card, Hint } from "./wire/records.js";
 export type { MapName, TailMode, Window } from "./wire/requests.js";
-export type { Hash, Invite, InviteTerms, Key, Member, Profile, Role, Settings } from "./wire/state.js";
+export type { Hash, Invite, InviteTerms, Key, Member, Profile, Role, Rules, Settings } from "./wire/state.js";

@@ -6,6 +6,7 @@ import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { Chain } from "../src/verify/chain.js";
 import { verifyListing } from "../src/verify/listing.js";
 import { holdsOffers, verifyOffers } from "../src/verify/offers.js";
+import { verifyOwn } from "../src/verify/own.js";
 import { verifySeal } from "../src/verify/seal.js";
 import type { Commit } from "../src/verify/slots.js";
 import { type StreamState, verifySnapshot } from "../src/verify/snapshot.js";
@@ -69,6 +70,7 @@ class Exchange {
       const { offers, next } = verifyOffers(this.chain, ask, frame);
       return { offers, next };
     }
+    if (operation.kind === "Own") return { own: verifyOwn(this.chain, ask, frame).own };
     if (operation.kind === "Seal") return { sealed: verifySeal(this.chain, ask, frame).seal !== null };
     if (operation.kind === "Heads") {
       const { time, heads } = verifyHeads(this.chain, ask, frame).statement.value;

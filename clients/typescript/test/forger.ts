@@ -11,7 +11,7 @@ import { decodeMessage, encode } from "../src/wire/bcs.js";
 import { type Header, NO_ANNEX, type Opening, Slot } from "../src/wire/entries.js";
 import type { Frame, Span, StreamSnapshot, Verdict } from "../src/wire/frames.js";
 import { type Ask, Request, type Want } from "../src/wire/requests.js";
-import { type Hash, type RootChange, Member as Row, type Settings, ZERO } from "../src/wire/state.js";
+import { type Hash, NO_RULES, type RootChange, Member as Row, type Settings, ZERO } from "../src/wire/state.js";
 import { authority, chainFrame, framed, id as group, successor, tenureKeys } from "./scene.js";
 
 export { owner } from "./scene.js";
@@ -19,7 +19,15 @@ export const [reader, puppet] = [new SecretKey(), new SecretKey()];
 
 const EMPTY: Settings = {
   ...{ name: "", topic: "", full_since: null, retention_s: null, keys_open: false },
-  ...{ keys: new Map(), seal: null, format: 1, closed: null, losses: [], namings: [null, null] as const },
+  ...{
+    keys: new Map(),
+    seal: null,
+    format: 1,
+    closed: null,
+    losses: [],
+    rules: NO_RULES,
+    namings: [null, null] as const,
+  },
 };
 
 export function text(body: string): Content {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use guildhall_machine::Group;
 use guildhall_machine::history::{Archive, Blanks, Reach, ReadError, Reader, Stream};
-use guildhall_protocol::limits::{OFFERS_MAX, SNAPSHOT_STREAMS_MAX};
+use guildhall_protocol::limits::{OFFERS_MAX, OWN_SLOTS, SNAPSHOT_STREAMS_MAX};
 use guildhall_protocol::{
     Addressed, Content, Due, Entry, Frame, Hash, Head, HeadProof, Invite, Listing, MapName, Offer,
     Page, Positions, PublicKey, Refusal, Signed, Statement, StreamId, StreamSnapshot, Tag, Time,
@@ -199,6 +199,22 @@ impl Grant {
         let reader = Reader::new(&self.stream, archive, Reach::Bulk);
         let Some(seal) = reader.seal_of(tenure)? else { return Ok(None) };
         Ok(reader.slot(seal)?.entry().cloned())
+    }
+
+    /// The answer to [`guildhall_protocol::Operation::Own`]. It shows only what the user signed.
+    pub fn own(&self, archive: &Archive, from: u64) -> Result<Vec<(u64, Hash)>, ReadError> {
+        let [start, end] =
+            [from, from.saturating_add(OWN_SLOTS as u64)].map(|it| it.min(self.stream.size()));
+        let (mut own, mut indexes) = (Vec::new(), start..end);
+        for piece in Reader::new(&self.stream, archive, Reach::Bulk).pieces(start..end) {
+            for (slot, index) in piece?.iter().zip(&mut indexes) {
+                let slot = slot.or(Err(ReadError::Unreadable))?;
+                let entry =
+                    slot.entry().filter(|it| it.author == self.user && it.is_authors_text());
+                own.extend(entry.map(|entry| (index, entry.salt_hash())));
+            }
+        }
+        Ok(own)
     }
 
     pub fn listing(

@@ -232,6 +232,11 @@ impl LocalTenure {
                 let verdicts = vec![Verdict::Seal(seal.map(Box::new))];
                 Frame::Verdicts(cut.sign(Some(claim.digest), Vec::new(), verdicts)).to_bytes()
             }
+            Operation::Own { stream, from } => {
+                let own =
+                    vec![Verdict::Own(grant(stream)?.own(&self.shard().state.archive, from)?)];
+                Frame::Verdicts(cut.sign(Some(claim.digest), Vec::new(), own)).to_bytes()
+            }
             _ => return Err(bad_request("not a read")),
         };
         metrics::counter!("guildhall_pages_total").increment(1);

@@ -3,7 +3,7 @@
 use guildhall_machine::history::{ReadError, Reader};
 use guildhall_machine::{Finality, Sender, Write, Written};
 use guildhall_protocol::{
-    Addressed, Claim, Content, Frame, PublicKey, Refusal, StreamId, Submit, Tagged, Verdict,
+    Addressed, Claim, Content, Frame, PublicKey, Refusal, Role, StreamId, Submit, Tagged, Verdict,
 };
 use guildhall_replica::{Answer, Load, one, parts_of_text};
 
@@ -167,19 +167,23 @@ impl LocalTenure {
         Ok((cut, known.into_iter().filter_map(|known| known.or_else(|| written.next())).collect()))
     }
 
-    /// Reads the slots that retractions cite, if their authors are in those streams.
+    /// Reads the slots that retractions and purges cite, if their authors are in those streams.
     async fn cite(&self, writes: &mut [Write]) -> Answer<()> {
         let mut current = None;
         for write in writes {
             let Addressed { stream, entry } = &write.addressed;
-            let Content::Retract { position, .. } = entry.content else { continue };
-            let index = guildhall_protocol::index_of(position);
+            let Some(index) = entry.content.cites() else { continue };
             let cut = match &current {
                 Some(cut) => cut,
                 None => current.insert(self.current().await?),
             };
             if cut.grant(entry.author, *stream).is_some() {
                 let stream = cut.group.streams[stream].clone();
+                // An owner's purge is judged without the slot, so it also works where that is damaged.
+                let role = stream.state().roster.get(&entry.author).map(|member| member.role);
+                if matches!(entry.content, Content::Purge { .. }) && role == Some(Role::Owner) {
+                    continue;
+                }
                 let facts =
                     move |archive: &_, reach| Reader::new(&stream, archive, reach).facts(index);
                 write.cited = self.shard().state.read(facts).await?;

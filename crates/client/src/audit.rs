@@ -11,7 +11,7 @@ use futures::StreamExt;
 use guildhall_protocol::limits::READS_MAX;
 use guildhall_protocol::verify::{AuthorCheck, Commit, Lie};
 use guildhall_protocol::{
-    Chain, Claim, Class, Facts, Head, Ledger, Owed, ReplayError, State, StreamId, Tip, Window,
+    Chain, Claim, Facts, Head, Ledger, Owed, ReplayError, State, StreamId, Tip, Window,
 };
 
 use crate::parallel::in_parallel;
@@ -196,6 +196,12 @@ impl Source for Audited {
     }
 }
 
+impl Part {
+    fn cited_by(&self, commit: &Commit) -> Option<Facts> {
+        self.cited.get(&commit.entry()?.content.cites()?).copied()
+    }
+}
+
 /// At least one commit, from `start` on.
 async fn read(
     group: &Group,
@@ -219,9 +225,7 @@ fn step(
     commit: &Commit,
 ) -> Result<Vec<Claim>, Error> {
     let position = commit.index();
-    let cites = commit.entry().and_then(|entry| entry.content.cites());
-    let cited = cites.and_then(|position| part.cited.get(&position).copied());
-    let replayed = ledger.replay(chain, commit.slot(), cited);
+    let replayed = ledger.replay(chain, commit.slot(), part.cited_by(commit));
     let (header, hashes) = replayed.map_err(|error| failed(position, error))?;
     if header != *commit.header() {
         return Err(failed(position, Lie::Head));
@@ -240,8 +244,11 @@ fn skim(chain: &Chain, ledger: &mut Ledger, owed: &mut Owed, part: &Part) -> Res
     let Some((last, before)) = part.commits.split_last() else { return Ok(()) };
     let (mut tree, mut state) = (ledger.tip().tree().clone(), ledger.state().clone());
     before.iter().for_each(|commit| tree.push(commit.id()));
-    let changes = part.commits.iter().filter(|commit| commit.header().class != Class::Message);
-    state.skim(changes.filter_map(|it| Some((it.index(), it.header().time, it.entry()?))));
+    state.skim(
+        part.commits
+            .iter()
+            .filter_map(|it| Some((it.index(), it.header().time, it.entry()?, part.cited_by(it)))),
+    );
     *ledger = Tip::after(chain.group(), last.header(), tree, state.roots())
         .and_then(|tip| Ledger::restore(tip, state))
         .map_err(|fault| failed(last.index(), ReplayError::from(fault)))?;

@@ -145,6 +145,11 @@ impl Error {
         if self.is_refusal() { Self::PartlyDone { cause: self.into() } } else { self }
     }
 
+    /// The same, if `count` steps have been saved.
+    pub(crate) fn after_changes(self, count: usize) -> Self {
+        if count > 0 { self.after_change() } else { self }
+    }
+
     /// The outcome of a call that has made all these writes. It is a refusal only if each was refused.
     pub(crate) fn of_all<T>(writes: impl IntoIterator<Item = Result<T, Self>>) -> Result<(), Self> {
         let (saved, failed): (Vec<_>, Vec<_>) = writes.into_iter().partition(Result::is_ok);
@@ -204,6 +209,11 @@ fn after_refusal(refusal: Refusal) -> &'static str {
         BadSignature => "check the key that signed it",
         WrongHome => "change your home in this group, or connect directly",
         StaleChain => "check who governs the group, and try again",
+        ReadOnly | NoCircles => "ask a moderator",
+        SlowMode(_) | InviteBusy(_) => "try again then",
+        Guarded => "ask the owner, or purge less",
+        InvitePaused => "try again later, or ask a moderator",
+        GroupClosed => "members can still read it, retract what they wrote, and leave",
         HandoffUnderWay => "try again when it has ended",
     }
 }
@@ -218,10 +228,9 @@ fn after_problem(problem: &Problem) -> &'static str {
 /// Why the user cannot retract what is at a position. Each message ends with the next step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unretractable {
-    /// A retraction opens the message's salt, which only a reader has.
+    /// It is below the user's floor, and the authority says that it holds no text of theirs.
     #[error(
-        "is from before you last joined, so you can neither read it nor prove it yours; ask a \
-         moderator to purge it"
+        "is from before you last joined, and holds no message or name of yours; name one that does"
     )]
     BelowFloor,
     /// Nothing is there yet.

@@ -204,7 +204,13 @@ impl Group {
         let read = self.read(stream, Window::From { start: position, count: 1 }).await?;
         let commit = read.page.first().filter(|commit| commit.position() == position);
         let reason = match commit.map(|commit| commit.entry()) {
-            None if position < read.stream.readable().start => Unretractable::BelowFloor,
+            None if position < read.stream.readable().start => {
+                let index = read.stream.numbering().index(position);
+                match self.retractions(&read.stream, index).await?.into_iter().next() {
+                    Some(retraction) if retraction.purges(position) => return Ok(retraction),
+                    _ => Unretractable::BelowFloor,
+                }
+            }
             None if position < read.stream.readable().end => Unretractable::Lost,
             None => Unretractable::PastHead,
             Some(None) => Unretractable::Withheld,

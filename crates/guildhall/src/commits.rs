@@ -1,7 +1,7 @@
 //! How a verified commit is shown: as JSON for programs, and as a line for people.
 
 use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{Content, Policy, Profile, PublicKey, Role, Setting, Slot};
+use guildhall_protocol::{Content, Policy, Profile, PublicKey, Role, Rule, Setting, Slot};
 use serde_json::{Value, json};
 
 use crate::names::short;
@@ -23,6 +23,11 @@ pub fn policy_name(policy: Policy) -> &'static str {
         Policy::SinceJoin => "since_join",
         Policy::Full => "full",
     }
+}
+
+/// Who may do a thing, as arguments and results spell it.
+pub fn who(only_moderators: bool) -> &'static str {
+    if only_moderators { "moderators" } else { "members" }
 }
 
 /// Bytes as `{"text": ...}` if they are UTF-8, and otherwise as `{"base64": ...}`.
@@ -93,6 +98,12 @@ pub fn content_json(content: &Content) -> (&'static str, Value) {
             ("invite", json!({ "invite": key, "expires": terms.expires, "uses": terms.uses }))
         }
         Content::Revoke { key } => ("revoke", json!({ "invite": key })),
+        Content::PauseInvite { key, is_paused } => {
+            ("pause_invite", json!({ "invite": key, "paused": is_paused }))
+        }
+        Content::RateInvite { key, per_minute } => {
+            ("rate_invite", json!({ "invite": key, "per_minute": per_minute }))
+        }
         Content::Retract { position, .. } => ("retract", json!({ "target": position })),
         Content::Purge { ranges } => ("purge", json!({ "ranges": ranges })),
         Content::PassOwnership { user, .. } => about("ownership", user),
@@ -128,6 +139,12 @@ fn setting_json(setting: &Setting) -> Value {
         Setting::History(policy) => ("history", json!(policy_name(*policy))),
         Setting::RetentionS(seconds) => ("retention_s", json!(seconds)),
         Setting::KeysOpen(open) => ("keys_open", json!(open)),
+        Setting::Rule(Rule::ReadOnly(is_on)) => ("posting", json!(who(*is_on))),
+        Setting::Rule(Rule::SlowS(seconds)) => ("slow_s", json!(seconds)),
+        Setting::Rule(Rule::NoCircles(is_on)) => ("circles", json!(who(*is_on))),
+        Setting::Rule(Rule::Guarded(is_on)) => ("guarded", json!(is_on)),
+        Setting::Rule(Rule::Heir(user)) => ("heir", json!(user)),
+        Setting::Rule(Rule::Closed(is_on)) => ("closed", json!(is_on)),
         Setting::Key { name, value } => {
             return json!({ "setting": "key", "key": name, "value": value.as_deref().map(bytes_json) });
         }
@@ -250,6 +267,17 @@ impl Names {
             }
             Content::Invite { key, .. } => format!("made the invite {}", short(key)),
             Content::Revoke { key } => format!("revoked the invite {}", short(key)),
+            Content::PauseInvite { key, is_paused } => {
+                format!(
+                    "{} the invite {}",
+                    if *is_paused { "paused" } else { "resumed" },
+                    short(key)
+                )
+            }
+            Content::RateInvite { key, per_minute } => {
+                let most = per_minute.map_or("any number".into(), |most| most.to_string());
+                format!("let the invite {} admit {most} a minute", short(key))
+            }
             Content::Retract { position, .. } => format!("retracted their text at {position}"),
             Content::Purge { ranges } => {
                 let ranges = ranges

@@ -32,14 +32,14 @@ pub struct Search<'a, Id> {
     is_named: bool,
 }
 
-impl<'a, Id: Display> Search<'a, Id> {
+impl<'a, Id: Display + PartialEq> Search<'a, Id> {
     /// Starts looking for a `kind` of thing.
     pub fn new(kind: &'static str, wanted: &'a str) -> Self {
         let (folded, looks) = (fold(wanted), Looks::of(wanted));
         Self { kind, wanted, folded, looks, matches: Vec::new(), count: 0, is_named: false }
     }
 
-    /// Considers one candidate.
+    /// Considers one candidate. One that comes again, by any name, is still one match.
     pub fn offer(&mut self, id: Id, name: &str) {
         let is_whole_id = self.folded.parse::<guildhall_protocol::Hash>().is_ok();
         let has_name = !is_whole_id && !name.is_empty();
@@ -48,11 +48,19 @@ impl<'a, Id: Display> Search<'a, Id> {
         let is_named = has_name && fold(name) == self.folded || by_id && !is_word(self.wanted);
         if is_named || by_id || has_name && self.looks.resemble(&Looks::of(name)) {
             self.is_named |= is_named;
+            if self.matches.iter().any(|(known, _)| *known == id) {
+                return;
+            }
             self.count += 1;
             if self.matches.len() < MATCHES_SHOWN_MAX {
                 self.matches.push((id, name.into()));
             }
         }
+    }
+
+    /// Whether nothing has matched in any way.
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
     }
 
     /// The one match. `list` is the command that shows what there is.
@@ -72,6 +80,7 @@ impl<'a, Id: Display> Search<'a, Id> {
                     "give a name from there, or {PREFIX_DIGITS_MIN} digits or more of an id"
                 );
                 return Err(Failure::usage(cause).next(match kind {
+                    "invite" => step + "; one that is gone goes by its link, or its whole id from `guildhall history`",
                     "member" => step + "; one who has left goes by their whole key, from `guildhall history`",
                     _ => step,
                 }));

@@ -6,11 +6,11 @@ use std::str::FromStr;
 use guildhall_client::Group;
 use guildhall_protocol::limits::LISTING_ROWS_MAX;
 use guildhall_protocol::verify::{Rows, VerifiedSnapshot, VerifiedStream};
-use guildhall_protocol::{MapName, PublicKey, StreamId};
+use guildhall_protocol::{Entry, MapName, Profile, PublicKey, StreamId, Time};
 
 use crate::failure::{Failure, Outcome};
 use crate::names::{Search, short};
-use crate::output::quoted;
+use crate::output::{Output, quoted};
 
 /// `GROUP` for the group-wide stream, or `GROUP/CIRCLE`.
 #[derive(Clone)]
@@ -87,6 +87,46 @@ impl Visit {
         self.find("member", wanted, self.group.id().stream(), MapName::Roster, "roster GROUP").await
     }
 
+    /// As [`Self::find_user`], or else someone who has been in the group.
+    pub async fn find_user_or_former(&self, wanted: &str) -> Outcome<Found> {
+        self.find_anyone(wanted, false).await
+    }
+
+    /// The one user, present or former, who has ever gone by `wanted`. A purge cannot be undone, so
+    /// a member must not be taken for one who used their name and left.
+    pub async fn find_author(&self, wanted: &str) -> Outcome<Found> {
+        self.find_anyone(wanted, true).await
+    }
+
+    async fn find_anyone(&self, wanted: &str, is_thorough: bool) -> Outcome<Found> {
+        if let Ok(key) = wanted.parse() {
+            return Ok(Found { key, name: None });
+        }
+        let (mut search, wide) = (Search::new("user", wanted), self.group.id().stream());
+        self.search_map(&mut search, wide, MapName::Roster).await?;
+        if is_thorough || search.is_empty() {
+            let offer = |_, entry: &Entry| {
+                let mut profile = Profile::default();
+                profile.take_on(&entry.content);
+                if !entry.content.is_by_authority() {
+                    search.offer(entry.author, &profile.name);
+                }
+            };
+            self.group.scan(wide, 0, offer).await?;
+        }
+        found(search, "history GROUP")
+    }
+
+    /// Says so if commits from the time `since` on may lie below the user's floor.
+    pub fn warn_of_floor(&self, output: Output, since: Time) {
+        let (member, floor) = (self.state().member(), self.state().readable().start);
+        if floor > 0 && since <= member.joined_at {
+            output.warn(format_args!(
+                "your history starts at position {floor}, and nothing before that is looked at"
+            ));
+        }
+    }
+
     /// A whole key, or the one row of a map that `wanted` names.
     pub async fn find(
         &self,
@@ -100,6 +140,16 @@ impl Visit {
             return Ok(Found { key, name: None });
         }
         let mut search = Search::new(kind, wanted);
+        self.search_map(&mut search, stream, map).await?;
+        found(search, list)
+    }
+
+    async fn search_map(
+        &self,
+        search: &mut Search<'_, PublicKey>,
+        stream: StreamId,
+        map: MapName,
+    ) -> Outcome {
         let mut pages = self.group.list(stream, map, LISTING_ROWS_MAX);
         while let Some(page) = pages.next().await? {
             match page.rows() {
@@ -110,7 +160,11 @@ impl Visit {
                 Rows::Invites(rows) => rows.iter().for_each(|(key, _)| search.offer(*key, "")),
             }
         }
-        let (key, name) = search.finish_with_name(list)?;
-        Ok(Found { key, name: Some(name).filter(|name| !name.is_empty()) })
+        Ok(())
     }
+}
+
+fn found(search: Search<'_, PublicKey>, list: &str) -> Outcome<Found> {
+    let (key, name) = search.finish_with_name(list)?;
+    Ok(Found { key, name: Some(name).filter(|name| !name.is_empty()) })
 }

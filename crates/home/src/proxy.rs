@@ -230,6 +230,7 @@ impl Home {
             Operation::Read(_)
             | Operation::List { .. }
             | Operation::Offers { .. }
+            | Operation::Own { .. }
             | Operation::Seal { .. } => {
                 let page = pass(Class::History(user), request).await?.frame;
                 // Not `Busy`, which would keep the user from going direct.

@@ -167,6 +167,7 @@ impl<'a> StreamModel<'a> {
             if !entries.insert(slot.entry) {
                 state.breaches.push((position, Breach::RepeatedEntry));
             }
+            state.moderate(position, slot);
             match slot.fact {
                 Fact::Message => {}
                 Fact::Expire { before } => {

@@ -2,7 +2,7 @@
 
 use guildhall_protocol::verify::{Commit, Receipt, VerifiedStream};
 use guildhall_protocol::{
-    self as protocol, Content, Cover, Entry, Member, Policy, PublicKey, TailMode,
+    self as protocol, Content, Cover, Entry, Member, Policy, PublicKey, Rule, TailMode,
 };
 
 use crate::fold::{self, Row};
@@ -55,8 +55,8 @@ fn stated(
     }
 }
 
-fn setting(setting: &protocol::Setting, cover: Option<Cover>) -> Setting {
-    match setting {
+fn set(users: &mut impl Numbering, setting: &protocol::Setting, cover: Option<Cover>) -> Fact {
+    Fact::Set(match setting {
         protocol::Setting::Name(name) => Setting::Name(covered(name, cover)),
         protocol::Setting::Topic(topic) => Setting::Topic(covered(topic, cover)),
         protocol::Setting::History(policy) => Setting::FullHistory(*policy == Policy::Full),
@@ -65,7 +65,15 @@ fn setting(setting: &protocol::Setting, cover: Option<Cover>) -> Setting {
         protocol::Setting::Key { name, value } => {
             Setting::Key { name: text(name), value: value.as_ref().map(text) }
         }
-    }
+        protocol::Setting::Rule(rule) => match *rule {
+            Rule::ReadOnly(is_on) => Setting::ReadOnly(is_on),
+            Rule::SlowS(seconds) => Setting::SlowS(seconds),
+            Rule::NoCircles(is_on) => Setting::NoCircles(is_on),
+            Rule::Guarded(is_on) => Setting::Guarded(is_on),
+            Rule::Closed(is_on) => Setting::Closed(is_on),
+            Rule::Heir(user) => return Fact::Heir(user.map(|user| users.number(&user))),
+        },
+    })
 }
 
 /// What an entry does. Only a message can be withheld, so a missing entry was one.
@@ -136,7 +144,9 @@ fn content_fact(users: &mut impl Numbering, entry: Option<&Entry>) -> Fact {
         Content::PassOwnership { user, .. } => {
             Fact::PassOwnership { from: users.number(author), to: users.number(user) }
         }
-        Content::Set(given) => Fact::Set(setting(given, first)),
+        Content::Set(given) => set(users, given, first),
+        Content::PauseInvite { key, is_paused } => Fact::PauseInvite(digest(&key.0), *is_paused),
+        Content::RateInvite { key, per_minute } => Fact::RateInvite(digest(&key.0), *per_minute),
         Content::Invite { key, terms } => {
             let (key, maker) = (key.0, users.number(author));
             Fact::Invite(Invite { key, maker, expires: terms.expires, uses: terms.uses }.into())
@@ -161,12 +171,17 @@ fn content_fact(users: &mut impl Numbering, entry: Option<&Entry>) -> Fact {
 }
 
 pub fn slot(users: &mut impl Numbering, commit: &Commit) -> Slot {
-    let header = commit.header();
+    let (header, fact) = (commit.header(), fact(users, commit.entry()));
+    let is_ruled = matches!(
+        fact,
+        Fact::Message | Fact::Purge(_) | Fact::Set(_) | Fact::SetName(..) | Fact::SetProfile(..)
+    );
     Slot {
         id: digest(&commit.id().0),
         entry: long_digest(&header.entry.0),
         time: header.time,
-        fact: fact(users, commit.entry()),
+        author: commit.entry().filter(|_| is_ruled).map(|entry| users.number(&entry.author)),
+        fact,
     }
 }
 
@@ -219,12 +234,26 @@ fn settings(settings: &protocol::Settings) -> fold::Settings {
         closed,
         losses: _,
         namings,
+        rules: protocol::Rules { read_only, slow_s, no_circles, guarded, heir, closed: is_closed },
     } = *settings;
     let keys = keys.iter().map(|(name, value)| (text(name), text(value))).collect();
     let [of_name, of_topic] = namings.map(|naming| naming.map(|it| it.cover));
     let (name, topic) = (covered(name, of_name), covered(topic, of_topic));
     let closed = closed.map(|closing| (closing.user.0, closing.time));
-    fold::Settings { name, topic, full_since, retention_s, keys_open, keys, seal, format, closed }
+    let heir = heir.map(|user| user.0);
+    let rules = fold::Rules { read_only, slow_s, no_circles, guarded, heir, closed: is_closed };
+    fold::Settings {
+        name,
+        topic,
+        full_since,
+        retention_s,
+        keys_open,
+        keys,
+        seal,
+        format,
+        closed,
+        rules,
+    }
 }
 
 /// What `reader` was shown of the stream with this number.

@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | Root | The format, the log's mark, the time, the mandates, the ticks and the lineage | Tenures, the directory, offers, accounts |
 //! | Tenure | Its state, with the key | Its streams, its refusals, its homes |
-//! | Stream | The head, the settings and the open block | Roster, bans, invites, purged ranges, warrants, turns, slots with names |
+//! | Stream | The head, the settings and the open block | Roster, bans, invites, purged ranges, warrants, turns, slots with names, meters |
 //!
 //! Each tenure also has its [retries], and each stream its [names]. A stream's header ends with the two indexes that only entries of
 //! earlier formats fill.
@@ -59,13 +59,14 @@ type StreamHeader = (SavedStream, Leaves, Makers);
 type StreamChanges =
     (Rows<PublicKey, Member>, Rows<PublicKey, u64>, Rows<PublicKey, Invite>, Rows<u64, u64>);
 /// What follows those since format 4: the warrants, the blocks that were not read for them, the turns,
-/// and the two maps of [`guildhall_protocol::Names`] that no row shows.
+/// the two maps of [`guildhall_protocol::Names`] that no row shows, and the meters.
 type IndexChanges = (
     Rows<Right, Source>,
     Rows<u64, ()>,
     Rows<PublicKey, Turns>,
     Rows<u64, ()>,
     Rows<(u64, u64), ()>,
+    Rows<guildhall_protocol::Meter, (Time, u32)>,
 );
 
 /// Those of its table and of its retries.
@@ -222,9 +223,9 @@ fn load_stream(
     if let Some(retries) = &mut retries {
         retries.leaves = leaves;
     }
-    let (changes, (warrants, unread, turns, former, awaited)): (
+    let (changes, (warrants, unread, turns, former, awaited, meters)): (
         Vec<_>,
-        (Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>),
+        (Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>),
     ) = changes.into_iter().collect();
     (saved.warrants.0, saved.unread) = (fold(warrants).collect(), fold(unread).collect());
     let (roster, bans, invites, purged): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
@@ -237,6 +238,7 @@ fn load_stream(
     saved.state.turns = fold(turns).collect();
     saved.state.names.former = fold(former).collect();
     saved.state.names.awaited = fold(awaited).collect();
+    saved.state.meters = OrdMap::from_iter(fold(meters)).into();
     saved.purged = fold(purged).collect();
     restore(archive, tenure, (saved, format), (retries, time))
 }

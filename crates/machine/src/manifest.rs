@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use guildhall_protocol::{GroupId, Head, Makers, MerkleMap, Names, Owed, Time, Turns, Warrants};
+use guildhall_protocol::{
+    GroupId, Head, Makers, MerkleMap, Meters, Names, Owed, Time, Turns, Warrants,
+};
 use guildhall_store::{Space, StoreError};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -82,6 +84,8 @@ pub struct Manifest {
     /// For each stream in order. The slots that are fetched may show later purges, which this
     /// state must not wait for: whether a copy is ready is decided alike on every replica.
     pub owed: Vec<Owed>,
+    /// Likewise. Slots that have been purged do not show whose posts they were.
+    pub meters: Vec<Meters>,
     /// The streams that cannot be folded again, since no replica has one of their blocks.
     pub folded: BTreeMap<Space, Folded>,
 }
@@ -89,11 +93,13 @@ pub struct Manifest {
 impl Manifest {
     pub fn of(view: &View) -> Self {
         let streams = view.groups.values().flat_map(|group| group.streams.values());
-        let owed = streams.map(|stream| stream.owed.clone()).collect();
+        let (owed, meters) =
+            streams.map(|it| (it.owed.clone(), it.state().meters.clone())).collect();
         Self {
             outline: Outline::of(view),
             accounts: view.accounts.clone(),
             owed,
+            meters,
             folded: BTreeMap::new(),
         }
     }
@@ -108,6 +114,7 @@ pub struct Folded(
     OrdMap<u64, ()>,
     MerkleMap<Turns>,
     Names,
+    Meters,
     (Vec<Retry>, Leaves, Makers),
 );
 
@@ -120,6 +127,7 @@ impl Folded {
             stream.unread.clone(),
             stream.state().turns.clone(),
             stream.state().names.clone(),
+            stream.state().meters.clone(),
             (
                 stream.retries.rows_since(&Retries::default(), 0),
                 stream.retries.leaves.clone(),
@@ -140,9 +148,11 @@ impl Folded {
         tenure: &TenureState,
         time: Time,
     ) -> Result<Stream, StoreError> {
-        let Self(saved, purged, warrants, unread, turns, names, (rows, leaves, makers)) = self;
+        let Self(saved, purged, warrants, unread, turns, names, meters, (rows, leaves, makers)) =
+            self;
         let mut saved = SavedStream { purged, warrants, unread, ..saved };
         (saved.state.turns, saved.state.names) = (turns, names);
+        saved.state.meters = meters;
         let mut retries = Retries::default();
         retries.extend(rows, time);
         (retries.leaves, saved.state.makers) = (leaves, makers);

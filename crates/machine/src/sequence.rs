@@ -307,6 +307,10 @@ impl Sequencer<'_> {
         if !inside && self.group.member(&entry.author).is_none() {
             return Err(if joining { Refusal::InviteInvalid } else { Refusal::NoAccess });
         }
+        if let Some(wide) = self.group.group_wide().map(|it| it.state()) {
+            let role = || wide.roster.get(&entry.author).map(|member| member.role);
+            wide.settings.rules.allow_in_circle(&entry.content, role)?;
+        }
         match entry.content {
             Content::Create { .. } | Content::Join { .. } | Content::Accept
                 if !inside && !self.group.circles.has_room(entry.author, self.time) =>

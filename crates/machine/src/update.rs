@@ -69,8 +69,9 @@ impl Update {
 
     /// The new view, given the old one and each of the manifest's streams in order. It shares with
     /// `old` whatever is the same, so a checkpoint writes only the rest.
-    pub fn apply(self, old: &View, streams: Vec<Stream>) -> View {
-        let Manifest { outline, accounts, .. } = self.manifest;
+    pub fn apply(self, old: &View, mut streams: Vec<Stream>) -> View {
+        let Manifest { outline, accounts, meters, .. } = self.manifest;
+        streams.iter_mut().zip(meters).for_each(|(stream, meters)| stream.set_meters(meters));
         let (part, mut kept) = (outline.filled(accounts, streams), old.clone());
         let Some(erased) = self.erased else { return part.sharing(old) };
         erased.iter().for_each(|id| _ = kept.groups.remove(id));

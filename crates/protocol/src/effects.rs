@@ -61,9 +61,11 @@ impl State {
         let origin = |is_offer| {
             (entry.version > FORMAT_1).then_some(Origin { maker: entry.author, position, is_offer })
         };
+        let gate = crate::Gate::default();
         if entry.version == FORMAT_1 {
             self.makers.note(entry, position);
         }
+        self.meters.forget(time);
         self.count_turns(entry);
         self.note_names(entry, position);
         // A place is offered once: whoever has been in, or is banned, needs a new offer.
@@ -101,11 +103,12 @@ impl State {
                 self.roster.update(&entry.author, |member| member.take_on(entry, position));
             }
             &Content::Invite { key, terms: InviteTerms { expires, uses } } => {
-                self.invites.insert(key, Invite { expires, uses, origin: origin(false) });
+                self.invites.insert(key, Invite { expires, uses, origin: origin(false), gate });
             }
             Content::Offer { user } => {
                 let expires = time.saturating_add(OFFER_S);
-                self.invites.insert(*user, Invite { expires, uses: Some(1), origin: origin(true) });
+                self.invites
+                    .insert(*user, Invite { expires, uses: Some(1), origin: origin(true), gate });
             }
             Content::Upgrade if entry.version == FORMAT_2 => {
                 self.invites = std::mem::take(&mut self.makers).upgraded(&self.invites, time);
@@ -125,6 +128,12 @@ impl State {
                 return is_admitted.then(|| (user, member(Role::Owner, &Profile::default())));
             }
             Content::Certify { user, certificate } => self.certify(*user, certificate, position),
+            Content::PauseInvite { key, is_paused } => {
+                self.invites.update(key, |invite| invite.gate.is_paused = *is_paused)
+            }
+            Content::RateInvite { key, per_minute } => {
+                self.invites.update(key, |invite| invite.gate.per_minute = *per_minute)
+            }
             Content::Revoke { key } => self.invites.remove(key),
             Content::PassOwnership { user, .. } => {
                 self.roster.update(&entry.author, |member| member.role = Role::Moderator);

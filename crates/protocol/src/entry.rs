@@ -90,6 +90,10 @@ pub enum Content {
     Loss { tenure: u32, first_lost: u64, owner: Option<NewOwner> },
     /// By the authority: `certificate` says which key signs for `user` from here.
     Certify { user: PublicKey, certificate: Box<Certificate> },
+    /// A moderator pauses an invite, or lets it admit again.
+    PauseInvite { key: PublicKey, is_paused: bool },
+    /// A moderator sets how many an invite admits in a minute, or lifts that limit.
+    RateInvite { key: PublicKey, per_minute: Option<u32> },
 }
 
 /// The part of an entry's kind that its commit id shows even after a purge.
@@ -159,6 +163,7 @@ impl Content {
     pub fn cites(&self) -> Option<u64> {
         match self {
             Self::Retract { position, .. } => Some(index_of(*position)),
+            Self::Purge { ranges } => Some(index_of(ranges.first()?.start)),
             Self::Expire { before, .. } => index_of(*before).checked_sub(1),
             _ => None,
         }

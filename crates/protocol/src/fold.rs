@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Authorship, Class, Content, Entry, Hash, Invite, MerkleMap, NewOwner, Numbering, Positions,
-    Profile, PublicKey, Refusal, Role, Setting, Settings, State, Tenure, Time, Tip,
+    Profile, PublicKey, Refusal, Role, Rule, Setting, Settings, State, Tenure, Time, Tip,
 };
 
 /// What stays known of a slot after a purge. See [`Content::cites`].
@@ -28,6 +28,14 @@ pub(crate) struct Place<'a> {
     pub cited: Option<Facts>,
 }
 
+impl Place<'_> {
+    /// What the author of `entry` is told of `refusal`. A circle turns a joiner away as an absent one does.
+    fn told(&self, entry: &Entry, refusal: Refusal) -> Refusal {
+        let is_outside = matches!(entry.content, Content::Join { .. }) && !self.tip.is_group_wide();
+        if is_outside { Refusal::InviteInvalid } else { refusal }
+    }
+}
+
 pub(crate) fn require(condition: bool, refusal: Refusal) -> Result<(), Refusal> {
     if condition { Ok(()) } else { Err(refusal) }
 }
@@ -40,6 +48,9 @@ impl Content {
             _ if self.changes_profile() => Role::Member,
             Self::Set(Setting::Key { .. }) if keys_open => Role::Member,
             Self::SetRole { .. } | Self::PassOwnership { .. } => Role::Owner,
+            Self::Set(Setting::Rule(Rule::Guarded(_) | Rule::Heir(_) | Rule::Closed(_))) => {
+                Role::Owner
+            }
             _ => Role::Moderator,
         }
     }
@@ -78,8 +89,10 @@ impl State {
             let turn = self.turn(&entry.author);
             require(named == turn, Refusal::WrongTurn(turn))?;
         }
-        if let Some(settings) = self.settings_after(entry, place.position) {
-            require(settings.within_limits(), Refusal::TooLarge)?;
+        let settings = self.settings_after(entry, place.position);
+        require(settings.as_ref().is_none_or(Settings::within_limits), Refusal::TooLarge)?;
+        self.meter(entry, place.time, place.cited).map_err(|it| place.told(entry, it))?;
+        if let Some(settings) = settings {
             self.set_settings(settings);
         }
         if let Some((user, member)) = self.update_maps(entry, place.position, place.time) {
@@ -88,12 +101,20 @@ impl State {
         Ok(())
     }
 
-    /// Guesses the state after some entries, each with its position and time, by taking them all
-    /// as allowed. Runs of new members enter the roster together, which is several times cheaper
+    /// Guesses the state after some entries, each with its position, time and cited slot, by
+    /// taking them all as allowed.
+    /// Runs of new members enter the roster together, which is several times cheaper
     /// than the fold. It vouches for nothing until its roots are found to be the fold's.
-    pub fn skim<'a>(&mut self, entries: impl Iterator<Item = (u64, Time, &'a Entry)>) {
+    pub fn skim<'a>(
+        &mut self,
+        entries: impl Iterator<Item = (u64, Time, &'a Entry, Option<Facts>)>,
+    ) {
         let mut admitted = Vec::new();
-        for (position, time, entry) in entries {
+        for (position, time, entry, cited) in entries {
+            let _ = self.meter(entry, time, cited);
+            if entry.content.class() == Class::Message {
+                continue;
+            }
             let settings = self.settings_after(entry, position);
             if let Some(settings) = settings.filter(Settings::within_limits) {
                 self.set_settings(settings);
@@ -102,7 +123,7 @@ impl State {
                 entry.content,
                 Content::Join { .. } | Content::Add { .. } | Content::Set(_)
             );
-            if entry.content.class() != Class::Message && !needs_no_row {
+            if !needs_no_row {
                 self.roster.merge(admitted.drain(..).collect());
             }
             admitted.extend(self.update_maps(entry, position, time));
@@ -110,8 +131,8 @@ impl State {
         self.roster.merge(admitted.into_iter().collect());
     }
 
-    /// [`Self::fold`] for messages whose form has been checked: any member may write one, and it
-    /// changes nothing.
+    /// [`Self::fold`] for messages whose form has been checked: while the rules let all
+    /// post, any member may write one, and it changes nothing.
     pub(crate) fn fold_messages(&self, messages: &[Authorship]) -> Result<(), Refusal> {
         let authors = messages.iter().map(|message| (&self.roster, &message.author));
         let is_current = |at: usize, row: &crate::Member| match messages[at].keys.number {
@@ -129,10 +150,12 @@ impl State {
         Some(if creates { Settings { format: entry.version, ..settings } } else { settings })
     }
 
-    /// Who is to own a circle that has members and no owner: the earliest of the highest role.
+    /// Who is to own a circle that has members and no owner: the one named, or else the earliest of
+    /// the highest role.
     pub fn heir(&self) -> Option<PublicKey> {
         let first = self.roster.highest();
-        first.filter(|(_, member)| member.role != Role::Owner).map(|(user, _)| *user)
+        let (first, _) = first.filter(|(_, member)| member.role != Role::Owner)?;
+        Some(self.settings.rules.heir.unwrap_or(*first))
     }
 
     /// Whom the loss slot of `tenure` must make the owner of the stream at `tip`, if anyone.
@@ -148,7 +171,7 @@ impl State {
             && Numbering::new(&self.settings, place.tenure).survivors(range.clone()).eq([range])
     }
 
-    fn role(&self, user: &PublicKey) -> Option<Role> {
+    pub(crate) fn role(&self, user: &PublicKey) -> Option<Role> {
         self.roster.get(user).map(|member| member.role)
     }
 
@@ -169,10 +192,13 @@ impl State {
             Content::Join { invite, profile, .. } => {
                 require(self.role(&entry.author).is_none(), Refusal::AlreadyMember)?;
                 let invite = self.live_invite(invite, place.time);
-                require(invite.is_some_and(|it| !it.is_offer()), Refusal::InviteInvalid)?;
-                let banned =
-                    if tip.is_group_wide() { Refusal::Banned } else { Refusal::InviteInvalid };
-                require(self.bans.get(&entry.author).is_none(), banned)?;
+                let invite = invite.filter(|it| !it.is_offer()).ok_or(Refusal::InviteInvalid)?;
+                require(
+                    self.bans.get(&entry.author).is_none(),
+                    place.told(entry, Refusal::Banned),
+                )?;
+                self.settings.rules.allow(&entry.content, Role::Member)?;
+                require(!invite.gate.is_paused, place.told(entry, Refusal::InvitePaused))?;
                 // Last, or the refusal would tell a stranger that the circle exists.
                 profile_fits(profile)
             }
@@ -196,7 +222,8 @@ impl State {
                     role >= entry.content.role_needed(self.settings.keys_open),
                     Refusal::NotAllowed,
                 )?;
-                self.authorize_member(entry, role, place)
+                self.authorize_member(entry, role, place)?;
+                self.settings.rules.allow(&entry.content, role)
             }
         }
     }
@@ -214,6 +241,8 @@ impl State {
             require(self.role(user).is_some(), NoSuchTarget)?;
             outranks(user)
         };
+        let is_link =
+            |key| require(self.invites.get(key).is_some_and(|it| !it.is_offer()), NoSuchTarget);
         match &entry.content {
             Content::Add { user } | Content::Offer { user } => {
                 require(!group_wide, Misplaced)?;
@@ -230,9 +259,20 @@ impl State {
             }
             content if content.changes_profile() => require(group_wide, Misplaced),
             Content::Set(Setting::RetentionS(seconds)) => require(*seconds != Some(0), Misplaced),
-            Content::Set(_) => require(entry.earliest() <= place.position, Misplaced),
             Content::Invite { terms, .. } => require(terms.uses != Some(0), Misplaced),
             Content::Revoke { key } => require(self.invites.get(key).is_some(), NoSuchTarget),
+            Content::PauseInvite { key, .. } => is_link(key),
+            Content::RateInvite { key, per_minute } => {
+                require(*per_minute != Some(0), Misplaced).and(is_link(key))
+            }
+            Content::Set(Setting::Rule(Rule::NoCircles(_) | Rule::Closed(_))) => {
+                require(group_wide, Misplaced)
+            }
+            Content::Set(Setting::Rule(Rule::Heir(heir))) => {
+                require(!group_wide, Misplaced)?;
+                heir.as_ref().map_or(Ok(()), outranks_member)
+            }
+            Content::Set(_) => require(entry.earliest() <= place.position, Misplaced),
             Content::Retract { position, salt_hash } => {
                 // One answer for every miss, so that nothing shows of a slot below the floor.
                 let author = Entry::author_hash(entry.author, *salt_hash);

@@ -22,6 +22,9 @@ impl Content {
                 FORMAT_3..=FORMAT_VERSION
             }
             Self::Certify { .. } => FORMAT_3..=FORMAT_VERSION,
+            Self::Set(Setting::Rule(_)) | Self::PauseInvite { .. } | Self::RateInvite { .. } => {
+                FORMAT_3..=FORMAT_VERSION
+            }
             Self::Add { .. } => FORMAT_1..=FORMAT_1,
             _ => FORMAT_1..=FORMAT_VERSION,
         }
@@ -45,6 +48,7 @@ impl Content {
             Self::Set(Setting::Key { name, value }) => {
                 label(name) && value.as_ref().is_none_or(|value| value.len() <= VALUE_BYTES_MAX)
             }
+            Self::Set(Setting::Rule(crate::Rule::SlowS(seconds))) => *seconds <= SLOW_S_MAX,
             Self::Purge { ranges } => ranges.len() <= PURGE_RANGES_MAX,
             _ => true,
         };

@@ -288,6 +288,11 @@ pub enum Verdict {
         #[serde(deserialize_with = "bounded::list::<SNAPSHOT_STREAMS_MAX, _, _>")]
         Vec<(StreamId, u64)>,
     ),
+    /// The answer to [`crate::Operation::Own`]: ascending indexes, each with its entry's salt hash.
+    Own(
+        #[serde(deserialize_with = "bounded::list::<{ crate::limits::OWN_SLOTS }, _, _>")]
+        Vec<(u64, Hash)>,
+    ),
 }
 
 /// A place in a circle, which the member can accept or decline.

@@ -40,7 +40,12 @@ pub struct Refold<'a> {
 }
 
 impl Refold<'_> {
-    /// Takes a message by `author`, which need not be decoded. See [`Slot::message_author`].
+    /// Whether the next message can be judged by its author alone.
+    pub fn lets_all_post(&self) -> bool {
+        self.ledger.state.settings.rules.let_all_post()
+    }
+
+    /// Takes such a message, which need not be decoded. See [`Slot::message_author`].
     pub fn message(&mut self, author: Authorship) {
         self.authors.push(author);
         self.end.0 += 1;
@@ -50,7 +55,9 @@ impl Refold<'_> {
     pub fn slot(&mut self, slot: &Slot, cited: Option<Facts>) -> Result<(), ReplayError> {
         match slot {
             Slot::Withheld { .. } => {}
-            Slot::Full { entry, .. } if entry.content.class() == Class::Message => {
+            Slot::Full { entry, .. }
+                if entry.content.class() == Class::Message && self.lets_all_post() =>
+            {
                 self.authors.push(Authorship {
                     version: entry.version,
                     author: entry.author,
@@ -120,6 +127,11 @@ impl Ledger {
     /// Notes the stay that `entry` began at `position`, for a state that was stored with no turns.
     pub fn recall_stay(&mut self, entry: &Entry, position: u64) {
         self.state.recall_stay(entry, position);
+    }
+
+    /// Replaces what a replay has counted by a fellow replica's [`crate::Meters`] at the same head.
+    pub fn set_meters(&mut self, meters: crate::Meters) {
+        self.state.meters = meters;
     }
 
     /// The tip.

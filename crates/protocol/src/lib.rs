@@ -34,6 +34,7 @@ mod makers;
 mod mandate;
 mod map;
 mod message;
+mod meters;
 mod names;
 mod owed;
 mod parcel;
@@ -43,6 +44,7 @@ mod positions;
 mod refusal;
 mod request;
 mod rows;
+mod rules;
 mod settings;
 mod sha256;
 mod slot;
@@ -95,6 +97,7 @@ pub use message::{
     Additions, Mismatch, WIRE_VERSION, decode_message, decode_versioned, decode_weighed,
     decode_with_additions, encode_versioned,
 };
+pub use meters::{Meter, MeterRows, Meters};
 pub use names::Names;
 pub use owed::Owed;
 pub use parcel::{Delivery, Parcel};
@@ -106,7 +109,8 @@ pub use request::{
     Ask, Lookup, MapName, Nonce, Open, Operation, Registration, Relayed, Request, Secret, Submit,
     TailMode, Want, Window,
 };
-pub use rows::{Invite, InviteTerms, Member, Origin, Profile, Role};
+pub use rows::{Gate, Invite, InviteTerms, Member, Origin, Profile, Role};
+pub use rules::{Rule, Rules};
 pub use settings::{Closing, Policy, Setting, Settings};
 pub use slot::{Authorship, Header, Slot, Slots};
 pub use state::{RootChange, Roots, State};

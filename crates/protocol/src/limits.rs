@@ -24,6 +24,13 @@ pub const KEYS_MAX: usize = 128;
 pub const KEYS_BYTES_MAX: usize = 8 << 10;
 /// Ranges in one purge.
 pub const PURGE_RANGES_MAX: usize = 256;
+/// In a [guarded](crate::Rules::guarded) stream, positions in one purge by a moderator. Also in all
+/// of their purges of one day that begin before what is [recent](RECENT_S).
+pub const PURGE_POSITIONS_MAX: u32 = 1024;
+/// A moderator can purge any number of messages that are younger than this: 7 days.
+pub const RECENT_S: u32 = 7 * 24 * 3600;
+/// The longest wait of slow mode: a day.
+pub const SLOW_S_MAX: u32 = 24 * 3600;
 /// Records in an authority chain.
 pub const CHAIN_RECORDS_MAX: usize = 1024;
 /// Addresses of one server.
@@ -71,6 +78,9 @@ pub const OFFERS_MAX: usize = 256;
 pub const SNAPSHOT_STREAMS_MAX: usize = 2048;
 /// Once a snapshot's pages have this [weight](crate::Page::weight), the rest may be left out.
 pub const SNAPSHOT_PAGES_WEIGHT: usize = 2 << 20;
+/// Slots that one request searches for its user's own texts. A limit in bytes would show how much
+/// was written below their floor.
+pub const OWN_SLOTS: usize = 1024;
 /// Slots in a page.
 pub const PAGE_SLOTS_MAX: u32 = 4096;
 /// Pages and listings that one reader may have under way at a replica. It refuses more.

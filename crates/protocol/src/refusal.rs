@@ -10,7 +10,7 @@ pub enum Refusal {
     NoAccess,
     /// Also the one answer for any failed join to a circle.
     #[error(
-        "the invite is not valid: it is unknown, expired, revoked or used up, or its circle has banned you"
+        "the invite is not valid: it is unknown, expired, revoked or used up, or its circle has banned you or is holding it back"
     )]
     InviteInvalid,
     /// The joiner or the added user is banned.
@@ -67,6 +67,30 @@ pub enum Refusal {
         "the key on this device has been replaced, or is not from the recovery phrase that the group knows"
     )]
     WrongKey(u32),
+    /// See [`crate::Rules::read_only`].
+    #[error("only moderators can post here")]
+    ReadOnly,
+    /// See [`crate::Rules::slow_s`]. A new entry is taken in so many seconds.
+    #[error("slow mode is on, and you can post again in {0} s")]
+    SlowMode(u32),
+    /// See [`crate::Rules::no_circles`].
+    #[error("only moderators can make circles in this group")]
+    NoCircles,
+    /// See [`crate::Rules::guarded`].
+    #[error(
+        "only the owner can set the retention, purge over 1,024 positions at once, or purge over \
+         1,024 a day that are older than 7 days"
+    )]
+    Guarded,
+    /// A moderator has paused the invite to the group.
+    #[error("the invite is paused")]
+    InvitePaused,
+    /// The invite to the group has reached its rate. It admits again in so many seconds.
+    #[error("the invite has admitted all that it may in a minute, and admits more in {0} s")]
+    InviteBusy(u32),
+    /// See [`crate::Rules::closed`].
+    #[error("the group's owner has closed it")]
+    GroupClosed,
 }
 
 impl Refusal {

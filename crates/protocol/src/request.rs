@@ -183,6 +183,9 @@ pub enum Operation {
     /// The entry with which `tenure` sealed a stream, also below the user's floor. Served in the
     /// history lane.
     Seal { stream: StreamId, tenure: u32 },
+    /// The user's own [texts](crate::Entry::is_authors_text) among the [`crate::limits::OWN_SLOTS`] slots
+    /// from the index `from`, also below their floor. Served in the history lane.
+    Own { stream: StreamId, from: u64 },
 }
 
 /// See [`Operation::Open`].

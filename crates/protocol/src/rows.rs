@@ -125,7 +125,29 @@ pub struct Invite {
     pub uses: Option<u32>,
     /// Absent exactly while the stream is in format 1.
     pub origin: Option<Origin>,
+    /// Set only in format 3, and never on an offer.
+    #[serde(default)]
+    pub gate: Gate,
 }
+
+/// How moderators hold an invite back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gate {
+    /// It admits nobody for now.
+    pub is_paused: bool,
+    /// How many it admits in a minute, or no limit.
+    pub per_minute: Option<u32>,
+}
+
+/// Format 2's [`Origin::is_offer`], with one more case for format 3.
+#[derive(Serialize, Deserialize)]
+enum InviteKind {
+    Link,
+    Offer,
+    Gated(Gate),
+}
+
+type PackedInvite = (Time, Ending<u32, (PublicKey, u64, InviteKind)>);
 
 /// The commit that made an invite.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -151,13 +173,25 @@ impl Invite {
         time <= self.expires && self.origin.is_none_or(is_backed)
     }
 
-    fn packed(&self) -> (Time, Ending<u32, Origin>) {
-        (self.expires, Ending::new(self.uses, self.origin))
+    fn packed(&self) -> PackedInvite {
+        let kind = match self.is_offer() {
+            true => InviteKind::Offer,
+            false if self.gate == Gate::default() => InviteKind::Link,
+            false => InviteKind::Gated(self.gate),
+        };
+        (self.expires, Ending::new(self.uses, self.origin.map(|it| (it.maker, it.position, kind))))
     }
 
-    fn unpacked((expires, ending): (Time, Ending<u32, Origin>)) -> Self {
-        let (uses, origin) = ending.split();
-        Self { expires, uses, origin }
+    fn unpacked((expires, ending): PackedInvite) -> Self {
+        let (uses, added) = ending.split();
+        let gate =
+            if let Some((.., InviteKind::Gated(gate))) = added { gate } else { Gate::default() };
+        let origin = added.map(|(maker, position, kind)| Origin {
+            maker,
+            position,
+            is_offer: matches!(kind, InviteKind::Offer),
+        });
+        Self { expires, uses, origin, gate }
     }
 }
 

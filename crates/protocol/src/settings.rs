@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize, Serializer};
 
 use crate::extension::{Ending, extended};
 use crate::limits::{CHAIN_RECORDS_MAX, KEYS_BYTES_MAX, KEYS_MAX};
-use crate::{Content, Entry, FORMAT_1, FORMAT_2, FORMAT_3, Naming, PublicKey, Time};
+use crate::{Content, Entry, FORMAT_1, FORMAT_2, FORMAT_3, Naming, PublicKey, Rule, Rules, Time};
 
 /// How much history a new member may read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +33,7 @@ pub enum Setting {
         name: String,
         value: Option<Bytes>,
     },
+    Rule(Rule),
 }
 
 /// The small part of a stream's state, which is always sent whole.
@@ -63,6 +64,9 @@ pub struct Settings {
     /// Of the name and of the topic, each if it was set in format 3 and is not empty.
     #[serde(default)]
     pub namings: [Option<Naming>; 2],
+    /// Who may do what.
+    #[serde(default)]
+    pub rules: Rules,
 }
 
 /// How a circle came to be empty.
@@ -101,7 +105,7 @@ struct Losses(
 );
 
 /// What format 3 adds.
-type Added = (Losses, [Option<Naming>; 2]);
+type Added = (Losses, [Option<Naming>; 2], Rules);
 
 type Packed<Text, Keys> =
     (Text, Text, Option<u64>, Option<u32>, bool, Keys, Ending<u64, Ending<Closing, Added>>);
@@ -141,10 +145,12 @@ impl Settings {
             change(&mut settings);
             Some(settings)
         };
+        let rules = self.rules.after(entry);
         match content {
             Content::Create { name, history, .. } => changed(&|settings| {
                 (settings.name, settings.namings[0]) = (name.clone(), naming);
                 settings.full_since = full_since(*history);
+                settings.rules = rules;
             }),
             Content::Seal { .. } => changed(&|settings| settings.seal = Some(position)),
             Content::Upgrade => {
@@ -169,7 +175,9 @@ impl Settings {
                     settings.keys.insert(name.clone(), value.clone());
                 }
                 Setting::Key { name, value: None } => drop(settings.keys.remove(name)),
+                Setting::Rule(_) => settings.rules = rules,
             }),
+            _ if rules != self.rules => changed(&|settings| settings.rules = rules),
             _ => self.purged_by(content),
         }
     }
@@ -186,7 +194,7 @@ impl Settings {
         let Self { full_since, retention_s, keys_open, seal, format, closed, .. } = *self;
         let added = Ending::new(
             closed,
-            (format > FORMAT_2).then(|| (Losses(self.losses.clone()), self.namings)),
+            (format > FORMAT_2).then(|| (Losses(self.losses.clone()), self.namings, self.rules)),
         );
         let ending = Ending::new(seal, (format > FORMAT_1).then_some(added));
         let keys = BorrowedKeys(&self.keys);
@@ -196,11 +204,11 @@ impl Settings {
     fn unpacked(packed: Packed<String, Keys>) -> Self {
         let (name, topic, full_since, retention_s, keys_open, Keys(keys), ending) = packed;
         let (seal, added) = ending.split();
-        let (format, closed, (losses, namings)) = match added.map(Ending::split) {
+        let (format, closed, (losses, namings, rules)) = match added.map(Ending::split) {
             None => (FORMAT_1, None, Default::default()),
             Some((closed, None)) => (FORMAT_2, closed, Default::default()),
-            Some((closed, Some((Losses(losses), namings)))) => {
-                (FORMAT_3, closed, (losses, namings))
+            Some((closed, Some((Losses(losses), namings, rules)))) => {
+                (FORMAT_3, closed, (losses, namings, rules))
             }
         };
         Self {
@@ -215,6 +223,7 @@ impl Settings {
             closed,
             losses,
             namings,
+            rules,
         }
     }
 }

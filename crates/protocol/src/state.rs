@@ -98,6 +98,9 @@ pub struct State {
     /// Stored beside the rest too.
     #[serde(skip)]
     pub names: Names,
+    /// The same.
+    #[serde(skip)]
+    pub meters: crate::Meters,
     /// The same. See [`Self::needs_makers`].
     #[serde(skip)]
     pub makers: Makers,
@@ -117,7 +120,7 @@ impl State {
     /// How many rows all its maps have.
     pub fn rows(&self) -> u64 {
         let hashed = self.roster.len() + self.bans.len() + self.invites.len();
-        hashed + self.turns.len() + self.makers.rows()
+        hashed + self.turns.len() + self.makers.rows() + self.meters.rows().len() as u64
     }
 
     /// The invite under `key`, if it admits anyone at `time`.

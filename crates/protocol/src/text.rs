@@ -102,6 +102,17 @@ impl Entry {
         texts().count() == covers.len() && texts().zip(covers).all(fits)
     }
 
+    /// Whether it is a message, or holds its author's name and no other text, in a form that can go.
+    pub fn is_authors_text(&self) -> bool {
+        match self.content {
+            Content::Message { .. } => true,
+            _ => {
+                self.content.names_author()
+                    && matches!(self.annex.covers[..], [Some(Cover::Salt(_))])
+            }
+        }
+    }
+
     /// Whether its names or its topic have been taken out.
     pub fn is_stripped(&self) -> bool {
         self.annex.covers.iter().flatten().any(|cover| cover.is_stripped())

@@ -42,6 +42,13 @@ impl Charter {
     }
 }
 
+impl Chain {
+    /// The policy that `stream` began with, if it is marked. It then began guarded too.
+    pub(crate) fn marked_policy(&self, stream: StreamId) -> Option<Policy> {
+        marked(if stream == self.group().stream() { &self.charter().salt } else { &stream.0 })
+    }
+}
+
 /// What a stream's entries can allow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Right {
@@ -53,6 +60,11 @@ pub enum Right {
     Retention(u32),
     /// To give a member a floor above 0.
     Floor,
+    /// To [erase much](Content::erases_much). No entry gives it: an owner has it, and so has a
+    /// moderator together with [`Self::Unguarded`].
+    Eraser(PublicKey),
+    /// The owner has lifted the [guard](crate::Rules::guarded), or the stream began with none.
+    Unguarded,
 }
 
 impl Content {
@@ -91,10 +103,9 @@ impl Entry {
     pub fn needs(&self) -> Option<Right> {
         match self.content {
             Content::Expire { retention_s, .. } => Some(Right::Retention(retention_s)),
+            _ if self.content.erases_much() => Some(Right::Eraser(self.author)),
+            _ if self.content.role_needed(true) == Role::Owner => Some(Right::Owner(self.author)),
             Content::Purge { .. } | Content::Set(_) => Some(Right::Moderator(self.author)),
-            Content::SetRole { .. } | Content::PassOwnership { .. } => {
-                Some(Right::Owner(self.author))
-            }
             _ => None,
         }
     }
@@ -109,6 +120,7 @@ impl Entry {
             Content::SetRole { user, role: Role::Moderator } => vec![Right::Moderator(user)],
             Content::Set(Setting::RetentionS(Some(seconds))) => vec![Right::Retention(seconds)],
             Content::Set(Setting::History(Policy::SinceJoin)) => vec![Right::Floor],
+            Content::Set(Setting::Rule(crate::Rule::Guarded(false))) => vec![Right::Unguarded],
             _ => Vec::new(),
         }
     }
@@ -124,17 +136,17 @@ pub struct Due {
     /// Only in a stream that is known to have begun with full history. In any other the
     /// creation gave that right, or cannot be shown.
     pub(crate) for_floor: bool,
+    /// Not an unmarked circle. Who owns a group is public, so showing that needlessly tells nothing.
+    may_be_guarded: bool,
 }
 
 impl Due {
     /// In a snapshot, for a reader with this `floor`.
     pub fn at_floor(chain: &Chain, stream: StreamId, floor: u64) -> Self {
         let shared = Self::in_tail(chain.group(), stream);
-        let first =
-            if shared.is_circle { marked(&stream.0) } else { marked(&chain.charter().salt) };
         Self {
             for_purges: shared.for_purges || floor == 0,
-            for_floor: floor > 0 && first == Some(Policy::Full),
+            for_floor: floor > 0 && chain.marked_policy(stream) == Some(Policy::Full),
             ..shared
         }
     }
@@ -142,7 +154,8 @@ impl Due {
     /// In a tail's frame, which readers of every floor share.
     pub fn in_tail(group: GroupId, stream: StreamId) -> Self {
         let is_circle = stream != group.stream();
-        Self { is_circle, for_purges: !is_circle || marked(&stream.0).is_some(), for_floor: false }
+        let is_shown = !is_circle || marked(&stream.0).is_some();
+        Self { is_circle, for_purges: is_shown, for_floor: false, may_be_guarded: is_shown }
     }
 
     /// The rights that must be shown with `entries`.
@@ -209,6 +222,16 @@ impl Warrants {
         let (mut shown, mut is_whole) = (BTreeMap::new(), true);
         let mut wanted = Vec::from_iter(rights.iter().map(|right| (*right, end)));
         while let Some((right, end)) = wanted.pop() {
+            if let Right::Eraser(user) = right {
+                // The earlier of the two lies before every use, if the stream began guarded.
+                let given = |right| Some((self.0.get(&right)?.0, right));
+                let first =
+                    [Right::Owner(user), Right::Unguarded].into_iter().filter_map(given).min();
+                let first = first.filter(|(position, _)| *position < end && due.may_be_guarded);
+                wanted.extend(first.map(|(_, right)| (right, end)));
+                wanted.push((Right::Moderator(user), end));
+                continue;
+            }
             let Some((position, entry)) =
                 self.0.get(&right).map(|it| &**it).filter(|it| it.0 < end)
             else {

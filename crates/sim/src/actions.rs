@@ -43,6 +43,8 @@ pub enum Action {
     Retention,
     Purge,
     PassOwnership,
+    /// Half of all `Set`s. Sets a rule, or pauses or rates an invite to a circle.
+    Moderate,
 }
 
 pub const ACTIONS: &[(Action, u64)] = {
@@ -163,6 +165,7 @@ impl<'a> Actor<'a> {
                 let heir = self.cast.users[(self.user + 1) % KEEPERS].client.user();
                 handle.pass_ownership(self.guild.id.stream(), heir).await.map(drop)
             }
+            Action::Set if dice.one_in(2) => self.write(Action::Moderate, stream).await,
             _ => self.write(action, stream).await,
         };
         self.cast.stage.vet(handle, result)
@@ -209,6 +212,20 @@ impl<'a> Actor<'a> {
                 Content::SetRole { user, role: dice.pick(&[Role::Member, Role::Moderator]) }
             }
             Action::Set => Content::Set(self.setting()),
+            Action::Moderate if dice.one_in(3) && !self.guild.circle_links.lock().is_empty() => {
+                let (circle, invite) = dice.pick(&self.guild.circle_links.lock()).invites.remove(0);
+                let (key, is_on) = (invite.public(), dice.one_in(2));
+                stream = circle;
+                dice.pick(&[
+                    Content::PauseInvite { key, is_paused: is_on },
+                    Content::RateInvite { key, per_minute: is_on.then_some(1) },
+                ])
+            }
+            Action::Moderate => {
+                use guildhall_protocol::Rule::*;
+                let switch = dice.pick(&[ReadOnly, NoCircles, Guarded])(dice.one_in(2));
+                dice.pick(&[switch, SlowS(dice.pick(&[0, 2, 30])), Heir(Some(user))]).into()
+            }
             Action::Retention => {
                 Content::Set(Setting::RetentionS(dice.pick(&[None, Some(2), Some(6)])))
             }

@@ -34,12 +34,24 @@ export class Behind extends Error {
   }
 }
 
+const BY_RULE: Partial<Record<Refusal, string>> = {
+  ReadOnly: "only moderators can post here",
+  SlowMode: "slow mode is on here, so wait before you post again",
+  NoCircles: "only moderators can make circles in this group",
+  Guarded:
+    "only the owner can set the retention, purge over 1,024 positions at once, or purge over 1,024 a day that are " +
+    "older than 7 days",
+  InvitePaused: "the invite is paused; try again later, or ask a moderator",
+  InviteBusy: "the invite has admitted all that it may for now; try again in a minute",
+  GroupClosed: "the group's owner has closed it; members can still read it, retract what they wrote, and leave",
+};
+
 /** The authority signed a no. An entry that met this is never committed. */
 export class Refused extends Error {
   override readonly name = "Refused";
 
   constructor(readonly refusal: Refusal) {
-    super(`the group's authority refused: ${refusal}`);
+    super(BY_RULE[refusal] ?? `the group's authority refused: ${refusal}`);
   }
 }
 

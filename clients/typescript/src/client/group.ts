@@ -7,6 +7,7 @@ import type { Row } from "../rules/map.js";
 import { indexOf } from "../rules/positions.js";
 import type { Chain } from "../verify/chain.js";
 import type { MapValues } from "../verify/listing.js";
+import { verifyOwn } from "../verify/own.js";
 import type { Commit } from "../verify/slots.js";
 import type { Snapshot, StreamView } from "../verify/snapshot.js";
 import type { Receipt } from "../verify/statement.js";
@@ -194,6 +195,15 @@ export class Group {
   /** Every row of a map. Each page of it is proven complete under the head of its moment. */
   list<Name extends MapName>(stream: Hash, map: Name): AsyncIterable<Row<MapValues[Name]>> {
     return this.parts.reader.list(stream, map, never());
+  }
+
+  /** The index and salt hash of the user's own messages and names among 1,024 slots, also below their floor. See `retractAll`. */
+  async own(stream: Hash, from: bigint): Promise<readonly (readonly [bigint, Hash])[]> {
+    const { value, hangUp } = await this.parts.requester.ask({ kind: "Own", stream, from }, verifyOwn, {
+      signal: never(),
+    });
+    hangUp();
+    return value.answer.own;
   }
 
   /** The places in circles that the user has been offered. Answer one by writing `Accept` or `Decline` to its circle. */

@@ -113,6 +113,7 @@ export class Requester {
               frame.kind !== "Verdicts" ||
               holdsOffers(frame) ||
               frame.value.value.verdicts[0]?.kind === "Seal" ||
+              frame.value.value.verdicts[0]?.kind === "Own" ||
               (kind === "Heads" && frame.value.value.verdicts.length === 0)
             ) {
               const value = await verify(chain, ask, frame);

@@ -102,7 +102,12 @@ export function removedBy({ author, content }: Entry): Key | null {
 function isInFormat({ version, content, annex }: Entry): boolean {
   const { kind } = content;
   if ((annex.turn !== null) !== (version >= FORMAT_3 && takesTurn(content))) return false;
-  if (version < FORMAT_3 && ["Home", "SetName", "SetHome", "Loss", "Certify"].includes(kind)) return false;
+  if (
+    version < FORMAT_3 &&
+    ["Home", "SetName", "SetHome", "Loss", "Certify", "PauseInvite", "RateInvite"].includes(kind)
+  )
+    return false;
+  if (version < FORMAT_3 && kind === "Set" && content.value.kind === "Rule") return false;
   return !(version === FORMAT_1 ? ["Upgrade", "Offer", "Accept", "Decline", "Close"] : ["Add"]).includes(kind);
 }
 

@@ -14,11 +14,16 @@ export const LIMITS = {
   keys: 128,
   keysBytes: 8 << 10,
   purgeRanges: 256,
+  /** In one purge by a moderator, in a guarded stream. */
+  purgePositions: 1024,
+  slowS: 86_400,
   entries: 256,
   offers: 256,
   /** Once a snapshot's pages weigh this much, the rest may be left out. */
   pagesWeight: 2 << 20,
   slots: 4096,
+  /** That one request searches for its user's own texts. */
+  ownSlots: 1024,
   records: 1024,
   /** Of a chain that is handed to a home with a request. */
   handedRecords: 32,
@@ -67,6 +72,8 @@ function settingFits(setting: Setting): boolean {
       return fits(setting.value, LIMITS.streamNameBytes);
     case "Topic":
       return fits(setting.value, LIMITS.valueBytes);
+    case "Rule":
+      return setting.value.kind !== "SlowS" || setting.value.value <= LIMITS.slowS;
     case "Key":
       return fits(setting.name, LIMITS.labelBytes) && (setting.value?.length ?? 0) <= LIMITS.valueBytes;
     default:

@@ -4,12 +4,14 @@ import { check } from "../lie.js";
 import type { Entry, Setting } from "../wire/entries.js";
 import { FORMAT_3, type Settings } from "../wire/state.js";
 import { keysFit, LIMITS } from "./limits.js";
+import { rulesAfter } from "./moderation.js";
 import { singlesOut } from "./text.js";
 
-export function settingsAfter(before: Settings, { content, annex }: Entry, position: bigint): Settings {
+export function settingsAfter(before: Settings, entry: Entry, position: bigint): Settings {
+  const [{ content, annex }, rules] = [entry, rulesAfter(before.rules, entry)];
   const [cover, [ofName, ofTopic]] = [annex.covers[0], before.namings];
   const [naming, set] = [cover ? { position, cover } : null, content.kind === "Set" ? content.value.kind : null];
-  let settings = before;
+  let settings = rules === before.rules ? before : { ...before, rules };
   if (content.kind === "Create" || set === "Name") settings = { ...settings, namings: [naming, ofTopic] };
   if (set === "Topic") settings = { ...settings, namings: [ofName, naming] };
   if (ofName && singlesOut(content, ofName.position)) settings = { ...settings, name: "", namings: [null, ofTopic] };
@@ -48,6 +50,8 @@ function withSetting(settings: Settings, setting: Setting, position: bigint): Se
       return { ...settings, retention_s: setting.value };
     case "KeysOpen":
       return { ...settings, keys_open: setting.value };
+    case "Rule":
+      return settings;
     case "Key": {
       const keys = new Map(settings.keys);
       if (setting.value) keys.set(setting.name, setting.value);

@@ -3,8 +3,9 @@
 import { check } from "../lie.js";
 import { isByAuthority, removedBy } from "../rules/entry.js";
 import { LIMITS } from "../rules/limits.js";
+import { needsOwner, refusalBy, rulesAfter } from "../rules/moderation.js";
 import type { Content, Entry } from "../wire/entries.js";
-import type { Hash, Key, Role } from "../wire/state.js";
+import { type Hash, type Key, NO_RULES, type Role, type Rules } from "../wire/state.js";
 import type { Chain } from "./chain.js";
 import { PastSettings, type Shown } from "./past-settings.js";
 import type { Linked } from "./slots.js";
@@ -20,6 +21,7 @@ interface Rights {
   /** The owner and the moderators. */
   readonly roles: Map<Key, Role>;
   retentionS: number | null;
+  rules: Rules;
 }
 
 /** Who has been seen to lose their role, in the newest run of commits with no gap. A warrant shows only that a right was once given. */
@@ -90,7 +92,7 @@ export class Hindsight {
 
   private checkRight(chain: Chain, { header, entry, stream, id }: Linked): void {
     if (header.position === 0n && !this.rights.has(stream))
-      this.rights.set(stream, { last: header.previous, roles: new Map(), retentionS: null });
+      this.rights.set(stream, { last: header.previous, roles: new Map(), retentionS: null, rules: NO_RULES });
     const rights = this.rights.get(stream);
     if (rights?.last !== header.previous) return;
     if (entry) {
@@ -106,26 +108,31 @@ export class Hindsight {
 }
 
 /** Only `founder` may create the stream, if there is one. */
-function allows({ roles, retentionS }: Rights, { author, content }: Entry, founder: Key = author): boolean {
+function allows({ roles, retentionS, rules }: Rights, { author, content }: Entry, founder: Key = author): boolean {
   if (content.kind === "Create") return author === founder;
   if (content.kind === "Expire") return content.retention_s === retentionS;
-  if (content.kind === "SetRole" || content.kind === "PassOwnership") return roles.get(author) === "Owner";
+  if (refusalBy(rules, content, roles.get(author) ?? "Member")) return false;
+  if (needsOwner(content)) return roles.get(author) === "Owner";
   return !needsModerator(content) || roles.has(author);
 }
 
-/** Whether it gives a stream with no owner to a member of the highest role. */
-function isHeir({ roles }: Rights, { content }: Entry): boolean {
+/** Whether it gives a stream with no owner to the one named, or else to a member of the highest role. */
+function isHeir({ roles, rules }: Rights, { content }: Entry): boolean {
   if (content.kind !== "PassOwnership") return false;
-  return ![...roles.values()].includes("Owner") && (roles.size === 0 || roles.has(content.user));
+  const isNext = rules.heir ? rules.heir === content.user : roles.size === 0 || roles.has(content.user);
+  return ![...roles.values()].includes("Owner") && isNext;
 }
 
 function needsModerator(content: Content): boolean {
   if (content.kind === "Set") return content.value.kind !== "Key";
-  return ["Add", "Offer", "Kick", "Ban", "Unban", "Invite", "Revoke", "Purge"].includes(content.kind);
+  return ["Add", "Offer", "Kick", "Ban", "Unban", "Invite", "Revoke", "Purge", "PauseInvite", "RateInvite"].includes(
+    content.kind,
+  );
 }
 
 function apply(rights: Rights, entry: Entry): void {
   const [{ roles }, { author, content }, removed] = [rights, entry, removedBy(entry)];
+  rights.rules = rulesAfter(rights.rules, entry);
   if (removed) roles.delete(removed);
   if (content.kind === "Create") roles.set(author, "Owner");
   if (content.kind === "SetRole" && content.role === "Member") roles.delete(content.user);

@@ -3,20 +3,29 @@
 import { check } from "../lie.js";
 import { circleOf, earliest, markedPolicy, tightensHistory } from "../rules/entry.js";
 import { LIMITS } from "../rules/limits.js";
+import { erasesMuch, needsOwner } from "../rules/moderation.js";
 import type { Entry } from "../wire/entries.js";
 import type { Hash, Key, Member } from "../wire/state.js";
 import type { Chain } from "./chain.js";
 import type { Linked } from "./slots.js";
 
-type Right = `Owner ${Key}` | `Moderator ${Key}` | `Retention ${number}` | "Floor";
+type Right = `Owner ${Key}` | `Moderator ${Key}` | `Retention ${number}` | "Floor" | `Eraser ${Key}` | "Unguarded";
 
 const owning = (user: Key): Right[] => [`Owner ${user}`, `Moderator ${user}`];
 
 /** The right that an entry rests on, if it hides content or gives a right. */
 export function needs({ author, content }: Entry): Right | null {
   if (content.kind === "Expire") return `Retention ${content.retention_s}`;
-  if (content.kind === "Purge" || content.kind === "Set") return `Moderator ${author}`;
-  return content.kind === "SetRole" || content.kind === "PassOwnership" ? `Owner ${author}` : null;
+  if (erasesMuch(content)) return `Eraser ${author}`;
+  if (needsOwner(content)) return `Owner ${author}`;
+  return content.kind === "Purge" || content.kind === "Set" ? `Moderator ${author}` : null;
+}
+
+/** No entry makes an eraser. An owner is one, and so is a moderator once the stream has been unguarded. */
+function has(held: ReadonlySet<string | null>, right: Right | null): boolean {
+  if (!right?.startsWith("Eraser")) return held.has(right);
+  const is = (role: string) => held.has(right.replace("Eraser", role));
+  return is("Owner") || (is("Moderator") && held.has("Unguarded"));
 }
 
 /** Only an entry that gives some right can be part of a warrant. */
@@ -26,6 +35,7 @@ export function grants({ author, content }: Entry): Right[] {
   if (content.kind === "SetRole") return content.role === "Moderator" ? [`Moderator ${content.user}`] : [];
   const set = content.kind === "Set" ? content.value : null;
   if (set?.kind === "RetentionS" && set.value !== null) return [`Retention ${set.value}`];
+  if (set?.kind === "Rule") return set.value.kind === "Guarded" && !set.value.value ? ["Unguarded"] : [];
   return tightensHistory(content) ? ["Floor"] : [];
 }
 
@@ -62,17 +72,18 @@ export function checkWarrants(
 
   const later = records.flatMap((record) => (record.kind === "Owner" ? [record.change.value.owner] : []));
   const held = new Set<Right | null>(isCircle || !charter ? [] : [charter.owner, ...later].flatMap(owning));
+  if (first === null) held.add("Unguarded");
   const tenureKeys = new Set(tenures.map(({ key }) => key));
   for (const entry of warrants) {
     const [{ author, content }, given] = [entry, grants(entry)];
     const isFirst = () => (isCircle ? circleOf(group, entry) === stream : author === charter?.owner);
     // The tenure names a circle's heir, and nothing that a reader is shown can belie that.
     const isHeir = content.kind === "PassOwnership" && isCircle && tenureKeys.has(author);
-    check(given.length > 0 && (content.kind === "Create" ? isFirst() : isHeir || held.has(needs(entry))), "Warrant");
+    check(given.length > 0 && (content.kind === "Create" ? isFirst() : isHeir || has(held, needs(entry))), "Warrant");
     for (const right of given) held.add(right);
   }
   check(
-    needed.every((right) => held.has(right)),
+    needed.every((right) => has(held, right)),
     "Warrant",
   );
 }

@@ -35,6 +35,16 @@ import {
   signed,
 } from "./state.js";
 
+export const Rule = variants({
+  ReadOnly: { value: bool },
+  SlowS: { value: u32 },
+  NoCircles: { value: bool },
+  Guarded: { value: bool },
+  Heir: { value: option(Key) },
+  Closed: { value: bool },
+});
+export type Rule = Infer<typeof Rule>;
+
 export const Setting = variants({
   Name: { value: string },
   Topic: { value: string },
@@ -42,6 +52,7 @@ export const Setting = variants({
   RetentionS: { value: option(u32) },
   KeysOpen: { value: bool },
   Key: { name: string, value: option(bytes) },
+  Rule: { value: Rule },
 });
 export type Setting = Infer<typeof Setting>;
 
@@ -76,6 +87,8 @@ export const Content = variants({
   SetHome: { value: option(Key) },
   Loss: { tenure: u32, first_lost: u64, owner: option(struct({ user: Key, is_admitted: bool })) },
   Certify: { user: Key, certificate: Certificate },
+  PauseInvite: { key: Key, is_paused: bool },
+  RateInvite: { key: Key, per_minute: option(u32) },
 });
 export type Content = Infer<typeof Content>;
 

@@ -39,16 +39,25 @@ export const Refusal = choice(
   "Unsettled",
   "WrongTurn",
   "WrongKey",
+  "ReadOnly",
+  "SlowMode",
+  "NoCircles",
+  "Guarded",
+  "InvitePaused",
+  "InviteBusy",
+  "GroupClosed",
 );
 export type Refusal = Infer<typeof Refusal>;
 
-type Numbered = "WrongTurn" | "WrongKey";
-/** A refusal as it is sent: that of a turn or a key comes with the right number. */
+type Numbered = "WrongTurn" | "WrongKey" | "SlowMode" | "InviteBusy";
+/** A refusal as it is sent: that of a turn or a key comes with the right number, and that of a rate with the seconds to wait. */
 export type Reason = Exclude<Refusal, Numbered> | { readonly kind: Numbered; readonly value: number };
 const Reason: Codec<Reason> = {
   read(reader) {
     const kind = Refusal.read(reader);
-    return kind === "WrongTurn" || kind === "WrongKey" ? { kind, value: u32.read(reader) } : kind;
+    return kind === "WrongTurn" || kind === "WrongKey" || kind === "SlowMode" || kind === "InviteBusy"
+      ? { kind, value: u32.read(reader) }
+      : kind;
   },
   write(writer, reason) {
     Refusal.write(writer, refusalOf(reason));
@@ -103,6 +112,7 @@ export const Verdict = variants({
   Seal: { value: option(Entry) },
   Among: { index: u32, siblings: list(Hash, 11) },
   Returns: { value: list(pair(Hash, u64), 2048) },
+  Own: { value: list(pair(u64, Hash), 1024) },
 });
 export type Verdict = Infer<typeof Verdict>;
 

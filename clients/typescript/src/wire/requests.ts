@@ -52,6 +52,7 @@ export const Operation = variants({
   Offers: { after: Hash },
   Homes: {},
   Seal: { stream: Hash, tenure: u32 },
+  Own: { stream: Hash, from: u64 },
 });
 export type Operation = Infer<typeof Operation>;
 

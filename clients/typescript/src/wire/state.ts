@@ -105,17 +105,49 @@ export const InviteTerms = struct({ expires: u32, uses: option(u32) });
 export type InviteTerms = Infer<typeof InviteTerms>;
 
 /** The commit that made an invite. The key of an offer is the user's, and not a link's. */
-const Origin = struct({ maker: Key, position: u64, is_offer: bool });
+const Origin = struct({
+  maker: Key,
+  position: u64,
+  use: variants({ Link: {}, Offer: {}, Gated: { gate: struct({ is_paused: bool, per_minute: option(u32) }) } }),
+});
 
 /** A row of a stream's invites. It has no `origin` while the stream is in format 1. */
 export const Invite = reshaped(
   struct({ expires: u32, end: ending(u32, Origin) }),
-  ({ expires, end: [uses, origin] }) => ({ expires, uses, origin: origin ?? null }),
-  ({ expires, uses, origin }) => ({ expires, end: [uses, origin ?? undefined] as const }),
+  ({ expires, end: [uses, added] }) => ({
+    expires,
+    uses,
+    origin: added ? { maker: added.maker, position: added.position, is_offer: added.use.kind === "Offer" } : null,
+    gate: added?.use.kind === "Gated" ? added.use.gate : { is_paused: false, per_minute: null },
+  }),
+  ({ expires, uses, origin, gate }) => {
+    const old = { kind: origin?.is_offer ? "Offer" : "Link" } as const;
+    const use = gate.is_paused || gate.per_minute !== null ? ({ kind: "Gated", gate } as const) : old;
+    return { expires, end: [uses, origin ? { ...origin, use } : undefined] as const };
+  },
 );
 export type Invite = Infer<typeof Invite>;
 
 export const Closing = struct({ user: Key, time: u32 });
+
+/** Who may do what in a stream. docs/moderation.md explains each. */
+export const Rules = struct({
+  read_only: bool,
+  slow_s: u32,
+  no_circles: bool,
+  guarded: bool,
+  heir: option(Key),
+  closed: bool,
+});
+export type Rules = Infer<typeof Rules>;
+export const NO_RULES: Rules = {
+  read_only: false,
+  slow_s: 0,
+  no_circles: false,
+  guarded: false,
+  heir: null,
+  closed: false,
+};
 
 export const Settings = reshaped(
   struct({
@@ -127,7 +159,7 @@ export const Settings = reshaped(
     keys: map(bytes, 128),
     end: ending(
       u64,
-      ending(Closing, struct({ losses: list(u64, 1024), namings: pair(option(Naming), option(Naming)) })),
+      ending(Closing, struct({ losses: list(u64, 1024), namings: pair(option(Naming), option(Naming)), rules: Rules })),
     ),
   }),
   ({ end: [seal, added], ...rest }) => ({
@@ -137,9 +169,10 @@ export const Settings = reshaped(
     closed: added?.[0] ?? null,
     losses: added?.[1]?.losses ?? [],
     namings: added?.[1]?.namings ?? ([null, null] as const),
+    rules: added?.[1]?.rules ?? NO_RULES,
   }),
-  ({ seal, format, closed, losses, namings, ...rest }) => {
-    const added = [closed, format > FORMAT_2 ? { losses, namings } : undefined] as const;
+  ({ seal, format, closed, losses, namings, rules, ...rest }) => {
+    const added = [closed, format > FORMAT_2 ? { losses, namings, rules } : undefined] as const;
     return { ...rest, end: [seal, format > FORMAT_1 ? added : undefined] as const };
   },
 );

@@ -56,6 +56,14 @@ pub enum GroupCommand {
         #[arg(value_parser = ["give", "withdraw"])]
         word: String,
     },
+    /// As the owner, close a group and its circles: nobody can join or post. Members can still read, retract and leave
+    Close {
+        /// The group
+        group: String,
+        /// Open it again
+        #[arg(long)]
+        undo: bool,
+    },
     /// Drop what this profile has verified of a group. It does not leave the group
     Forget {
         /// The group
@@ -120,6 +128,13 @@ impl GroupCommand {
                 group.set_standing_order(is_given).await?;
                 let value = json!({ "group": group.id(), "standing_order": is_given });
                 output.done(value, standing_order(is_given));
+                Ok(())
+            }
+            Self::Close { group, undo } => {
+                let visit = account.visit_named(&group).await?;
+                let content = guildhall_protocol::Rule::Closed(!undo).into();
+                let receipt = visit.group.write(visit.stream, content).await?;
+                super::saved(output, if undo { "Opened" } else { "Closed" }, receipt);
                 Ok(())
             }
             Self::Forget { group } => {

@@ -23,7 +23,7 @@ pub async fn run(account: &mut Account, place: &Place) -> Outcome {
     let mut pages = group.list(stream, MapName::Invites, LISTING_ROWS_MAX);
     while let Some(page) = pages.next().await? {
         let Rows::Invites(rows) = page.rows() else { continue };
-        for &(key, invite @ Invite { expires, uses, origin }) in rows {
+        for &(key, invite @ Invite { expires, uses, origin, gate }) in rows {
             let (maker, is_backed) = match origin.map(|origin| origin.maker) {
                 Some(maker) => {
                     if let Entry::Vacant(row) = members.entry(maker) {
@@ -64,11 +64,16 @@ pub async fn run(account: &mut Account, place: &Place) -> Outcome {
                 ),
             };
             let by = maker.map_or(String::new(), |maker| format!(", by {}", names.of(&maker)));
+            let rate = gate.per_minute.map_or(String::new(), |most| format!(", {most} a minute"));
+            let paused = if gate.is_paused { "paused, " } else { "" };
             let value = json!({
                 "invite": key, "expires": expires, "uses": uses,
                 "maker": maker, "offer": invite.is_offer(), "live": is_live,
+                "paused": gate.is_paused, "per_minute": gate.per_minute,
             });
-            account.output.emit(value, format_args!("{} {term}, {kind}{by}", short(key)))?;
+            account
+                .output
+                .emit(value, format_args!("{} {paused}{term}, {kind}{rate}{by}", short(key)))?;
         }
     }
     Ok(())

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use guildhall_client::{Diagnosis, Error, Selection, SourceReport, View};
-use guildhall_protocol::{InviteLink, MapName, Refusal, Role};
+use guildhall_protocol::{Content, InviteLink, MapName, PublicKey, Refusal, Role, StreamId};
 use serde_json::json;
 
 use super::groups::{stream_json, stream_line};
@@ -14,7 +14,7 @@ use crate::failure::{Failure, Kind, OrFail, Outcome};
 use crate::files;
 use crate::names::short;
 use crate::store::Hold;
-use crate::visit::Place;
+use crate::visit::{Place, Visit};
 
 /// A link as it was pasted. Not parsed by clap, whose errors would repeat the secret.
 #[derive(clap::Args)]
@@ -120,6 +120,9 @@ pub enum InviteCommand {
         /// How many it admits [default: any number]
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
         uses: Option<u32>,
+        /// How many it admits in a minute [default: any number]
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+        rate: Option<u32>,
     },
     /// List a stream's invites and offers, with their makers
     List {
@@ -127,20 +130,35 @@ pub enum InviteCommand {
         place: Place,
     },
     /// Withdraw an invite or an offer
-    Revoke {
-        /// GROUP or GROUP/CIRCLE
-        place: Place,
-        /// Its id from `invite list`, or its link, which withdraws all the link's invites
-        invite: String,
+    Revoke(Named),
+    /// Have an invite admit nobody until it is resumed
+    Pause(Named),
+    /// Have a paused invite admit again
+    Resume(Named),
+    /// Set how many an invite admits in a minute
+    Rate {
+        #[command(flatten)]
+        invite: Named,
+        /// A number, or `off`
+        #[arg(value_parser = values::count)]
+        per_minute: values::OrOff,
     },
     /// Ask each of a link's sources on its own, and then the authority. It joins nothing
     Diagnose(Pasted),
 }
 
+#[derive(clap::Args)]
+pub struct Named {
+    /// GROUP or GROUP/CIRCLE
+    place: Place,
+    /// Its id from `invite list`, or its link, which stands for all the link's invites
+    invite: String,
+}
+
 impl InviteCommand {
     pub async fn run(self, account: &mut Account) -> Outcome {
         match self {
-            Self::Create { place, with, expires, uses } => {
+            Self::Create { place, with, expires, uses, rate } => {
                 let visit = account.visit(&place).await?;
                 let mut streams = vec![visit.stream];
                 for circle in with {
@@ -154,6 +172,11 @@ impl InviteCommand {
                     return Err(Error::Refused(Refusal::NotAllowed).into());
                 }
                 let link = visit.group.invite(&streams, expires, uses).await?;
+                // Nobody has the link yet.
+                for (stream, key) in link.invites.iter().filter(|_| rate.is_some()) {
+                    let rated = visit.group.rate_invite(*stream, key.public(), rate).await;
+                    rated.map_err(|error| Failure::from(error).after_change())?;
+                }
                 let ids = link
                     .invites
                     .iter()
@@ -165,15 +188,29 @@ impl InviteCommand {
                 })
             }
             Self::List { place } => invite_list::run(account, &place).await,
-            Self::Revoke { place, invite } => revoke(account, &place, &invite).await,
+            Self::Revoke(invite) => {
+                change(account, invite, "Revoked", |key| Content::Revoke { key }).await
+            }
+            Self::Pause(invite) => {
+                let content = |key| Content::PauseInvite { key, is_paused: true };
+                change(account, invite, "Paused", content).await
+            }
+            Self::Resume(invite) => {
+                let content = |key| Content::PauseInvite { key, is_paused: false };
+                change(account, invite, "Resumed", content).await
+            }
+            Self::Rate { invite, per_minute } => {
+                let content = |key| Content::RateInvite { key, per_minute: per_minute.0 };
+                change(account, invite, "Rate set", content).await
+            }
             Self::Diagnose(link) => diagnose(account, &link.parse()?).await,
         }
     }
 }
 
-async fn revoke(account: &mut Account, place: &Place, wanted: &str) -> Outcome {
-    let visit = account.visit(place).await?;
-    let invites = match wanted.contains(':') {
+/// The stream and the key of each invite in a link, or of the one with this id.
+pub async fn named_invites(visit: &Visit, wanted: &str) -> Outcome<Vec<(StreamId, PublicKey)>> {
+    Ok(match wanted.contains(':') {
         true => {
             let link: InviteLink = wanted.parse()?;
             if link.group != visit.group.id() {
@@ -187,13 +224,23 @@ async fn revoke(account: &mut Account, place: &Place, wanted: &str) -> Outcome {
                 visit.find("invite", wanted, visit.stream, MapName::Invites, "invite list PLACE");
             vec![(visit.stream, key.await?.key)]
         }
-    };
+    })
+}
+
+async fn change(
+    account: &mut Account,
+    named: Named,
+    done: &str,
+    content: impl Fn(PublicKey) -> Content,
+) -> Outcome {
+    let visit = account.visit(&named.place).await?;
+    let invites = named_invites(&visit, &named.invite).await?;
     // One that fails must not leave the link's others standing.
     let (mut has_changed, mut errors) = (false, Vec::new());
     for (stream, key) in invites {
-        match visit.group.revoke(stream, key).await {
+        match visit.group.write(stream, content(key)).await {
             Ok(receipt) => {
-                saved(account.output, "Revoked", receipt);
+                saved(account.output, done, receipt);
                 has_changed = true;
             }
             Err(error) => errors.push(error),

@@ -35,10 +35,13 @@ pub enum MemberCommand {
     Leave {
         /// GROUP or GROUP/CIRCLE
         place: Place,
+        /// First retract all your messages and names there. It cannot be undone
+        #[arg(long)]
+        retract: bool,
     },
     /// Remove a member of lower rank
     Kick(Subject),
-    /// Remove a user, and keep them out
+    /// Remove a user, and keep them out. It also works on one who has left
     Ban(Subject),
     /// Lift a ban
     Unban(Subject),
@@ -93,7 +96,15 @@ impl MemberCommand {
             Self::Add(subject) => {
                 subject.write(account, "Offered", |user| Content::Offer { user }).await
             }
-            Self::Leave { place } => {
+            Self::Leave { place, retract: true } => {
+                let visit = account.visit(&place).await?;
+                let left = visit.group.retract_and_leave(visit.stream).await;
+                let (count, receipt) = left.map_err(super::repeatable)?;
+                super::messages::counted(account.output, "Retracted", count);
+                saved(account.output, "Left", receipt);
+                Ok(())
+            }
+            Self::Leave { place, .. } => {
                 let visit = account.visit(&place).await?;
                 saved(account.output, "Left", visit.group.leave(visit.stream).await?);
                 Ok(())
@@ -102,7 +113,11 @@ impl MemberCommand {
                 subject.write(account, "Kicked", |user| Content::Kick { user }).await
             }
             Self::Ban(subject) => {
-                subject.write(account, "Banned", |user| Content::Ban { user }).await
+                let visit = account.visit(&subject.place).await?;
+                let user = visit.find_user_or_former(&subject.user).await?;
+                let receipt = visit.group.ban(visit.stream, user.key).await?;
+                saved_about(account.output, "Banned", &user, receipt);
+                Ok(())
             }
             Self::Unban(Subject { place, user }) => {
                 let visit = account.visit(&place).await?;

@@ -1,14 +1,17 @@
 //! Sending messages, and taking them back.
 
+use std::collections::BTreeSet;
 use std::io::Read;
 
 use guildhall_client::Error;
-use guildhall_protocol::Positions;
 use guildhall_protocol::limits::{MESSAGE_BYTES_MAX, PURGE_RANGES_MAX};
+use guildhall_protocol::{Positions, Refusal, Role};
+use serde_json::json;
 
-use super::{saved, values};
+use super::{repeatable, saved, values};
 use crate::account::Account;
 use crate::failure::{Failure, OrFail, Outcome};
+use crate::output::Output;
 use crate::visit::Place;
 
 #[derive(clap::Subcommand)]
@@ -29,7 +32,11 @@ pub enum MessageCommand {
         /// GROUP or GROUP/CIRCLE
         place: Place,
         /// The message's position
-        position: u64,
+        #[arg(required_unless_present = "all")]
+        position: Option<u64>,
+        /// All your messages and names there, also from before you last joined
+        #[arg(long, conflicts_with = "position")]
+        all: bool,
     },
     /// As a moderator, purge the messages and former names at some positions. A name or a topic
     /// that is in use goes only if its position is given by itself. It cannot be undone
@@ -37,8 +44,15 @@ pub enum MessageCommand {
         /// GROUP or GROUP/CIRCLE
         place: Place,
         /// Such as 7, or 10-20 with both ends included
-        #[arg(required = true, value_delimiter = ',', value_parser = values::positions)]
+        #[arg(required_unless_present = "author")]
+        #[arg(value_delimiter = ',', value_parser = values::positions)]
         positions: Vec<Positions>,
+        /// Instead, all the messages and names of this user, who may have left. May be repeated
+        #[arg(long, value_name = "USER", conflicts_with = "positions")]
+        author: Vec<String>,
+        /// Only theirs since then: such as 2h for that long ago, or a time as `tail` prints it
+        #[arg(long, value_name = "TIME", value_parser = values::since, conflicts_with = "positions")]
+        since: Option<values::Since>,
     },
 }
 
@@ -50,11 +64,20 @@ impl MessageCommand {
                 let visit = account.visit(&place).await?;
                 ("Sent", visit.group.send(visit.stream, &content_type, body.into()).await?)
             }
-            Self::Retract { place, position } => {
+            Self::Retract { place, position: None, .. } => {
+                let visit = account.visit(&place).await?;
+                let count = visit.group.retract_all(visit.stream).await.map_err(repeatable)?;
+                counted(account.output, "Retracted", count);
+                return Ok(());
+            }
+            Self::Retract { place, position: Some(position), .. } => {
                 let visit = account.visit(&place).await?;
                 ("Retracted", visit.group.retract(visit.stream, position).await?)
             }
-            Self::Purge { place, positions } => {
+            Self::Purge { place, author, since, .. } if !author.is_empty() => {
+                return purge_authors(account, &place, &author, since).await;
+            }
+            Self::Purge { place, positions, .. } => {
                 let visit = account.visit(&place).await?;
                 let (ranges, head) = (disjoint(positions), visit.state().readable().end - 1);
                 // The last first, so that a position past the head is refused before anything is done.
@@ -76,6 +99,34 @@ impl MessageCommand {
         saved(account.output, done, receipt);
         Ok(())
     }
+}
+
+async fn purge_authors(
+    account: &mut Account,
+    place: &Place,
+    named: &[String],
+    since: Option<values::Since>,
+) -> Outcome {
+    let (visit, mut authors) = (account.visit(place).await?, BTreeSet::new());
+    if visit.state().member().role == Role::Member {
+        return Err(Error::Refused(Refusal::NotAllowed).into());
+    }
+    let since = since.map_or(Ok(0), |since| since.at(visit.snapshot.time()))?;
+    for user in named {
+        authors.insert(visit.find_author(user).await?.key);
+    }
+    visit.warn_of_floor(account.output, since);
+    let count = visit.group.purge_authors(visit.stream, &authors, since).await;
+    counted(account.output, "Purged", count.map_err(repeatable)?);
+    Ok(())
+}
+
+/// Prints how many texts a command took, after the word for what it did.
+pub fn counted(output: Output, done: &str, count: usize) {
+    output.done(
+        json!({ done.to_lowercase(): count }),
+        format_args!("{done} {count} messages and names"),
+    );
 }
 
 fn body(words: &[String]) -> Outcome<Vec<u8>> {

@@ -12,6 +12,7 @@ mod lost;
 mod members;
 mod messages;
 mod offers;
+mod raids;
 mod reading;
 mod reopen;
 mod retire;
@@ -31,7 +32,7 @@ use serde_json::json;
 
 use crate::account::Account;
 use crate::demo::Demo;
-use crate::failure::Outcome;
+use crate::failure::{Failure, Kind, Outcome};
 use crate::legacy::Upgrade;
 use crate::output::{self, Output};
 use crate::process;
@@ -123,14 +124,16 @@ enum UserCommand {
     /// Create and list circles, which only their own members can see
     #[command(subcommand)]
     Circle(groups::CircleCommand),
-    /// Create, list, revoke and diagnose invites
+    /// Create, list, pause, revoke and diagnose invites
     #[command(subcommand)]
     Invite(invites::InviteCommand),
     #[command(flatten)]
     Members(members::MemberCommand),
     #[command(flatten)]
     Offers(offers::OfferCommand),
-    /// Show or change a stream's name, topic, history policy, retention and application keys
+    /// Pause an invite, ban all who came by it since some time, and purge their messages and names
+    ClearRaid(raids::ClearRaid),
+    /// Show or change a stream's name, topic, history policy, retention, rules and application keys
     Settings(settings::SettingsCommand),
     #[command(flatten)]
     Governance(governance::GovernanceCommand),
@@ -140,7 +143,7 @@ enum UserCommand {
 
 impl Arguments {
     pub fn uses_all_cores(&self) -> bool {
-        use UserCommand::{Audit, History, Members};
+        use UserCommand::{Audit, ClearRaid, History, Members};
         matches!(
             self.command,
             Command::Demo(_)
@@ -148,7 +151,10 @@ impl Arguments {
                 | Command::Backup(_)
                 | Command::Upgrade(_)
                 | Command::User(
-                    History(_) | Audit(_) | Members(members::MemberCommand::Roster { .. })
+                    History(_)
+                        | Audit(_)
+                        | ClearRaid(_)
+                        | Members(members::MemberCommand::Roster { .. })
                 )
         )
     }
@@ -205,10 +211,22 @@ impl UserCommand {
             Self::Invite(command) => command.run(account).await,
             Self::Members(command) => command.run(account).await,
             Self::Offers(command) => command.run(account).await,
+            Self::ClearRaid(command) => command.run(account).await,
             Self::Settings(command) => command.run(account).await,
             Self::Governance(command) => command.run(account).await,
             Self::Audit(command) => command.run(account).await,
         }
+    }
+}
+
+/// The failure of a command of many writes, which does what is left when it is repeated.
+fn repeatable(error: guildhall_client::Error) -> Failure {
+    let failure = Failure::from(error);
+    match failure.kind {
+        Kind::Unreachable | Kind::OutcomeUnknown => {
+            failure.next("a part may be done: repeat this command, which does the rest")
+        }
+        _ => failure,
     }
 }
 

@@ -1,13 +1,14 @@
 //! A stream's settings.
 
 use guildhall_client::Error;
-use guildhall_protocol::{Content, Setting, Settings};
+use guildhall_protocol::limits::SLOW_S_MAX;
+use guildhall_protocol::{Content, Rule, Setting, Settings};
 use serde_json::{Map, json};
 
 use super::saved;
-use super::values::{self, History};
+use super::values::{self, History, OrOff, Who};
 use crate::account::Account;
-use crate::commits::{bytes_json, policy_name};
+use crate::commits::{bytes_json, policy_name, who};
 use crate::failure::{Failure, Outcome};
 use crate::output::{Output, quoted, span};
 use crate::visit::Place;
@@ -26,8 +27,26 @@ pub struct SettingsCommand {
     #[arg(long, value_name = "POLICY")]
     history: Option<History>,
     /// Purge messages older than this, such as 30d, including those already sent. Or `off`
-    #[arg(long, value_name = "TIME", value_parser = retention)]
-    retention: Option<Setting>,
+    #[arg(long, value_name = "TIME", value_parser = values::seconds)]
+    retention: Option<OrOff>,
+    /// Who may post
+    #[arg(long, value_name = "WHO")]
+    posting: Option<Who>,
+    /// How long each plain member waits between posts, such as 30s. Or `off`
+    #[arg(long, value_name = "TIME", value_parser = wait)]
+    slow: Option<u32>,
+    /// Who may make circles in the group
+    #[arg(long, value_name = "WHO")]
+    circles: Option<Who>,
+    /// As the owner: whether only you may set the retention and make large purges
+    #[arg(long, value_name = "BOOL")]
+    guarded: Option<bool>,
+    /// As a circle's owner: the member who gets it if you go
+    #[arg(long, value_name = "USER")]
+    heir: Option<String>,
+    /// As a circle's owner: name no heir
+    #[arg(long, conflicts_with = "heir")]
+    no_heir: bool,
     /// Whether plain members may set application keys
     #[arg(long, value_name = "BOOL")]
     keys_open: Option<bool>,
@@ -39,14 +58,9 @@ pub struct SettingsCommand {
     remove_key: Vec<String>,
 }
 
-fn retention(text: &str) -> Result<Setting, String> {
-    if text.trim().eq_ignore_ascii_case("off") {
-        return Ok(Setting::RetentionS(None));
-    }
-    match values::duration(text)?.as_secs() as u32 {
-        0 => Err("expected a second or more".into()),
-        seconds => Ok(Setting::RetentionS(Some(seconds))),
-    }
+fn wait(text: &str) -> Result<u32, &'static str> {
+    let seconds = values::seconds(text)?.0.unwrap_or(0);
+    (seconds <= SLOW_S_MAX).then_some(seconds).ok_or("expected at most a day")
 }
 
 fn key(text: &str) -> Result<Setting, &'static str> {
@@ -57,17 +71,40 @@ fn key(text: &str) -> Result<Setting, &'static str> {
 impl SettingsCommand {
     pub async fn run(self, account: &mut Account) -> Outcome {
         let visit = account.visit(&self.place).await?;
+        let heir = match &self.heir {
+            Some(user) => Some(Some(visit.find_user(user).await?.key)),
+            None => self.no_heir.then_some(None),
+        };
+        match self.place.circle {
+            None if heir.is_some() => {
+                return Err(Failure::usage("only a circle has an heir").next("name GROUP/CIRCLE"));
+            }
+            Some(_) if self.circles.is_some() => {
+                return Err(Failure::usage("who makes circles is a setting of the group")
+                    .next("name GROUP"));
+            }
+            _ => {}
+        }
+        let rules = [
+            self.posting.map(|who| Rule::ReadOnly(who == Who::Moderators)),
+            self.slow.map(Rule::SlowS),
+            self.circles.map(|who| Rule::NoCircles(who == Who::Moderators)),
+            self.guarded.map(Rule::Guarded),
+            heir.map(Rule::Heir),
+        ];
         let single = [
             self.name.map(Setting::Name),
             self.topic.map(Setting::Topic),
             self.history.map(|history| Setting::History(history.into())),
-            self.retention,
+            self.retention.map(|seconds| Setting::RetentionS(seconds.0)),
             self.keys_open.map(Setting::KeysOpen),
         ];
         let removed = self.remove_key.into_iter().map(|name| Setting::Key { name, value: None });
-        let changes: Vec<_> = single.into_iter().flatten().chain(self.key).chain(removed).collect();
+        let rules = rules.into_iter().flatten().map(Setting::Rule);
+        let changes: Vec<_> =
+            single.into_iter().flatten().chain(rules).chain(self.key).chain(removed).collect();
         if changes.is_empty() {
-            return show(account.output, visit.state().settings());
+            return show(account.output, visit.state().settings(), self.place.circle.is_some());
         }
         for change in &changes {
             Content::Set(change.clone()).check_size().map_err(Error::from)?;
@@ -86,8 +123,9 @@ impl SettingsCommand {
     }
 }
 
-fn show(output: Output, settings: &Settings) -> Outcome {
-    let Settings { name, topic, retention_s, keys_open, keys, .. } = settings;
+fn show(output: Output, settings: &Settings, is_circle: bool) -> Outcome {
+    let Settings { name, topic, retention_s, keys_open, keys, rules, .. } = settings;
+    let (posting, circles) = (who(rules.read_only), who(rules.no_circles));
     let history = policy_name(settings.policy());
     let lines = [
         format!("name       {}", quoted(name)),
@@ -98,7 +136,19 @@ fn show(output: Output, settings: &Settings) -> Outcome {
             retention_s.map_or("off".into(), |seconds| span(seconds).to_string())
         ),
         format!("keys open  {keys_open}"),
+        format!("posting    {posting}"),
+        format!(
+            "slow       {}",
+            if rules.slow_s > 0 { span(rules.slow_s).to_string() } else { "off".into() }
+        ),
+        format!("guarded    {}", rules.guarded),
     ];
+    let own_lines = match is_circle {
+        true => {
+            vec![format!("heir       {}", rules.heir.map_or("none".into(), |it| it.to_string()))]
+        }
+        false => vec![format!("circles    {circles}"), format!("closed     {}", rules.closed)],
+    };
     let key_lines = keys.iter().map(|(name, value)| {
         format!("key        {} = {}", quoted(name), quoted(&String::from_utf8_lossy(value)))
     });
@@ -111,6 +161,12 @@ fn show(output: Output, settings: &Settings) -> Outcome {
         "retention_s": retention_s,
         "keys_open": keys_open,
         "keys": keys,
+        "posting": posting,
+        "slow_s": rules.slow_s,
+        "guarded": rules.guarded,
+        "heir": rules.heir,
+        "circles": (!is_circle).then_some(circles),
+        "closed": (!is_circle).then_some(rules.closed),
     });
-    output.emit_lines(value, lines.into_iter().chain(key_lines))
+    output.emit_lines(value, lines.into_iter().chain(own_lines).chain(key_lines))
 }

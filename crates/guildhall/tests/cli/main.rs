@@ -12,6 +12,7 @@ mod late_names;
 mod light_tails;
 mod losses;
 mod members;
+mod moderation;
 mod moves;
 mod offline;
 mod old_files;

@@ -143,7 +143,7 @@ fn lookalikes_are_ambiguous_and_a_moderator_is_told_whom_they_hit() {
     let (ada, link) = world.guild(&server);
     let [mark, twin, _] =
         ["Mark", "M\u{430}rk", "Ma\u{200b}rk"].map(|name| world.member(name, &link));
-    let error = ada.fails("ban Guild Mark", Kind::Usage, "fits 3 members");
+    let error = ada.fails("ban Guild Mark", Kind::Usage, "fits 3 users");
     assert!(error.contains(&mark.key()) && error.contains(&twin.key()), "{error}");
     assert!(ada.json("bans Guild").is_empty());
 

@@ -17,14 +17,13 @@ fn a_retraction_that_fails_says_what_is_at_that_position() {
     let link = ada.invite("Guild");
     let bob = world.member("bob", &link);
     let position = |line: &str| bob.json(line)[0]["position"].as_u64().unwrap();
-    let earlier = position("send Guild my address");
     bob.ok("leave Guild");
     bob.ok(&format!("join {link}"));
     let later = position("send Guild oops");
     bob.ok(&format!("retract Guild {later}"));
     let setting = ada.json("settings Guild --history full")[0]["position"].as_u64().unwrap();
     for (position, cause) in [
-        (earlier, "before you last joined"),
+        (1, "before you last joined"),
         (setting, "is no message"),
         (later, "withheld already"),
         (900, "past the stream's head"),
@@ -46,7 +45,7 @@ fn what_exists_out_of_the_users_sight_is_not_denied() {
     ada.ok("ban Guild/Plans bob");
     bob.fails(&join, Kind::InviteNotValid, "has banned you");
     bob.ok("leave Guild");
-    ada.fails("ban Guild bob", Kind::Usage, "whole key");
+    ada.fails("kick Guild bob", Kind::Usage, "whole key");
     ada.ok(&format!("ban Guild {}", bob.key()));
 }
 

@@ -2,12 +2,14 @@
 //! product's fold.
 
 mod map;
+mod moderation;
 mod rows;
 
 use std::collections::BTreeMap;
 
 use map::MapRoot;
 pub use map::text_hash;
+pub use moderation::Rules;
 use rows::Admission;
 pub use rows::{Row, Settings, roster_root};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -33,6 +35,8 @@ pub enum Breach {
     EarlyExpiry,
     /// A user came to have another recovery key, or a signing key that they had replaced.
     StolenKey,
+    /// It broke one of the stream's [`Rules`], or an invite's pause or rate.
+    BrokenRule,
 }
 
 impl Breach {
@@ -43,6 +47,7 @@ impl Breach {
                 Rule::Private
             }
             Self::EarlyExpiry => Rule::Timely,
+            Self::BrokenRule => Rule::Fold,
         }
     }
 }
@@ -60,6 +65,7 @@ pub struct State<'a> {
     keys: FxHashMap<UserNumber, Keys>,
     shown: Option<Keys>,
     invites: BTreeMap<Digest, Admission>,
+    times: moderation::Times,
     roster_root: MapRoot,
     bans_root: MapRoot,
     invites_root: MapRoot,
@@ -83,6 +89,7 @@ impl<'a> State<'a> {
             keys: FxHashMap::default(),
             shown: None,
             invites,
+            times: Default::default(),
             roster_root,
             bans_root,
             invites_root,
@@ -111,6 +118,7 @@ impl<'a> State<'a> {
         match *fact {
             Fact::Create { owner, name, full_history, format, ref profile } => {
                 self.settings.format = format;
+                self.settings.rules.guarded = format > 2;
                 self.set(Setting::Name(name), position);
                 self.settings.set(Setting::FullHistory(full_history), position);
                 self.admit(owner, Role::Owner, profile, place);
@@ -128,7 +136,7 @@ impl<'a> State<'a> {
             Fact::Offer { maker, user } => {
                 let (key, expires) = (self.names.key(user), time.saturating_add(OFFER_S));
                 let invite = Invite { key, maker, expires, uses: Some(1) };
-                self.set_invite(Admission { invite, position, is_offer: true, is_orphaned: false });
+                self.set_invite(Admission::new(invite, position, true));
             }
             Fact::Accept(user) => {
                 self.use_invite(digest(&self.names.key(user)), true, place);
@@ -164,18 +172,18 @@ impl<'a> State<'a> {
                 self.change_row(user, |row| row.profile.home = home);
             }
             Fact::PassOwnership { from, to } => {
+                self.settings.rules.heir = None;
                 self.change_row(from, |row| row.role = Role::Moderator);
                 self.change_row(to, |row| row.role = Role::Owner);
             }
-            Fact::Invite(ref invite) => {
-                let invite = **invite;
-                self.set_invite(Admission {
-                    invite,
-                    position,
-                    is_offer: false,
-                    is_orphaned: false,
-                });
+            Fact::Invite(ref invite) => self.set_invite(Admission::new(**invite, position, false)),
+            Fact::PauseInvite(key, is_paused) => {
+                self.change_invite(key, |it| Admission { is_paused, ..it })
             }
+            Fact::RateInvite(key, per_minute) => {
+                self.change_invite(key, |it| Admission { per_minute, ..it })
+            }
+            Fact::Heir(user) => self.settings.rules.heir = user.map(|user| self.names.key(user)),
             Fact::Revoke(invite) => self.remove_invite(invite),
             Fact::Keyed(ref keyed) => {
                 self.shown = Some(keyed.0);
@@ -286,6 +294,7 @@ impl<'a> State<'a> {
     fn set_row(&mut self, user: UserNumber, row: Option<Row>) {
         let key = self.names.key(user);
         self.roster_root.set(&key, row.as_ref().map(|row| row.leaf(&key)));
+        self.settings.rules.heir.take_if(|heir| *heir == key && row.is_none());
         let may_invite = |row: Option<&Row>| row.is_some_and(|row| row.role >= Role::Moderator);
         if may_invite(self.roster.get(&user)) && !may_invite(row.as_ref()) {
             let made = self.invites.values_mut().filter(|one| one.invite.maker == user);
@@ -351,6 +360,12 @@ impl<'a> State<'a> {
         let maker = (self.settings.format > 1).then(|| self.names.key(maker));
         self.invites_root.set(&key, Some(admission.leaf(maker)));
         self.invites.insert(digest(&key), admission);
+    }
+
+    fn change_invite(&mut self, key: Digest, change: impl FnOnce(Admission) -> Admission) {
+        if let Some(admission) = self.invites.get(&key) {
+            self.set_invite(change(*admission));
+        }
     }
 
     fn remove_invite(&mut self, key: Digest) {

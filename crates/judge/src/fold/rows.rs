@@ -20,23 +20,35 @@ pub struct Settings {
     pub format: u8,
     /// Its last member, and when they went.
     pub closed: Option<(Key, u32)>,
+    pub rules: super::Rules,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        let (full_since, retention_s, keys_open, keys, seal, closed) = Default::default();
+        let (full_since, retention_s, keys_open, keys, seal, closed, rules) = Default::default();
         let (name, topic, format) = (text_digest(b""), text_digest(b""), 1);
-        Self { name, topic, full_since, retention_s, keys_open, keys, seal, format, closed }
+        Self { name, topic, full_since, retention_s, keys_open, keys, seal, format, closed, rules }
     }
 }
 
 impl Settings {
     /// Differs if any setting does.
     pub fn digest(&self) -> Digest {
-        let Self { name, topic, full_since, retention_s, keys_open, keys, seal, format, closed } =
-            self;
+        let Self {
+            name,
+            topic,
+            full_since,
+            retention_s,
+            keys_open,
+            keys,
+            seal,
+            format,
+            closed,
+            rules,
+        } = self;
         let keys = Vec::from_iter(keys);
-        let all = (name, topic, full_since, retention_s, keys_open, keys, seal, format, closed);
+        let all =
+            (name, topic, full_since, retention_s, keys_open, keys, seal, format, closed, rules);
         text_digest(&bcs::to_bytes(&all).expect("BCS takes numbers")) as Digest
     }
 
@@ -47,6 +59,11 @@ impl Settings {
             Setting::FullHistory(true) => _ = self.full_since.get_or_insert(position),
             Setting::FullHistory(false) => self.full_since = None,
             Setting::RetentionS(seconds) => self.retention_s = seconds,
+            Setting::ReadOnly(is_on) => self.rules.read_only = is_on,
+            Setting::SlowS(seconds) => self.rules.slow_s = seconds,
+            Setting::NoCircles(is_on) => self.rules.no_circles = is_on,
+            Setting::Guarded(is_on) => self.rules.guarded = is_on,
+            Setting::Closed(is_on) => self.rules.closed = is_on,
             Setting::KeysOpen(open) => self.keys_open = open,
             Setting::Key { name, value: Some(value) } => _ = self.keys.insert(name, value),
             Setting::Key { name, value: None } => _ = self.keys.remove(&name),
@@ -132,12 +149,22 @@ pub(super) struct Admission {
     pub is_offer: bool,
     /// Its maker has lost the right to invite since. The row does not show it.
     pub is_orphaned: bool,
+    pub is_paused: bool,
+    pub per_minute: Option<u32>,
 }
 
 impl Admission {
+    pub fn new(invite: Invite, position: u64, is_offer: bool) -> Self {
+        Self { invite, position, is_offer, is_orphaned: false, is_paused: false, per_minute: None }
+    }
+
     /// A row names its maker only from format 2 on.
     pub fn leaf(&self, maker: Option<Key>) -> Hash {
         let Self { invite: Invite { key, expires, uses, .. }, position, is_offer, .. } = self;
+        if self.is_paused || self.per_minute.is_some() {
+            let gated = |maker| (maker, position, EXTENDED, self.is_paused, self.per_minute);
+            return leaf(key, expires, uses, maker.map(gated));
+        }
         leaf(key, expires, uses, maker.map(|maker| (maker, position, is_offer)))
     }
 }

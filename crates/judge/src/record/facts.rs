@@ -63,6 +63,11 @@ pub enum Setting {
     RetentionS(Option<u32>),
     KeysOpen(bool),
     Key { name: u64, value: Option<u64> },
+    ReadOnly(bool),
+    SlowS(u32),
+    NoCircles(bool),
+    Guarded(bool),
+    Closed(bool),
 }
 
 /// What a commit does.
@@ -123,6 +128,10 @@ pub enum Fact {
     Certify(UserNumber, Box<Keys>),
     /// An admission that shows the user's keys.
     Keyed(Box<(Keys, Fact)>),
+    /// A circle's owner names its heir, or nobody.
+    Heir(Option<UserNumber>),
+    PauseInvite(Digest, bool),
+    RateInvite(Digest, Option<u32>),
 }
 
 /// One commit.
@@ -132,5 +141,7 @@ pub struct Slot {
     pub entry: u64,
     /// In seconds since 1970.
     pub time: u32,
+    /// Of a message that is not withheld, a purge, or a change of a setting or a name.
+    pub author: Option<UserNumber>,
     pub fact: Fact,
 }

@@ -171,6 +171,7 @@ fn stream_changes(old: Option<&Arc<Stream>>, new: &Stream) -> Vec<u8> {
         new.state().turns.changes_from(&state.turns),
         rows(&state.names.former, &new.state().names.former),
         rows(&state.names.awaited, &new.state().names.awaited),
+        rows(state.meters.rows(), new.state().meters.rows()),
     ))
 }
 

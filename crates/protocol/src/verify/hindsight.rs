@@ -6,7 +6,7 @@ use super::past_settings::PastSettings;
 use super::{Commit, Lie, VerifiedStream, ensure};
 use crate::limits::PAGE_SLOTS_MAX;
 use crate::{
-    Chain, Class, CommitId, Content, Entry, Hash, PublicKey, Role, Setting, StreamId, Tenure,
+    Chain, Class, CommitId, Content, Entry, Hash, PublicKey, Role, Rules, Setting, StreamId, Tenure,
 };
 
 /// Entries remembered, and moderators of one stream.
@@ -34,6 +34,7 @@ struct Rights {
     /// The owner and the moderators.
     roles: BTreeMap<PublicKey, Role>,
     retention_s: Option<u32>,
+    rules: Rules,
 }
 
 /// Who has been seen to lose their role, in the newest run of commits with no gap. A warrant shows
@@ -120,7 +121,12 @@ impl Hindsight {
     fn check_right(&mut self, chain: &Chain, commit: &Commit) -> Result<(), Lie> {
         let header = commit.header();
         if header.position == 0 {
-            let start = Rights { last: header.previous, roles: BTreeMap::new(), retention_s: None };
+            let start = Rights {
+                last: header.previous,
+                roles: BTreeMap::new(),
+                retention_s: None,
+                rules: Rules::default(),
+            };
             self.rights.entry(header.stream).or_insert(start);
         }
         let rights = self.rights.get_mut(&header.stream);
@@ -148,23 +154,27 @@ impl Rights {
         match &entry.content {
             Content::Create { .. } => founder.is_none_or(|tenure| tenure.owner == entry.author),
             Content::Expire { retention_s, .. } => self.retention_s == Some(*retention_s),
-            Content::Join { .. } | Content::Accept | Content::Decline => true,
+            Content::Join { .. } | Content::Accept | Content::Decline => !self.rules.closed,
             content if content.is_by_authority() => true,
             content => {
                 let role = self.roles.get(&entry.author).copied().unwrap_or(Role::Member);
-                role >= content.role_needed(true)
+                role >= content.role_needed(true) && self.rules.allow(content, role).is_ok()
             }
         }
     }
 
-    /// Whether it gives a stream with no owner to a member of the highest role.
+    /// Whether it gives a stream with no owner to the one named, or else to a member of the highest role.
     fn is_heir(&self, entry: &Entry) -> bool {
         matches!(entry.content, Content::PassOwnership { user, .. }
-            if self.roles.values().all(|role| *role != Role::Owner)
-                && (self.roles.is_empty() || self.roles.contains_key(&user)))
+        if self.roles.values().all(|role| *role != Role::Owner)
+            && self.rules.heir.map_or(
+                self.roles.is_empty() || self.roles.contains_key(&user),
+                |heir| heir == user,
+            ))
     }
 
     fn apply(&mut self, entry: &Entry) {
+        self.rules = self.rules.after(entry);
         match entry.content {
             Content::Create { .. } => self.roles.extend([(entry.author, Role::Owner)]),
             Content::SetRole { user, role: Role::Member } => drop(self.roles.remove(&user)),

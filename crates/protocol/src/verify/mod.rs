@@ -7,6 +7,7 @@ mod homes;
 mod lie;
 mod listing;
 mod offers;
+mod own;
 mod past_settings;
 #[cfg(feature = "planted")]
 pub mod planted;

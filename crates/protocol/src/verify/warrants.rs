@@ -5,6 +5,12 @@ use std::collections::BTreeSet;
 use super::{Commit, Lie, Verifier, ensure};
 use crate::{Claim, Content, Due, Entry, Record, Right, StreamId};
 
+fn has(held: &BTreeSet<Right>, right: Right) -> bool {
+    let Right::Eraser(user) = right else { return held.contains(&right) };
+    has(held, Right::Owner(user))
+        || has(held, Right::Moderator(user)) && has(held, Right::Unguarded)
+}
+
 impl Verifier<'_> {
     /// Checks that `warrants` give every right that is `due` with `commits`, and adds their
     /// signatures to `claims`.
@@ -27,6 +33,7 @@ impl Verifier<'_> {
         let owners = later.chain([founder]).filter(|_| !due.is_circle);
         let mut held =
             BTreeSet::from_iter(owners.flat_map(|it| [Right::Owner(it), Right::Moderator(it)]));
+        held.extend(self.chain.marked_policy(stream).is_none().then_some(Right::Unguarded));
         let tenures = BTreeSet::from_iter(self.chain.tenures().iter().map(|it| it.key));
         for entry in warrants {
             let is_allowed = match entry.content {
@@ -38,7 +45,7 @@ impl Verifier<'_> {
                 {
                     true
                 }
-                _ => entry.needs().is_some_and(|right| held.contains(&right)),
+                _ => entry.needs().is_some_and(|right| has(&held, right)),
             };
             let grants = entry.grants();
             ensure(is_allowed && !grants.is_empty(), Lie::Warrant)?;
@@ -49,6 +56,6 @@ impl Verifier<'_> {
         if super::planted::has(super::planted::Fault::NoWarrants) {
             return Ok(());
         }
-        ensure(needed.iter().all(|right| held.contains(right)), Lie::Warrant)
+        ensure(needed.iter().all(|right| has(&held, *right)), Lie::Warrant)
     }
 }

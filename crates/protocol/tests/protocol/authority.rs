@@ -375,6 +375,16 @@ impl Authority {
                 let offers = self.streams.iter().filter_map(offer).collect();
                 return Frame::Verdicts(sign(vec![], vec![Verdict::Offers(offers)]));
             }
+            &Operation::Own { stream, from } => {
+                let held = &self.streams[&stream];
+                let own = |index| {
+                    let entry =
+                        held.served(index).entry().cloned().filter(Entry::is_authors_text)?;
+                    (entry.author == ask.user).then(|| (index, entry.salt_hash()))
+                };
+                let rows = (from..held.size()).filter_map(own).collect();
+                return Frame::Verdicts(sign(vec![], vec![Verdict::Own(rows)]));
+            }
             &Operation::Seal { stream, tenure } => {
                 let Stream { headers, slots, .. } = &self.streams[&stream];
                 let at =

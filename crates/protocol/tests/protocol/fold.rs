@@ -35,7 +35,7 @@ fn content(dice: &mut Dice, group: &Authority, stream: StreamId, author: &str) -
     let slots = &group.streams[&stream].slots;
     let position = (slots.len() as u64).saturating_sub(dice.below(6));
     let profile = dice.pick(&[Profile::default(), profile(author)]);
-    match dice.below(35) {
+    match dice.below(40) {
         0 => Content::Create { name: "again".into(), history: Policy::Full, profile },
         1..=4 => Content::join(group.group(), stream, &invite, id(author), profile),
         5 => Content::Add { user },
@@ -88,6 +88,22 @@ fn content(dice: &mut Dice, group: &Authority, stream: StreamId, author: &str) -
         27 => Content::SetRole { user, role: dice.pick(&[Role::Member, Role::Moderator]) },
         28 => Content::Close(Closing { user, time: group.time + dice.pick(&[0, 0, 1]) }),
         29 if slots.len() > 20 => Content::Upgrade,
+        32 | 33 => {
+            let is_on = dice.below(3) == 0;
+            let (slow_s, heir) =
+                (dice.pick(&[0, 40, 200]), dice.pick(&[None, Some(user), Some(user)]));
+            let rules = [Rule::ReadOnly, Rule::NoCircles, Rule::Guarded, Rule::Closed]
+                .map(|rule| rule(is_on));
+            dice.pick(&[&rules[..], &[Rule::SlowS(slow_s), Rule::Heir(heir)]].concat()).into()
+        }
+        34 => Content::PauseInvite {
+            key: dice.pick(&[invite.public(), user]),
+            is_paused: dice.below(2) == 0,
+        },
+        35 => Content::RateInvite {
+            key: invite.public(),
+            per_minute: dice.pick(&[None, Some(0), Some(1), Some(1)]),
+        },
         _ => message(author),
     }
 }
@@ -168,7 +184,7 @@ fn the_fold_follows_its_model_and_all_that_it_accepts_replays_and_verifies() {
         let made = &group.streams[&stream];
         assert_eq!(audit(&group, made).as_ref(), Ok(made.tip()), "seed {seed}");
         let (mut skimmed, slots) = (State::default(), (0..).zip(&made.slots));
-        skimmed.skim(slots.map(|(position, slot)| (position, slot.time(), slot.entry().unwrap())));
+        skimmed.skim(slots.map(|(at, slot)| (at, slot.time(), slot.entry().unwrap(), None)));
         assert_eq!(skimmed.roots(), made.state().roots(), "seed {seed}");
         let mut dice = Dice::new(seed);
         for user in USERS.into_iter().filter(|user| made.state().roster.get(&id(user)).is_some()) {
@@ -181,7 +197,7 @@ fn the_fold_follows_its_model_and_all_that_it_accepts_replays_and_verifies() {
         }
     }
     // Every content but a seal was refused, and every one but a second creation was accepted.
-    assert_eq!(seen.len(), 26 + 25, "{seen:?}");
+    assert_eq!(seen.len(), 28 + 27, "{seen:?}");
 }
 
 #[test]

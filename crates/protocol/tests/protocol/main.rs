@@ -14,6 +14,7 @@ mod model;
 mod mutations;
 mod proofs;
 mod reader;
+mod rules;
 mod signatures;
 mod story;
 mod targets;

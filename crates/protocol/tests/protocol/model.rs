@@ -16,6 +16,10 @@ pub struct Model {
     pub settings: Settings,
     /// The commits that still hold a name or a topic which can be purged.
     pub texts: BTreeSet<u64>,
+    /// Each post by a plain member, with the wait of its time. Nothing is ever dropped.
+    pub posts: Vec<(PublicKey, u32, Time)>,
+    /// Each join by an invite with a rate, and when its minute began.
+    pub joins: Vec<(PublicKey, Time)>,
     /// Each commit's entry and time, and whether history was full after it.
     pub log: Vec<(Entry, Time, bool)>,
 }
@@ -97,6 +101,9 @@ impl Model {
             | Content::Decline
             | Content::Close(_) => entry.version >= 2,
             Content::SetName(_) | Content::SetHome(_) => entry.version >= 3,
+            Content::Set(Setting::Rule(_))
+            | Content::PauseInvite { .. }
+            | Content::RateInvite { .. } => entry.version >= 3,
             Content::Add { .. } => entry.version == 1,
             _ => true,
         };
@@ -112,6 +119,7 @@ impl Model {
                 check(self.log.is_empty(), NoAccess)?;
                 (next.settings.name, next.settings.format) = (name.clone(), entry.version);
                 next.settings.full_since = (*history == Policy::Full).then_some(0);
+                next.settings.rules.guarded = entry.version >= 3;
                 next.admit(author, Role::Owner, profile, time);
             }
             Content::Join { invite, profile, .. } => {
@@ -121,6 +129,11 @@ impl Model {
                 check(
                     !self.bans.contains_key(&author),
                     if self.circle { InviteInvalid } else { Banned },
+                )?;
+                check(!self.settings.rules.closed, GroupClosed)?;
+                check(
+                    !terms.gate.is_paused,
+                    if self.circle { InviteInvalid } else { InvitePaused },
                 )?;
                 check(bare(profile), Misplaced)?;
                 terms.uses = terms.uses.map(|uses| uses - 1);
@@ -164,7 +177,7 @@ impl Model {
                 check(author == tenure, NoAccess)?;
                 check(!self.circle, Misplaced)?;
             }
-            _ => next.by_member(entry, time)?,
+            _ => next.by_member(entry, time).and_then(|()| self.check_rules(entry))?,
         }
         if entry.version >= 3 && entry.content == Content::Set(Setting::History(Policy::SinceJoin))
         {
@@ -182,9 +195,54 @@ impl Model {
             };
             next.turns.insert(*user, turn);
         }
+        next.count(self, entry, time)?;
+        let passes = matches!(entry.content, Content::PassOwnership { .. });
+        next.settings.rules.heir.take_if(|heir| passes || !next.roster.contains_key(heir));
         next.follow_texts(entry);
         next.log.push((entry.clone(), time, next.full()));
         Ok(next)
+    }
+
+    fn check_rules(&self, entry: &Entry) -> Result<(), Refusal> {
+        use {Content::*, Setting::*};
+        let (rules, role) = (self.settings.rules, self.roster[&entry.author].role);
+        let open = check(!rules.closed, GroupClosed);
+        match entry.content {
+            Message { .. } => open.and(check(!rules.read_only || role != Role::Member, ReadOnly)),
+            SetName(_)
+            | SetProfile(_)
+            | Invite { .. }
+            | Set(Name(_) | Topic(_) | Key { value: Some(_), .. }) => open,
+            Set(RetentionS(_)) => check(!rules.guarded || role == Role::Owner, Guarded),
+            _ => Ok(()),
+        }
+    }
+
+    fn count(&mut self, old: &Self, entry: &Entry, time: Time) -> Result<(), Refusal> {
+        let (author, slow_s) = (entry.author, old.settings.rules.slow_s);
+        match entry.content {
+            Content::Message { .. } | Content::SetName(_) | Content::SetProfile(_)
+                if old.roster[&author].role == Role::Member =>
+            {
+                self.posts.push((author, slow_s, time));
+                let last = old.posts.iter().rfind(|it| (it.0, it.1) == (author, slow_s));
+                let wait_s = last.map_or(0, |it| (it.2 + slow_s).saturating_sub(time));
+                check(wait_s == 0, SlowMode(wait_s))
+            }
+            Content::Join { invite, .. } => {
+                let Some(most) = old.invites[&invite].gate.per_minute else { return Ok(()) };
+                let minute = Vec::from_iter(
+                    old.joins.iter().filter(|it| it.0 == invite && time < it.1 + 60),
+                );
+                let began = minute.first().map_or(time, |it| it.1);
+                self.joins.push((invite, began));
+                check(
+                    minute.len() < most as usize,
+                    if self.circle { InviteInvalid } else { InviteBusy(began + 60 - time) },
+                )
+            }
+            _ => Ok(()),
+        }
     }
 
     fn follow_texts(&mut self, entry: &Entry) {
@@ -250,7 +308,10 @@ impl Model {
                     self.admit(*user, Role::Member, &Profile::default(), time);
                 } else {
                     let (expires, origin) = (time + 30 * 86_400, origin(true));
-                    self.invites.insert(*user, Invite { expires, uses: Some(1), origin });
+                    self.invites.insert(
+                        *user,
+                        Invite { expires, uses: Some(1), origin, gate: Gate::default() },
+                    );
                 }
             }
             Content::Leave => {
@@ -284,11 +345,39 @@ impl Model {
             Content::Set(setting @ Setting::Key { .. }) if self.settings.keys_open => {
                 self.set(setting)?
             }
+            Content::Set(Setting::Rule(rule)) => {
+                let (rules, wide) = (&mut self.settings.rules, check(!self.circle, Misplaced));
+                match *rule {
+                    Rule::ReadOnly(is_on) => rules.read_only = moderator.and(Ok(is_on))?,
+                    Rule::SlowS(seconds) => rules.slow_s = moderator.and(Ok(seconds))?,
+                    Rule::NoCircles(is_on) => {
+                        rules.no_circles = moderator.and(wide).and(Ok(is_on))?
+                    }
+                    Rule::Guarded(is_on) => rules.guarded = owner.and(Ok(is_on))?,
+                    Rule::Closed(is_on) => rules.closed = owner.and(wide).and(Ok(is_on))?,
+                    Rule::Heir(ref heir) => {
+                        owner
+                            .and(check(self.circle, Misplaced))
+                            .and(heir.as_ref().map_or(Ok(()), outranks))?;
+                        rules.heir = *heir;
+                    }
+                }
+            }
+            Content::PauseInvite { key, is_paused } => {
+                moderator.and(self.gate(key))?.is_paused = *is_paused
+            }
+            Content::RateInvite { key, per_minute } => {
+                moderator.and(check(*per_minute != Some(0), Misplaced))?;
+                self.gate(key)?.per_minute = *per_minute;
+            }
             Content::Set(setting) => moderator.and(self.set(setting))?,
             Content::Invite { key, terms } => {
                 moderator.and(check(terms.uses != Some(0), Misplaced))?;
                 let InviteTerms { expires, uses } = *terms;
-                self.invites.insert(*key, Invite { expires, uses, origin: origin(false) });
+                self.invites.insert(
+                    *key,
+                    Invite { expires, uses, origin: origin(false), gate: Gate::default() },
+                );
             }
             Content::Revoke { key } => {
                 moderator.and(check(self.invites.remove(key).is_some(), NoSuchTarget))?
@@ -313,6 +402,10 @@ impl Model {
         Ok(())
     }
 
+    fn gate(&mut self, key: &PublicKey) -> Result<&mut Gate, Refusal> {
+        Ok(&mut self.invites.get_mut(key).filter(|it| !it.is_offer()).ok_or(NoSuchTarget)?.gate)
+    }
+
     fn set(&mut self, setting: &Setting) -> Result<(), Refusal> {
         let settings = &mut self.settings;
         match setting.clone() {
@@ -324,6 +417,7 @@ impl Model {
             }
             Setting::RetentionS(Some(0)) => return Err(Misplaced),
             Setting::RetentionS(seconds) => settings.retention_s = seconds,
+            Setting::Rule(_) => unreachable!("a rule has its own checks"),
             Setting::KeysOpen(open) => settings.keys_open = open,
             Setting::Key { name, value: Some(value) } => _ = settings.keys.insert(name, value),
             Setting::Key { name, value: None } => _ = settings.keys.remove(&name),

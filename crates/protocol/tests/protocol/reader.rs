@@ -55,6 +55,11 @@ impl Reader {
                 Ok(json!({ "time": verdicts.time(), "results": results.collect::<Value>() }))
             }
             (Request::Ask(ask), Frame::Verdicts(statement))
+                if matches!(statement.value.verdicts[..], [Verdict::Own(_), ..]) =>
+            {
+                Ok(json!({ "own": verifier.own(&ask.value, &statement)? }))
+            }
+            (Request::Ask(ask), Frame::Verdicts(statement))
                 if matches!(statement.value.verdicts[..], [Verdict::Offers(_), ..]) =>
             {
                 let page = verifier.offers(&ask.value, &statement)?;

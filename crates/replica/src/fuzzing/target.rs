@@ -96,7 +96,7 @@ impl Target {
 
     /// An empty replica after a refill from this one, in parts of `bytes`.
     pub fn refilled(&self, bytes: usize) -> Self {
-        let Manifest { outline, accounts, owed, .. } = Manifest::of(&self.view);
+        let Manifest { outline, accounts, owed, meters, .. } = Manifest::of(&self.view);
         let refill = |(tenure, held): (&guildhall_machine::TenureState, &Stream)| {
             let (group, id) = (tenure.id.group, held.tip().stream());
             let reader = Reader::new(held, &self.archive, Reach::Bulk);
@@ -116,6 +116,7 @@ impl Target {
         let held = groups.flat_map(|it| it.streams.values().map(|held| (&*it.tenure, &**held)));
         let mut streams: Vec<_> = held.map(refill).collect();
         streams.iter_mut().zip(owed).for_each(|(stream, owed)| stream.owed = owed);
+        streams.iter_mut().zip(meters).for_each(|(stream, meters)| stream.set_meters(meters));
         Self { view: outline.filled(accounts, streams), ..self.clone() }
     }
 

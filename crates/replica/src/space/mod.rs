@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use guildhall_flow::CALL_LIMIT;
 use guildhall_host::Host;
 use guildhall_machine::{Group, Write};
-use guildhall_protocol::{Content, GroupId, Problem, PublicKey, Role, Setting};
+use guildhall_protocol::{Content, GroupId, Problem, PublicKey, Role, Rule, Setting};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -293,6 +293,14 @@ pub(crate) fn removes(content: &Content) -> bool {
             | Content::SetRole { role: Role::Member, .. }
             | Content::Revoke { .. }
             | Content::Decline
+            | Content::PauseInvite { is_paused: true, .. }
+            | Content::RateInvite { per_minute: Some(_), .. }
+            | Content::Set(Setting::Rule(
+                Rule::ReadOnly(true)
+                    | Rule::SlowS(1..)
+                    | Rule::NoCircles(true)
+                    | Rule::Closed(true)
+            ))
             | Content::Retract { .. }
             | Content::Purge { .. }
             | Content::Set(Setting::RetentionS(Some(_)))

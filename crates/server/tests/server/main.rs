@@ -54,6 +54,7 @@ mod many_circles;
 mod many_homes;
 mod memory;
 mod missed_handoffs;
+mod moderation;
 mod moved_homes;
 mod moves;
 mod names;

@@ -22,6 +22,7 @@ async fn governed(scene: &Scene, stream: StreamId) -> User {
     }
     scene.owner.pass_ownership(stream, heir.id).await.unwrap();
     heir.group.set_role(stream, moderator.id, Role::Moderator).await.unwrap();
+    heir.group.write(stream, guildhall_protocol::Rule::Guarded(false).into()).await.unwrap();
     for setting in [Setting::History(Policy::SinceJoin), Setting::RetentionS(Some(600))] {
         moderator.group.set(stream, setting).await.unwrap();
     }

@@ -88,7 +88,8 @@ impl Stream {
         let mut refold = self.ledger.refold(chain);
         let mut awaits_purge = self.owed.awaits(block.start()..end.size());
         for (position, encoded) in (block.start()..).zip(block.slots.encoded()) {
-            if let Some(author) = Slot::message_author(encoded).filter(|_| is_old && !awaits_purge)
+            if let Some(author) = Slot::message_author(encoded)
+                .filter(|_| is_old && !awaits_purge && refold.lets_all_post())
             {
                 refold.message(author);
                 continue;

@@ -145,6 +145,11 @@ impl Stream {
         self.settings_bytes.0
     }
 
+    /// See [`Ledger::set_meters`].
+    pub fn set_meters(&mut self, meters: guildhall_protocol::Meters) {
+        self.ledger.set_meters(meters);
+    }
+
     pub fn expired(&self) -> u64 {
         self.expired
     }

@@ -37,7 +37,10 @@ fn repeats(cases: &mut Cases) {
 }
 
 /// Ada reads all of Ben's circle, after these entries and then one that the fold is not asked about.
-fn whole_circle(before: &[(&str, Content)], (author, content): (&str, Content)) -> Exchange {
+pub(super) fn whole_circle(
+    before: &[(&str, Content)],
+    (author, content): (&str, Content),
+) -> Exchange {
     let mut group = early();
     let circle = group.circle();
     group.write("ben", circle, Content::Offer { user: id("cy") });

@@ -8,6 +8,7 @@ mod keys;
 pub mod losses;
 mod names;
 mod pages;
+mod rules;
 mod snapshots;
 mod statements;
 mod tails;
@@ -38,6 +39,7 @@ pub static CASES: LazyLock<Vec<Case>> = LazyLock::new(|| {
     keys::add(&mut cases);
     losses::add(&mut cases);
     names::add(&mut cases);
+    rules::add(&mut cases);
     cases.0
 });
 

@@ -153,6 +153,14 @@ fn contents(group: &Authority) -> Vec<Content> {
         Content::Set(Setting::KeysOpen(true)),
         Content::Set(Setting::Key { name: "icon".into(), value: None }),
         Content::Revoke { key: id("invite") },
+        Content::PauseInvite { key: id("invite"), is_paused: true },
+        Content::RateInvite { key: id("invite"), per_minute: Some(600) },
+        Rule::ReadOnly(true).into(),
+        Rule::SlowS(30).into(),
+        Rule::NoCircles(true).into(),
+        Rule::Guarded(false).into(),
+        Rule::Heir(Some(user)).into(),
+        Rule::Closed(true).into(),
         Content::PassOwnership { user, record },
         Content::Removal { user },
         Content::Expire { before: u64::MAX, retention_s: 30 },
@@ -204,13 +212,21 @@ pub fn all() -> Value {
     );
     let slots = [0, 4, 7, 10].map(|position| group.wide().served(position));
     let verdicts = |kind| (0..).map_while(move |number| decode::<Verdict>(&[kind, number]).ok());
+    let link = *group.wide().state().invites.get(&id("invite")).unwrap();
+    let gated = |(is_paused, per_minute)| Invite { gate: Gate { is_paused, per_minute }, ..link };
+    let by_rules = {
+        use Refusal::*;
+        [ReadOnly, SlowMode(30), NoCircles, Guarded, InvitePaused, InviteBusy(9), GroupClosed]
+    };
     let valid = [
         valid("Content", contents(&group)),
         valid("Settings", [Settings::default(), settings]),
         valid("Settings", states.iter().map(|state| (*state.settings).clone())),
         valid("Member", new.wide().state().roster.iter().map(|(_, member)| member.clone())),
         valid("Invite", states.iter().flat_map(|state| state.invites.iter().map(|row| *row.1))),
+        valid("Invite", [(true, None), (false, Some(600))].map(gated)),
         valid("Slot", slots),
+        valid("Verdict", by_rules.map(Verdict::Refused)),
         valid(
             "Verdict",
             verdicts(2).chain(verdicts(3)).chain([

@@ -57,7 +57,12 @@ pub fn every_read(stream: StreamId) -> Vec<Operation> {
     let reads = [whole(stream), newest].map(Operation::Read);
     let lists = [MapName::Roster, MapName::Bans, MapName::Invites].map(list);
     let others = [open(vec![whole(stream)], None), Operation::Seal { stream, tenure: 0 }];
-    reads.into_iter().chain(lists).chain(others).collect()
+    reads
+        .into_iter()
+        .chain(lists)
+        .chain(others)
+        .chain([Operation::Own { stream, from: 0 }])
+        .collect()
 }
 
 impl Wire {

@@ -46,6 +46,7 @@ fn hidden() -> impl Strategy<Value = Hidden> {
         1 => Just(Act::DeadInvite),
         1 => Just(Act::Purge),
         1 => Just(Act::ExpireQuickly),
+        1 => Just(Act::Lock),
     ];
     (0..4_usize, act).prop_map(|(circle, act)| Hidden { circle, act })
 }

@@ -35,6 +35,8 @@ fn attempts(wire: &Wire, user: &SecretKey, circle: StreamId) -> Vec<Content> {
         Content::SetProfile(named),
         Content::Set(Setting::KeysOpen(true)),
         Content::Invite { key: own, terms: InviteTerms { expires: 1, uses: None } },
+        guildhall_protocol::Rule::Heir(Some(inside)).into(),
+        Content::PauseInvite { key: invite.public(), is_paused: false },
         Content::Revoke { key: invite.public() },
         Content::Retract { position: 1, salt_hash: Hash::ZERO },
         Content::Purge { ranges: vec![0..1, 5..50] },

@@ -61,6 +61,8 @@ pub enum Act {
     DeadInvite,
     Purge,
     ExpireQuickly,
+    /// Sets rules, and pauses an invite that the observers hold.
+    Lock,
 }
 
 pub struct Twin {
@@ -227,6 +229,12 @@ impl Twin {
                 Act::DeadInvite => {
                     vec![Content::Invite { key, terms: InviteTerms { expires: 1, uses: None } }]
                 }
+                Act::Lock => vec![
+                    Content::Invite { key, terms: InviteTerms { expires: u32::MAX, uses: None } },
+                    Content::PauseInvite { key, is_paused: true },
+                    guildhall_protocol::Rule::ReadOnly(true).into(),
+                    guildhall_protocol::Rule::SlowS(60).into(),
+                ],
                 Act::Purge => vec![text("oops"), Content::Purge { ranges: vec![0..1, 1..2] }],
                 Act::ExpireQuickly => vec![Content::Set(Setting::RetentionS(Some(1)))],
             };

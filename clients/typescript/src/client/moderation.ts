@@ -1,0 +1,104 @@
+// Clearing up after many people at once. Who came by an invite and who wrote what are read from verified history.
+
+import { removedBy } from "../rules/entry.js";
+import { LIMITS } from "../rules/limits.js";
+import { isAuthorsText, purgesOf } from "../rules/moderation.js";
+import type { Addressed, Content, Entry } from "../wire/entries.js";
+import type { Hash, Key } from "../wire/state.js";
+import { errorForEntry, Refused } from "./errors.js";
+import type { Group } from "./group.js";
+
+/** Bans are committed four at a time, so a full request of them would be long in answering. */
+const REQUEST_ENTRIES = 64;
+const NO_SLOTS = { kind: "From", start: 0n, count: 0 } as const;
+
+/** Everyone who has joined `stream` by one invite since a time by the authority's clock, unless they now have a role there. */
+export interface Raid {
+  readonly stream: Hash;
+  readonly invite: Key;
+  readonly since: number;
+  readonly spared?: ReadonlySet<Key>;
+}
+
+/** Whom `clearRaid` would take for raiders. It finds no join below the user's floor. */
+export async function raiders(group: Group, raid: Raid): Promise<Map<Key, { name: string; isBanned: boolean }>> {
+  const [found, trusted] = [new Map<Key, { name: string; isBanned: boolean }>(), new Set<Key | null>()];
+  for await (const [, entry] of scan(group, raid.stream, raid.since)) {
+    const { author, content } = entry;
+    trusted.delete(removedBy(entry));
+    if (content.kind === "Join" && content.invite === raid.invite)
+      found.set(author, { name: content.profile.name, isBanned: false });
+    const judged = (content.kind === "Ban" || content.kind === "Unban") && found.get(content.user);
+    if (judged) judged.isBanned = content.kind === "Ban";
+    if (content.kind === "SetRole" && content.role === "Member") trusted.delete(content.user);
+    else if (content.kind === "SetRole" || content.kind === "PassOwnership") trusted.add(content.user);
+  }
+  return new Map([...found].filter(([user]) => !trusted.has(user) && !raid.spared?.has(user)));
+}
+
+/**
+ * Pauses the invite, bans its raiders, and purges their messages and names since that time. For a raid on the group it
+ * also purges in each of the user's circles but the `unmoderated`. After an error it can be repeated.
+ */
+export async function clearRaid(
+  group: Group,
+  raid: Raid,
+): Promise<{ banned: number; purged: number; unmoderated: Hash[] }> {
+  await group.write(raid.stream, { kind: "PauseInvite", key: raid.invite, is_paused: true }).catch((error: unknown) => {
+    // Only a moderator is told that it is gone, and it then admits nobody.
+    if (!(error instanceof Refused && error.refusal === "NoSuchTarget")) throw error;
+  });
+  const found = await raiders(group, raid);
+  const bans = [...found].flatMap(([user, { isBanned }]): Content[] => (isBanned ? [] : [{ kind: "Ban", user }]));
+  await writeAll(group, raid.stream, bans);
+  // They wrote until they were banned, so the history is read again.
+  const [authors, cleared] = [new Set(found.keys()), { banned: bans.length, purged: 0, unmoderated: [] as Hash[] }];
+  for (const { state, member } of (await group.snapshot()).streams) {
+    const { stream } = state.head;
+    if (raid.stream !== group.id && raid.stream !== stream) continue;
+    if (member.role === "Member") cleared.unmoderated.push(stream);
+    else cleared.purged += await purgeAuthors(group, stream, authors, raid.since);
+  }
+  return cleared;
+}
+
+/** Purges the messages and names of `authors` from the time `since` and the user's floor on, and says how many. */
+export async function purgeAuthors(group: Group, stream: Hash, authors: ReadonlySet<Key>, since = 0): Promise<number> {
+  const texts: [bigint, boolean][] = [];
+  for await (const [position, entry] of scan(group, stream, since))
+    if (authors.has(entry.author) && isAuthorsText(entry)) texts.push([position, entry.content.kind === "Message"]);
+  await writeAll(group, stream, purgesOf(texts));
+  return texts.length;
+}
+
+/** Retracts all the user's messages and names in one stream, also those of earlier stays, and says how many. */
+export async function retractAll(group: Group, stream: Hash): Promise<number> {
+  const [{ state, numbering }, retractions] = [await group.read(stream, NO_SLOTS), [] as Content[]];
+  for (let from = 0n; from <= state.head.position; from += BigInt(LIMITS.ownSlots))
+    for (const [index, salt_hash] of await group.own(stream, from))
+      retractions.push({ kind: "Retract", position: numbering.position(index), salt_hash });
+  await writeAll(group, stream, retractions);
+  return retractions.length;
+}
+
+async function* scan(group: Group, stream: Hash, since: number): AsyncGenerator<[bigint, Entry], void> {
+  const { state, member, numbering } = await group.read(stream, NO_SLOTS);
+  let [start, end] = [member.floor, state.head.position + 1n];
+  // A stream's time never falls.
+  while (since > 0 && start < end) {
+    const middle = (start + end) / 2n;
+    const [commit] = (await group.read(stream, { kind: "From", start: numbering.position(middle), count: 1 })).page;
+    if (commit && commit.header.time < since) start = middle + 1n;
+    else end = middle;
+  }
+  for await (const page of group.pages(stream, numbering.position(start)))
+    for (const { position, entry } of page) if (entry) yield [position, entry];
+}
+
+async function writeAll(group: Group, stream: Hash, contents: readonly Content[]): Promise<void> {
+  for (let done = 0; done < contents.length; done += REQUEST_ENTRIES) {
+    const entries = await Promise.all(contents.slice(done, done + REQUEST_ENTRIES).map((it) => group.sign(stream, it)));
+    for (const [at, result] of (await group.submit(entries)).entries())
+      if (typeof result === "string") throw errorForEntry(entries[at] as Addressed, result);
+  }
+}

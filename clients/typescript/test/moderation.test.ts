@@ -1,0 +1,84 @@
+// Rules, raids and retractions against real servers.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { Client, clearRaid, type Group, parseLink, type Rule, retractAll, SecretKey } from "../src/index.js";
+import { type Cluster, startCluster } from "./cluster.js";
+import { pinned } from "./resident.js";
+
+let cluster: Cluster;
+
+before(async () => {
+  cluster = await startCluster();
+});
+
+after(async () => {
+  pinned.close();
+  await cluster.stop();
+});
+
+async function join(link: string, name: string): Promise<Group> {
+  const { group, session } = await new Client({ key: new SecretKey(), transport: pinned, name }).join(link);
+  session.close();
+  return group;
+}
+
+async function moderated(name: string) {
+  const link = await cluster.found(name);
+  const moe = await join(link, "moe");
+  await cluster.owner("role", name, "moe", "moderator");
+  return { link, moe, invite: new SecretKey(parseLink(link).invites[0]?.[1]).public };
+}
+
+/** The messages and names that the user can read. */
+async function texts(group: Group): Promise<string[]> {
+  const all = [];
+  for await (const page of group.pages(group.id))
+    for (const content of page.map(({ entry }) => entry?.content)) {
+      if (content?.kind === "Message") all.push(new TextDecoder().decode(content.body));
+      if (content?.kind === "Join" && content.profile.name) all.push(content.profile.name);
+    }
+  return all;
+}
+
+test("each rule refuses in clear words", { timeout: 120_000 }, async () => {
+  const { link, moe, invite } = await moderated("Ruled");
+  const [bob, { id }] = [await join(link, "bob"), moe];
+  const set = (value: Rule) => moe.write(id, { kind: "Set", value: { kind: "Rule", value } });
+  await set({ kind: "SlowS", value: 3600 });
+  await bob.sendText(id, "once");
+  await assert.rejects(bob.sendText(id, "twice"), /slow mode is on/);
+  await assert.rejects(bob.write(id, { kind: "SetName", value: "twice" }), { refusal: "SlowMode" });
+  await set({ kind: "ReadOnly", value: true });
+  await assert.rejects(bob.sendText(id, "scam"), /only moderators can post/);
+  await assert.rejects(moe.write(id, { kind: "Set", value: { kind: "RetentionS", value: 1 } }), /only the owner/);
+  await moe.write(id, { kind: "RateInvite", key: invite, per_minute: 1 });
+  await join(link, "cyd");
+  await assert.rejects(join(link, "dee"), /try again in a minute/);
+  await cluster.owner("group", "close", "Ruled");
+  await assert.rejects(moe.sendText(id, "late"), /owner has closed it/);
+});
+
+test("a moderator clears a raid, and a member retracts all after a return", { timeout: 120_000 }, async () => {
+  const { link, moe, invite } = await moderated("Raided");
+  const [eve, mal, { id }] = [await join(link, "eve"), await join(link, "mal"), moe];
+  const body = new TextEncoder().encode("text");
+  const post = (user: Group) => user.sign(id, { kind: "Message", content_type: "text/plain", body });
+  // More ranges than one purge has, and more positions than a moderator's.
+  for (let round = 0; round < 7; round++)
+    await moe.submit(await Promise.all(Array.from({ length: 80 }, () => [eve, mal, moe].map(post)).flat()));
+  await eve.write(id, { kind: "Leave" });
+  const raid = { stream: id, invite, since: 1 };
+  assert.deepEqual(await clearRaid(moe, raid), { banned: 2, purged: 1122, unmoderated: [] });
+  assert.deepEqual(await texts(moe), ["moe", ...Array(560).fill("text")]);
+  await assert.rejects(join(link, "late"), /the invite is paused/);
+
+  await moe.write(id, { kind: "PauseInvite", key: invite, is_paused: false });
+  const bob = await join(link, "bob");
+  await moe.sendText(id, "below the next floor");
+  await cluster.owner("settings", "Raided", "--history", "since-join");
+  await moe.write(id, { kind: "Leave" });
+  (await moe.join(parseLink(link))).close();
+  assert.equal(await retractAll(moe, id), 563);
+  assert.deepEqual(await texts(bob), ["bob"]);
+});

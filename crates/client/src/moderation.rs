@@ -1,0 +1,235 @@
+//! Holding invites back, and clearing up after many people at once.
+//!
+//! Who came by an invite and who wrote what are read from verified history, so the authority keeps
+//! no index for it, and people who have left are found like any others.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+
+use futures::TryStreamExt;
+use futures::future::{join_all, try_join_all};
+use guildhall_protocol::limits::{PURGE_POSITIONS_MAX, PURGE_RANGES_MAX, READS_MAX};
+use guildhall_protocol::verify::{Commit, Receipt};
+use guildhall_protocol::{
+    Class, Content, Entry, Positions, PublicKey, Refusal, Role, StreamId, Time, Window,
+};
+
+use crate::error::refused;
+use crate::{Error, Group};
+
+/// Entries in each request of a bulk write. Bans are committed four at a time, so a full request of
+/// them would be long in answering.
+const REQUEST_ENTRIES: usize = 64;
+/// Entries under way at once.
+const WAVE_ENTRIES: usize = 8 * REQUEST_ENTRIES;
+
+/// Everyone who has joined a stream by one invite since some time, unless they now have a role there.
+#[derive(Clone, Debug)]
+pub struct Raid {
+    /// The stream of the invite.
+    pub stream: StreamId,
+    /// The invite's public half. It may have been revoked or used up.
+    pub invite: PublicKey,
+    /// By the authority's clock: see [`Group::time`].
+    pub since: Time,
+    /// Those who are known to be no raiders.
+    pub spared: BTreeSet<PublicKey>,
+}
+
+/// One of a [`Raid`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Raider {
+    /// As they joined, unless that has been purged.
+    pub name: String,
+    /// Whether they are banned already.
+    pub is_banned: bool,
+}
+
+/// What [`Group::clear_raid`] did.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Cleared {
+    /// How many it banned.
+    pub banned: usize,
+    /// How many messages and names it purged.
+    pub purged: usize,
+    /// The user's circles that it left alone, since they are no moderator there.
+    pub unmoderated: Vec<StreamId>,
+}
+
+impl Group {
+    /// Has the invite whose public half is `key` admit nobody for now, or admit again.
+    pub async fn pause_invite(
+        &self,
+        stream: StreamId,
+        key: PublicKey,
+        is_paused: bool,
+    ) -> Result<Receipt, Error> {
+        self.write(stream, Content::PauseInvite { key, is_paused }).await
+    }
+
+    /// Sets how many that invite admits in a minute, or lifts the limit.
+    pub async fn rate_invite(
+        &self,
+        stream: StreamId,
+        key: PublicKey,
+        per_minute: Option<u32>,
+    ) -> Result<Receipt, Error> {
+        self.write(stream, Content::RateInvite { key, per_minute }).await
+    }
+
+    /// Whom [`Self::clear_raid`] would take for raiders. It finds no join below the user's floor.
+    pub async fn raiders(&self, raid: &Raid) -> Result<BTreeMap<PublicKey, Raider>, Error> {
+        let (mut raiders, mut trusted) = (BTreeMap::new(), BTreeSet::new());
+        let note = |_, entry: &Entry| {
+            entry.removes().map(|user| trusted.remove(&user));
+            match entry.content {
+                Content::Join { invite, ref profile, .. } if invite == raid.invite => {
+                    raiders.insert(
+                        entry.author,
+                        Raider { name: profile.name.clone(), is_banned: false },
+                    );
+                }
+                Content::Ban { user } | Content::Unban { user } => {
+                    raiders.entry(user).and_modify(|it| it.is_banned = entry.removes().is_some());
+                }
+                Content::SetRole { user, role: Role::Member } => _ = trusted.remove(&user),
+                Content::SetRole { user, .. } | Content::PassOwnership { user, .. } => {
+                    _ = trusted.insert(user)
+                }
+                _ => {}
+            }
+        };
+        self.scan(raid.stream, raid.since, note).await?;
+        raiders.retain(|user, _| !trusted.contains(user) && !raid.spared.contains(user));
+        Ok(raiders)
+    }
+
+    /// Pauses the invite, bans its [raiders](Self::raiders), and purges their messages and names
+    /// since that time. For a raid on the group it also purges in each circle that the user
+    /// moderates. After an error it can be repeated, and does what is left.
+    pub async fn clear_raid(&self, raid: &Raid) -> Result<Cleared, Error> {
+        match self.pause_invite(raid.stream, raid.invite, true).await {
+            // Only a moderator is told that it is gone, and it then admits nobody.
+            Ok(_) | Err(Error::Refused(Refusal::NoSuchTarget)) => {}
+            Err(error) => return Err(error),
+        }
+        self.remove_raiders(raid).await.map_err(Error::after_change)
+    }
+
+    async fn remove_raiders(&self, raid: &Raid) -> Result<Cleared, Error> {
+        let raiders = self.raiders(raid).await?;
+        let unbanned = raiders.iter().filter(|(_, raider)| !raider.is_banned);
+        let bans = Vec::from_iter(unbanned.map(|(&user, _)| Content::Ban { user }));
+        self.write_all(raid.stream, &bans).await?;
+        // They wrote until they were banned, so the history is read again.
+        let (raiders, mut cleared) = (raiders.into_keys().collect(), Cleared::default());
+        let (snapshot, is_group) = (self.snapshot().await?, raid.stream == self.id().stream());
+        for stream in snapshot.streams().iter().filter(|it| is_group || it.id() == raid.stream) {
+            match stream.member().role {
+                Role::Member => cleared.unmoderated.push(stream.id()),
+                _ => {
+                    cleared.purged += self.purge_authors(stream.id(), &raiders, raid.since).await?
+                }
+            }
+        }
+        Ok(Cleared { banned: bans.len(), ..cleared })
+    }
+
+    /// Purges the messages and names of `authors` from the time `since` and the user's floor on, and
+    /// says how many. After an error it can be repeated.
+    pub async fn purge_authors(
+        &self,
+        stream: StreamId,
+        authors: &BTreeSet<PublicKey>,
+        since: Time,
+    ) -> Result<usize, Error> {
+        let mut texts = Vec::new();
+        let note = |position, entry: &Entry| {
+            if authors.contains(&entry.author) && entry.is_authors_text() {
+                texts.push((position, entry.content.class() == Class::Message));
+            }
+        };
+        self.scan(stream, since, note).await?;
+        self.write_all(stream, &purges(&texts)).await.map(|()| texts.len())
+    }
+
+    /// Shows `each` every readable entry from the time `since` to the head, in order, with its position.
+    pub async fn scan(
+        &self,
+        stream: StreamId,
+        since: Time,
+        mut each: impl FnMut(u64, &Entry),
+    ) -> Result<(), Error> {
+        let start = self.position_at(stream, since).await?;
+        let pages = self
+            .export(stream, start..u64::MAX, READS_MAX / 2, std::convert::identity::<Vec<Commit>>)
+            .await?;
+        let mut pages = pin!(pages);
+        while let Some(page) = pages.try_next().await? {
+            for commit in &page {
+                commit.entry().inspect(|entry| each(commit.position(), entry));
+            }
+        }
+        Ok(())
+    }
+
+    /// That of the first readable commit from `time` on. A stream's time never falls.
+    async fn position_at(&self, stream: StreamId, time: Time) -> Result<u64, Error> {
+        let shown = self.read(stream, Window::NONE).await?.stream;
+        let mut left = shown.indexes();
+        while time > 0 && !left.is_empty() {
+            let start = left.start.midpoint(left.end);
+            let page = self.read_indexes(stream, Window::From { start, count: 1 }).await?.page;
+            match page.first().is_some_and(|commit| commit.header().time < time) {
+                true => left.start = start + 1,
+                false => left.end = start,
+            }
+        }
+        Ok(shown.numbering().position(left.start))
+    }
+
+    /// Commits any number of entries that take no turn, roughly in their order. It ends with the
+    /// first wave in which one fails.
+    pub(crate) async fn write_all(
+        &self,
+        stream: StreamId,
+        contents: &[Content],
+    ) -> Result<(), Error> {
+        for (done, wave) in contents.chunks(WAVE_ENTRIES).enumerate() {
+            let requests = wave.chunks(REQUEST_ENTRIES).map(|some| self.write_some(stream, some));
+            Error::of_all(join_all(requests).await).map_err(|it| it.after_changes(done))?;
+        }
+        Ok(())
+    }
+
+    async fn write_some(&self, stream: StreamId, contents: &[Content]) -> Result<(), Error> {
+        let entries = try_join_all(contents.iter().map(|it| self.sign(stream, it.clone()))).await?;
+        let verdicts = self.submit(entries.clone()).await?;
+        let results = entries.iter().zip(verdicts.results());
+        Error::of_all(results.map(|(entry, result)| result.map_err(|it| refused(entry, it))))
+    }
+}
+
+/// Purges of a moderator's size for ascending positions, each with whether it holds a message. A
+/// name is named singly, so that it goes although it is in use. The newest come first, since a
+/// guarded stream may refuse the oldest.
+fn purges(texts: &[(u64, bool)]) -> Vec<Content> {
+    let purge = |ranges: &[Positions]| Content::Purge { ranges: ranges.to_vec() };
+    let of_some = |texts: &[(u64, bool)]| {
+        let runs = texts.chunk_by(|earlier, later| earlier.1 && *later == (earlier.0 + 1, true));
+        let ranges = Vec::from_iter(runs.map(|run| run[0].0..run[0].0 + run.len() as u64));
+        Vec::from_iter(ranges.rchunks(PURGE_RANGES_MAX).map(purge))
+    };
+    texts.rchunks(PURGE_POSITIONS_MAX as usize).flat_map(of_some).collect()
+}
+
+#[test]
+fn purges_take_exactly_the_texts_and_each_is_within_a_moderators_rights() {
+    let scattered = (0..3000).step_by(2).map(|position| (position, true));
+    let texts = Vec::from_iter(scattered.chain((3000..6000).map(|at| (at, at != 4000))));
+    let all = purges(&texts);
+    assert!(all.iter().all(|purge| purge.check_size().is_ok() && !purge.erases_much()));
+    let purged = all.iter().rev().flat_map(|purge| purge.purged().into_owned()).flatten();
+    assert!(purged.eq(texts.iter().map(|(position, _)| *position)));
+    assert!(all.iter().any(|purge| purge.singles().contains(&4000)) && all.len() < 12);
+}

@@ -1,0 +1,53 @@
+//! Taking back all that the user has written.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use guildhall_protocol::limits::{OWN_SLOTS, READS_MAX};
+use guildhall_protocol::verify::{Receipt, VerifiedStream};
+use guildhall_protocol::{Content, Operation, Refusal, Role, StreamId, Window};
+
+use crate::query::Query;
+use crate::question::Routing;
+use crate::{Error, Group};
+
+impl Group {
+    /// Retracts all the user's messages and names in one stream, also those of earlier stays, and
+    /// says how many. The authority finds them. After an error it can be repeated.
+    pub async fn retract_all(&self, stream: StreamId) -> Result<usize, Error> {
+        let shown = self.read(stream, Window::NONE).await?.stream;
+        let starts = stream::iter((0..shown.indexes().end).step_by(OWN_SLOTS));
+        let found = starts.map(|from| self.retractions(&shown, from)).buffered(READS_MAX / 2);
+        let retractions = found.try_concat().await?;
+        self.write_all(stream, &retractions).await.map(|()| retractions.len())
+    }
+
+    /// [Retracts all](Self::retract_all) in a circle, or in the group and each of the user's circles,
+    /// and then leaves. A circle that they have left before is out of their reach.
+    pub async fn retract_and_leave(&self, stream: StreamId) -> Result<(usize, Receipt), Error> {
+        let (snapshot, is_group) = (self.snapshot().await?, stream == self.id().stream());
+        if is_group && snapshot.streams()[0].member().role == Role::Owner {
+            return Err(Refusal::OwnerMustStay.into());
+        }
+        let mut count = 0;
+        for left in snapshot.streams().iter().filter(|it| is_group || it.id() == stream) {
+            count += self.retract_all(left.id()).await.map_err(|it| it.after_changes(count))?;
+        }
+        Ok((count, self.leave(stream).await.map_err(|it| it.after_changes(count))?))
+    }
+
+    /// Those of the user's texts in the [`OWN_SLOTS`] slots from the index `from`.
+    pub(crate) async fn retractions(
+        &self,
+        shown: &VerifiedStream,
+        from: u64,
+    ) -> Result<Vec<Content>, Error> {
+        let operation = Operation::Own { stream: shown.id(), from };
+        let mut query = Query::new(operation, Routing::History, |verifier, ask, signed| {
+            verifier.own(ask, signed)
+        });
+        let retraction = |(index, salt_hash)| Content::Retract {
+            position: shown.numbering().position(index),
+            salt_hash,
+        };
+        Ok(self.exchange(&mut query).await?.into_iter().map(retraction).collect())
+    }
+}

@@ -1,0 +1,73 @@
+//! Clearing up after everyone who came by one invite.
+
+use std::collections::BTreeSet;
+
+use guildhall_client::{Cleared, Raid};
+use serde_json::json;
+
+use super::invites::named_invites;
+use super::values::{self, Since};
+use crate::account::Account;
+use crate::failure::{Failure, Outcome};
+use crate::names::short;
+use crate::output::{quoted, timestamp};
+use crate::visit::Place;
+
+#[derive(clap::Args)]
+pub struct ClearRaid {
+    /// GROUP or GROUP/CIRCLE
+    place: Place,
+    /// The invite's link, or its id from `invite list` or `history`
+    invite: String,
+    /// When the raid began: such as 20m for that long ago, or a time as `tail` prints it
+    #[arg(long, value_name = "TIME", value_parser = values::since)]
+    since: Since,
+    /// Spare this user. May be repeated. Moderators are always spared
+    #[arg(long, value_name = "USER")]
+    except: Vec<String>,
+    /// List who would be banned, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+}
+
+impl ClearRaid {
+    pub async fn run(self, account: &mut Account) -> Outcome {
+        let (visit, output) = (account.visit(&self.place).await?, account.output);
+        let (stream, since) = (visit.stream, self.since.at(visit.snapshot.time())?);
+        let invites = named_invites(&visit, &self.invite).await?;
+        let &(_, invite) = invites.iter().find(|it| it.0 == stream).ok_or_else(|| {
+            Failure::usage("that link holds no invite to this stream")
+                .next("name the place that it was made for")
+        })?;
+        let mut raid = Raid { stream, invite, since, spared: BTreeSet::new() };
+        for user in &self.except {
+            raid.spared.insert(visit.find_user_or_former(user).await?.key);
+        }
+        visit.warn_of_floor(output, since);
+        if self.dry_run {
+            return visit.group.raiders(&raid).await?.iter().try_for_each(|(user, raider)| {
+                let value =
+                    json!({ "user": user, "name": raider.name, "banned": raider.is_banned });
+                let note = if raider.is_banned { " (banned already)" } else { "" };
+                output.emit(value, format_args!("{user} {}{note}", quoted(&raider.name)))
+            });
+        }
+        let Cleared { banned, purged, unmoderated } =
+            visit.group.clear_raid(&raid).await.map_err(super::repeatable)?;
+        if !unmoderated.is_empty() {
+            let circles = Vec::from_iter(unmoderated.iter().map(short)).join(", ");
+            output.warn(format_args!(
+                "nothing was purged in the circles that you do not moderate: {circles}"
+            ));
+        }
+        output.done(
+            json!({ "invite": invite, "since": since, "banned": banned, "purged": purged }),
+            format_args!(
+                "The invite {} admits nobody now. Of those who came by it since {}, banned {banned}, and purged {purged} messages and names",
+                short(invite),
+                timestamp(since)
+            ),
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,96 @@
+//! Counts what has a rate: posts in slow mode, joins by an invite, and moderators' purges of old history.
+//!
+//! No root covers the counts, and nobody can list them. A withheld slot does not show its author, so
+//! a replay can count fewer posts than the authority did, but never more: it takes all that the
+//! authority took. Replicas must decide alike, so one that is refilled is given its fellows' counts.
+
+use imbl::{OrdMap, OrdSet};
+use serde::{Deserialize, Serialize};
+
+use crate::{PublicKey, Time};
+
+/// What is counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Meter {
+    /// A member's posts, under this [`slow_s`](crate::Rules::slow_s).
+    Posts(PublicKey, u32),
+    /// The joins by an invite.
+    Joins(PublicKey),
+    /// The positions in a moderator's purges that reach back past [`crate::limits::RECENT_S`].
+    OldPurges(PublicKey),
+}
+
+impl Meter {
+    fn period_s(self) -> u32 {
+        match self {
+            Self::Posts(_, slow_s) => slow_s,
+            Self::Joins(_) => 60,
+            Self::OldPurges(_) => 24 * 3600,
+        }
+    }
+}
+
+/// When each meter's period ends, and its count. A period begins with the first use after the last.
+pub type MeterRows = OrdMap<Meter, (Time, u32)>;
+
+/// The meters whose periods are running. Cloning is cheap.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "MeterRows", into = "MeterRows")]
+pub struct Meters {
+    rows: MeterRows,
+    ends: OrdSet<(Time, Meter)>,
+}
+
+impl From<MeterRows> for Meters {
+    fn from(rows: MeterRows) -> Self {
+        Self { ends: rows.iter().map(|(meter, (end, _))| (*end, *meter)).collect(), rows }
+    }
+}
+
+impl From<Meters> for MeterRows {
+    fn from(meters: Meters) -> Self {
+        meters.rows
+    }
+}
+
+impl Meters {
+    /// All that is stored of them.
+    pub fn rows(&self) -> &MeterRows {
+        &self.rows
+    }
+
+    /// Adds `count` if that makes at most `most`, or else says in how many seconds the period ends.
+    pub(crate) fn spend(
+        &mut self,
+        meter: Meter,
+        count: u32,
+        most: u32,
+        now: Time,
+    ) -> Result<(), u32> {
+        let running = self.rows.get(&meter).copied().filter(|(end, _)| now < *end);
+        let (end, used) = running.unwrap_or((now.saturating_add(meter.period_s()), 0));
+        let used = used.checked_add(count).filter(|used| *used <= most).ok_or(end - now)?;
+        self.forget(now);
+        self.rows.insert(meter, (end, used));
+        self.ends.insert((end, meter));
+        Ok(())
+    }
+
+    /// Drops the periods that have ended. No outcome depends on when that is done.
+    pub(crate) fn forget(&mut self, now: Time) {
+        while let Some(&(_, meter)) = self.ends.get_min().filter(|(end, _)| *end <= now) {
+            self.ends.remove_min();
+            self.rows.remove(&meter);
+        }
+    }
+}
+
+#[test]
+fn a_period_begins_with_its_first_use_and_leaves_nothing() {
+    let (mut meters, joins) = (Meters::default(), Meter::Joins(PublicKey::ZERO));
+    let outcomes = [100, 130, 159, 160, 161, 162].map(|now| meters.spend(joins, 1, 2, now));
+    assert_eq!(outcomes, [Ok(()), Ok(()), Err(1), Ok(()), Ok(()), Err(58)]);
+    let mut stored = Meters::from(meters.rows().clone());
+    stored.forget(220);
+    assert!(stored.rows.is_empty() && stored.ends.is_empty());
+}

@@ -1,0 +1,153 @@
+//! Who may do what in a stream, and how often: the rules that its moderators and its owner set.
+
+use serde::{Deserialize, Serialize};
+
+use crate::fold::require;
+use crate::limits::{PURGE_POSITIONS_MAX, RECENT_S};
+use crate::meters::Meter;
+use crate::{Content, Entry, Facts, PublicKey, Refusal, Role, Setting, State, Time};
+
+/// Part of a stream's [settings](crate::Settings), from format 3 on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rules {
+    /// Only moderators post.
+    pub read_only: bool,
+    /// A plain member waits so long between two messages or changes of name. 0 is off.
+    pub slow_s: u32,
+    /// Only the group's moderators make circles. Group-wide stream only.
+    pub no_circles: bool,
+    /// Only the owner sets the retention, or purges much. A stream created in format 3 starts so.
+    pub guarded: bool,
+    /// Who gets the circle if its owner goes. It lapses when they go, or ownership passes.
+    pub heir: Option<PublicKey>,
+    /// Nothing is [added](Content::adds) to the group or its circles. Group-wide stream only.
+    pub closed: bool,
+}
+
+/// A change to one of the [`Rules`].
+#[allow(missing_docs)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rule {
+    ReadOnly(bool),
+    SlowS(u32),
+    NoCircles(bool),
+    Guarded(bool),
+    Heir(Option<PublicKey>),
+    Closed(bool),
+}
+
+impl From<Rule> for Content {
+    fn from(rule: Rule) -> Self {
+        Self::Set(Setting::Rule(rule))
+    }
+}
+
+impl Content {
+    /// Whether it adds a text, a member, a circle or a way in.
+    pub fn adds(&self) -> bool {
+        use Setting::{Key, Name, Topic};
+        self.names_author()
+            || matches!(
+                self,
+                Self::Message { .. }
+                    | Self::Invite { .. }
+                    | Self::Offer { .. }
+                    | Self::Accept
+                    | Self::Set(Name(_) | Topic(_) | Key { value: Some(_), .. })
+            )
+    }
+
+    /// Whether a [guarded](Rules::guarded) stream keeps it to the owner.
+    pub fn erases_much(&self) -> bool {
+        match self {
+            Self::Purge { .. } => self.purged_count() > PURGE_POSITIONS_MAX,
+            _ => matches!(self, Self::Set(Setting::RetentionS(_))),
+        }
+    }
+
+    fn purged_count(&self) -> u32 {
+        let length = |it: &crate::Positions| u32::try_from(it.end.saturating_sub(it.start));
+        self.purged().iter().map(|it| length(it).unwrap_or(u32::MAX)).fold(0, u32::saturating_add)
+    }
+}
+
+impl Rules {
+    /// The rules after `entry`, which is allowed.
+    pub fn after(mut self, entry: &Entry) -> Self {
+        match entry.content {
+            Content::Create { .. } => self.guarded = entry.version >= crate::FORMAT_3,
+            Content::Set(Setting::Rule(rule)) => match rule {
+                Rule::ReadOnly(is_on) => self.read_only = is_on,
+                Rule::SlowS(seconds) => self.slow_s = seconds,
+                Rule::NoCircles(is_on) => self.no_circles = is_on,
+                Rule::Guarded(is_on) => self.guarded = is_on,
+                Rule::Heir(user) => self.heir = user,
+                Rule::Closed(is_on) => self.closed = is_on,
+            },
+            Content::PassOwnership { .. } => self.heir = None,
+            _ => self.heir = self.heir.filter(|heir| entry.removes() != Some(*heir)),
+        }
+        self
+    }
+
+    /// What they say to `content` from an author of `role`, leaving out how often it may come.
+    pub fn allow(&self, content: &Content, role: Role) -> Result<(), Refusal> {
+        let is_plain_post = role == Role::Member && matches!(content, Content::Message { .. });
+        require(!(self.closed && content.adds()), Refusal::GroupClosed)?;
+        require(!(self.read_only && is_plain_post), Refusal::ReadOnly)?;
+        require(!(self.guarded && role < Role::Owner && content.erases_much()), Refusal::Guarded)
+    }
+
+    /// What a group's own rules say to `content` for a circle, from an author of `role` in the
+    /// group. No circle is looked at, so a hidden one and an absent one get the same answer.
+    pub fn allow_in_circle(
+        &self,
+        content: &Content,
+        role: impl Fn() -> Option<Role>,
+    ) -> Result<(), Refusal> {
+        let is_plain_creation =
+            matches!(content, Content::Create { .. }) && role() < Some(Role::Moderator);
+        require(!(self.closed && content.adds()), Refusal::GroupClosed)?;
+        require(!(self.no_circles && is_plain_creation), Refusal::NoCircles)
+    }
+
+    /// Whether every member may post at any time.
+    pub(crate) fn let_all_post(&self) -> bool {
+        !self.read_only && !self.closed && self.slow_s == 0
+    }
+}
+
+impl State {
+    /// Counts `entry` against the rate that holds for it, if any. It is the fold's last check.
+    pub(crate) fn meter(
+        &mut self,
+        entry: &Entry,
+        time: Time,
+        cited: Option<Facts>,
+    ) -> Result<(), Refusal> {
+        let (Rules { slow_s, guarded, .. }, author) = (self.settings.rules, entry.author);
+        match entry.content {
+            Content::Message { .. } | Content::SetName(_) | Content::SetProfile(_)
+                if slow_s > 0 && self.role(&author) == Some(Role::Member) =>
+            {
+                self.meters
+                    .spend(Meter::Posts(author, slow_s), 1, 1, time)
+                    .map_err(Refusal::SlowMode)
+            }
+            Content::Join { invite, .. } => {
+                let Some(most) = self.invites.get(&invite).and_then(|it| it.gate.per_minute) else {
+                    return Ok(());
+                };
+                self.meters.spend(Meter::Joins(invite), 1, most, time).map_err(Refusal::InviteBusy)
+            }
+            Content::Purge { .. } if guarded && self.role(&author) == Some(Role::Moderator) => {
+                if time < cited.ok_or(Refusal::NoSuchTarget)?.time.saturating_add(RECENT_S) {
+                    return Ok(());
+                }
+                let (meter, count) = (Meter::OldPurges(author), entry.content.purged_count());
+                self.meters.spend(meter, count, PURGE_POSITIONS_MAX, time).or(Err(Refusal::Guarded))
+            }
+            _ => Ok(()),
+        }
+    }
+}
