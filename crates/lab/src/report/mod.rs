@@ -55,6 +55,8 @@ pub struct JoinFigures {
     pub round_trips_mean: f64,
     pub requests_mean: f64,
     pub connections_mean: f64,
+    /// How many finished in each second of the run. Past capacity, this is the goodput.
+    pub finished_by_second: Vec<u32>,
 }
 
 /// One speed target.
@@ -192,7 +194,14 @@ fn join_figures(plan: &Plan, record: &Record) -> BTreeMap<String, JoinFigures> {
         let mean = |of: fn(&Visit) -> u64| {
             joins.iter().map(|join| of(join)).sum::<u64>() as f64 / joins.len() as f64
         };
+        let mut finished_by_second = Vec::new();
+        for join in joins.iter().filter(|join| join.outcome == Outcome::Finished) {
+            let second = (join.ended.max(0) / crate::plan::SECOND) as usize;
+            finished_by_second.resize(finished_by_second.len().max(second + 1), 0);
+            finished_by_second[second] += 1;
+        }
         JoinFigures {
+            finished_by_second,
             count: joins.len(),
             unfinished: joins.iter().filter(|join| join.outcome != Outcome::Finished).count(),
             p50_ms: percentile(50),
