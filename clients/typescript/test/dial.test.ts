@@ -4,6 +4,8 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { type AddressInfo, createServer, Socket } from "node:net";
 import { type TestContext, test } from "node:test";
+import { setTimeout as pause } from "node:timers/promises";
+import { Link } from "../src/client/link.js";
 import { firstToConnect } from "../src/net/dial.js";
 import { PinnedTransport } from "../src/net/pinned.js";
 
@@ -71,6 +73,22 @@ test("the first hello has a key share for X25519, so that no server asks for ano
   await failed;
   // The extension `key_share` with one entry: group 0x001d, of 32 bytes.
   assert.match(hello.toString("hex"), /003300260024001d0020/);
+});
+
+test("a replica that says to wait is the only one dialled", async () => {
+  const sockets: Socket[] = [];
+  const listener = createServer((socket) => {
+    sockets.push(socket.once("data", () => socket.write(Uint8Array.of(0x16))));
+  }).listen(0, "127.0.0.1");
+  await once(listener, "listening");
+  const [address, transport] = [`127.0.0.1:${(listener.address() as AddressInfo).port}`, new PinnedTransport()];
+  const link = new Link(transport, "", transport.addresses({ server: "", addresses: [address, address, address] }));
+  await assert.rejects(link.call({ kind: "Attest", value: "00".repeat(16) }, { signal: AbortSignal.timeout(5500) }));
+  const open = sockets.map(({ readableEnded }) => !readableEnded);
+  transport.close();
+  for (const it of sockets) it.destroy();
+  listener.close();
+  assert.deepEqual(open, [true]);
 });
 
 test("a balancer's address gives one connection for each time that it is listed", async () => {

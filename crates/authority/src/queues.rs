@@ -13,10 +13,10 @@ use crate::{Cut, LocalTenure};
 
 /// Joins, snapshots and spot checks hold a place until they are answered.
 const OPENS: Room =
-    Room { places: 512, waiting_max: 1 << 15, waiting_per_key_max: 1 << 14, in_order_max: 2048 };
+    Room { keys_in_order_max: usize::MAX, ..Room::for_crowds(512, 1 << 15, 1 << 14) };
 /// Entries hold one each only while their signatures are checked. If they kept it until they were
 /// committed, a circle's writers would hold up those who must not know of it.
-const CHECKS: Room = Room { places: 2048, ..OPENS };
+const CHECKS: Room = Room { places: 2048, in_order_max: 2048, ..OPENS };
 
 /// Each share's number and weight. What one leaves unused goes to the others.
 const MEMBERS_BY_HOME: (u8, u32) = (0, 4);

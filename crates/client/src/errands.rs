@@ -155,18 +155,20 @@ impl Group {
     ) -> Result<u32, Fault> {
         let borrowed = Borrowed(self, source);
         let began = Moment::now(&*self.client().clock());
-        let part = timeout_at(deadline, self.ask_chain(source, hedge)).await.unwrap_or_else(|_| {
-            source.avoid(source.replica());
-            Err(Fault::Silent)
-        });
+        let signs = source.signs();
+        let part = timeout_at(deadline, self.ask_chain(source, hedge)).await;
+        let part = part.unwrap_or(Err(Fault::Silent));
         let learned = part.and_then(|part| self.learn(&part, source).map(|()| part));
         let is_silent = matches!(learned, Err(Fault::Silent));
         self.knowledge().sources.note(source, began, learned.as_ref().map(drop));
-        // The next round goes on with the handshakes that this one began. A crowd that dialled
-        // anew would keep a busy server silent. But a dead handshake looks like one that waits, so
-        // the replica that is asked first gets a new one.
-        if is_silent && self.location().is_none() && self.client().home().is_none() {
+        // Only a new connection tells a dead handshake from a frozen server.
+        if is_silent && source.signs() == signs && source.in_line(Lane::Live).is_none() {
+            source.avoid(source.replica());
             source.close_only(source.replica());
+        }
+        // The next round goes on with the other handshakes that this one began. A crowd that dialled
+        // anew would keep a busy server late.
+        if is_silent && self.location().is_none() && self.client().home().is_none() {
             self.client().dispatcher().go_direct(self.route(), source);
         }
         let part = learned?;

@@ -11,13 +11,13 @@ const STRIDE: u128 = 1 << 32;
 #[derive(Debug)]
 pub(crate) struct Rota<K, V> {
     now: u128,
-    arrivals: u64,
+    arrivals: i64,
     order: BTreeMap<Due, K>,
     members: BTreeMap<K, Member<V>>,
 }
 
 /// A virtual time, and a serial number that breaks ties.
-type Due = (u128, u64);
+type Due = (u128, i64);
 
 #[derive(Debug)]
 struct Member<V> {
@@ -41,12 +41,17 @@ impl<K: Ord + Clone, V: Default> Rota<K, V> {
         self.members.get_mut(key).map(|member| &mut member.value)
     }
 
-    /// The value of `key`, which is added if need be. `weight` applies from its next turn on.
-    pub fn enter(&mut self, key: &K, weight: u32) -> &mut V {
+    /// The value of `key`, which is added if need be. `weight` applies from its next turn on. A key
+    /// that finds more than `in_order_max` others goes ahead of them.
+    pub fn enter(&mut self, key: &K, weight: u32, in_order_max: usize) -> &mut V {
+        let is_crowded = self.members.len() > in_order_max;
         let weight = weight.max(1);
         let member = self.members.entry(key.clone()).or_insert_with(|| {
             self.arrivals += 1;
-            let due = (self.now + STRIDE / u128::from(weight), self.arrivals);
+            let due = match is_crowded {
+                true => (self.now, -self.arrivals),
+                false => (self.now + STRIDE / u128::from(weight), self.arrivals),
+            };
             self.order.insert(due, key.clone());
             Member { due, weight, value: V::default() }
         });

@@ -22,7 +22,9 @@ pub struct Turn<K: Ord + Clone> {
 impl<K: Ord + Clone> Turns<K> {
     /// Equal keys, each served in order. See [`Room`].
     pub fn new(places: usize, waiting_max: usize, waiting_per_key_max: usize) -> Self {
-        Self::with_room(Room { places, waiting_max, waiting_per_key_max, in_order_max: usize::MAX })
+        let (in_order_max, keys_in_order_max) = (usize::MAX, usize::MAX);
+        let room = Room::for_crowds(places, waiting_max, waiting_per_key_max);
+        Self::with_room(Room { in_order_max, keys_in_order_max, ..room })
     }
 
     /// A window with every place free.

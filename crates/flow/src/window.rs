@@ -35,6 +35,15 @@ pub struct Room {
     /// A flow with more waiters than this is served newest first. In lasting overload the oldest
     /// are about to give up, so serving in order would finish nothing in time.
     pub in_order_max: usize,
+    /// The same for a share's keys. That overrides their weights.
+    pub keys_in_order_max: usize,
+}
+
+impl Room {
+    /// For equal keys, whose callers give up if they wait long.
+    pub const fn for_crowds(places: usize, waiting_max: usize, waiting_per_key_max: usize) -> Self {
+        Self { places, waiting_max, waiting_per_key_max, in_order_max: 128, keys_in_order_max: 128 }
+    }
 }
 
 /// What became of a job that asked for a place.
@@ -95,9 +104,10 @@ impl<K: Ord + Clone, T> Window<K, T> {
         if in_share >= self.room.waiting_max || in_flow >= self.room.waiting_per_key_max {
             return Admitted::Refused;
         }
-        let share = self.shares.enter(&flow.share.0, flow.share.1);
+        let share = self.shares.enter(&flow.share.0, flow.share.1, usize::MAX);
         (share.waiting, self.numbers) = (share.waiting + 1, self.numbers + 1);
-        share.flows.enter(&flow.key, flow.weight).insert(self.numbers, (cost, waiter()));
+        let waiters = share.flows.enter(&flow.key, flow.weight, self.room.keys_in_order_max);
+        waiters.insert(self.numbers, (cost, waiter()));
         Admitted::Queued(self.numbers)
     }
 
@@ -149,6 +159,7 @@ mod tests {
         waiting_max: usize::MAX,
         waiting_per_key_max: usize::MAX,
         in_order_max: usize::MAX,
+        keys_in_order_max: usize::MAX,
     };
 
     /// The order in which `jobs` run, each with its flow and cost.
@@ -198,6 +209,12 @@ mod tests {
     fn a_long_flow_is_served_newest_first() {
         let jobs = (1..=6).map(|job| (Flow::of(()), 1, job));
         assert_eq!(order(Room { in_order_max: 3, ..ONE_PLACE }, jobs), [6, 5, 4, 1, 2, 3]);
+    }
+
+    #[test]
+    fn a_crowd_of_keys_is_served_newest_first() {
+        let jobs = (1..=6).map(|job| (Flow::of(job), 1, job));
+        assert_eq!(order(Room { keys_in_order_max: 2, ..ONE_PLACE }, jobs), [6, 5, 4, 1, 2, 3]);
     }
 
     #[test]

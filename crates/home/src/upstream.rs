@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use futures::channel::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use futures::stream::{self, BoxStream, StreamExt};
-use guildhall_flow::{Turn, Turns};
+use guildhall_flow::{Flow, Room, Turn, Turns};
 use guildhall_host::Net;
 use guildhall_protocol::{Card, Frame, GroupId, Problem, PublicKey, Signed, Status};
 use guildhall_serving::{Admission, Serving};
@@ -26,6 +26,10 @@ const ORDERS_WINDOW: usize = 256;
 /// Requests that wait for a place in one window, and those of one user.
 const WAITING_MAX: usize = 1 << 15;
 const WAITING_PER_USER_MAX: usize = 1024;
+
+/// The share and weight of writes and checks. They give their places back soon, where a crowd's joins
+/// keep theirs while they wait at the authority.
+const BRIEF: (u8, u32) = (1, 16);
 
 /// A request's place in its window.
 pub(crate) type Place = Turn<PublicKey>;
@@ -116,7 +120,11 @@ impl Upstream {
             reminders: watch::Sender::default(),
             requests_made: AtomicU64::new(0),
             dictionary: Mutex::default(),
-            live: Turns::new(LIVE_WINDOW, WAITING_MAX, WAITING_PER_USER_MAX),
+            live: Turns::with_room(Room::for_crowds(
+                LIVE_WINDOW,
+                WAITING_MAX,
+                WAITING_PER_USER_MAX,
+            )),
             history: Turns::new(HISTORY_WINDOW, WAITING_MAX, WAITING_PER_USER_MAX),
             orders: Turns::new(ORDERS_WINDOW, WAITING_MAX, WAITING_MAX),
         };
@@ -195,7 +203,10 @@ impl Upstream {
     /// Waits until the window has room for a request of `class`.
     pub(crate) async fn turn(&self, class: Class) -> Result<Place, Problem> {
         let turn = match class {
-            Class::Live(user) | Class::Join(user) => self.live.take(user).await,
+            Class::Join(user) => self.live.take(user).await,
+            Class::Live(user) => {
+                self.live.take_in(|| Flow { share: BRIEF, ..Flow::of(user) }, 1).await
+            }
             Class::History(user) => self.history.take(user).await,
             Class::Control => self.orders.take(PublicKey::ZERO).await,
         };

@@ -24,6 +24,7 @@ pub use locked::LockedDisk;
 pub use memory::system_memory_bytes;
 pub use net::{
     Call, Expected, Handler, Incoming, Lane, Net, NetError, Reply, Response, Route, ServerKey,
+    Stage,
 };
 pub use open_files::OpenFiles;
 pub use read_only::ReadOnlyDisk;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
+use tokio::sync::watch;
 
 /// A server's Ed25519 public key, which its TLS handshake proves.
 pub type ServerKey = [u8; 32];
@@ -122,6 +123,20 @@ pub enum Expected<'a> {
     Requests(Lane, u64),
 }
 
+/// How far a connection has come. No request is sent before it is open.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Stage {
+    /// The peer's host has not answered.
+    #[default]
+    Dialling,
+    /// It has, as that of a frozen process does too.
+    Connected,
+    /// The peer is busy. It has said to wait for the handshake, and repeats that every 5 s.
+    InLine,
+    /// The handshake is done.
+    Open,
+}
+
 /// Makes calls, over connections that it opens on demand and keeps warm.
 pub trait Net: Send + Sync + 'static {
     /// Sends a request. Callers set their own time limits.
@@ -147,6 +162,11 @@ pub trait Net: Send + Sync + 'static {
     /// How long the last connection to `address` took to open, before its handshake, and without
     /// any wait for an outage to end.
     fn round_trip(&self, _address: &str) -> Option<Duration> {
+        None
+    }
+
+    /// Follows the connection to `address` on `lane`, if there is one.
+    fn stage(&self, _address: &str, _lane: Lane) -> Option<watch::Receiver<Stage>> {
         None
     }
 

@@ -1,7 +1,7 @@
 //! One request, and its copies to other replicas.
 
 use std::convert::Infallible;
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::task::Poll;
 use std::time::Duration;
@@ -9,18 +9,21 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use guildhall_flow::{CALL_LIMIT, backoff};
-use guildhall_host::{Call, Frames, Lane, NetError, Route};
+use guildhall_flow::{CALL_LIMIT, WAIT_LIMIT, backoff};
+use guildhall_host::{Call, Frames, Lane, NetError, Route, Stage};
 use guildhall_protocol::limits::{FIRST_STATUS, STATUS_PERIOD};
 use guildhall_protocol::{Frame, Problem};
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use crate::silence::{Meter, Silence};
 use crate::{CallError, Link, Reply, SILENT_AFTER};
 
 /// More than ten minutes of statuses, so a reply this long comes from a replica that works.
 const ANSWER_BYTES_MIN: usize = 4096;
+/// How long a server whose replicas have all failed is left alone. A crowd's refusals can fill its
+/// link, so that the replicas do not hear each other, and that shows as a long round trip.
+const REST_ROUND_TRIPS: u32 = 8;
 
 /// When another replica gets a copy of a request that one has taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +61,24 @@ enum Asked {
     Failed,
 }
 
+/// Why other replicas are no longer needed.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Lead {
+    /// It has said to wait, or was late and has moved since. So dials to the others are given up, or
+    /// each caller who finds a server busy would make it busier.
+    Alive,
+    /// Its answer is on its way. A second copy would only share the caller's link.
+    Answering,
+}
+
+fn take_lead(lead: &watch::Sender<Option<(usize, Lead)>>, replica: usize, by: Lead) {
+    lead.send_if_modified(|lead| {
+        let is_new = lead.is_none_or(|(_, held)| held < by);
+        *lead = if is_new { Some((replica, by)) } else { *lead };
+        is_new
+    });
+}
+
 pub(crate) struct Calling<'a> {
     link: &'a Link,
     call: (Route, Lane, Bytes),
@@ -66,8 +87,10 @@ pub(crate) struct Calling<'a> {
     meter: Meter,
     /// One bit for each replica that is being waited for.
     waiting: AtomicU32,
-    /// The replica whose answer is on its way. A second copy would only share the caller's link.
-    answering: watch::Sender<Option<usize>>,
+    /// The same, for those that are late.
+    late: AtomicU32,
+    /// The replica that has shown most since the last one was asked.
+    lead: watch::Sender<Option<(usize, Lead)>>,
 }
 
 impl<'a> Calling<'a> {
@@ -77,8 +100,8 @@ impl<'a> Calling<'a> {
         frame_bytes_max: usize,
         observer: &'a dyn Observer,
     ) -> Self {
-        let (meter, waiting, answering) = (Meter::new(), 0.into(), watch::Sender::new(None));
-        Self { link, call, frame_bytes_max, observer, meter, waiting, answering }
+        let (waiting, late, lead) = Default::default();
+        Self { link, call, frame_bytes_max, observer, meter: Meter::new(), waiting, late, lead }
     }
 
     pub async fn run(self, hedge: Hedge) -> Result<(Bytes, Reply), CallError> {
@@ -98,7 +121,7 @@ impl<'a> Calling<'a> {
 
     async fn report(&self) -> Infallible {
         // All replicas count, or the sum would change with each one that is asked.
-        let progress = || (0..self.link.addresses.len()).map(|it| self.link.progress(it)).sum();
+        let progress = || self.link.signs();
         let mut silence = Silence::new(&self.meter, progress(), SILENT_AFTER, SILENT_AFTER);
         let (mut was_silent, mut reported) = (false, 0);
         loop {
@@ -127,6 +150,10 @@ impl<'a> Calling<'a> {
 
     async fn ask_replicas(&self, hedge: Hedge) -> Result<(usize, Bytes, Frames), CallError> {
         let (link, lane) = (self.link, self.call.1);
+        let out_at = link.health.lock().out_at;
+        if let Some((at, path)) = out_at.zip(link.round_trip()) {
+            sleep_until(at + (path * REST_ROUND_TRIPS).min(WAIT_LIMIT)).await;
+        }
         let mut asked = vec![Asked::Not; link.addresses.len()];
         let mut attempts = FuturesUnordered::new();
         let mut failure = CallError::Net(NetError::Unreachable("no address".into()));
@@ -144,7 +171,7 @@ impl<'a> Calling<'a> {
                     }
                 }
                 None if attempts.is_empty() => {
-                    link.health.lock().is_out = true;
+                    link.health.lock().out_at = Some(Instant::now());
                     return Err(failure);
                 }
                 None => {
@@ -156,9 +183,9 @@ impl<'a> Calling<'a> {
                     backoff(rounds, most, u64::from_le_bytes(link.random.bytes()))
                 }
             };
-            let is_waiting = |it: &Asked| matches!(it, Asked::Waiting | Asked::Late);
-            let waiting = asked.iter().rfold(0, |bits, it| bits << 1 | u32::from(is_waiting(it)));
-            self.waiting.store(waiting, Ordering::Relaxed);
+            let bits = |of| asked.iter().rfold(0, |bits, it| bits << 1 | u32::from(*it == of));
+            self.waiting.store(bits(Asked::Waiting) | bits(Asked::Late), Ordering::Relaxed);
+            self.late.store(bits(Asked::Late), Ordering::Relaxed);
             // Two silent replicas point to load, which more copies would add to.
             let (patience, chunks) = (1 << silences.min(2), self.meter.read().chunks);
             let first = if latest.is_some() { first * patience } else { first };
@@ -167,6 +194,7 @@ impl<'a> Calling<'a> {
                 _ if self.meter.read().chunks != chunks => link.margin(lane),
                 Some(_) if lane != Lane::Live => CALL_LIMIT / 2 - SILENT_AFTER,
                 Some(_) => link.margin(lane) * patience,
+                None if link.in_line(lane).is_some() => link.margin(lane),
                 None => Duration::ZERO,
             };
             let late = silence.until(|| self.progress(), margin);
@@ -192,19 +220,21 @@ impl<'a> Calling<'a> {
                         let is_last = hedge == Hedge::Never && !error.is_unsent()
                             || error == CallError::Unavailable
                                 && attempts.is_empty()
-                                && link.health.lock().is_out;
+                                && link.health.lock().out_at.as_mut().map(|at| *at = Instant::now()).is_some();
                         failure = failure.or_more_telling(error);
                         if is_last {
                             return Err(failure);
                         }
                     }
                 },
-                () = late, if hedge != Hedge::Never => if let Some(replica) = latest {
-                    (silences, asked[replica]) = (silences + 1, Asked::Late);
-                    link.avoid(replica);
+                () = late, if hedge != Hedge::Never => {
+                    if let Some(replica) = latest.filter(|it| asked[*it] == Asked::Waiting) {
+                        (silences, asked[replica]) = (silences + 1, Asked::Late);
+                        link.avoid(replica);
+                    }
                 }
             }
-            self.answering.send_replace(None);
+            self.lead.send_replace(None);
         }
     }
 
@@ -212,12 +242,39 @@ impl<'a> Calling<'a> {
         &self,
         replica: usize,
     ) -> (usize, Option<Result<(Bytes, Frames), CallError>>) {
-        let mut answering = self.answering.subscribe();
+        let (link, mut leads) = (self.link, self.lead.subscribe());
+        let is_dialling = || link.stage(replica, self.call.1).is_some_and(|it| it != Stage::Open);
+        let is_outrun = |lead: &Option<_>| {
+            lead.is_some_and(|(it, by)| it != replica && (by == Lead::Answering || is_dialling()))
+        };
         tokio::select! {
             biased;
-            _ = answering.wait_for(|it| it.is_some_and(|it| it != replica)) => (replica, None),
-            result = self.attempt(replica) => (replica, Some(result)),
+            _ = leads.wait_for(is_outrun) => {}
+            result = self.attempt(replica) => return (replica, Some(result)),
         }
+        if let Some((alive, Lead::Alive)) = *leads.borrow() {
+            link.health.lock().preferred = alive;
+            link.close_only(replica);
+        }
+        (replica, None)
+    }
+
+    /// Follows a connection while it is being made, and notes if it `has_waited` in line.
+    async fn follow_dial(&self, replica: usize, has_waited: &mut bool) -> Infallible {
+        let Some(mut stages) = self.link.net.stage(&self.link.addresses[replica], self.call.1)
+        else {
+            return pending().await;
+        };
+        let mut stage = *stages.borrow_and_update();
+        while stage != Stage::Open && stages.changed().await.is_ok() {
+            stage = *stages.borrow_and_update();
+            let is_in_line = stage == Stage::InLine;
+            *has_waited |= is_in_line;
+            if is_in_line || self.late.load(Ordering::Relaxed) >> replica & 1 == 1 {
+                take_lead(&self.lead, replica, Lead::Alive);
+            }
+        }
+        pending().await
     }
 
     async fn attempt(&self, replica: usize) -> Result<(Bytes, Frames), CallError> {
@@ -226,19 +283,24 @@ impl<'a> Calling<'a> {
         let (began, meter) = (Instant::now(), self.meter.clone());
         // What the path and the server take, whatever the answer's length.
         let fixed = FIRST_STATUS + link.round_trip().unwrap_or_default() * 3;
-        let reply = link.net.call(Call { server, address, lane, route, body }).await?;
+        let mut has_waited = false;
+        let reply = tokio::select! {
+            biased;
+            reply = link.net.call(Call { server, address, lane, route, body }) => reply?,
+            never = self.follow_dial(replica, &mut has_waited) => match never {},
+        };
         meter.count(0);
-        let (answering, mut bytes) = (self.answering.clone(), 0);
+        let (lead, mut bytes) = (self.lead.clone(), 0);
         let reply = reply.inspect(move |chunk| {
             let size = chunk.as_ref().map_or(0, Bytes::len);
             meter.count(size);
             bytes += size;
-            answering.send_if_modified(|it| {
-                bytes > ANSWER_BYTES_MIN && *it.get_or_insert(replica) == replica
-            });
+            if bytes > ANSWER_BYTES_MIN {
+                take_lead(&lead, replica, Lead::Answering);
+            }
         });
         let mut frames = Frames::new(reply.boxed(), self.frame_bytes_max);
-        let (mut last, mut has_waited) = (None::<Bytes>, false);
+        let mut last = None::<Bytes>;
         while let Some(frame) = frames.next_prefixed().await? {
             if last.is_none() && lane == Lane::Live {
                 link.sample(began.elapsed());
@@ -253,7 +315,10 @@ impl<'a> Calling<'a> {
                 }
                 return Ok((frame, frames));
             }
-            has_waited |= Frame::is_status(&frame);
+            if Frame::is_status(&frame) {
+                has_waited = true;
+                take_lead(&self.lead, replica, Lead::Alive);
+            }
             last = Some(frame);
         }
         let last = last.filter(|frame| !Frame::is_status(frame));

@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use guildhall_flow::{CALL_LIMIT, Rtt, TIMEOUT_MIN};
-use guildhall_host::{Frames, Lane, Net, NetError, Random, Route};
+use guildhall_flow::{CALL_LIMIT, Rtt, TIMEOUT_MIN, WAIT_LIMIT};
+use guildhall_host::{Frames, Lane, Net, NetError, Random, Route, Stage};
 use guildhall_protocol::limits::{ADDRESSES_MAX, FRAME_BYTES_MAX, STATUS_PERIOD};
 use guildhall_protocol::{DecodeError, Frame, Hint, PublicKey, decode_message};
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::call::Calling;
 pub use crate::call::{Hedge, Observer};
@@ -72,8 +73,8 @@ struct Health {
     pace: Option<u64>,
     /// One bit for each replica that has been called since its connections were closed.
     called: u32,
-    /// Every replica has failed since one last answered with more than the chain.
-    is_out: bool,
+    /// The last failure, if every replica has failed since one answered with more than the chain.
+    out_at: Option<Instant>,
 }
 
 impl Link {
@@ -130,6 +131,16 @@ impl Link {
     /// The replica that calls go to first. Just after a call, the one that answered it.
     pub fn replica(&self) -> usize {
         self.health.lock().preferred
+    }
+
+    /// A count that rises while any replica gives signs of life.
+    pub fn signs(&self) -> u64 {
+        (0..self.addresses.len()).map(|replica| self.progress(replica)).sum()
+    }
+
+    /// The replica that has said to wait for a connection on `lane`, if one has.
+    pub fn in_line(&self, lane: Lane) -> Option<usize> {
+        (0..self.addresses.len()).find(|replica| self.stage(*replica, lane) == Some(Stage::InLine))
     }
 
     /// Stops preferring `replica`, for a caller whose reply from it broke off or stalled.
@@ -220,7 +231,7 @@ impl Link {
         health.preferred = replica;
         health.called |= 1 << replica;
         // A replica gives the chain from memory, also while it can serve nothing else.
-        health.is_out &= Frame::is_chain(frame);
+        health.out_at.take_if(|_| !Frame::is_chain(frame));
         silent.for_each(|replica| self.deserted[replica].send_replace(()));
     }
 
@@ -232,11 +243,19 @@ impl Link {
         self.net.progress(&self.addresses[replica])
     }
 
+    fn stage(&self, replica: usize, lane: Lane) -> Option<Stage> {
+        self.net.stage(&self.addresses[replica], lane).map(|stage| *stage.borrow())
+    }
+
     /// How much later than it was promised a frame may begin.
     fn margin(&self, lane: Lane) -> Duration {
         // Pages and copies are served at low priority, and the trouble is likely to be the caller's
         // own link, which a second copy would have to share.
-        let least = if lane == Lane::Live { Duration::ZERO } else { CALL_LIMIT - STATUS_PERIOD };
+        let least = match lane {
+            Lane::Live if self.in_line(lane).is_some() => WAIT_LIMIT + SILENT_AFTER,
+            Lane::Live => Duration::ZERO,
+            _ => CALL_LIMIT - STATUS_PERIOD,
+        };
         let rtt = self.health.lock().rtt;
         // A first call takes two handshakes and the request.
         let path = rtt.is_unknown().then(|| self.round_trip()).flatten();

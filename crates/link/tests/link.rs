@@ -146,6 +146,31 @@ fn a_server_that_is_slow_from_the_start_is_soon_sent_no_copies() {
 }
 
 #[test]
+fn of_three_dials_that_a_pause_held_up_one_carries_the_request() {
+    struct Counting(AtomicU64);
+    impl Handler for Counting {
+        fn handle(self: Arc<Self>, _: Incoming) -> Response {
+            self.0.fetch_add(1, Ordering::Relaxed);
+            stream::once(sleep(Duration::from_millis(100))).map(|()| Frame::Done.to_bytes()).boxed()
+        }
+    }
+    run(async {
+        let ((world, link, _), handled) = (server(1, 0, 0), Arc::new(Counting(0.into())));
+        world.set_handshake_price(12);
+        world.set_delay(Duration::from_millis(5), Duration::from_millis(5));
+        let nodes = ADDRESSES.map(|address| world.node(address));
+        nodes.iter().for_each(|node| node.serve(handled.clone()));
+        nodes.iter().for_each(|node| node.pause());
+        let resume = async {
+            sleep(Duration::from_secs(3)).await;
+            nodes.iter().for_each(|node| node.resume());
+        };
+        tokio::join!(call(&link), resume).0.unwrap();
+        assert_eq!((link.sent(), handled.0.load(Ordering::Relaxed)), (3, 1));
+    });
+}
+
+#[test]
 fn a_call_fails_once_every_replica_has() {
     run(async {
         let (world, link, _) = server(1, 0, 10_000);

@@ -9,12 +9,12 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, Either, OptionFuture, ready};
 use futures::{StreamExt, TryStreamExt};
 use guildhall_host::{
-    Call, Expected, Lane, Net, NetError, OpenFiles, Reply, Route, ServerKey, Threads,
+    Call, Expected, Lane, Net, NetError, OpenFiles, Reply, Route, ServerKey, Stage, Threads,
 };
 use http::{HeaderValue, StatusCode};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
 
 use crate::connect::{Dial, Target};
@@ -143,6 +143,12 @@ impl Net for HttpNet {
 
     fn round_trip(&self, address: &str) -> Option<Duration> {
         self.0.paths.lock().get(address)?.round_trip()
+    }
+
+    fn stage(&self, address: &str, lane: Lane) -> Option<watch::Receiver<Stage>> {
+        let links = self.0.links.lock();
+        let mut own = links.iter().filter(|(it, _)| it.lane == lane && *it.address == *address);
+        own.find_map(|(_, (link, _))| link.stage())
     }
 
     fn links_max(&self) -> usize {

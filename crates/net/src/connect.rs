@@ -7,16 +7,18 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
-use guildhall_host::{Lane, NetError, ServerKey};
+use guildhall_flow::WAIT_LIMIT;
+use guildhall_host::{Lane, NetError, ServerKey, Stage};
 use h2::client::{Connection, SendRequest};
 use rustls::ClientConnection;
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::{Duration, Instant, sleep, timeout};
 
 use crate::drive::{FRAME_BYTES_MAX, HEADER_BYTES_MAX, SERVER_CALLS_MAX, STREAM_ERRORS_MAX};
 use crate::gauge::Gauge;
+use crate::handshakes::ANSWER_PREFIX;
 use crate::listen::socket_for;
 use crate::path::{Path, TIMEOUTS};
 use crate::session::{ByteStream, Session, SharedSession};
@@ -88,9 +90,10 @@ async fn step<T, E: ToString>(
 
 pub(crate) async fn connect(
     (target, path): (&Target, &Path),
-    gauge: Arc<Gauge>,
+    (gauge, stage): (Arc<Gauge>, &watch::Sender<Stage>),
     options: &NetOptions,
 ) -> Result<(SendRequest<Bytes>, Connection<SharedSession>, SharedSession, Place), NetError> {
+    path.until_welcome().await;
     let (is_replica, least) = (target.is_replica, options.connect_timeout);
     let name = target.address.split_once('#').map_or(&*target.address, |(name, _)| name);
     let (found, _) = step((path, least), options.resolver.find(name, is_replica)).await?;
@@ -104,6 +107,7 @@ pub(crate) async fn connect(
     if !is_doubtful {
         path.connected(opened_in);
     }
+    stage.send_replace(Stage::Connected);
     let prefix = if options.identity.is_some() { SERVER_PREFIX } else { "" };
     let replica = options.replicas.iter().position(|it| is_replica && **it == *name);
     let replica = replica.map(|number| format!("{REPLICA_PREFIX}{number}.")).unwrap_or_default();
@@ -111,8 +115,9 @@ pub(crate) async fn connect(
     let name = ServerName::try_from(name).map_err(unreachable)?;
     let config = Identity::calling(options.identity.as_ref());
     let tls = ClientConnection::new(config, name).map_err(unreachable)?;
-    let handshake = Session::handshake(tls.into(), socket.as_mut());
-    let (session, took) = step((path, least.max(opened_in * TIMEOUTS)), handshake).await?;
+    let (began, limit) = (Instant::now(), path.limit(least.max(opened_in * TIMEOUTS)));
+    let session = shake_hands(tls, socket.as_mut(), (path, stage), limit).await?;
+    let took = began.elapsed();
     if is_doubtful {
         path.connected(opened_in.min(took));
     }
@@ -135,6 +140,39 @@ pub(crate) async fn connect(
         .await
         .map_err(unreachable)?;
     Ok((sender, connection, link, place))
+}
+
+/// Waits in the server's line for as long as it says to, and otherwise for `limit`.
+async fn shake_hands(
+    tls: ClientConnection,
+    socket: &mut dyn ByteStream,
+    (path, stage): (&Path, &watch::Sender<Stage>),
+    limit: Duration,
+) -> Result<Session, NetError> {
+    let mut received = 0;
+    let heard = |bytes| {
+        received = bytes;
+        if bytes <= ANSWER_PREFIX.len() {
+            path.heard();
+            stage.send_replace(Stage::InLine);
+        }
+    };
+    let silence = async {
+        let (mut words, mut patience) = (stage.subscribe(), limit);
+        while timeout(patience, words.changed()).await.is_ok() {
+            patience = limit + WAIT_LIMIT;
+        }
+    };
+    let session = tokio::select! {
+        biased;
+        session = Session::handshake(tls.into(), socket, heard) => session,
+        () = silence => return Err(unreachable("timed out")),
+    };
+    if session.is_err() && received == ANSWER_PREFIX.len() {
+        path.turned_away();
+        return Err(unreachable("the server has too many callers"));
+    }
+    session.map_err(unreachable)
 }
 
 /// The most that an unread reply holds, and that a reply moves in one round trip.

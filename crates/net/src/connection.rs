@@ -10,13 +10,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::Shared;
 use futures::{FutureExt, Stream};
-use guildhall_host::{Lane, NetError, Task};
+use guildhall_host::{Lane, NetError, Stage, Task};
 use h2::RecvStream;
 use h2::client::{ResponseFuture, SendRequest};
 use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{HeaderName, HeaderValue, Request, Uri, header};
 use tokio::sync::futures::Notified;
-use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot, watch};
 use tokio::time::sleep;
 
 use crate::connect::connect;
@@ -45,6 +45,7 @@ struct Counts {
     /// Calls whose replies have not begun.
     awaiting: AtomicUsize,
     changed: Notify,
+    stage: watch::Sender<Stage>,
 }
 
 impl Connection {
@@ -67,8 +68,12 @@ impl Connection {
         Arc::new(Self { opened: opened.shared(), lane, gauge, counts, _task: Task(task) })
     }
 
+    pub fn stage(&self) -> watch::Receiver<Stage> {
+        self.counts.stage.subscribe()
+    }
+
     pub fn is_open(&self) -> bool {
-        self.until_opened().now_or_never() == Some(true)
+        *self.counts.stage.borrow() == Stage::Open
     }
 
     /// Whether it could be opened.
@@ -136,12 +141,18 @@ fn run(
     async move {
         let options = &dialler.options;
         let leave = || link.upgrade().inspect(|link| link.remove(&gauge));
-        let (sender, mut http, session, _socket_place) =
-            match Box::pin(connect((&target, &path), gauge.clone(), options)).await {
-                Ok(parts) => parts,
-                Err(error) => return drop((leave(), opened.send(Err(error)))),
-            };
+        let (sender, mut http, session, _socket_place) = match Box::pin(connect(
+            (&target, &path),
+            (gauge.clone(), &counts.stage),
+            options,
+        ))
+        .await
+        {
+            Ok(parts) => parts,
+            Err(error) => return drop((leave(), opened.send(Err(error)))),
+        };
         drop(opened.send(Ok(sender)));
+        counts.stage.send_replace(Stage::Open);
         // Lets the first request share a packet with the end of the handshake.
         tokio::task::yield_now().await;
         let patience = Patience {

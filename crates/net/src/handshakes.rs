@@ -1,45 +1,23 @@
-//! Rations the costly step of TLS handshakes, and keeps it off live threads that are behind.
+//! The line in which callers wait for the costly step of a TLS handshake.
 //!
-//! Users' handshakes then run below the live threads' priority. So while requests fill the cores, new
-//! users wait here, where they cost a socket and no work, and come in as fast as others are served.
+//! That step runs only after the tasks that were ready before it. So while requests fill the cores,
+//! new callers wait here, where they cost a socket and no work, and come in as fast as others are
+//! served. Each is told that it waits, so that it dials nobody else.
 
 use std::future::pending;
 use std::io;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
 
-use guildhall_flow::{Flow, Room, Turns};
+use guildhall_flow::{Flow, Room, TIMEOUT_MIN, Turns, WAIT_LIMIT};
 use rustls::server::{Accepted, Acceptor};
 use tokio::net::TcpStream;
-use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::runtime::Handle;
+use tokio::task::yield_now;
+use tokio::time::sleep;
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 
-use crate::threads::{lower_priority_by, start};
-
-/// A thread this nice gets a quarter of a core that a live thread wants too.
-const USER_NICENESS: i32 = 5;
-/// A few milliseconds of work, so that a thread is not idle while the next waiter is woken.
-const PLACES_PER_THREAD: usize = 16;
-/// Past this many waiters the newest goes first. An older one has by then called another replica.
-const IN_ORDER_MAX: usize = 128;
-
-/// A few handshakes' work. Live threads that take longer to start a task have others waiting.
-const PROMPT_WITHIN: Duration = Duration::from_micros(500);
-
-/// When a connection was accepted, and its task queued.
-pub(crate) struct Arrival(Instant);
-
-impl Arrival {
-    pub fn now() -> Self {
-        Self(Instant::now())
-    }
-
-    /// Asked as the task starts: whether the live threads are keeping up.
-    pub fn is_prompt(&self) -> bool {
-        self.0.elapsed() < PROMPT_WITHIN
-    }
-}
+/// How every answer to a hello begins: a record of the handshake, of under 256 bytes. One of these
+/// bytes by itself says "wait", needs no cryptography, and is good TLS to a caller who knows nothing of that.
+pub(crate) const ANSWER_PREFIX: [u8; 4] = [0x16, 3, 3, 0];
 
 /// What a caller claims to be, by the server name that it sends. Nothing is proved yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,130 +35,102 @@ pub(crate) async fn hello(socket: TcpStream) -> io::Result<(Accepted, TcpStream)
     Ok((accepted, io))
 }
 
-/// One listener's queues.
-pub(crate) struct Handshakes {
-    users: Pool,
-    servers: Pool,
+/// Tells a caller that there is no room, so that it stays away for a while.
+pub(crate) fn turn_away(socket: &TcpStream) -> io::Error {
+    metrics::counter!("guildhall_handshakes_shed_total").increment(1);
+    let _ = socket.try_write(&ANSWER_PREFIX);
+    io::Error::other("too many callers")
 }
 
-struct Pool {
-    turns: Turns<()>,
-    /// Each caller that waits or is being answered holds a permit.
-    callers: Semaphore,
-    /// Only its threads for blocking jobs are used, and they start when they are needed.
-    runtime: Option<Runtime>,
-}
-
-impl Pool {
-    fn new(threads: usize, waiting_max: usize, niceness: i32) -> Self {
-        let (places, in_order_max) = (threads * PLACES_PER_THREAD, IN_ORDER_MAX);
-        let room = Room { places, waiting_max, waiting_per_key_max: waiting_max, in_order_max };
-        let mut builder = Builder::new_current_thread();
-        builder.max_blocking_threads(threads).on_thread_start(move || lower_priority_by(niceness));
-        let callers = Semaphore::new(Semaphore::MAX_PERMITS);
-        Self {
-            turns: Turns::with_room(room),
-            callers,
-            runtime: Some(start(&mut builder, "handshake")),
-        }
-    }
-}
-
-impl Drop for Pool {
-    fn drop(&mut self) {
-        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
-    }
-}
+/// One listener's line, with a share for each [`Claim`].
+pub(crate) struct Handshakes(Turns<()>);
 
 impl Handshakes {
     /// Sized for the current runtime. `waiting_max` callers of each kind may wait.
     pub fn new(waiting_max: usize) -> Self {
         metrics::counter!("guildhall_handshakes_shed_total").increment(0);
-        let threads = Handle::current().metrics().num_workers().div_ceil(2);
-        let users = Pool::new(threads, waiting_max, USER_NICENESS);
-        Self { users, servers: Pool::new(1, waiting_max, 0) }
+        let places = Handle::current().metrics().num_workers();
+        Self(Turns::with_room(Room::for_crowds(places, waiting_max, waiting_max)))
     }
 
-    /// Runs `answer` in the caller's turn, unless it hangs up first or too many are waiting. If its
-    /// task started promptly and nobody is ahead of it, that is here and now.
-    pub async fn run<T: Send + 'static>(
-        self: &Arc<Self>,
-        claim: Claim,
-        is_prompt: bool,
-        socket: TcpStream,
-        answer: impl FnOnce(TcpStream) -> T + Send + 'static,
-    ) -> io::Result<T> {
-        let pool = if claim == Claim::User { &self.users } else { &self.servers };
-        if is_prompt && pool.callers.available_permits() == Semaphore::MAX_PERMITS {
-            return Ok(answer(socket));
-        }
-        let _counted = pool.callers.try_acquire();
+    /// Returns in the caller's turn. Fails if it hangs up first, or too many are waiting.
+    pub async fn wait(&self, claim: Claim, socket: &TcpStream) -> io::Result<()> {
         let hung_up = async {
             if let Ok(1..) = socket.peek(&mut [0]).await {
                 pending().await
             }
         };
-        let turn = tokio::select! {
+        let flow = || Flow { share: (claim as u8, 1), ..Flow::of(()) };
+        let _turn = tokio::select! {
             biased;
             () = hung_up => return Err(io::ErrorKind::ConnectionAborted.into()),
-            turn = pool.turns.take_in(|| Flow { share: (claim as u8, 1), ..Flow::of(()) }, 1) => turn,
+            turn = self.0.take_in(flow, 1) => turn.ok_or_else(|| turn_away(socket))?,
         };
-        let (Some(turn), Some(runtime)) = (turn, &pool.runtime) else {
-            metrics::counter!("guildhall_handshakes_shed_total").increment(1);
-            return Err(io::Error::other("too many handshakes are waiting"));
+        yield_now().await;
+        Ok(())
+    }
+
+    /// The same, and tells the caller meanwhile. Returns how much of [`ANSWER_PREFIX`] that took.
+    pub async fn wait_aloud(&self, claim: Claim, socket: &TcpStream) -> io::Result<usize> {
+        let mut told = 0;
+        let tell = async {
+            sleep(TIMEOUT_MIN / 4).await;
+            while let Some(next) = ANSWER_PREFIX.get(told..=told) {
+                told += socket.try_write(next)?;
+                sleep(WAIT_LIMIT).await;
+            }
+            Err(io::ErrorKind::TimedOut.into())
         };
-        let (sender, answered) = oneshot::channel();
-        runtime.spawn_blocking(move || drop((sender.send(answer(socket)), turn)));
-        answered.await.map_err(io::Error::other)
+        let outcome = tokio::select! {
+            biased;
+            outcome = self.wait(claim, socket) => outcome,
+            failure = tell => failure,
+        };
+        outcome.map(|()| told)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::mpsc;
-
     use futures::FutureExt;
-    use parking_lot::Mutex;
+    use tokio::io::AsyncReadExt;
 
     use super::*;
     use crate::{connect_tcp, listen};
 
     #[tokio::test]
-    async fn a_crowd_of_users_is_shed_early_and_holds_up_no_server() {
-        let (listener, handshakes) =
-            (listen(([127, 0, 0, 1], 0).into()).unwrap(), Arc::new(Handshakes::new(2)));
+    async fn users_are_told_to_wait_or_turned_away_and_hold_up_no_server() {
+        let (listener, line) = (listen(([127, 0, 0, 1], 0).into()).unwrap(), Handshakes::new(3));
         let pair = async || {
             let caller = connect_tcp(listener.local_addr().unwrap()).await.unwrap();
-            (caller, listener.accept().await.unwrap().0)
+            let socket = listener.accept().await.unwrap().0;
+            socket.writable().await.unwrap();
+            (caller, socket)
         };
-        let (go, stopped) = mpsc::channel::<()>();
-        let (stopped, mut crowd) = (Arc::new(Mutex::new(stopped)), Vec::new());
-        for _ in 0..PLACES_PER_THREAD + 2 {
-            let ((caller, socket), stopped) = (pair().await, stopped.clone());
-            let answer = move |_| stopped.lock().recv().is_err();
-            let mut handshake = Box::pin(handshakes.run(Claim::User, false, socket, answer));
-            assert!((&mut handshake).now_or_never().is_none());
-            crowd.push((caller, handshake));
+        let (line, busy) = (&line, line.0.take(()).await);
+        let enter = async |claim| {
+            let (caller, socket) = pair().await;
+            let mut wait = Box::pin(async move { line.wait_aloud(claim, &socket).await });
+            assert!((&mut wait).now_or_never().is_none());
+            (caller, wait)
+        };
+        let (mut first, mut second) = (enter(Claim::User).await, enter(Claim::User).await);
+        let (gone, mut extra) = (enter(Claim::User).await, enter(Claim::User).await);
+        let mut heard = Vec::new();
+        extra.1.await.unwrap_err();
+        extra.0.read_to_end(&mut heard).await.unwrap();
+        assert_eq!(heard, ANSWER_PREFIX);
+        drop(gone.0);
+        assert_eq!(gone.1.await.unwrap_err().kind(), io::ErrorKind::ConnectionAborted);
+        tokio::select! {
+            _ = &mut first.1 => panic!("it was let in"),
+            byte = first.0.read_u8() => assert_eq!(byte.unwrap(), ANSWER_PREFIX[0]),
         }
-        let thread = |_| std::thread::current().name().map(str::to_owned);
-        let run = async |claim, is_prompt| {
-            let (_caller, socket) = pair().await;
-            handshakes
-                .run(claim, is_prompt, socket, thread)
-                .await
-                .map_err(|error| error.to_string())
-        };
-        assert_eq!(run(Claim::User, true).await, Err("too many handshakes are waiting".into()));
-        assert_eq!(run(Claim::Server, false).await, Ok(Some("handshake".into())));
-        let here = std::thread::current().name().map(str::to_owned);
-        assert_eq!(run(Claim::Server, true).await, Ok(here));
 
-        let (caller, waiting) = crowd.pop().unwrap();
-        drop(caller);
-        assert_eq!(waiting.await.unwrap_err().kind(), io::ErrorKind::ConnectionAborted);
-        drop(go);
-        for (_caller, handshake) in crowd {
-            assert!(handshake.await.unwrap());
-        }
+        let server = enter(Claim::Server).await;
+        drop(busy);
+        assert_eq!(first.1.await.unwrap(), 1);
+        server.1.await.unwrap();
+        (&mut second.1).await.unwrap();
     }
 }

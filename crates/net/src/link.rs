@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use guildhall_host::Lane;
+use guildhall_host::{Lane, Stage};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
@@ -76,6 +76,11 @@ impl Link {
             connections.push(Connection::start(self, None));
         }
         Open::new(connections[0].clone())
+    }
+
+    /// That of the first connection.
+    pub fn stage(&self) -> Option<watch::Receiver<Stage>> {
+        self.sets.lock()[Kind::Calls as usize].connections.first().map(|it| it.stage())
     }
 
     /// A place for a user's call. It waits here while the connection is full, because the calls

@@ -4,8 +4,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use guildhall_flow::Rtt;
+use guildhall_flow::{Rtt, WAIT_LIMIT};
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
 
 use crate::gauge::Gauge;
 
@@ -25,6 +26,7 @@ struct Shared {
     connected_in: Mutex<Option<(Duration, Duration)>>,
     gauges: Mutex<Vec<Weak<Gauge>>>,
     progress: Arc<AtomicU64>,
+    turned_away: Mutex<Option<Instant>>,
 }
 
 impl Path {
@@ -42,7 +44,25 @@ impl Path {
     /// A handshake `took` so long. Unlike a connection, it shows that the peer's process runs.
     pub fn shook_hands(&self, took: Duration) {
         self.sample(took);
+        self.heard();
+    }
+
+    /// The peer's process has given a sign of life.
+    pub fn heard(&self) {
         self.0.progress.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// The peer has too many callers.
+    pub fn turned_away(&self) {
+        *self.0.turned_away.lock() = Some(Instant::now());
+    }
+
+    /// A crowd that dialled again at once would leave the peer no time for anything else.
+    pub async fn until_welcome(&self) {
+        let turned_away = *self.0.turned_away.lock();
+        if let Some(at) = turned_away {
+            sleep_until(at + WAIT_LIMIT).await;
+        }
     }
 
     pub fn round_trip(&self) -> Option<Duration> {

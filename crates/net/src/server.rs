@@ -16,7 +16,7 @@ use crate::answer::answer;
 use crate::drive::{self, Endpoint, drive};
 use crate::gate::{Gate, Limits, Peer};
 use crate::gauge::Gauge;
-use crate::handshakes::{Arrival, Claim, Handshakes, hello};
+use crate::handshakes::{ANSWER_PREFIX, Claim, Handshakes, hello, turn_away};
 use crate::listen::accept_all;
 use crate::path::Path;
 use crate::seats::{Connections, Refusals, Seat, Standing};
@@ -63,7 +63,7 @@ struct Server {
     threads: Arc<dyn Threads>,
     gate: Arc<Gate>,
     refusals: Refusals,
-    handshakes: Arc<Handshakes>,
+    handshakes: Handshakes,
 }
 
 /// Answers calls until the future is dropped, which closes every connection. It never returns.
@@ -78,16 +78,14 @@ pub async fn serve(
 ) {
     let gate = Arc::new(Gate::new(options.limits, Some(identity.key()), handler));
     let refusals = Refusals::new("public");
-    let handshakes = Arc::new(Handshakes::new(options.limits.handshakes_waiting_max));
+    let handshakes = Handshakes::new(options.limits.handshakes_waiting_max);
     let (replica, threads) = (options.replica, options.threads);
     let server = Arc::new(Server { identity, replica, threads, gate, refusals, handshakes });
     let run = |socket, seat| {
-        let (server, arrival) = (server.clone(), Arrival::now());
+        let server = server.clone();
         async move {
-            let limit = server.gate.limits.handshake_timeout;
-            let accepted =
-                Box::pin(timeout(limit, server.accept(socket, seat, arrival.is_prompt()))).await;
-            match accepted.unwrap_or_else(|late| Err(late.into())) {
+            let accepted = Box::pin(server.accept(socket, seat)).await;
+            match accepted {
                 Ok(connection) => connection.await,
                 Err(error) => tracing::debug!(%error, "a handshake failed"),
             }
@@ -109,13 +107,9 @@ impl Server {
     }
 
     /// Shakes hands, and returns the rest of the connection's life.
-    async fn accept(
-        &self,
-        socket: TcpStream,
-        seat: Seat,
-        is_prompt: bool,
-    ) -> io::Result<BoxFuture<'static, ()>> {
-        let (gate, (hello, socket)) = (self.gate.clone(), hello(socket).await?);
+    async fn accept(&self, socket: TcpStream, seat: Seat) -> io::Result<BoxFuture<'static, ()>> {
+        let (gate, limit) = (self.gate.clone(), self.gate.limits.handshake_timeout);
+        let (hello, mut socket) = timeout(limit, hello(socket)).await??;
         let (called, claim, is_history) =
             read_name(hello.client_hello().server_name().unwrap_or_default());
         if called.zip(self.replica).is_some_and(|(called, own)| called != own) {
@@ -123,12 +117,10 @@ impl Server {
         }
         let (limits, full) = (&gate.limits, || io::Error::other("too many connections"));
         if claim == Claim::User && !seat.fit_user(limits.for_users(), &self.refusals).await {
-            return Err(full());
+            return Err(turn_away(&socket));
         }
-        let config = self.identity.serving();
-        let answer = move |socket| (hello.into_connection(config), socket);
-        let (tls, mut socket) = self.handshakes.run(claim, is_prompt, socket, answer).await?;
-        let tls = match tls {
+        let told = self.handshakes.wait_aloud(claim, &socket).await?;
+        let mut tls = match hello.into_connection(self.identity.serving()) {
             Ok(tls) => tls,
             Err((error, mut alert)) => {
                 // The alert tells the peer why, if the socket has room.
@@ -136,7 +128,8 @@ impl Server {
                 return Err(io::Error::other(error));
             }
         };
-        let session = Session::handshake(tls.into(), &mut socket).await?;
+        tls.write_tls(&mut &mut [0; ANSWER_PREFIX.len()][..told])?;
+        let session = timeout(limit, Session::handshake(tls.into(), &mut socket, drop)).await??;
         let caller = session.peer_key();
         if claim != Claim::User && caller.is_none() {
             return Err(io::Error::other("a caller who sent a server's name proved no key"));

@@ -54,11 +54,14 @@ pub(crate) struct Session {
 
 impl Session {
     /// Completes a handshake. A client's last flight, with its certificate, is left unsent: it
-    /// goes out with the first request, or never if the server proved the wrong key.
+    /// goes out with the first request, or never if the server proved the wrong key. `heard` is told
+    /// how many bytes have come so far.
     pub(crate) async fn handshake(
         mut tls: rustls::Connection,
         socket: &mut dyn ByteStream,
+        mut heard: impl FnMut(usize),
     ) -> io::Result<Self> {
+        let mut received = 0;
         tls.set_buffer_limit(None);
         let mut session = Self {
             tls,
@@ -75,7 +78,8 @@ impl Session {
                 if session.unread.is_empty() {
                     ready!(session.poll_send(socket, context))?;
                 }
-                ready!(session.poll_receive(socket, context))?;
+                received += ready!(session.poll_receive(socket, context))?;
+                heard(received);
             }
             Poll::Ready(io::Result::Ok(()))
         })
@@ -88,12 +92,12 @@ impl Session {
         certificate_key(self.tls.peer_certificates()?.first()?).ok()
     }
 
-    /// Gives rustls more ciphertext.
+    /// Gives rustls more ciphertext, and returns how much.
     fn poll_receive(
         &mut self,
         socket: &mut dyn ByteStream,
         context: &mut Context,
-    ) -> Poll<io::Result<()>> {
+    ) -> Poll<io::Result<usize>> {
         if self.unread.is_empty() {
             let mut space = [MaybeUninit::uninit(); READ_BYTES];
             let mut buffer = ReadBuf::uninit(&mut space);
@@ -118,7 +122,7 @@ impl Session {
             let _ = self.poll_send(socket, context);
             return Poll::Ready(Err(io::Error::new(ErrorKind::InvalidData, error)));
         }
-        Poll::Ready(Ok(()))
+        Poll::Ready(Ok(count))
     }
 
     /// Encrypts what was gathered, followed by `more`.

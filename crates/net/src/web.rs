@@ -24,7 +24,7 @@ use tokio_rustls::server::TlsStream;
 
 use crate::drive::HEADER_BYTES_MAX;
 use crate::gate::{Admitted, Gate, Limits, Peer};
-use crate::handshakes::{Arrival, Claim, Handshakes, hello};
+use crate::handshakes::{Claim, Handshakes, hello};
 use crate::listen::accept_all;
 use crate::path;
 use crate::seats::{Connections, Refusals, Seat, Standing};
@@ -111,9 +111,9 @@ pub fn serve_web(
     }
     let limits = options.limits;
     let (seats, refusals) = (options.connections.clone(), Refusals::new("web"));
-    let handshakes = Arc::new(Handshakes::new(limits.handshakes_waiting_max));
+    let handshakes = Handshakes::new(limits.handshakes_waiting_max);
     let site = Arc::new(Site { gate: Gate::new(limits, None, handler), options, handshakes });
-    let run = move |socket, seat| site.clone().converse(socket, seat, Arrival::now());
+    let run = move |socket, seat| site.clone().converse(socket, seat);
     Ok(async move {
         let (limit, refusals) = (limits.for_users(), &refusals);
         let fits = |seat: Seat| async move { seat.fit_user(limit, refusals).await };
@@ -128,7 +128,7 @@ pub fn serve_web(
 struct Site {
     options: WebOptions,
     gate: Gate,
-    handshakes: Arc<Handshakes>,
+    handshakes: Handshakes,
 }
 
 type Body = StreamBody<BoxStream<'static, io::Result<Frame<Bytes>>>>;
@@ -141,24 +141,21 @@ impl Site {
         &self,
         socket: TcpStream,
         tls: &WebCertificate,
-        is_prompt: bool,
     ) -> io::Result<TlsStream<TcpStream>> {
         let ((hello, socket), config) = (hello(socket).await?, tls.0.clone());
-        let answer = move |socket| StartHandshake::from_parts(hello, socket).into_stream(config);
-        self.handshakes.run(Claim::User, is_prompt, socket, answer).await?.await
+        self.handshakes.wait(Claim::User, &socket).await?;
+        StartHandshake::from_parts(hello, socket).into_stream(config).await
     }
 
-    async fn converse(self: Arc<Self>, socket: TcpStream, seat: Seat, arrival: Arrival) {
-        let (limits, is_prompt) = (self.options.limits, arrival.is_prompt());
+    async fn converse(self: Arc<Self>, socket: TcpStream, seat: Seat) {
+        let limits = self.options.limits;
         let Ok(()) = seat.hold_backlog(&socket) else { return };
         let socket: Box<dyn ByteStream> = match &self.options.certificate {
             None => Box::new(socket),
-            Some(tls) => {
-                match timeout(limits.handshake_timeout, self.secure(socket, tls, is_prompt)).await {
-                    Ok(Ok(socket)) => Box::new(socket),
-                    _ => return,
-                }
-            }
+            Some(tls) => match timeout(limits.handshake_timeout, self.secure(socket, tls)).await {
+                Ok(Ok(socket)) => Box::new(socket),
+                _ => return,
+            },
         };
         let mut http = auto::Builder::new(TokioExecutor::new());
         http.http1().max_buf_size(PIECE_BYTES);

@@ -56,6 +56,14 @@ impl Net for Wire {
         self.host.net.round_trip(address)
     }
 
+    fn stage(
+        &self,
+        address: &str,
+        lane: Lane,
+    ) -> Option<tokio::sync::watch::Receiver<guildhall_host::Stage>> {
+        self.host.net.stage(address, lane)
+    }
+
     fn warm(&self, server: ServerKey, address: &str, expected: Expected) {
         self.host.net.warm(server, address, expected);
     }

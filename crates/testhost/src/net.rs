@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, Either, select};
 use futures::{StreamExt, stream};
 use guildhall_host::{
-    Call, Expected, Incoming, Lane, Net, NetError, Reply, Response, Route, ServerKey,
+    Call, Expected, Incoming, Lane, Net, NetError, Reply, Response, Route, ServerKey, Stage,
 };
 use tokio::sync::{mpsc, watch};
 
@@ -65,7 +65,14 @@ impl Net for Process {
 
     fn round_trip(&self, address: &str) -> Option<Duration> {
         let is_known = self.progress(address) > 0;
-        is_known.then(|| self.node.world.round_trip(self.node.address(), address))
+        let connections = self.connections.lock();
+        let queued = connections.get(&(address.into(), Lane::Live)).map(|it| *it.queued.lock());
+        let path = || self.node.world.round_trip(self.node.address(), address);
+        is_known.then(|| path() + queued.unwrap_or_default())
+    }
+
+    fn stage(&self, address: &str, lane: Lane) -> Option<watch::Receiver<Stage>> {
+        self.connections.lock().get(&(address.into(), lane)).map(|it| it.stage.clone())
     }
 
     fn warm(&self, _server: ServerKey, address: &str, expected: Expected) {

@@ -5,9 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
-use guildhall_host::Lane;
+use guildhall_host::{Lane, Stage};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -53,7 +51,9 @@ pub(crate) type Progress = Arc<AtomicU64>;
 pub(crate) struct Connection {
     /// Closes when the process that accepted the connection ends.
     callee: watch::Receiver<()>,
-    handshake: Shared<BoxFuture<'static, ()>>,
+    pub stage: watch::Receiver<Stage>,
+    /// How long its first round trip waited at full links.
+    pub queued: Arc<Mutex<Duration>>,
     /// One for each direction, held while a message's packets pass. Each thus has one packet at a
     /// time in a link's queue, and so gets an equal share of the link, as with TCP.
     turns: [Arc<tokio::sync::Mutex<()>>; 2],
@@ -96,42 +96,57 @@ impl World {
             match own.get(&key).filter(|open| open.callee.same_channel(&callee)) {
                 Some(open) => open.clone(),
                 None => {
-                    let handshake =
-                        self.handshake(from.clone(), to.clone(), caller.progress_at(to)).shared();
+                    let queued = Arc::<Mutex<Duration>>::default();
+                    let stage = self.handshake(
+                        from.clone(),
+                        to.clone(),
+                        caller.progress_at(to),
+                        queued.clone(),
+                    );
                     let sockets = [(); 2].map(|()| Socket::new(caller.key.is_some()));
                     let connection =
-                        Connection { callee, handshake, turns: Default::default(), sockets };
+                        Connection { callee, stage, queued, turns: Default::default(), sockets };
                     own.insert(key, connection.clone());
                     connection
                 }
             }
         };
-        connection.handshake.clone().await;
+        let mut stage = connection.stage.clone();
+        while *stage.borrow_and_update() != Stage::Open && stage.changed().await.is_ok() {}
         Some(connection)
     }
 
-    /// Goes on if the call that began it is dropped.
+    /// Goes on if the call that began it is dropped. Once it is closed, no further flight begins.
     fn handshake(
         &self,
         from: Arc<str>,
         to: Arc<str>,
         progress: Progress,
-    ) -> BoxFuture<'static, ()> {
+        queued: Arc<Mutex<Duration>>,
+    ) -> watch::Receiver<Stage> {
         let (world, mut traffic) = (self.clone(), self.0.traffic.lock());
         traffic.links.get_mut(&*to).into_iter().for_each(|link| link.usage.handshakes += 1);
         let (packets, flights) = (traffic.handshake_packets, 2 * HANDSHAKE_ROUND_TRIPS);
         if packets == 0 {
-            return Box::pin(async {});
+            return watch::channel(Stage::Open).1;
         }
-        let task = tokio::spawn(async move {
-            for flight in 0..flights {
+        let (stage, stages) = watch::channel(Stage::Dialling);
+        tokio::spawn(async move {
+            for flight in (0..flights).take_while(|_| !stage.is_closed()) {
                 let (sender, receiver) = if flight % 2 == 0 { (&from, &to) } else { (&to, &from) };
+                let began = Instant::now();
                 world.pass((packets + flight) / flights, [sender, receiver], &<_>::default()).await;
+                if flight < 2 {
+                    *queued.lock() += began.elapsed();
+                }
                 world.travel(sender, receiver).await;
                 progress.fetch_add(flight % 2, Ordering::Relaxed);
+                if flight % 2 == 1 {
+                    stage.send_replace(if flight == 1 { Stage::Connected } else { Stage::Open });
+                }
             }
         });
-        task.map(drop).boxed()
+        stages
     }
 
     /// Takes as long as the links of `ends` need for a message. What has been handed to a

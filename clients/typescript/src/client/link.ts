@@ -157,7 +157,9 @@ export class Link {
   }
 
   private untilSilent(running: Set<ReplicaCall>, dueAt: () => number, { lane }: CallOptions, signal: AbortSignal) {
-    const promisedAt = () => Math.max(dueAt(), ...[...running].map(({ heardAt }) => heardAt + SILENCE_MS));
+    const promiseOf = ({ address, heardAt }: ReplicaCall) =>
+      Math.max(heardAt + SILENCE_MS, this.transport.inLineUntil?.(this.server, address) ?? 0);
+    const promisedAt = () => Math.max(dueAt(), ...[...running].map(promiseOf));
     return untilLate(promisedAt, () => this.path.timeoutMs(lane), signal);
   }
 

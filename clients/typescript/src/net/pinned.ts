@@ -3,12 +3,15 @@
 import { once } from "node:events";
 import * as http2 from "node:http2";
 import * as tls from "node:tls";
+import { sleep } from "../client/timing.js";
 import { splitAddress } from "../rules/link.js";
 import { dial } from "./dial.js";
 import { CALL_PATH, type Call, type Server, type Transport, TransportClosed } from "./transport.js";
 
 const ED25519_SPKI_PREFIX = "302a300506032b6570032100";
 const CONNECT_LIMIT_MS = 5000;
+/** A busy server says "wait" by sending the first bytes of its handshake singly, each within so long of the last. */
+const WAIT = { bytes: 4, ms: 6500 };
 const PING_LIMIT_MS = 5000;
 const WINDOW_BYTES = 1 << 20;
 /** No server allows fewer on one connection. Past its limit, a call would wait until a tail had ended. */
@@ -18,8 +21,21 @@ interface Connection {
   readonly ready: Promise<http2.ClientHttp2Session>;
   /** Closes it, also while it is being made. */
   readonly closing: AbortController;
+  readonly line: Line;
   calls: number;
   probing: boolean;
+}
+
+/** What a server has sent of a handshake that is not done. TLS owns the socket, so there is no event for it. */
+class Line {
+  socket: { readonly bytesRead: number } | null = null;
+  private last = { bytes: 0, at: 0 };
+
+  until(): number {
+    const bytes = this.socket?.bytesRead ?? 0;
+    if (bytes !== this.last.bytes) this.last = { bytes, at: performance.now() };
+    return bytes > 0 && bytes <= WAIT.bytes ? this.last.at + WAIT.ms : 0;
+  }
 }
 
 /** HTTP/2 over TLS that is pinned to each server's key. An idle connection does not keep the process alive. */
@@ -81,6 +97,10 @@ export class PinnedTransport implements Transport {
     if (status !== 200) throw new Error(status ? `HTTP status ${status}` : "the connection broke");
   }
 
+  inLineUntil(server: string, address: string): number {
+    return this.connections.get(`${server} ${address} live 0`)?.line.until() ?? 0;
+  }
+
   disconnect(server: string, address: string): void {
     for (const [name, { calls, closing }] of this.connections)
       if (calls === 0 && name.startsWith(`${server} ${address} `)) closing.abort();
@@ -101,7 +121,8 @@ export class PinnedTransport implements Transport {
     const held = this.connections.get(name);
     if (held) return held.calls < CALLS_MAX ? held : this.connection(call, index + 1);
     const closing = new AbortController();
-    const connection = { ready: connect(call, closing), closing, calls: 0, probing: false };
+    const line = new Line();
+    const connection = { ready: connect(call, closing, line), closing, line, calls: 0, probing: false };
     const forget = () => this.connections.get(name) === connection && this.connections.delete(name);
     closing.signal.addEventListener("abort", forget);
     connection.ready.then((session) => session.once("close", forget).once("goaway", forget), forget);
@@ -112,13 +133,14 @@ export class PinnedTransport implements Transport {
 
 function ignore(): void {}
 
-async function connect({ server, address, lane, connected }: Call, closing: AbortController) {
+async function connect({ server, address, lane, connected }: Call, closing: AbortController, line: Line) {
   const target = splitAddress(address.replace(/#\d+$/, ""));
   if (!target) throw new Error("the address is not host:port");
   const [{ signal }, servername, began] = [closing, `${lane}.invalid`, performance.now()];
-  const limit = setTimeout(() => closing.abort(), CONNECT_LIMIT_MS);
+  const limit = setInterval(() => line.until() > performance.now() || closing.abort(), CONNECT_LIMIT_MS);
   try {
     const plain = await dial(target, signal);
+    line.socket = plain;
     connected?.(performance.now() - began);
     // The pin below takes the place of a certificate authority. TLS still proves that the server has the key.
     const socket = tls.connect({
@@ -143,10 +165,13 @@ async function connect({ server, address, lane, connected }: Call, closing: Abor
     session = made;
     return made;
   } catch (error) {
+    // It has too many callers, and a crowd that dialled again at once would leave it no time for anything else.
+    if (line.socket?.bytesRead === WAIT.bytes) await sleep(WAIT.ms, signal);
     closing.abort();
     throw error;
   } finally {
-    clearTimeout(limit);
+    clearInterval(limit);
+    line.socket = null;
   }
 }
 

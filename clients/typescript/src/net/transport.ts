@@ -36,6 +36,8 @@ export interface Transport {
   addresses(server: Server): readonly string[];
   /** The response's body. It throws unless the status is 200. */
   call(call: Call): AsyncIterable<Uint8Array>;
+  /** If that address is busy and has said to wait for a handshake, by when it will speak again. Otherwise 0. */
+  inLineUntil?(server: Key, address: string): number;
   /** Closes the connections to that address which carry no call. */
   disconnect?(server: Key, address: string): void;
   /** Makes later calls use new connections. */

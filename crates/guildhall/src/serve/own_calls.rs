@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use guildhall_host::{Call, Expected, Net, NetError, Reply, ServerKey};
+use guildhall_host::{Call, Expected, Lane, Net, NetError, Reply, ServerKey, Stage};
 
 /// Sends those calls to the replicas' own addresses. The public ones may be private addresses,
 /// which the server refuses to call, or lead to a gateway that does not turn traffic back inside.
@@ -62,6 +62,10 @@ impl Net for OwnCalls {
 
     fn round_trip(&self, address: &str) -> Option<Duration> {
         self.outside.round_trip(address)
+    }
+
+    fn stage(&self, address: &str, lane: Lane) -> Option<tokio::sync::watch::Receiver<Stage>> {
+        self.outside.stage(address, lane)
     }
 
     fn links_max(&self) -> usize {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use guildhall_host::{Call, Expected, Lane, Net, NetError, Reply, ServerKey};
+use guildhall_host::{Call, Expected, Lane, Net, NetError, Reply, ServerKey, Stage};
 use guildhall_net::{ByteStream, Dial, HttpNet, NetOptions, connect_tcp};
 use parking_lot::Mutex;
 use tokio_util::io::{InspectReader, InspectWriter};
@@ -79,6 +79,10 @@ impl Net for Meter {
 
     fn round_trip(&self, address: &str) -> Option<Duration> {
         self.net.round_trip(address)
+    }
+
+    fn stage(&self, address: &str, lane: Lane) -> Option<tokio::sync::watch::Receiver<Stage>> {
+        self.net.stage(address, lane)
     }
 
     fn links_max(&self) -> usize {

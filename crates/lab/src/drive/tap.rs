@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use guildhall_host::{Call, Expected, Lane, Net, NetError, Reply, ServerKey};
+use guildhall_host::{Call, Expected, Lane, Net, NetError, Reply, ServerKey, Stage};
 use guildhall_net::{ByteStream, Dial, HttpNet};
 use guildhall_protocol::{Hash, Open, Operation, Problem, Request, Tagged};
 use parking_lot::Mutex;
@@ -153,6 +153,10 @@ impl Net for Tap {
 
     fn round_trip(&self, address: &str) -> Option<Duration> {
         self.net.round_trip(address)
+    }
+
+    fn stage(&self, address: &str, lane: Lane) -> Option<tokio::sync::watch::Receiver<Stage>> {
+        self.net.stage(address, lane)
     }
 
     fn links_max(&self) -> usize {

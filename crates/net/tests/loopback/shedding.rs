@@ -1,5 +1,9 @@
-//! Whom a listener closes when it holds too many unsent bytes.
+//! What a listener does when it is busy, or holds too many unsent bytes.
 
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use guildhall_host::{Lane, Net, NetError, Stage, Task};
 use guildhall_net::Limits;
 use h2::RecvStream;
 
@@ -15,6 +19,40 @@ async fn answer(
     let (response, mut body) = sender.send_request(post().body(()).unwrap(), false)?;
     body.send_data(vec![7; bytes].into(), true)?;
     Ok((soon(response).await?.into_body(), (sender, connection)))
+}
+
+#[tokio::test]
+async fn callers_of_a_busy_server_are_told_to_wait_and_get_in_on_the_same_connection() {
+    let server = Server::start(Limits::default());
+    let _busy = Task::spawn(async {
+        loop {
+            std::thread::sleep(Duration::from_millis(10));
+            tokio::task::yield_now().await;
+        }
+    });
+    let was_told = async |_| {
+        let (net, address) = (user(), server.address.to_string());
+        let told = async {
+            let mut stage = net.stage(&address, Lane::Live).unwrap();
+            *stage.wait_for(|it| matches!(it, Stage::InLine | Stage::Open)).await.unwrap()
+        };
+        let (answer, stage) = tokio::join!(fetch(&net, server.call("hello")), told);
+        assert_eq!(answer.unwrap(), b"hello");
+        stage == Stage::InLine
+    };
+    assert!(join_all((0..30).map(was_told)).await.contains(&true));
+}
+
+#[tokio::test]
+async fn a_caller_who_is_turned_away_stays_away() {
+    let server =
+        Server::start(Limits { connections_max: 2, replica_connections: 1, ..Limits::default() });
+    let (held, net, began) = (hold(&user(), &server).await, user(), Instant::now());
+    let refusal = NetError::Unreachable("the server has too many callers".into());
+    assert_eq!(fetch(&net, server.call("hello")).await, Err(refusal));
+    drop(held);
+    assert!(fetch(&net, server.call("again")).await.is_ok());
+    assert!(began.elapsed() >= Duration::from_secs(5));
 }
 
 #[tokio::test]

@@ -9,7 +9,6 @@
 mod harness;
 
 mod floods;
-mod full_servers;
 mod greedy_users;
 mod leaving;
 mod slow_phones;

@@ -216,29 +216,35 @@ async fn direct_joins(scene: &Scene, spell: Duration) -> JoinSet<bool> {
     joins
 }
 
-#[test]
-fn direct_joins_get_in_again_soon_after_a_pause() {
+/// How many of 200 direct joins fail half a minute after a pause, on links of that capacity.
+fn missed_after(pause: Duration, packets_per_s: u32) -> usize {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let site = &scene.first;
-        // The load takes 60% of the leader's link, and 40% of the others'.
-        site.each(|node| scene.world.set_capacity(node.address(), 900));
+        site.each(|node| scene.world.set_capacity(node.address(), packets_per_s));
         scene.world.set_handshake_price(12);
         let calm = direct_joins(&scene, seconds(10)).await;
         assert!(calm.join_all().await.iter().all(|is_in| *is_in), "the load fits");
         site.each(|node| node.pause());
-        let _during = direct_joins(&scene, seconds(12)).await;
+        let _during = direct_joins(&scene, pause).await;
         site.each(|node| node.resume());
         let _after = direct_joins(&scene, seconds(30)).await;
         let late = direct_joins(&scene, seconds(10)).await;
         let _later = direct_joins(&scene, seconds(20)).await;
-        let late = late.join_all().await;
-        let missed = late.iter().filter(|is_in| !**is_in).count();
-        assert!(
-            missed == 0,
-            "half a minute after the pause, joins miss their deadline: {missed} of 200"
-        );
-    });
+        late.join_all().await.iter().filter(|is_in| !**is_in).count()
+    })
+}
+
+#[test]
+fn direct_joins_get_in_again_soon_after_a_pause() {
+    // The load takes 60% of the leader's link, and 40% of the others'.
+    assert_eq!(missed_after(seconds(12), 900), 0);
+}
+
+#[test]
+fn direct_joins_that_nearly_fill_a_server_get_in_again_after_a_pause() {
+    // The load takes 83% of the leader's link.
+    assert_eq!([Duration::ZERO, seconds(12)].map(|pause| missed_after(pause, 650)), [0, 0]);
 }
 
 #[test]

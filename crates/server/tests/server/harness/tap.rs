@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
-use guildhall_host::{Call, Expected, Net, NetError, Reply, ServerKey};
+use guildhall_host::{Call, Expected, Lane, Net, NetError, Reply, ServerKey, Stage};
 use guildhall_protocol::{PublicKey, Request};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -87,6 +87,10 @@ impl Net for Tap {
 
     fn round_trip(&self, address: &str) -> Option<Duration> {
         self.net.round_trip(address)
+    }
+
+    fn stage(&self, address: &str, lane: Lane) -> Option<tokio::sync::watch::Receiver<Stage>> {
+        self.net.stage(address, lane)
     }
 
     fn warm(&self, server: ServerKey, address: &str, expected: Expected) {
