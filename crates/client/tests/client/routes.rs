@@ -292,10 +292,11 @@ fn no_receipt_of_a_former_authority_is_taken_while_the_home_knows_better() {
             drop(session);
             world.owner.hand_off(&world.second).await.unwrap();
             sleep(seconds(60)).await;
+            // First, or the home may tell the former authority as that starts.
+            world.each_replica(if is_home_hit { &world.home } else { &world.second }, Node::kill);
             restore(&world, &images).await;
             let write =
                 async || group.send_text(world.stream, "saved?").await.map(|it| it.header().tenure);
-            world.each_replica(if is_home_hit { &world.home } else { &world.second }, Node::kill);
             // While the home is down, no source knows better.
             assert_eq!(write().await.ok(), is_home_hit.then_some(0));
             if is_home_hit {
