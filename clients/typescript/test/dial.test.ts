@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { type AddressInfo, createServer, Socket } from "node:net";
 import { type TestContext, test } from "node:test";
-import { setTimeout as pause } from "node:timers/promises";
 import { Link } from "../src/client/link.js";
 import { firstToConnect } from "../src/net/dial.js";
 import { PinnedTransport } from "../src/net/pinned.js";
