@@ -1,4 +1,4 @@
-//! Checking each author's signature once for many clients.
+//! Checking each author's signature, and each tail frame's, once for many clients.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -50,6 +50,10 @@ impl SharedAuthorCheck {
 }
 
 impl AuthorCheck for SharedAuthorCheck {
+    fn check_frames(&self, claims: &[Claim]) -> bool {
+        self.check(claims)
+    }
+
     fn check(&self, mut claims: &[Claim]) -> bool {
         let mut unseen = Vec::new();
         while let Some(first) = claims.first() {

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use guildhall_flow::CALL_LIMIT;
 use guildhall_link::{Hedge, Link};
 use guildhall_protocol::limits::WANTED_VOUCHES_MAX;
-use guildhall_protocol::{PublicKey, Staple, Staples, Time, Wanted};
+use guildhall_protocol::{Claim, PublicKey, Staple, Staples, Time, Wanted};
 use tokio::time::{Instant, timeout};
 
 use crate::dispatcher::millis;
@@ -123,7 +123,7 @@ impl Group {
         };
         let sources = self.knowledge().sources_due(self.client(), (way, routing), &WANTED);
         let (heard, claims): (Vec<_>, Vec<_>) = sources.into_iter().filter_map(vouched).unzip();
-        if !claims.is_empty() && options.authors.check(&claims) {
+        if !claims.is_empty() && Claim::all_hold(&claims) {
             let known = &mut self.knowledge().sources;
             heard.iter().for_each(|(source, at)| known.note(source, *at, Ok(())));
             known.has_taken_vouch = true;

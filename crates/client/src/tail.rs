@@ -142,7 +142,8 @@ impl Tail {
         }
         group.knowledge().counts.received_bytes += bytes as u64;
         let chain = group.chain().ok_or(End::Renew)?;
-        self.signed = SignedFrame::check_all(&chain, frames).into();
+        let verifier = Verifier { chain: &chain, authors: &*group.client().options().authors };
+        self.signed = SignedFrame::check_all(verifier, frames).into();
         Ok(())
     }
 

@@ -66,7 +66,7 @@ fn measure(kind: &str, commits: u64, write: impl Fn(&mut Authority, u64)) {
         let began = Instant::now();
         for bytes in &frames {
             let Ok(Frame::Tail(frame)) = decode(bytes) else { unreachable!() };
-            let frame = SignedFrame::check_all(&chain, vec![frame]).remove(0).unwrap();
+            let frame = SignedFrame::check_all(verifier, vec![frame]).remove(0).unwrap();
             black_box(follower.advance(verifier, &frame).unwrap());
         }
         began.elapsed()

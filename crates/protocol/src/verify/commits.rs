@@ -12,6 +12,11 @@ use crate::{
 pub trait AuthorCheck: Send + Sync {
     /// Whether all of `claims` hold.
     fn check(&self, claims: &[Claim]) -> bool;
+
+    /// The same for the authority's signatures on tail frames, which are alike for all readers.
+    fn check_frames(&self, claims: &[Claim]) -> bool {
+        Claim::all_hold(claims)
+    }
 }
 
 /// Checks every signature.

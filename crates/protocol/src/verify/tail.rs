@@ -6,7 +6,7 @@ use super::commits::{Linked, apply_purges, check_withheld};
 use super::statement::statement_claim;
 use super::{Commit, Hindsight, Lie, VerifiedStream, Verifier, check_statement, ensure};
 use crate::{
-    Chain, Claim, Class, Due, Head, LinkFault, Settings, Step, Tagged, TailFrame, TailMode, Time,
+    Class, Due, Head, LinkFault, Settings, Step, Tagged, TailFrame, TailMode, Time,
     Tip,
 };
 
@@ -24,9 +24,10 @@ pub struct SignedFrame(TailFrame);
 
 impl SignedFrame {
     /// Checks each of `frames`. Together they cost a third to a half of what they do one by one.
-    pub fn check_all(chain: &Chain, frames: Vec<TailFrame>) -> Vec<Result<Self, Lie>> {
+    pub fn check_all(verifier: Verifier<'_>, frames: Vec<TailFrame>) -> Vec<Result<Self, Lie>> {
+        let Verifier { chain, authors } = verifier;
         let claims = frames.iter().map(|frame| statement_claim(chain, &frame.statement));
-        let all = claims.collect::<Result<Vec<_>, _>>().is_ok_and(|all| Claim::all_hold(&all));
+        let all = claims.collect::<Result<Vec<_>, _>>().is_ok_and(|all| authors.check_frames(&all));
         let check = |frame: TailFrame| {
             if !all {
                 check_statement(chain, &frame.statement)?;

@@ -33,7 +33,7 @@ impl Reader {
                 let head = frame.statement.value.heads.first();
                 let follower = head.and_then(|head| self.followers.get_mut(&head.stream));
                 let follower = follower.ok_or(Lie::Shape)?;
-                let frame = SignedFrame::check_all(&self.chain, vec![frame]).remove(0)?;
+                let frame = SignedFrame::check_all(verifier, vec![frame]).remove(0)?;
                 let update = follower.advance(verifier, &frame)?;
                 Ok(json!({
                     "time": update.time(),

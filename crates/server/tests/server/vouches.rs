@@ -1,7 +1,10 @@
 //! Hints' vouches come with an answer, so a join asks none of them.
 
+use std::sync::Arc;
+
+use guildhall_protocol::verify::AuthorCheck;
 use guildhall_client::{Event, Options, View};
-use guildhall_protocol::{Frame, InviteLink, Policy, Request};
+use guildhall_protocol::{Claim, PublicKey, Frame, InviteLink, Policy, Request};
 
 use crate::harness::*;
 
@@ -164,6 +167,26 @@ fn a_witness_that_comes_back_vouches_again_within_a_period() {
         sleep(seconds(4)).await;
         let resident = scene.resident(&homes[0]).await;
         assert_eq!(cost_of_join(&scene, &resident, &link, &Vec::from_iter(&homes)).await, [1, 1]);
+    });
+}
+
+#[test]
+fn a_reader_checks_vouches_itself_however_it_checks_authors() {
+    #[derive(Default)]
+    struct Signers(parking_lot::Mutex<Vec<PublicKey>>);
+    impl AuthorCheck for Signers {
+        fn check(&self, claims: &[Claim]) -> bool {
+            self.0.lock().extend(claims.iter().map(|claim| claim.key));
+            Claim::all_hold(claims)
+        }
+    }
+    run(async {
+        let (scene, homes, link) = with_witnesses().await;
+        let signers = Arc::<Signers>::default();
+        let user = scene.device(&key_of("new"), Options { authors: signers.clone(), ..<_>::default() });
+        assert_eq!(cost_of_join(&scene, &user, &link, &Vec::from_iter(&homes)).await, [2, 1]);
+        let signers = signers.0.lock();
+        assert!(!signers.is_empty() && homes.iter().all(|home| !signers.contains(&home.key())));
     });
 }
 
