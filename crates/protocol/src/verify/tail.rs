@@ -5,10 +5,7 @@ use std::sync::Arc;
 use super::commits::{Linked, apply_purges, check_withheld};
 use super::statement::statement_claim;
 use super::{Commit, Hindsight, Lie, VerifiedStream, Verifier, check_statement, ensure};
-use crate::{
-    Class, Due, Head, LinkFault, Settings, Step, Tagged, TailFrame, TailMode, Time,
-    Tip,
-};
+use crate::{Class, Due, Head, LinkFault, Settings, Step, Tagged, TailFrame, TailMode, Time, Tip};
 
 /// A reader's place in one stream's tail.
 #[derive(Clone, Debug)]

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::verify::AuthorCheck;
 use guildhall_client::{Event, Options, View};
-use guildhall_protocol::{Claim, PublicKey, Frame, InviteLink, Policy, Request};
+use guildhall_protocol::verify::AuthorCheck;
+use guildhall_protocol::{Claim, Frame, InviteLink, Policy, PublicKey, Request};
 
 use crate::harness::*;
 
@@ -183,7 +183,8 @@ fn a_reader_checks_vouches_itself_however_it_checks_authors() {
     run(async {
         let (scene, homes, link) = with_witnesses().await;
         let signers = Arc::<Signers>::default();
-        let user = scene.device(&key_of("new"), Options { authors: signers.clone(), ..<_>::default() });
+        let user =
+            scene.device(&key_of("new"), Options { authors: signers.clone(), ..<_>::default() });
         assert_eq!(cost_of_join(&scene, &user, &link, &Vec::from_iter(&homes)).await, [2, 1]);
         let signers = signers.0.lock();
         assert!(!signers.is_empty() && homes.iter().all(|home| !signers.contains(&home.key())));
