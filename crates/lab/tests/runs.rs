@@ -73,6 +73,12 @@ fn smoke_passes_every_gate() {
     assert!(report["figures"].get("pager_slowdown").is_none());
 }
 
+#[test]
+fn users_who_call_only_fronts_pass_every_gate_through_a_handoff_and_a_fronts_death() {
+    let report = passes_every_gate("tests/scenarios/fronts.toml");
+    assert!(report["figures"]["fronts_cpu_s"].as_f64() > Some(0.0), "{report:#}");
+}
+
 fn with_few_files(command: Command) -> Command {
     let mut shell = Command::new("sh");
     shell.args(["-c", "ulimit -n 1024 && exec \"$@\"", "sh"]);
@@ -109,7 +115,6 @@ fn a_bad_call_or_file_exits_with_2_and_names_the_cause() {
         (&directory.path().join("absent.toml"), &[], "absent.toml"),
         (&smoke, &["--seed", "many"], "many"),
         (&scenario("../../scenarios/twins.toml"), &["--processes", "2"], "[twin]"),
-        (&scenario("../../scenarios/full-house-small.toml"), &[], "`fronts`"),
         (&smoke, &["--guildhall", "absent-binary"], "absent-binary"),
     ] {
         let output = lab(scenario, directory.path()).args(arguments).output().unwrap();

@@ -25,7 +25,6 @@ fn every_shipped_scenario_loads_or_names_the_feature_that_it_lacks() {
     assert!(paths.len() >= 11);
     for path in paths {
         let lacked = match path.file_stem().unwrap().to_str().unwrap() {
-            "full-house" | "full-house-small" => Some("`fronts` in [federation]: it cannot be"),
             "standby" => Some("`standby` in [[group]]: it cannot be played"),
             _ => None,
         };

@@ -33,7 +33,9 @@ impl Cores {
         let mut shared = allowed()?;
         let count = shared.len();
         shared.rotate_left(turn % count);
-        let named = here.iter().filter(|id| plan.federation.servers[id.server].named);
+        let named = here
+            .iter()
+            .filter(|id| plan.federation.servers[id.server].named && id.front().is_none());
         let replicas = Vec::from_iter(named.map(|id| (id.server, id.replica)));
         let each = plan.scenario.federation.replica_cores.unwrap_or(0);
         let wanted = replicas.len() * each;

@@ -50,6 +50,11 @@ pub fn replicas(plan: &Plan, server: ServerNumber) -> impl Iterator<Item = Repli
         .map(move |replica| ReplicaId { server, replica })
 }
 
+/// A server's replicas, and then its fronts.
+pub fn processes(plan: &Plan, server: ServerNumber) -> impl Iterator<Item = ReplicaId> + use<> {
+    replicas(plan, server).chain(ReplicaId::fronts(plan, server))
+}
+
 /// A server's key and public addresses.
 pub fn hint(plan: &Plan, keys: &Keys, addresses: &Addresses, server: ServerNumber) -> Hint {
     let addresses = replicas(plan, server).map(|id| addresses.public(id).to_string()).collect();
@@ -103,8 +108,10 @@ impl Cluster {
         fs::write(cluster.directory.join("disk_shim.so"), disk::SHIM)?;
         for id in &cluster.ids {
             cluster.write_config(id.server, &keys.servers[id.server])?;
-            disk::clone_directory(&seeded.join(server_name(id.server)), &cluster.data(*id))?;
-            cluster.disk(*id).reset(&cluster.data(*id))?;
+            if id.front().is_none() {
+                disk::clone_directory(&seeded.join(server_name(id.server)), &cluster.data(*id))?;
+                cluster.disk(*id).reset(&cluster.data(*id))?;
+            }
         }
         Ok(cluster)
     }
@@ -120,7 +127,7 @@ impl Cluster {
 
     /// Gives each replica its finished history from `seeded`, in a directory under `sealed`.
     pub fn install_sealed(&self, seeded: &Path, sealed: &Path) -> anyhow::Result<()> {
-        for ReplicaId { server, replica } in &self.ids {
+        for ReplicaId { server, replica } in self.ids.iter().filter(|id| id.front().is_none()) {
             let (name, config) = (server_name(*server), self.path(*server, "server.toml"));
             let own = sealed.join(&name);
             let built = sealed_part(&seeded.join(name));
@@ -137,7 +144,8 @@ impl Cluster {
     }
 
     fn log(&self, id: ReplicaId) -> PathBuf {
-        self.path(id.server, &format!("replica-{}.log", id.replica))
+        let (role, number) = id.role();
+        self.path(id.server, &format!("{role}-{number}.log"))
     }
 
     fn write_config(&self, server: ServerNumber, key: &SecretKey) -> std::io::Result<()> {
@@ -155,11 +163,12 @@ impl Cluster {
             server_name(server),
         );
         let addresses = &self.network.addresses;
-        for id in replicas(&self.plan, server) {
+        for id in processes(&self.plan, server) {
             let (public, listen) = (addresses.public(id), addresses.listen(id));
             config += &format!(
-                "\n[[replica]]\naddress = '{public}'\nlisten = '{listen}'\noperator = '{}'\n\
+                "\n[[{}]]\naddress = '{public}'\nlisten = '{listen}'\noperator = '{}'\n\
                  source_ip = '{}'\n",
+                id.role().0,
                 addresses.operator(id),
                 listen.ip(),
             );
@@ -171,19 +180,23 @@ impl Cluster {
         let cores = self.cores.of_replica(id.server, id.replica);
         let mut command = process::tethered(&self.binary, cores)?;
         command.arg("serve").arg("--config").arg(self.path(id.server, "server.toml"));
-        command.args(["--replica", &id.replica.to_string()]);
+        let (role, number) = id.role();
+        command.args([format!("--{role}"), number.to_string()]);
         let log = File::options().append(true).create(true).open(self.log(id))?;
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         // Processes that share cores would each start a thread for every one of them.
         let threads = match self.plan.federation.servers[id.server].named {
             true => 8,
+            false if id.front().is_some() => 8,
             false if self.ids.len() > CROWD => 2,
             false => 4,
         };
         let cores = self.cores.of_replica(id.server, id.replica).len();
         command.env("TOKIO_WORKER_THREADS", cores.min(threads).to_string());
         let needs_shim = |kind| matches!(kind, FaultKind::PowerLoss | FaultKind::SlowDisk);
-        if self.plan.scenario.faults.iter().any(|fault| needs_shim(fault.kind)) {
+        if id.front().is_none()
+            && self.plan.scenario.faults.iter().any(|fault| needs_shim(fault.kind))
+        {
             command.env("LD_PRELOAD", self.directory.join("disk_shim.so"));
             command.env("GUILDHALL_LAB_DISK", self.disk(id).directory);
         }

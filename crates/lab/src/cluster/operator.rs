@@ -30,7 +30,7 @@ impl Cluster {
         Some(response.split_once("\r\n\r\n")?.1.into())
     }
 
-    async fn status(&self, id: ReplicaId) -> Option<Status> {
+    async fn status<T: serde::de::DeserializeOwned>(&self, id: ReplicaId) -> Option<T> {
         serde_json::from_str(&self.get(id, "/status").await?).ok()
     }
 
@@ -49,7 +49,7 @@ impl Cluster {
     }
 
     pub async fn is_serving(&self, id: ReplicaId) -> bool {
-        self.status(id).await.is_some_and(|status| status.serving)
+        self.status::<serde_json::Value>(id).await.is_some_and(|status| status["serving"] == true)
     }
 
     /// The replica that leads the log of `group`, or the first log. `None` if none does in time.

@@ -81,6 +81,7 @@ impl Faults {
                 let servers = plan.federation.servers.iter().enumerate();
                 servers
                     .filter(|(_, one)| Some(one.site) == site)
+                    .filter(|(_, one)| spec.replica != ReplicaChoice::Front || one.fronts > 0)
                     .map(|(server, _)| server)
                     .collect()
             }
@@ -96,10 +97,14 @@ impl Faults {
     ) -> anyhow::Result<()> {
         let (world, clock) = (&self.world, &self.world.clock);
         let mut ids = Vec::from_iter(replicas(&world.plan, server));
+        let fronts = Vec::from_iter(ReplicaId::fronts(&world.plan, server));
         let whole_server = spec.replica == ReplicaChoice::All || ids.len() == 1;
         let (mut turn, mut due) = (None, clock.now() + micros(self.lead_s()));
         if !world.network.addresses.is_here(server) {
             ids.clear();
+        } else if spec.replica == ReplicaChoice::Front {
+            anyhow::ensure!(!fronts.is_empty(), "server:{} has no fronts", server + 1);
+            ids = vec![fronts[block % fronts.len()]];
         } else if !whole_server {
             if **turn.insert(self.turns[server].lock().await) {
                 anyhow::bail!("it could not be made, because another replica never healed");

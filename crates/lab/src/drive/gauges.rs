@@ -31,14 +31,16 @@ fn period(world: &World, id: ReplicaId) -> Micros {
 pub async fn read_counters(world: Arc<World>, cluster: Arc<Cluster>) {
     let (world, cluster, plan) = (&*world, &*cluster, &world.plan);
     let is_disturbed = !plan.scenario.faults.is_empty() || !plan.handoffs.is_empty();
-    let governs = |id: &&ReplicaId| is_disturbed && plan.federation.servers[id.server].governs;
+    let governs = |id: &&ReplicaId| {
+        is_disturbed && id.front().is_none() && plan.federation.servers[id.server].governs
+    };
     let requests = cluster.ids.iter().filter(governs).map(|&id| {
         follow(world, cluster, id, ["guildhall_authority_requests_total"], move |[count]| {
             let requests = Requests { server: id.server, at: world.clock.now(), count };
             world.recorder.part().requests.extend((count > 0).then_some(requests));
         })
     });
-    let opens = cluster.ids.iter().filter(|id| id.server == 0).map(|&id| {
+    let opens = cluster.ids.iter().filter(|id| id.server == 0 && id.front().is_none()).map(|&id| {
         let names = [
             "guildhall_trunk_open_answers_total",
             "guildhall_trunk_open_answer_bytes_total",
@@ -87,7 +89,8 @@ fn sample_sockets(world: &World, cluster: &Cluster, goes_on: impl Fn() -> bool) 
     let is_alone = !addresses.is_spread() || cluster.ids.len() == 1 && world.share.site.is_none();
     let is_named = |id: &ReplicaId| world.plan.federation.servers[id.server].named;
     let mut meters = Vec::new();
-    for &id in cluster.ids.iter().filter(|id| id.server < LARGEST_HOMES || is_named(id)) {
+    let replicas = cluster.ids.iter().filter(|id| id.front().is_none());
+    for &id in replicas.filter(|id| id.server < LARGEST_HOMES || is_named(id)) {
         let SocketAddr::V4(listen) = addresses.listen(id) else { continue };
         let relay = addresses.relayed.then(|| addresses.public(id).port());
         meters

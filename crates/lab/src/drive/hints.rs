@@ -5,12 +5,13 @@ use std::future::pending;
 
 use guildhall_client::Group;
 use guildhall_protocol::Hint;
-use guildhall_protocol::limits::LINK_HOMES_MAX;
+use guildhall_protocol::limits::{ADDRESSES_MAX, LINK_HOMES_MAX};
 use itertools::Itertools;
 use rand::seq::IndexedRandom;
 
 use super::World;
 use super::member::RETRY_AFTER;
+use crate::network::ReplicaId;
 use crate::plan::{GroupNumber, ServerNumber, UserNumber, micros, sequence};
 
 impl World {
@@ -21,6 +22,20 @@ impl World {
         let rank = |(home, count)| (Reverse(count), self.hint(home).server, home);
         let largest = homes.clone().counts().into_iter().map(rank).k_smallest(LINK_HOMES_MAX);
         homes.take(1).chain(largest.map(|(.., home)| home)).collect()
+    }
+
+    /// Where `user` calls their home: at its fronts, if it has any. Of more than a hint holds, each
+    /// user has their own few.
+    pub fn home_hint(&self, user: UserNumber) -> Hint {
+        let home = self.plan.federation.home(user);
+        let (mut hint, mut fronts) =
+            (self.hint(home), ReplicaId::fronts(&self.plan, home).collect_vec());
+        if let Some(first) = (user as usize).checked_rem(fronts.len()) {
+            fronts.rotate_left(first);
+            let address = |id: &ReplicaId| self.network.addresses.public(*id).to_string();
+            hint.addresses = fronts.iter().take(ADDRESSES_MAX).map(address).collect();
+        }
+        hint
     }
 
     /// What a link holds that was made while `authority` governed.

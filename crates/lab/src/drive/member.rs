@@ -55,7 +55,7 @@ impl World {
             Style::Pager | Style::Operator => Arc::new(SampledCheck::default()),
         };
         let options = Options {
-            home: Some(self.hint(self.plan.federation.home(user))),
+            home: Some(self.home_hint(user)),
             direct: style == Style::Operator
                 || self.plan.scenario.clients.route == RouteChoice::Direct,
             name: Keys::handle(user),

@@ -10,7 +10,7 @@ use rand::seq::SliceRandom;
 use super::hosts::Host;
 use crate::cluster::replicas;
 use crate::network::{ReplicaId, Spread};
-use crate::plan::{GroupNumber, Plan, ServerNumber, Share, UserNumber, UserRanges, sequence};
+use crate::plan::{GroupNumber, Plan, Share, UserNumber, UserRanges, sequence};
 
 const PORTS_PER_REPLICA: usize = 3;
 /// A site keeps at least this many machines for its other servers, and as many again for clients,
@@ -54,6 +54,8 @@ impl Layout {
             (!by_hand, for_clients, Reverse(cores))
         });
         let wanted = Vec::from_iter(named.iter().flat_map(|(server, _)| replicas(plan, *server)));
+        let servers = named.iter().chain(&others).map(|(server, _)| *server);
+        let fronts = Vec::from_iter(servers.flat_map(|server| ReplicaId::fronts(plan, server)));
         let spare = others.iter().map(|(_, server)| server.replicas()).max().unwrap_or(1);
         if free.len() >= wanted.len() + spare {
             free[..wanted.len()].sort_unstable();
@@ -65,7 +67,7 @@ impl Layout {
         let (mut for_servers, mut for_clients) = (&free[..], &free[..]);
         if let Some(first) = free.iter().position(|host| self.hosts[*host].for_clients) {
             (for_servers, for_clients) = free.split_at(first);
-        } else if others.is_empty() {
+        } else if others.is_empty() && fronts.is_empty() {
             for_servers = &[];
         } else if free.len() >= 2 * SERVER_HOSTS_MIN {
             (for_servers, for_clients) = free.split_at(free.len() / 2);
@@ -73,7 +75,8 @@ impl Layout {
         let players = for_clients.iter().copied().filter(|host| !self.hosts[*host].by_hand);
         self.divide_users(plan, site, Vec::from_iter(players))?;
         let mut loads = vec![0.0; self.hosts.len()];
-        others.iter().try_for_each(|(server, _)| self.place(plan, *server, for_servers, &mut loads))
+        let mut ids = fronts.into_iter().chain(others.iter().flat_map(|one| replicas(plan, one.0)));
+        ids.try_for_each(|id| self.place(plan, id, for_servers, &mut loads))
     }
 
     /// Users are numbered by home, so a machine that plays a range of them calls only a few homes.
@@ -106,27 +109,29 @@ impl Layout {
         Ok(())
     }
 
-    /// Gives each replica to the host that it leaves with the least load for each core. Servers
-    /// come largest first, so large homes get the large machines.
+    /// Gives a process to the host that it leaves with the least load for each core. Fronts come
+    /// first, and then servers by size, so the busiest get the large machines. Only a server's
+    /// replicas must be apart.
     fn place(
         &mut self,
         plan: &Plan,
-        server: ServerNumber,
+        id: ReplicaId,
         candidates: &[usize],
         loads: &mut [f64],
     ) -> anyhow::Result<()> {
-        let planned = &plan.federation.servers[server];
+        let planned = &plan.federation.servers[id.server];
         let users = planned.users.len() as f64 / f64::from(plan.federation.users().max(1));
-        let load = IDLE_LOAD + users / planned.replicas() as f64;
-        for id in replicas(plan, server) {
-            let after = |host: &usize| (loads[*host] + load) / f64::from(self.hosts[*host].cores);
-            let is_apart = |host: &usize| self.replicas[*host].iter().all(|id| id.server != server);
-            let apart = candidates.iter().copied().filter(is_apart);
-            let host = apart.min_by(|left, right| after(left).total_cmp(&after(right)));
-            let host = host.with_context(|| format!("{id} needs one apart from its fellows"))?;
-            loads[host] += load;
-            self.replicas[host].push(id);
-        }
+        let sharers = planned.fronts + if id.front().is_some() { 0 } else { planned.replicas() };
+        let load = IDLE_LOAD + users / sharers as f64;
+        let after = |host: &usize| (loads[*host] + load) / f64::from(self.hosts[*host].cores);
+        let is_fellow =
+            |it: &ReplicaId| it.server == id.server && it.front().or(id.front()).is_none();
+        let apart =
+            candidates.iter().copied().filter(|host| !self.replicas[*host].iter().any(is_fellow));
+        let host = apart.min_by(|left, right| after(left).total_cmp(&after(right)));
+        let host = host.with_context(|| format!("{id} needs one apart from its fellows"))?;
+        loads[host] += load;
+        self.replicas[host].push(id);
         Ok(())
     }
 
@@ -252,6 +257,20 @@ mod tests {
             played.map(|share| users.iter().filter(|user| share.has_user(&plan, **user)).count());
         let most = played.max().unwrap();
         assert!(most < users.len() / 10, "one of twelve machines plays {most} of {}", users.len());
+    }
+
+    #[test]
+    fn each_front_of_a_full_house_has_a_machine_with_no_other_front() {
+        let text =
+            include_str!("../../../../scenarios/full-house.toml").replace("1_000_000", "10_000");
+        let scenario = Scenario::parse(&text).unwrap();
+        let line =
+            |host: usize| format!("192.0.2.{} 8 site={}\n", host + 1, ["east", "west"][host % 2]);
+        let hosts = hosts::parse(&String::from_iter((0..100).map(line)), &scenario).unwrap();
+        let layout = Layout::new(&Plan::new(&scenario, scenario.seed, false), hosts).unwrap();
+        let fronts =
+            layout.replicas.iter().map(|ids| ids.iter().filter_map(|id| id.front()).count());
+        assert_eq!((fronts.clone().sum(), fronts.max()), (13, Some(1)));
     }
 
     #[test]

@@ -59,7 +59,12 @@ fn connections_of_servers(plan: &Plan) -> usize {
             plan.group(group).tenures.last().into_iter().chain(targets).map(|it| (home, it)),
         );
     }
-    let replicas = plan.federation.servers.iter().map(|server| server.replicas()).sum::<usize>();
+    let replicas = plan
+        .federation
+        .servers
+        .iter()
+        .map(|server| server.replicas() + server.fronts)
+        .sum::<usize>();
     3 * pairs.len() + CONNECTIONS_FOR_A_REPLICA * replicas
 }
 

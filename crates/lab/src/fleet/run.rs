@@ -17,7 +17,7 @@ use super::player::{Files, Player};
 use super::processes::{self, PROCESSES_MAX};
 use crate::cluster::cores::{self, Cores};
 use crate::cluster::process::{Process, WorkDirectory, tethered};
-use crate::cluster::{binary, replicas};
+use crate::cluster::{self, binary};
 use crate::network::{Addresses, Network, sockets_max};
 use crate::plan::{Plan, Share};
 use crate::scenario::Scenario;
@@ -128,7 +128,8 @@ impl Seat {
     ) -> anyhow::Result<Player> {
         let &Self { index, count, epoch, .. } = self;
         let servers = 0..plan.federation.servers.len();
-        let all = Vec::from_iter(servers.flat_map(|server| replicas(&plan, server)));
+        let all =
+            Vec::from_iter(servers.flat_map(|server| cluster::processes(&plan, server)));
         let directory = if index == 0 { self.directory.clone() } else { self.file(index, "") };
         Ok(Player {
             share: Share {

@@ -18,7 +18,7 @@ use super::player::{Files, Player};
 use crate::cluster::cores::Cores;
 use crate::cluster::process::WorkDirectory;
 use crate::cluster::{Cluster, binary};
-use crate::network::{Network, ReplicaId};
+use crate::network::Network;
 use crate::plan::{Plan, derive};
 use crate::record::long_digest;
 use crate::scenario::{ChurnKind, FaultKind, Scenario};
@@ -170,10 +170,11 @@ impl Machine<'_> {
 /// Prints the commands that start the replicas of a machine that is run by hand.
 fn write_commands(cluster: &Cluster, binary: &Path) -> anyhow::Result<()> {
     let quoted = |path: PathBuf| format!("'{}'", path.to_string_lossy().replace('\'', r"'\''"));
-    for ReplicaId { server, replica } in &cluster.ids {
+    for id in &cluster.ids {
+        let (role, number) = id.role();
         let binary = quoted(fs::canonicalize(binary)?);
-        let config = quoted(cluster.path(*server, "server.toml"));
-        writeln!(std::io::stdout(), "{binary} serve --config {config} --replica {replica} &")?;
+        let config = quoted(cluster.path(id.server, "server.toml"));
+        writeln!(std::io::stdout(), "{binary} serve --config {config} --{role} {number} &")?;
     }
     Ok(())
 }

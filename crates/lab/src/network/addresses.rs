@@ -19,12 +19,33 @@ const PORTS_PER_BLOCK: u16 = 4;
 const BLOCKS: std::ops::Range<u8> = 16..250;
 /// Hosts 0 and 1 of a block are the lab's own.
 const FIRST_HOST: usize = 2;
+/// Past the replicas of the most servers that a scenario may have.
+const FIRST_FRONT_HOST: usize = 1 << 15;
 
 /// One process of one server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReplicaId {
     pub server: ServerNumber,
+    /// Fronts are numbered on from the three replicas.
     pub replica: usize,
+}
+
+impl ReplicaId {
+    /// A server's fronts.
+    pub fn fronts(plan: &Plan, server: ServerNumber) -> impl Iterator<Item = Self> + use<> {
+        (0..plan.federation.servers[server].fronts)
+            .map(move |front| Self { server, replica: 3 + front })
+    }
+
+    /// Its number among its server's fronts, if it is one.
+    pub fn front(self) -> Option<usize> {
+        self.replica.checked_sub(3)
+    }
+
+    /// What `guildhall serve` calls it.
+    pub fn role(self) -> (&'static str, usize) {
+        self.front().map_or(("replica", self.replica), |front| ("front", front))
+    }
 }
 
 /// The addresses of one run: `127.BLOCK.0.0/16`.
@@ -36,6 +57,8 @@ pub struct Addresses {
     /// of one machine, only the one that runs the servers has it.
     claim: Option<TcpSocket>,
     spread: Option<Spread>,
+    /// In the order of their loopback addresses.
+    fronts: Vec<ReplicaId>,
 }
 
 /// The addresses of a run on many machines.
@@ -62,14 +85,28 @@ impl Addresses {
     pub fn within(plan: &Plan, block: u8) -> Self {
         let scenario = &plan.scenario;
         let partitions = scenario.faults.iter().any(|fault| fault.kind == FaultKind::Partition);
-        Self { block, relayed: partitions || scenario.network.is_some(), claim: None, spread: None }
+        let servers = 0..plan.federation.servers.len();
+        let fronts = servers.flat_map(|server| ReplicaId::fronts(plan, server)).collect();
+        Self {
+            block,
+            relayed: partitions || scenario.network.is_some(),
+            claim: None,
+            spread: None,
+            fronts,
+        }
     }
 
     /// Claims this machine's part of `spread`.
     pub fn spread(spread: Spread) -> io::Result<Self> {
         let claim = TcpSocket::new_v4()?;
         claim.bind(spread.own)?;
-        Ok(Self { block: 0, relayed: false, claim: Some(claim), spread: Some(spread) })
+        Ok(Self {
+            block: 0,
+            relayed: false,
+            claim: Some(claim),
+            spread: Some(spread),
+            fronts: Vec::new(),
+        })
     }
 
     pub fn is_spread(&self) -> bool {
@@ -81,12 +118,12 @@ impl Addresses {
         self.claim.is_none()
     }
 
-    /// Whether this process runs a replica of `server`.
+    /// Whether this process runs a replica or a front of `server`.
     pub fn is_here(&self, server: ServerNumber) -> bool {
         !self.is_elsewhere()
             && self.spread.as_ref().is_none_or(|Spread { replicas, own }| {
                 let places =
-                    (0..3).filter_map(|replica| replicas.get(&ReplicaId { server, replica }));
+                    (0..).map_while(|replica| replicas.get(&ReplicaId { server, replica }));
                 places.into_iter().any(|place| place.ip() == own.ip())
             })
     }
@@ -100,7 +137,10 @@ impl Addresses {
     fn of(&self, id: ReplicaId, port: u16) -> SocketAddr {
         match self.spread.as_ref().map(|spread| spread.replicas[&id]) {
             Some(first) => SocketAddr::new(first.ip(), first.port() + port),
-            None => self.at(FIRST_HOST + id.server * 3 + id.replica, port),
+            None => match self.fronts.iter().position(|front| *front == id) {
+                Some(index) => self.at(FIRST_FRONT_HOST + index, port),
+                None => self.at(FIRST_HOST + id.server * 3 + id.replica, port),
+            },
         }
     }
 
@@ -137,14 +177,19 @@ impl Addresses {
     pub fn owner(&self, address: IpAddr) -> Option<ReplicaId> {
         let IpAddr::V4(address) = address else { return None };
         let [127, block, high, low] = address.octets() else { return None };
-        let index = usize::from(u16::from_be_bytes([high, low])).checked_sub(FIRST_HOST)?;
-        (block == self.block && !self.is_spread())
-            .then_some(ReplicaId { server: index / 3, replica: index % 3 })
+        let host = usize::from(u16::from_be_bytes([high, low]));
+        let index =
+            host.checked_sub(FIRST_HOST).filter(|_| block == self.block && !self.is_spread())?;
+        match host.checked_sub(FIRST_FRONT_HOST) {
+            Some(front) => self.fronts.get(front).copied(),
+            None => Some(ReplicaId { server: index / 3, replica: index % 3 }),
+        }
     }
 }
 
 impl std::fmt::Display for ReplicaId {
     fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(out, "replica {} of server:{}", self.replica, self.server + 1)
+        let (role, number) = self.role();
+        write!(out, "{role} {number} of server:{}", self.server + 1)
     }
 }

@@ -21,11 +21,13 @@ pub struct ServerPlan {
     pub named: bool,
     /// It will be killed for good, so no draw picks it.
     pub doomed: bool,
+    /// With any, it has three replicas, and its users call only these.
+    pub fronts: usize,
 }
 
 impl ServerPlan {
     pub fn replicas(&self) -> usize {
-        if self.governs { 3 } else { 1 }
+        if self.governs || self.fronts > 0 { 3 } else { 1 }
     }
 }
 
@@ -51,7 +53,8 @@ impl Federation {
             let users = next_user..next_user + size as UserNumber;
             next_user = users.end;
             let doomed = is_doomed(scenario, server, site);
-            servers.push(ServerPlan { site, users, governs: false, named: false, doomed });
+            let fronts = spec.fronts.get(server).map_or(0, |fronts| *fronts as usize);
+            servers.push(ServerPlan { site, users, governs: false, named: false, doomed, fronts });
         }
         if servers.iter().all(|server| server.doomed || server.users.is_empty()) {
             servers.iter_mut().for_each(|server| server.doomed = false);

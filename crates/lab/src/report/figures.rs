@@ -8,9 +8,10 @@ use super::samples::{Samples, best_rate_per_s, is_timed, joins, latency};
 use super::tails::{self, Messages};
 use super::{audience, authorities, switch};
 use crate::check::timeline::{self, Timeline};
+use crate::network::ReplicaId;
 use crate::plan::{Micros, Plan, SECOND, micros};
 use crate::record::{
-    Buckets, Mode, Motive, Outcome, Purpose, ReadKind, Record, StartingStream, Visit,
+    Buckets, Mode, Motive, Outcome, Purpose, ReadKind, Record, StartingStream, Usage, Visit,
 };
 use guildhall_judge::model::Knowledge;
 
@@ -204,7 +205,7 @@ impl<'a> Measured<'a> {
         rates.reduce(f64::max)
     }
 
-    fn resources(&self) -> [(&'static str, Option<f64>); 5] {
+    fn resources(&self) -> [(&'static str, Option<f64>); 7] {
         let (plan, record) = (self.plan, self.record);
         let joined = BTreeSet::from_iter(self.all_joins.iter().map(|join| join.group));
         let groups = 0..plan.groups.len() as u32;
@@ -227,11 +228,20 @@ impl<'a> Measured<'a> {
             let used = used.filter(|used| plan.federation.servers[used.server].named == is_named);
             used.map(|used| used.cpu as f64 / SECOND as f64).reduce(|sum, cpu| sum + cpu)
         };
+        let is_front =
+            |it: &&Usage| ReplicaId { server: it.server, replica: it.replica }.front().is_some();
+        let fronts = || record.usage.iter().filter(is_front);
+        let mib = |bytes| bytes as f64 / f64::from(1 << 20);
         [
+            (
+                "fronts_cpu_s",
+                fronts().map(|it| it.cpu as f64 / SECOND as f64).reduce(|sum, cpu| sum + cpu),
+            ),
+            ("front_peak_rss_mib", fronts().map(|it| it.peak_rss_bytes).max().map(mib)),
             ("authorities_cpu_s", cpu_s(true)),
             ("homes_cpu_s", cpu_s(false)),
             ("authority_cpu_us_per_join", cpu_per_join),
-            ("authority_peak_rss_mib", peak_rss.map(|bytes| bytes as f64 / f64::from(1 << 20))),
+            ("authority_peak_rss_mib", peak_rss.map(mib)),
             ("disk_bytes_per_commit", self.disk_bytes_per_commit()),
         ]
     }

@@ -144,11 +144,8 @@ pub(super) fn validate(scenario: &Scenario) -> Checked {
 
 /// Refuses the keys that the product has no feature for. Leaving one out would play another scenario.
 pub(super) fn playable(scenario: &Scenario) -> Checked {
-    let Scenario { federation, groups, handoffs, faults, budget, .. } = scenario;
-    let strikes_front = faults.iter().any(|fault| fault.replica == ReplicaChoice::Front);
+    let Scenario { groups, handoffs, budget, .. } = scenario;
     for (block, key, is_used, feature) in [
-        ("[federation]", "fronts", !federation.fronts.is_empty(), "fronts"),
-        ("[[fault]]", "replica = \"front\"", strikes_front, "fronts"),
         ("[[group]]", "standby", groups.iter().any(|one| one.standby.is_some()), "standbys"),
         ("[[handoff]]", "rescue", handoffs.iter().any(|one| one.rescue), "standbys"),
         ("[budget]", "rescue_lost_ms", budget.contains_key("rescue_lost_ms"), "standbys"),
@@ -184,6 +181,7 @@ fn federation_and_clients(place: &Place, clients_place: &Place) -> Checked {
     place.within("server_size_zipf", federation.server_size_zipf, ZIPF)?;
     place.within("replica_cores", federation.replica_cores, 1..=1_024)?;
     federation.fronts.iter().try_for_each(|fronts| place.within("fronts", *fronts, 0..=1_000))?;
+    place.within("fronts", federation.fronts.iter().sum::<u32>(), 0..=10_000)?;
     place.server("fronts", federation.fronts.len().saturating_sub(1))?;
     if let Some(Tails { full, messages, heads }) = clients.tails {
         clients_place.add_up("tails", &[full, messages, heads])?;
@@ -398,6 +396,17 @@ fn fault(place: &Place, block: &Fault) -> Checked {
         FaultTarget::Authority | FaultTarget::HandoffSource => {
             place.require(block.group.is_some(), "group", "this target needs one")?;
         }
+    }
+    if block.replica == ReplicaChoice::Front {
+        let fronts = &place.scenario.federation.fronts;
+        let has_any = match block.target {
+            FaultTarget::Server(server) => fronts.get(server) > Some(&0),
+            _ => fronts.iter().any(|count| *count > 0),
+        };
+        place.require(has_any, "replica", "the target has no fronts")?;
+        let needs_disk =
+            matches!(block.kind, FaultKind::SlowDisk | FaultKind::EmptyDisk | FaultKind::OldDisk);
+        place.require(!needs_disk, "kind", "a front has no disk")?;
     }
     for (key, given, kind, needed) in [
         ("cut_from", block.cut_from.is_some(), FaultKind::Partition, false),
