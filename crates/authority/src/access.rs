@@ -86,9 +86,11 @@ impl Cut {
                 .is_some_and(|held| held.state().live_invite(invite, self.time).is_some())
     }
 
-    /// Whether the server `relay`, if there is one, may be sent what `user` may see.
+    /// Whether the server `relay`, if there is one, may be sent what `user` may see. This server's
+    /// own fronts may, since direct users come through them.
     pub fn check_relay(&self, user: PublicKey, relay: Option<PublicKey>) -> Result<(), Refusal> {
         let foreign = relay.is_some()
+            && relay != self.group.tenure.chain.tenure(self.group.id().number).map(|it| it.server)
             && self.group.member(&user).is_some_and(|member| member.profile.home != relay);
         if foreign { Err(Refusal::WrongHome) } else { Ok(()) }
     }

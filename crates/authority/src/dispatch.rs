@@ -5,11 +5,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use guildhall_machine::TenureId;
 use guildhall_protocol::{
-    Ask, Contact, Frame, Operation, PublicKey, Signed, Submit, Wanted, decode_weighed,
+    Ask, Contact, Frame, Hash, Operation, PublicKey, Request, Signed, Submit, Wanted,
+    decode_weighed,
 };
 use guildhall_replica::peer::{Fragment, PeerFrame, PeerRequest, ReplicaRequest};
 use guildhall_replica::{Answer, Reply, Shard, backup, bad_request, one, upkeep};
-use guildhall_trunk::Held;
+use guildhall_trunk::{Held, Passed};
 
 use crate::trunks::watch_quorum;
 use crate::{Authority, LocalTenure, handoff};
@@ -40,6 +41,34 @@ impl Authority {
 
     /// Answers a user who has called without a home.
     pub async fn ask_direct(self: Arc<Self>, ask: Signed<Ask>, wanted: Wanted) -> Answer {
+        self.direct_tenure(&ask, wanted)?.answer(ask, None, None).await
+    }
+
+    /// Answers what a front of this server passes on, as this replica would its own user. But the
+    /// front carries the tail, and fills in what it has `held`.
+    pub(crate) async fn answer_front(
+        self: Arc<Self>,
+        (number, record): (u32, Option<Hash>),
+        Passed { request, wanted }: Passed,
+        held: Option<Held>,
+    ) -> Answer {
+        let own = Some(self.replica.config.key.public());
+        let (local, ask) = match request {
+            Request::Submit(submit) => {
+                return self.submit(TenureId { group: submit.group, number }, submit, wanted).await;
+            }
+            Request::Ask(ask) if ask.value.via == own => {
+                let local = self.tenure(TenureId { group: ask.value.group, number });
+                (local.begun_by(record).stapling(wanted).reached_by(1), ask)
+            }
+            Request::Ask(ask) => (self.direct_tenure(&ask, wanted)?, ask),
+            _ => return Err(bad_request("not a request that a front passes on")),
+        };
+        local.answer(ask, own, held).await
+    }
+
+    /// The tenure that a direct ask is for.
+    fn direct_tenure(self: &Arc<Self>, ask: &Signed<Ask>, wanted: Wanted) -> Answer<LocalTenure> {
         let id = TenureId { group: ask.value.group, number: ask.value.tenure };
         let local = self.tenure(id).begun_by(ask.value.record).stapling(wanted);
         local.redirect()?;
@@ -53,7 +82,7 @@ impl Authority {
             Operation::Open(open) => open.home.clone().map(Contact::Hint),
             _ => None,
         };
-        local.bringing(home).reached_by(1).answer(ask, None, None).await
+        Ok(local.bringing(home).reached_by(1))
     }
 
     /// Answers an ask that names this server as its home.

@@ -15,8 +15,14 @@ pub struct Place {
     pub hint: Hint,
     /// Where its replicas call each other.
     pub replicas: Vec<String>,
-    /// This one's index there.
+    /// This one's index there. Fronts are numbered on from the last replica.
     pub replica: usize,
+}
+
+impl Place {
+    pub(crate) fn is_front(&self) -> bool {
+        self.replica >= self.replicas.len()
+    }
 }
 
 /// See the module.

@@ -79,12 +79,18 @@ impl Home {
     }
 
     async fn caller(&self, group: GroupId, request: &Signed<impl ByUser>) -> Answer<Caller> {
-        let (user, _ticket) =
-            (request.value.signer().0, self.base.serving.admission.admit(vec![Load::Replica])?);
+        let user = request.value.signer().0;
         self.check_registered([user].into_iter()).await?;
-        match self.base.serving.signatures.all_hold(group, request.claims()).await {
-            true => Ok(Caller(user)),
-            false => Err(bad_request("the request is not signed by its user")),
-        }
+        self.check_signature(group, request).await.map(|()| Caller(user))
+    }
+
+    pub(crate) async fn check_signature(
+        &self,
+        group: GroupId,
+        request: &Signed<impl ByUser>,
+    ) -> Answer<()> {
+        let _ticket = self.base.serving.admission.admit(vec![Load::Replica])?;
+        let holds = self.base.serving.signatures.all_hold(group, request.claims()).await;
+        holds.then_some(()).ok_or_else(|| bad_request("the request is not signed by its user"))
     }
 }

@@ -26,24 +26,28 @@ pub trait LocalAuthority: Send + Sync + 'static {
 /// Ends when a hint has answered, and is cancelled when it has had its time.
 pub(crate) type Asking = Shared<oneshot::Receiver<()>>;
 
-/// One replica, as the home of its server's users.
+/// One replica or front, as the home of its server's users.
 pub struct Home {
     pub(crate) base: Arc<Base>,
-    pub(crate) local: Box<dyn LocalAuthority>,
+    /// A front has none.
+    pub(crate) local: Option<Box<dyn LocalAuthority>>,
     /// Hints that are being asked for a chain, or just were, by the hash of the question.
     pub(crate) asking: Mutex<BTreeMap<Hash, Asking>>,
     /// The addresses that those questions may be calling, by the user who asked first.
     pub(crate) dials: Quotas<PublicKey>,
+    /// The same, for siblings, who all count as one.
+    pub(crate) sibling_dials: Quotas<PublicKey>,
     /// How many groups each user has been the first to look up here, since the start.
     pub(crate) introduced: Mutex<BTreeMap<PublicKey, u32>>,
     pub(crate) upstreams: Arc<Upstreams>,
 }
 
 /// Inquiries may call half of the addresses that a replica can at once, so that trunks have the rest.
-/// Each of the replicas can pass its own to the same one. A user has an eighth.
-fn dials(Base { serving, place, .. }: &Base) -> Quotas<PublicKey> {
-    let places = (serving.host.net.links_max() / 2 / place.replicas.len()).max(16);
-    Quotas::new(places, places / 8)
+/// Its own users have a third of those, and each of them an eighth of that. The rest is for what the
+/// home's other processes pass to it, however many they are.
+fn dials(base: &Base) -> (Quotas<PublicKey>, Quotas<PublicKey>) {
+    let third = (base.serving.host.net.links_max() / 6).max(16);
+    (Quotas::new(third, third / 8), Quotas::new(2 * third, 2 * third))
 }
 
 impl Home {
@@ -52,12 +56,13 @@ impl Home {
         serving: Arc<Serving>,
         place: Place,
         directory: impl Directory,
-        local: impl LocalAuthority,
+        local: Option<Box<dyn LocalAuthority>>,
     ) -> Arc<Self> {
         let base = Arc::new(Base { serving, place, directory: Box::new(directory) });
-        let (upstreams, local) = (Upstreams::start(base.clone()), Box::new(local));
+        let upstreams = Upstreams::start(base.clone());
         let (asking, introduced) = Default::default();
-        Arc::new(Self { dials: dials(&base), base, local, asking, introduced, upstreams })
+        let (dials, sibling_dials) = dials(&base);
+        Arc::new(Self { dials, sibling_dials, base, local, asking, introduced, upstreams })
     }
 
     /// Sends every reader, and the replicas that share a trunk, to another replica.

@@ -23,6 +23,10 @@ use crate::{Home, Inquiry, SiblingRequest};
 const LOOKUP_WAIT: Duration = Duration::from_secs(1);
 
 impl Inquiry {
+    fn dials(&self) -> u32 {
+        self.hint.addresses.len().max(1) as u32
+    }
+
     /// Names it, as put by way of `sibling`.
     fn question(&self, sibling: Option<usize>) -> Hash {
         hash(Tag::Server, &("lookup", self, sibling))
@@ -41,10 +45,10 @@ impl Home {
             let asking = match shared {
                 Some(asking) => asking,
                 None => {
-                    let dials = self.dials.take(user, inquiry.hint.addresses.len().max(1) as u32);
+                    let dials = self.dials.take(user, inquiry.dials());
                     let refuse = |_| self.base.serving.admission.refuse(Load::Lookups(user));
                     let dials = timeout(WAIT_LIMIT, dials).await.map_err(refuse)?;
-                    self.inquire_by(sibling, inquiry.clone(), Some(dials))
+                    self.inquire_by(sibling, inquiry.clone(), dials)
                 }
             };
             if asking.await.is_ok() {
@@ -58,7 +62,8 @@ impl Home {
     /// is passed to no third replica.
     pub(crate) async fn inquire_for_sibling(self: &Arc<Self>, inquiry: Inquiry) -> Frame {
         let group = inquiry.group;
-        if self.inquire_by(None, inquiry, None).await.is_err() {
+        let dials = self.sibling_dials.take(PublicKey::ZERO, inquiry.dials()).await;
+        if self.inquire_by(None, inquiry, dials).await.is_err() {
             return Frame::Renew;
         }
         let part = self.base.directory.known(group).map(|known| self.base.chain_part(&known, 0));
@@ -70,7 +75,7 @@ impl Home {
         self: &Arc<Self>,
         sibling: Option<usize>,
         inquiry: Inquiry,
-        dials: Option<Quota<PublicKey>>,
+        dials: Quota<PublicKey>,
     ) -> Asking {
         let question = inquiry.question(sibling);
         let ask = || {

@@ -6,11 +6,12 @@ use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, stream};
 use guildhall_host::Response;
 use guildhall_link::decode_frame;
-use guildhall_machine::Known;
+use guildhall_machine::{Known, TenureId};
 use guildhall_protocol::{
-    Frame, Lookup, Operation, Problem, PublicKey, Relayed, Request, Signed, Submit, Wanted,
+    Ask, Frame, GroupId, Hash, Lookup, Operation, Problem, PublicKey, Relayed, Request, Signed,
+    Submit, Wanted,
 };
-use guildhall_serving::{Answer, Load, Reader, Reply, Ticket, one, parts_of_text};
+use guildhall_serving::{Answer, Load, Reader, Reply, Ticket, bad_request, one, parts_of_text};
 use guildhall_tail::Tail;
 use guildhall_trunk::{Class, Passed, Up};
 use tokio::time::Instant;
@@ -28,6 +29,14 @@ enum Carried {
 }
 
 impl Carried {
+    fn passed(&self, wanted: &Wanted) -> Arc<Passed> {
+        let request = match self {
+            Self::Ask(ask) => Request::Ask(ask.as_ask().clone()),
+            Self::Submit(submit) => Request::Submit(submit.clone()),
+        };
+        Arc::new(Passed { request, wanted: wanted.clone() })
+    }
+
     /// The end of its tenure is the answer to an order, which is carried no further.
     fn is_order(&self) -> bool {
         matches!(self, Self::Ask(ask) if matches!(ask.as_ask().value.operation, Operation::HandOff { .. }))
@@ -91,10 +100,11 @@ impl Home {
                 (had, last) = (known.chain.records().len() as u32, Some(known.chain.last()));
             }
             let id = known.tenure();
-            let answer = if known.chain.current().server == self.base.server() {
+            let is_own = known.chain.current().server == self.base.server();
+            let answer = if let Some(local) = self.local.as_ref().filter(|_| is_own) {
                 match request.clone() {
-                    Carried::Ask(ask) => self.local.ask(id, ask.into_ask(), wanted.clone()).await,
-                    Carried::Submit(submit) => self.local.submit(id, submit, wanted.clone()).await,
+                    Carried::Ask(ask) => local.ask(id, ask.into_ask(), wanted.clone()).await,
+                    Carried::Submit(submit) => local.submit(id, submit, wanted.clone()).await,
                 }
             } else {
                 let user = match user {
@@ -102,11 +112,15 @@ impl Home {
                     None => *user.insert(self.user_of(&request).await?),
                 };
                 let _held = self.hold_write(&lookup, &request).await?;
-                let upstream =
-                    self.upstreams.to(known.card.as_ref().ok_or(Problem::UnknownGroup)?);
+                let upstream = match is_own {
+                    true => self.upstreams.to(&self.base.directory.card()),
+                    false => self.upstreams.to(known.card.as_ref().ok_or(Problem::UnknownGroup)?),
+                };
+                let (tenure, passed) =
+                    ((id, known.chain.current().record), request.passed(&wanted));
                 tokio::select! {
                     biased;
-                    answer = self.forward(&known, &upstream, (user, deadline), (&request, &wanted)) => answer,
+                    answer = self.forward(tenure, &upstream, (user, Some(deadline)), passed) => answer,
                     never = self.tell_of_outage(&upstream, &ahead) => match never {},
                     () = self.until_moved(&lookup, id, &upstream) => Err(Problem::UnknownGroup.into()),
                 }
@@ -165,51 +179,65 @@ impl Home {
         self.base.serving.admission.admit(vec![Load::CarriedWrites(user); parts]).map(Some)
     }
 
+    /// At a front: answers a user who has called this server as a group's authority. It needs no
+    /// account, but its signature is checked here too, since it uses up the user's shares.
+    pub async fn carry_direct(self: &Arc<Self>, ask: Signed<Ask>, wanted: Wanted) -> Answer {
+        let Ask { group, tenure: number, record: Some(record), via: None, user, .. } = ask.value
+        else {
+            return Err(bad_request(
+                "a direct ask names the record that began its tenure, and no home",
+            ));
+        };
+        self.check_signature(group, &ask).await?;
+        let upstream = self.upstreams.to(&self.base.directory.card());
+        let passed = Arc::new(Passed { request: Request::Ask(ask), wanted });
+        self.forward((TenureId { group, number }, record), &upstream, (user, None), passed).await
+    }
+
+    /// Has the tenure `id`, which `record` began, answer a request.
     async fn forward(
         self: &Arc<Self>,
-        known: &Arc<Known>,
+        (id, record): (TenureId, Hash),
         upstream: &Upstream,
-        (user, deadline): (PublicKey, Instant),
-        (request, wanted): (&Carried, &Wanted),
+        (user, deadline): (PublicKey, Option<Instant>),
+        passed: Arc<Passed>,
     ) -> Answer {
-        let pass = async |class, request: Request| {
-            let time_left_ms = deadline.duration_since(Instant::now()).as_millis() as u32;
-            let is_named = request.names_home(self.base.server());
-            let card = is_named.then(|| Box::new(self.base.directory.card()));
-            let request = Arc::new(Passed { request, wanted: wanted.clone() });
-            let tenure = known.tenure().number;
-            let record = Some(known.chain.current().record);
-            let up =
-                Up::Pass { tenure, record, time_left_ms, request, held: None, opening: None, card };
+        let pass = async |class| {
+            let time_left = deadline.map(|it| it.duration_since(Instant::now()).as_millis() as u32);
+            let is_named = passed.request.names_home(self.base.server());
+            let up = Up::Pass {
+                tenure: id.number,
+                record: Some(record),
+                time_left_ms: time_left.unwrap_or(u32::MAX),
+                request: passed.clone(),
+                held: None,
+                opening: None,
+                card: is_named.then(|| Box::new(self.base.directory.card())),
+            };
             let answer = self.upstreams.call(upstream, class, &up).await?;
             let frame = &answer.frame;
-            let version =
-                self.base.serving.versions.check_answer(known.chain.current().server, frame);
             let is_end = Frame::is_chain(frame) || Frame::problem(frame).is_some();
+            let version = self.base.serving.versions.check_answer(upstream.authority(), frame);
             if version.is_err() || is_end { Err(Reply(answer.frame)) } else { Ok(answer) }
         };
         let respond = |answer: Answered| one(answer.frame);
-        let signed = match request {
-            Carried::Ask(ask) => ask.as_ask(),
-            Carried::Submit(submit) => {
-                return pass(Class::Live(user), Request::Submit(submit.clone())).await.map(respond);
-            }
+        let Request::Ask(Signed { value: ask, .. }) = &passed.request else {
+            return pass(Class::Live(user)).await.map(respond);
         };
-        let (ask, request) = (&signed.value, Request::Ask(signed.clone()));
         match &ask.operation {
             Operation::Open(open) => {
                 if open.tail.is_some() {
                     self.base.serving.admission.check(&[Load::Tails(user)])?;
                 }
-                let Answered { frame: answer, heads } = pass(Class::Join(user), request).await?;
+                let Answered { frame: answer, heads } = pass(Class::Join(user)).await?;
                 // Not `Busy`, which would say that nothing was done.
                 let answer = self
                     .base
                     .serving
                     .admission
-                    .hold_snapshot(known.tenure().group, Reader { user, relay: None }, answer)
+                    .hold_snapshot(id.group, Reader { user, relay: None }, answer)
                     .or(Err(Problem::Unavailable))?;
-                let (id, upstreams) = (known.tenure(), self.upstreams.clone());
+                let upstreams = self.upstreams.clone();
                 // The snapshot is this tenure's grant of each stream, from its head on.
                 let Some((mode, heads)) = open.tail.zip(heads) else { return Ok(one(answer)) };
                 let ticket = self
@@ -220,19 +248,17 @@ impl Home {
                     .or(Err(Problem::Unavailable))?;
                 let tail =
                     Tail::frames(move || upstreams.hub(id.group), (user, id.number), heads, mode);
-                let tail = self.clone().unless_branch_is_left(known.clone(), tail);
+                let tail = self.clone().unless_branch_is_left((id.group, record), tail);
                 Ok(one(answer).chain(ticket.keep_with(tail)).boxed())
             }
-            Operation::Heads | Operation::Homes => {
-                pass(Class::Live(user), request).await.map(respond)
-            }
-            Operation::HandOff { .. } => pass(Class::Control, request).await.map(respond),
+            Operation::Heads | Operation::Homes => pass(Class::Live(user)).await.map(respond),
+            Operation::HandOff { .. } => pass(Class::Control).await.map(respond),
             Operation::Read(_)
             | Operation::List { .. }
             | Operation::Offers { .. }
             | Operation::Own { .. }
             | Operation::Seal { .. } => {
-                let page = pass(Class::History(user), request).await?.frame;
+                let page = pass(Class::History(user)).await?.frame;
                 // Not `Busy`, which would keep the user from going direct.
                 Ok(one(self
                     .base
@@ -245,15 +271,15 @@ impl Home {
     }
 
     /// A change of branch ends the tails that have begun. One that begins later, from a snapshot
-    /// made under `known`, would take it for the word of the new branch's tenure of that number.
+    /// made under `record`, would take it for the word of the new branch's tenure of that number.
     fn unless_branch_is_left(
         self: Arc<Self>,
-        known: Arc<Known>,
+        (group, record): (GroupId, Hash),
         tail: Response,
     ) -> impl Stream<Item = Bytes> {
         let checked = move |(first, rest): (Option<Bytes>, Response)| match self
             .upstreams
-            .is_on_branch(known.chain.group(), known.chain.current().record)
+            .is_on_branch(group, record)
         {
             true => stream::iter(first).chain(rest).left_stream(),
             false => one(Frame::Renew.to_bytes()).right_stream(),

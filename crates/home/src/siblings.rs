@@ -1,4 +1,4 @@
-//! Passes this replica's trunks on to the other replicas of its server, so that a stream crosses
+//! Passes this replica's trunks on to its fellows and its fronts, so that a stream crosses
 //! to a home once.
 
 use std::future::ready;
@@ -18,6 +18,10 @@ use crate::{Home, SiblingRequest};
 struct Relayed(Arc<Home>, PublicKey);
 
 impl Groups for Relayed {
+    fn server(&self) -> PublicKey {
+        self.0.base.server()
+    }
+
     fn hub(&self, group: GroupId, tenure: u32) -> BoxFuture<'static, Found> {
         // A sibling that is still on a rival branch means another tenure by that number.
         let server =

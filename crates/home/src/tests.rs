@@ -7,18 +7,18 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{BoxFuture, ready};
 use guildhall_host::{Handler, Incoming, Response, Route};
+use guildhall_machine::Known;
 use guildhall_machine::fixture::{OWNER, chain, key};
-use guildhall_machine::{Known, TenureId};
 use guildhall_protocol::{
-    Ask, Card, ChainPart, Frame, GroupId, Hint, Lookup, Problem, PublicKey, Signed, Submit, Wanted,
+    Card, ChainPart, Frame, GroupId, Hint, Lookup, Problem, PublicKey, Signed,
 };
-use guildhall_serving::{Answer, Notice, Serving, one};
+use guildhall_serving::{Notice, Serving, one};
 use guildhall_testhost::{World, run};
 use parking_lot::Mutex;
 use tokio::sync::broadcast;
 use tokio::time::sleep;
 
-use crate::{Directory, Home, LocalAuthority, Place};
+use crate::{Directory, Home, Place};
 
 const HOME: u8 = 200;
 const STRANGER: u8 = 201;
@@ -88,18 +88,6 @@ impl Directory for Cache {
     }
 }
 
-struct NoAuthority;
-
-impl LocalAuthority for NoAuthority {
-    fn ask(&self, _: TenureId, _: Signed<Ask>, _: Wanted) -> BoxFuture<'static, Answer> {
-        unreachable!("the home governs nothing")
-    }
-
-    fn submit(&self, _: TenureId, _: Submit, _: Wanted) -> BoxFuture<'static, Answer> {
-        unreachable!("the home governs nothing")
-    }
-}
-
 /// Gives the chain to whoever asks, and accepts no trunk.
 struct Authority;
 
@@ -133,7 +121,7 @@ fn start(world: &World) -> (Arc<Home>, Cache) {
     cache.server.lock().accounts.insert(key(OWNER).public());
     let hint = cache.card().value.hint;
     let place = Place { replicas: hint.addresses.clone(), hint, replica: 0 };
-    (Home::start(serving, place, cache.clone(), NoAuthority), cache)
+    (Home::start(serving, place, cache.clone(), None), cache)
 }
 
 fn lookup(who: u8) -> Signed<Lookup> {

@@ -17,7 +17,8 @@ use crate::{Place, SiblingRequest};
 /// The peers of one trunk, best first.
 ///
 /// A home's replicas are ranked. Each goes through those ranked before it if it
-/// can, so that one of them has the trunk and none goes in a circle.
+/// can, so that one of them has the trunk and none goes in a circle. A front is ranked after them
+/// all, and calls no other server. Its own server's replicas it calls as the authority that they are.
 pub(crate) struct Ways {
     net: Arc<dyn Net>,
     home: PublicKey,
@@ -42,7 +43,12 @@ impl Ways {
         let (own, hint) = (&base.place, &card.value.hint);
         let (owner, first) = ends_of_trunk(own, hint);
         let ranked = rotated(&own.replicas, owner).take_while(|(index, _)| *index != own.replica);
-        let ways = hint.ways();
+        let (ways, first) = match (own.is_front(), hint.server == base.server()) {
+            (false, _) => (hint.ways(), first),
+            (true, false) => (Vec::new(), 0),
+            (true, true) => (own.replicas.clone(), own.replica),
+        };
+        let ranked = ranked.filter(|_| !own.is_front() || ways.is_empty());
         let all = ranked.chain(rotated(&ways, first));
         let addresses = Vec::from_iter(all.map(|(_, address)| address.as_str().into()));
         let (net, siblings) = (base.serving.host.net.clone(), addresses.len() - ways.len());

@@ -24,14 +24,16 @@ pub enum Route {
     Log,
     /// A fellow replica, for all else about what it holds.
     Replica,
-    /// A fellow replica as a home, which needs none of its logs.
+    /// A fellow replica or a front as a home, which needs none of its logs.
     Sibling,
+    /// A front, for its server's directory.
+    Front,
 }
 
 impl Route {
     /// Whether the caller has to prove the key of the server that it calls.
     pub const fn is_internal(self) -> bool {
-        matches!(self, Self::Log | Self::Replica | Self::Sibling)
+        matches!(self, Self::Log | Self::Replica | Self::Sibling | Self::Front)
     }
 
     /// The largest request body that the route accepts.
@@ -40,7 +42,7 @@ impl Route {
             Self::Client | Self::Server => 1 << 20,
             // A user's largest request, and what their home adds to it.
             Self::Trunk => (1 << 20) + (4 << 10),
-            Self::Log | Self::Replica | Self::Sibling => 256 << 20,
+            Self::Log | Self::Replica | Self::Sibling | Self::Front => 256 << 20,
         }
     }
 }

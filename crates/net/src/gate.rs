@@ -211,6 +211,7 @@ impl Gate {
             Route::Log,
             Route::Replica,
             Route::Sibling,
+            Route::Front,
         ]
         .into_iter()
         .find(|route| path(*route) == head.uri.path())
@@ -218,7 +219,7 @@ impl Gate {
         let allowed = match route {
             Route::Client => true,
             Route::Server | Route::Trunk => caller.is_some(),
-            Route::Log | Route::Replica | Route::Sibling => self.is_replica(caller),
+            Route::Log | Route::Replica | Route::Sibling | Route::Front => self.is_replica(caller),
         };
         let declared_bytes = head.headers.get(header::CONTENT_LENGTH);
         let declared_bytes = declared_bytes.and_then(|value| value.to_str().ok()?.parse().ok());

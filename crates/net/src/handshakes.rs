@@ -29,10 +29,15 @@ pub(crate) enum Claim {
 }
 
 /// Reads a caller's first flight, which costs no cryptography.
-pub(crate) async fn hello(socket: TcpStream) -> io::Result<(Accepted, TcpStream)> {
+/// All that it reads is added to `read`.
+pub(crate) async fn hello(
+    socket: TcpStream,
+    read: &mut Vec<u8>,
+) -> io::Result<(Accepted, TcpStream)> {
+    let socket = tokio_util::io::InspectReader::new(socket, |bytes| read.extend_from_slice(bytes));
     let StartHandshake { accepted, io, .. } =
         LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
-    Ok((accepted, io))
+    Ok((accepted, io.into_inner()))
 }
 
 /// Tells a caller that there is no room, so that it stays away for a while.

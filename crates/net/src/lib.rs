@@ -83,6 +83,7 @@ const fn path(route: Route) -> &'static str {
         Route::Log => "/v1/replica",
         Route::Replica => "/v1/fellow",
         Route::Sibling => "/v1/sibling",
+        Route::Front => "/v1/front",
     }
 }
 

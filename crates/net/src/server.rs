@@ -43,7 +43,13 @@ pub struct ServeOptions {
     pub connections: Connections,
     /// Which replica this is. A connection that is meant for another is refused.
     pub replica: Option<usize>,
+    /// At a front: connects to the replica to which another server's connection is passed on, still
+    /// encrypted, as a balancer would.
+    pub pass_servers_to: Option<Connector>,
 }
+
+/// See [`ServeOptions::pass_servers_to`].
+pub type Connector = Arc<dyn Fn() -> BoxFuture<'static, io::Result<TcpStream>> + Send + Sync>;
 
 impl ServeOptions {
     /// The default limits.
@@ -53,6 +59,7 @@ impl ServeOptions {
             limits: Limits::default(),
             connections: Connections::default(),
             replica: None,
+            pass_servers_to: None,
         }
     }
 }
@@ -60,6 +67,7 @@ impl ServeOptions {
 struct Server {
     identity: Identity,
     replica: Option<usize>,
+    pass_servers_to: Option<Connector>,
     threads: Arc<dyn Threads>,
     gate: Arc<Gate>,
     refusals: Refusals,
@@ -80,7 +88,15 @@ pub async fn serve(
     let refusals = Refusals::new("public");
     let handshakes = Handshakes::new(options.limits.handshakes_waiting_max);
     let (replica, threads) = (options.replica, options.threads);
-    let server = Arc::new(Server { identity, replica, threads, gate, refusals, handshakes });
+    let server = Arc::new(Server {
+        identity,
+        replica,
+        pass_servers_to: options.pass_servers_to,
+        threads,
+        gate,
+        refusals,
+        handshakes,
+    });
     let run = |socket, seat| {
         let server = server.clone();
         async move {
@@ -109,11 +125,21 @@ impl Server {
     /// Shakes hands, and returns the rest of the connection's life.
     async fn accept(&self, socket: TcpStream, seat: Seat) -> io::Result<BoxFuture<'static, ()>> {
         let (gate, limit) = (self.gate.clone(), self.gate.limits.handshake_timeout);
-        let (hello, mut socket) = timeout(limit, hello(socket)).await??;
+        let mut read = Vec::new();
+        let (hello, mut socket) = timeout(limit, hello(socket, &mut read)).await??;
         let (called, claim, is_history) =
             read_name(hello.client_hello().server_name().unwrap_or_default());
         if called.zip(self.replica).is_some_and(|(called, own)| called != own) {
             return Err(io::Error::other("the caller wants another replica"));
+        }
+        if let Some(connect) = self.pass_servers_to.as_ref().filter(|_| claim != Claim::User) {
+            let (mut caller, mut replica) = (socket, timeout(limit, connect()).await??);
+            tokio::io::AsyncWriteExt::write_all(&mut replica, &read).await?;
+            seat.prove(Standing::User { calls: 1 });
+            return Ok(Box::pin(async move {
+                let _seat = seat;
+                drop(tokio::io::copy_bidirectional(&mut caller, &mut replica).await);
+            }));
         }
         let (limits, full) = (&gate.limits, || io::Error::other("too many connections"));
         if claim == Claim::User && !seat.fit_user(limits.for_users(), &self.refusals).await {

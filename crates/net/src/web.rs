@@ -142,7 +142,7 @@ impl Site {
         socket: TcpStream,
         tls: &WebCertificate,
     ) -> io::Result<TlsStream<TcpStream>> {
-        let ((hello, socket), config) = (hello(socket).await?, tls.0.clone());
+        let ((hello, socket), config) = (hello(socket, &mut Vec::new()).await?, tls.0.clone());
         self.handshakes.wait(Claim::User, &socket).await?;
         StartHandshake::from_parts(hello, socket).into_stream(config).await
     }

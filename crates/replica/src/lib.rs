@@ -58,3 +58,4 @@ pub use open::OpenError;
 pub use replica::Replica;
 pub use shard::Shard;
 pub use space::{Booking, COMMAND_BYTES, DiskStatus};
+pub use unfiled::Unfiled;

@@ -7,7 +7,7 @@ use guildhall_machine::{Known, footprint};
 use guildhall_protocol::GroupId;
 
 #[derive(Default)]
-pub(crate) struct Unfiled {
+pub struct Unfiled {
     /// Each with its key in `yielding`.
     chains: BTreeMap<GroupId, (Arc<Known>, u64)>,
     /// Those that may make way, oldest first.

@@ -1,24 +1,21 @@
 //! Sends each call to the part that answers it.
 
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
-use bytes::Bytes;
-use guildhall_home::SiblingRequest;
+use guildhall_home::{Home, SiblingRequest};
 use guildhall_host::{Handler, Incoming, Response, Route, ServerKey};
 use guildhall_machine::TenureId;
 use guildhall_protocol::{
-    Attestation, DecodeError, Frame, Problem, PublicKey, Request, Wanted, decode_versioned,
-    decode_weighed,
+    Attestation, DecodeError, Frame, GroupId, Problem, PublicKey, Request, Status, Wanted,
+    decode_versioned, decode_weighed,
 };
-use guildhall_replica::{Answer, Load, Reply, bad_request, one, respond};
+use guildhall_replica::{Answer, Load, Reply, Serving, bad_request, one, respond};
 use guildhall_trunk::Up;
-use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
-use tokio::time::{Instant, timeout};
 
 use crate::Server;
+use crate::users::{ServesUsers, answer_user, in_time};
 
 impl Handler for Server {
     fn knows(&self, server: ServerKey) -> bool {
@@ -44,22 +41,13 @@ impl Handler for Server {
             _ if self.draining.load(Ordering::Relaxed) || self.replica.is_withdrawn() => {
                 one(Reply::from(Problem::Unavailable).0)
             }
-            (Route::Client, _) => match Request::weighed(&body) {
-                Ok((request, weight, wanted)) => {
-                    let (group, (send, ahead)) = (request.awaited_group(), unbounded_channel());
-                    let answer =
-                        self.clone().holding(weight, |it| it.client(request, wanted, send));
-                    match group {
-                        Some(group) => self.with_status(group, ahead, answer),
-                        None => respond(answer),
-                    }
-                }
-                Err(error) => one(Reply::from(error).0),
-            },
+            (Route::Client, _) => answer_user(self, &body, ()),
             (Route::Trunk, Some(home)) => match decode_weighed::<Up>(&body) {
-                Ok((up, weight)) => respond(self.holding(weight, async move |it| {
-                    in_time(up.time_left(), pin!(it.authority.clone().answer_home(home, up))).await
-                })),
+                Ok((up, weight)) => respond(async move {
+                    let _ticket = self.replica.admission.hold_request(weight)?;
+                    in_time(up.time_left(), pin!(self.authority.clone().answer_home(home, up)))
+                        .await
+                }),
                 Err(error) => one(Reply::from(error).0),
             },
             (Route::Server, Some(caller)) => {
@@ -69,49 +57,28 @@ impl Handler for Server {
                 let request: SiblingRequest = decode_versioned(&body)?;
                 in_time(request.time_left(), pin!(self.home.clone().answer_sibling(request))).await
             }),
+            (Route::Front, _) => {
+                respond(async move { self.answer_front(decode_versioned(&body)?).await })
+            }
             _ => one(bad_request("not a request for this route").0),
         }
     }
 }
 
-impl Server {
-    /// Counts a request's `bytes` for as long as it waits for its `answer`.
-    async fn holding<F: Future<Output = Answer>>(
-        self: Arc<Self>,
-        bytes: usize,
-        answer: impl FnOnce(Arc<Self>) -> F,
-    ) -> Answer {
-        let _ticket = self.replica.admission.hold_request(bytes)?;
-        answer(self).await
+impl ServesUsers for Server {
+    fn parts(&self) -> (&Serving, &Arc<Home>) {
+        (&self.replica.serving, &self.home)
     }
 
-    async fn client(
-        self: Arc<Self>,
-        request: Request,
-        wanted: Wanted,
-        ahead: UnboundedSender<Bytes>,
-    ) -> Answer {
+    async fn answer_itself(self: Arc<Self>, request: Request, wanted: Wanted) -> Answer {
         let frame = match request {
             Request::Submit(submit) => {
                 let id = TenureId { group: submit.group, number: submit.tenure };
                 return self.authority.clone().submit(id, submit, wanted).await;
             }
             Request::Ask(ask) => return self.authority.clone().ask_direct(ask, wanted).await,
-            Request::ViaHome { lookup, request, time_left_ms, chain } => {
-                let time_left = Duration::from_millis(time_left_ms.into());
-                let deadline = Instant::now() + time_left;
-                let carry = pin!(async {
-                    if let Some(chain) = chain {
-                        Box::pin(self.home.take_chain(&lookup, chain)).await?;
-                    }
-                    self.home
-                        .clone()
-                        .carry(lookup, (request, wanted), deadline, |it| {
-                            drop(ahead.send(it.to_bytes()))
-                        })
-                        .await
-                });
-                return in_time(Some(time_left), carry).await;
+            Request::ViaHome { .. } | Request::Reached(_) => {
+                return Err(bad_request("that is for a home"));
             }
             Request::Attest(nonce) => {
                 let _ticket = self.replica.admission.admit(vec![Load::Replica])?;
@@ -119,7 +86,6 @@ impl Server {
                 let key = &self.replica.config.key;
                 Frame::Attested(key.sign(Attestation { server: key.public(), nonce }))
             }
-            Request::Reached(signed) => self.home.reached(&signed)?,
             Request::Chain { group, known, last } => self.home.chain(group, known, last).await?,
             Request::Endorse(signed) => Box::pin(self.authority.endorse(signed)).await?,
             Request::Mandate(signed) => Box::pin(self.authority.mandate(signed)).await?,
@@ -152,17 +118,20 @@ impl Server {
         };
         Ok(one(frame.to_bytes()))
     }
-}
 
-/// Drops a request whose user no longer waits. One that comes with no time left is not begun.
-/// The answer is pinned by the caller, since a future that is moved here takes its room thrice.
-async fn in_time(
-    time_left: Option<Duration>,
-    answer: Pin<&mut impl Future<Output = Answer>>,
-) -> Answer {
-    match time_left {
-        None => answer.await,
-        Some(Duration::ZERO) => Err(Problem::Unavailable.into()),
-        Some(left) => timeout(left, answer).await.or(Err(Problem::Unavailable))?,
+    /// "Wait" is said only by a replica that no other could do better than: one whose trunk is up,
+    /// or that is in touch with its quorum.
+    async fn request_status(&self, group: GroupId) -> Result<Status, Problem> {
+        if self.replica.is_withdrawn() {
+            return Err(Problem::Unavailable);
+        }
+        let authority = self.replica.known(group).map(|known| known.chain.current().server);
+        let elsewhere = authority.filter(|server| *server != self.replica.config.key.public());
+        let status = match elsewhere.map(|server| self.home.outage(server)) {
+            Some(None) => return Ok(Status::Waiting),
+            outage => outage.flatten().unwrap_or(Status::Waiting),
+        };
+        self.replica.shard(group).log.confirm().await.or(Err(Problem::Unavailable))?;
+        Ok(status)
     }
 }

@@ -4,8 +4,9 @@
 //! | Module | Job |
 //! |---|---|
 //! | `server`, `operate`, `status` | Starting and stopping, and what an operator asks and sees |
-//! | `dispatch`, `status_frames` | Where a call goes, and what its caller hears meanwhile |
+//! | `dispatch`, `users` | Where a call goes, and what its caller hears meanwhile |
 //! | `directory`, `accounts`, `vouching` | The replica's logs as its home reads them, and the requests that only they can answer |
+//! | `front`, `fronts` | A [`Front`], and what a replica gives one |
 //! | [`seed`] | Builds a replica's data offline |
 //! | [`backup`] | Writes, checks and restores a server's backup |
 //! | [`legacy`] | Upgrades files from before 0.4.0 |
@@ -13,13 +14,17 @@
 mod accounts;
 mod directory;
 mod dispatch;
+mod front;
+mod fronts;
 mod operate;
 mod server;
 mod standing;
 mod status;
-mod status_frames;
+mod users;
 mod vouching;
 
+pub use front::message::FrontStatus;
+pub use front::{Front, FrontConfig, FrontRefusal};
 pub use guildhall_authority::{Reopening, Retirement};
 pub use guildhall_log::Doubt;
 #[cfg(feature = "planted")]

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
 use guildhall_authority::{Authority, Retirement};
@@ -15,9 +14,8 @@ use guildhall_replica::{Answer, Config, OpenError, Replica, Shard, upkeep};
 use parking_lot::Mutex;
 
 use crate::directory::Logs;
-
-/// How long requests that are under way get to finish at a shutdown.
-const DRAIN: Duration = Duration::from_millis(200);
+use crate::front::reports::Reports;
+use crate::users::DRAIN;
 
 /// One replica. It answers calls as a [`guildhall_host::Handler`].
 pub struct Server {
@@ -25,6 +23,7 @@ pub struct Server {
     pub(crate) home: Arc<Home>,
     pub(crate) authority: Arc<Authority>,
     pub(crate) draining: AtomicBool,
+    pub(crate) fronts: Reports,
     /// Other servers' ticks that are not in the log yet.
     pub(crate) unsaved_ticks: Arc<Mutex<Witnessed>>,
     /// The last second in which the logs were confirmed for a vouch.
@@ -66,7 +65,7 @@ impl Server {
         let place =
             Place { hint: replica.config.hint(), replicas: replicas.clone(), replica: *index };
         let (directory, local) = (Logs(replica.clone()), Local(authority.clone()));
-        let home = Home::start(replica.serving.clone(), place, directory, local);
+        let home = Home::start(replica.serving.clone(), place, directory, Some(Box::new(local)));
         for shard in &replica.shards {
             authority.start(shard);
             upkeep::start(&replica, shard);
@@ -75,7 +74,15 @@ impl Server {
             (AtomicBool::new(false), Arc::<Mutex<Witnessed>>::default());
         replica.spawn(save_ticks(replica.shards[0].clone(), unsaved_ticks.clone()));
         let vouched_at = Mutex::default();
-        Ok(Arc::new(Self { replica, home, authority, draining, unsaved_ticks, vouched_at }))
+        Ok(Arc::new(Self {
+            replica,
+            home,
+            authority,
+            draining,
+            fronts: Reports::default(),
+            unsaved_ticks,
+            vouched_at,
+        }))
     }
 
     /// What still depends on this server. It asks the authorities of the groups that it knows.

@@ -68,6 +68,9 @@ pub struct Status {
     pub unsettled: Vec<GroupStatus>,
     /// Other servers that this replica needs and cannot reach.
     pub unreached: Vec<Unreached>,
+    /// The fronts that it has heard from in the last seconds.
+    #[serde(default)]
+    pub fronts: Vec<crate::FrontStatus>,
 }
 
 impl Status {
@@ -229,6 +232,7 @@ impl Server {
             version_mismatches: self.replica.versions.mismatches(),
             unsettled: groups().filter_map(GroupStatus::of).collect(),
             unreached: self.unreached(),
+            fronts: self.fronts.recent(),
         }
     }
 

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::dishonest::Adversary;
+use crate::fronts::FrontHost;
 use crate::operator::Operator;
 use crate::{Stage, faults, wire};
 
@@ -28,6 +29,7 @@ pub struct Cast {
     pub stage: Arc<Stage>,
     /// The authorities, then the home.
     pub operators: Vec<Arc<Operator>>,
+    pub fronts: Vec<FrontHost>,
     pub adversary: Arc<Adversary>,
     pub users: Vec<User>,
     pub groups: Vec<Guild>,
@@ -68,9 +70,11 @@ impl Cast {
             let is_dishonest = stage.plan.dishonesty.servers.contains(&index);
             Operator::new(stage, name, replicas, is_dishonest.then_some(&adversary))
         });
+        let operators = Vec::from_iter(operators);
         let cast = Self {
             stage: stage.clone(),
-            operators: operators.collect(),
+            fronts: FrontHost::all(stage, &operators),
+            operators,
             adversary,
             users: Vec::new(),
             groups: Vec::new(),
@@ -99,7 +103,8 @@ impl Cast {
     pub async fn new_user(&self, address: &str, key: SecretKey) -> Result<User, Error> {
         let dice = &self.stage.dice;
         let home = self.operators.get(dice.index(self.operators.len() + 2).saturating_sub(1));
-        let home = home.map(|home| if dice.one_in(3) { self.home() } else { home }.hint());
+        let home =
+            home.map(|home| self.hint_for_users(if dice.one_in(3) { self.home() } else { home }));
         self.stage.world.node(address).set_clock_offset(faults::user_clock_offset_s(&self.stage));
         let client = self.client(address, &key, home.clone(), None);
         tracing::info!(

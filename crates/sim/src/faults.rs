@@ -112,6 +112,7 @@ pub async fn run(cast: Arc<Cast>) {
     let Stage { dice, plan, .. } = &*cast.stage;
     loop {
         dice.pause(0..plan.fault_gap_ms).await;
+        cast.trouble_a_front().await;
         let governing = cast.owner(dice.index(plan.groups)).and_then(|owner| owner.chain());
         let operator = match governing.filter(|_| dice.one_in(2)) {
             Some(chain) => cast.operator(chain.current().server),
@@ -296,6 +297,7 @@ fn is_pack(path: &std::path::Path) -> bool {
 /// Ends every fault but a wrong clock, which must do no harm however long it lasts.
 pub fn mend(cast: &Cast) {
     cast.stage.world.heal();
+    cast.fronts.iter().for_each(|front| front.mend(&cast.stage));
     for (operator, replica) in cast.replicas() {
         let node = operator.node(replica);
         node.resume();

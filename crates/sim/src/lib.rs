@@ -16,6 +16,7 @@ mod delivered;
 mod dice;
 mod dishonest;
 mod faults;
+mod fronts;
 mod handoffs;
 mod marker;
 mod model;

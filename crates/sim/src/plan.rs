@@ -17,6 +17,8 @@ use crate::slips::SLIPS;
 pub struct Plan {
     /// Servers of three replicas. A home of one process comes after them.
     pub authorities: usize,
+    /// Of each honest server.
+    pub fronts: usize,
     pub logs: u8,
     pub groups: usize,
     pub users: usize,
@@ -58,6 +60,7 @@ impl Plan {
         let handoff_gaps_ms = &handoff_gaps_ms[if dishonesty.servers.is_empty() { 0 } else { 2 }..];
         Self {
             authorities,
+            fronts: 0,
             logs: dice.weighted(&[(1, 20), (2, 2), (3, 1)]),
             groups,
             users: 3 + dice.index(4),
@@ -104,6 +107,9 @@ impl Plan {
 
     /// Makes the action, fault or lie of this name common. A lie has the run to itself.
     pub fn focus_on(&mut self, name: &str) {
+        if name == "Fronts" {
+            return self.fronts = 2;
+        }
         let is_it = |choice: &dyn Debug| format!("{choice:?}") == name;
         (self.circles, self.action_gap_ms) = (self.circles.clamp(1, 3), 600);
         self.dishonesty.servers.clear();

@@ -80,6 +80,7 @@ async fn simulate(seed: u64, focus: Option<&str>) -> Report {
     stage.record.add("simulated seconds", stage.record.elapsed().as_secs());
     // A server and the world that it runs in hold each other.
     cast.replicas().for_each(|(operator, replica)| operator.kill(replica));
+    cast.fronts.iter().for_each(|front| front.kill());
     stage.record.report()
 }
 

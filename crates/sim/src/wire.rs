@@ -89,7 +89,9 @@ impl Wire {
         }
         let delay_ms = match (call.route, call.lane) {
             (Route::Server | Route::Trunk, _) => plan.server_delay_ms,
-            (Route::Log | Route::Replica | Route::Sibling, Lane::Copy) => plan.history_delay_ms,
+            (Route::Log | Route::Replica | Route::Sibling | Route::Front, Lane::Copy) => {
+                plan.history_delay_ms
+            }
             _ => 0,
         };
         if delay_ms > 0 && self.stage.is_stormy() && !dice.one_in(4) {

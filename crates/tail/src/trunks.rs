@@ -29,6 +29,9 @@ const LOOKUP_PAUSE: std::time::Duration = std::time::Duration::from_millis(10);
 
 /// The groups that a trunk can follow.
 pub trait Groups: Send + Sync + 'static {
+    /// This server. It may have any number of fronts, so its own trunks have no limit.
+    fn server(&self) -> PublicKey;
+
     /// The hub of a tenure, which holds at least all that was committed before the call.
     fn hub(&self, group: GroupId, tenure: u32) -> BoxFuture<'static, Found>;
 }
@@ -81,7 +84,8 @@ impl Trunks {
             let mut all = self.0.lock();
             let own = all.entry(peer).or_default();
             own.push_back(trunk.clone());
-            (own.len() > TRUNKS_PER_PEER_MAX).then(|| own.pop_front()).flatten()
+            let is_limited = home.is_some_and(|home| home != groups.server());
+            (is_limited && own.len() > TRUNKS_PER_PEER_MAX).then(|| own.pop_front()).flatten()
         };
         oldest.inspect(|oldest| oldest.close());
         let driver = Driver {

@@ -108,7 +108,7 @@ impl Process {
         let allowed = match call.route {
             Route::Client => true,
             Route::Server | Route::Trunk => self.key.is_some(),
-            Route::Log | Route::Replica | Route::Sibling => self.key == key,
+            Route::Log | Route::Replica | Route::Sibling | Route::Front => self.key == key,
         };
         if !allowed || call.body.len() > call.route.request_bytes_max() {
             return Err(NetError::Broken("the request was refused".into()));

@@ -3,6 +3,7 @@
 mod audit;
 mod backup;
 mod founding;
+mod front_status;
 mod governance;
 mod groups;
 mod identity;

@@ -1,6 +1,6 @@
 //! `guildhall status`: what replicas say on their operator ports.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -9,6 +9,7 @@ use guildhall_log::{Difference, Doubt, Phase};
 use guildhall_server::{DiskStatus, FullGroup, GroupStatus, Mismatches, Status, Unfit, Unreached};
 use serde_json::json;
 
+use super::front_status::{self, Fronts};
 use super::{values, verdict};
 use crate::config::{Config, FILE_NAME};
 use crate::failure::{Failure, Outcome};
@@ -29,6 +30,9 @@ pub struct StatusCommand {
     /// Ask only this replica [default: all]
     #[arg(long, value_name = "N")]
     replica: Option<usize>,
+    /// Ask only this front, on its own operator port
+    #[arg(long, value_name = "N", conflicts_with = "replica")]
+    front: Option<usize>,
     /// First wait up to this long for them to serve
     #[arg(long, value_name = "TIME", value_parser = values::duration)]
     wait: Option<Duration>,
@@ -37,19 +41,21 @@ pub struct StatusCommand {
 impl StatusCommand {
     pub fn run(self, output: Output) -> Outcome {
         let config = Config::load(&self.config)?;
+        let deadline = Instant::now() + self.wait.unwrap_or_default();
+        if let Some(front) = self.front {
+            return front_status::of_one(&config, front, deadline, output);
+        }
         let replicas = chosen_replicas(&config, self.replica)?;
         let port = |&replica: &usize| Ok((replica, operator_port(&config, replica)?));
         let ports = replicas.iter().map(port).collect::<Outcome<Vec<_>>>()?;
-        let deadline = Instant::now() + self.wait.unwrap_or_default();
-        let answers = loop {
-            let answers: Vec<_> =
-                ports.iter().map(|&(replica, port)| ask(&config, replica, port)).collect();
+        // One replica's restart waits for no front.
+        let (answers, fronts) = until(deadline, || {
+            let answers =
+                Vec::from_iter(ports.iter().map(|&(replica, port)| ask(&config, replica, port)));
+            let fronts = Fronts::heard(&config, &answers);
             let all_serve = answers.iter().all(|answer| answer.as_ref().is_ok_and(Status::is_well));
-            if all_serve || Instant::now() >= deadline {
-                break answers;
-            }
-            std::thread::sleep(POLL_INTERVAL);
-        };
+            (all_serve && (self.replica.is_some() || fronts.verdict().is_ok()), (answers, fronts))
+        });
         let (of_replicas, of_server) =
             (verdict::of_replicas(&answers), verdict::of_server(&answers));
         for ((replica, port), answer) in ports.into_iter().zip(answers) {
@@ -61,7 +67,9 @@ impl StatusCommand {
                 )?,
             }
         }
+        fronts.show(output)?;
         of_replicas?;
+        self.replica.map_or(fronts.verdict(), |_| Ok(()))?;
         match of_server {
             // A restart waits for the replicas alone. It may be the remedy, and no member may hold it up.
             Err(failure) if self.wait.is_some() => {
@@ -74,6 +82,17 @@ impl StatusCommand {
             }
             outcome => outcome,
         }
+    }
+}
+
+/// Asks until the answer is good, or the `deadline` has passed. Returns the last answer.
+pub(super) fn until<T>(deadline: Instant, ask: impl Fn() -> (bool, T)) -> T {
+    loop {
+        let (is_good, answer) = ask();
+        if is_good || Instant::now() >= deadline {
+            return answer;
+        }
+        std::thread::sleep(POLL_INTERVAL);
     }
 }
 
@@ -93,7 +112,7 @@ pub fn operator_port(config: &Config, replica: usize) -> Outcome<SocketAddr> {
 }
 
 fn ask(config: &Config, replica: usize, port: SocketAddr) -> Result<Status, String> {
-    let status = operator::fetch_status(port)?;
+    let status: Status = operator::fetch_status(port)?;
     // Whoever may not read the key must go by the address.
     let is_ours = match files::read_key(&config.key_file()) {
         Ok(key) => key.public() == status.server,
@@ -182,11 +201,13 @@ fn describe(status: &Status) -> Vec<String> {
             )
         },
     ));
-    let fired = status.limits_fired.iter().filter(|(_, count)| **count > 0);
-    lines.extend(
-        fired.map(|(limit, count)| format!("  requests refused by the limit on {limit}: {count}")),
-    );
+    lines.extend(describe_limits(&status.limits_fired));
     lines
+}
+
+pub(super) fn describe_limits(fired: &BTreeMap<String, u64>) -> impl Iterator<Item = String> {
+    let fired = fired.iter().filter(|(_, count)| **count > 0);
+    fired.map(|(limit, count)| format!("  requests refused by the limit on {limit}: {count}"))
 }
 
 /// What keeps the replicas apart, and then the step that mends each kind of that.

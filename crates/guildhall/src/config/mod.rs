@@ -41,7 +41,9 @@ pub struct Config {
     #[serde(default)]
     web: Web,
     #[serde(rename = "replica")]
-    pub replicas: Vec<Replica>,
+    pub replicas: Vec<Process>,
+    #[serde(default, rename = "front")]
+    pub fronts: Vec<Process>,
 }
 
 /// The `[allow]` table.
@@ -62,11 +64,11 @@ struct Web {
     key_file: Option<Text<PathBuf>>,
 }
 
-/// One `[[replica]]` table.
+/// One `[[replica]]` or `[[front]]` table.
 #[allow(missing_docs)]
 #[derive(Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Replica {
+pub struct Process {
     pub address: Text<Address>,
     listen: Option<Text<SocketAddr>>,
     pub operator: Option<Text<SocketAddr>>,
@@ -74,14 +76,14 @@ pub struct Replica {
     pub source_ip: Option<Text<IpAddr>>,
 }
 
-impl Replica {
+impl Process {
     fn stated_listener(&self) -> Option<SocketAddr> {
         self.listen.as_ref().map(|listen| listen.0).or_else(|| self.address.0.loopback())
     }
 
-    /// What the replica binds.
+    /// What it binds.
     pub fn listener(&self) -> SocketAddr {
-        self.stated_listener().expect("a loaded config has a listener for each replica")
+        self.stated_listener().expect("a loaded config has a listener for each process")
     }
 }
 
@@ -135,22 +137,27 @@ impl Config {
                 .into());
         }
         let mut seen = BTreeSet::new();
-        for (index, replica) in self.replicas.iter().enumerate() {
+        let replicas = self.replicas.iter().enumerate().map(|it| ("replica", it));
+        for (kind, (index, replica)) in
+            replicas.chain(self.fronts.iter().enumerate().map(|it| ("front", it)))
+        {
             let address = &replica.address.0;
             if !seen.insert(address) {
-                return Err(format!("two replicas have the address {address}"));
+                let both =
+                    if kind == "front" { "a front and another process" } else { "two replicas" };
+                return Err(format!("{both} have the address {address}"));
             }
             if replica.stated_listener().is_none() {
                 let any = address.on_any_interface();
                 return Err(format!(
-                    "replica {index} is at {address}, but a server stays on loopback until told \
+                    "{kind} {index} is at {address}, but a server stays on loopback until told \
                     otherwise: add listen = \"{any}\" to its table"
                 ));
             }
             let exposed = replica.web.as_ref().is_some_and(|web| !web.0.ip().is_loopback());
             if exposed && self.web.certificate_file.is_none() {
                 return Err(format!(
-                    "replica {index} serves the web off loopback, so [web] needs \
+                    "{kind} {index} serves the web off loopback, so [web] needs \
                     `certificate_file` and `key_file`"
                 ));
             }
@@ -189,6 +196,19 @@ impl Config {
             _ => Err(Failure::usage("this server has replicas 0, 1 and 2")
                 .next("say which one this is: --replica N")),
         }
+    }
+
+    /// The front that `--front` means.
+    pub fn choose_front(&self, number: usize) -> Outcome<&Process> {
+        self.fronts.get(number).ok_or_else(|| {
+            Failure::usage(format_args!("the config has no front {number}"))
+                .next("add a [[front]] table with its `address`; fronts are numbered from 0")
+        })
+    }
+
+    /// Where the server's own processes call its replicas.
+    pub fn replica_addresses(&self) -> Vec<String> {
+        self.replicas.iter().map(|replica| replica.address.0.to_string()).collect()
     }
 
     /// The key file.
@@ -238,7 +258,7 @@ impl Config {
     /// is a balancer's, and is listed for each, so that callers try another connection if one fails.
     pub fn hint(&self, server: PublicKey) -> Hint {
         let addresses = match self.public()[..] {
-            [only] => vec![only; self.replicas.len()],
+            [only] => vec![only; self.replicas.len().max(self.fronts.len().min(3))],
             _ => self.public(),
         };
         Hint { server, addresses: addresses.iter().map(ToString::to_string).collect() }
@@ -247,7 +267,7 @@ impl Config {
     /// Whether only this machine can reach the server. A public address on a loopback listener
     /// means a proxy in front of it, so that does not count.
     pub fn is_on_loopback(&self) -> bool {
-        let listeners = self.replicas.iter().flat_map(|replica| {
+        let listeners = self.replicas.iter().chain(&self.fronts).flat_map(|replica| {
             [Some(replica.listener()), replica.web.as_ref().map(|web| web.0)].into_iter().flatten()
         });
         let local_url = |url: String| {

@@ -1,6 +1,8 @@
-//! `guildhall serve`: runs one replica.
+//! `guildhall serve`: runs one replica, or one front.
 
 mod first_start;
+mod front;
+mod listeners;
 pub mod operator;
 mod own_calls;
 mod places;
@@ -13,16 +15,15 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_host::{Host, LockedDisk, OpenFiles, Task};
-use guildhall_net::{
-    HttpNet, Identity, Limits, NetOptions, ServeOptions, SystemThreads, WebCertificate, WebOptions,
-};
-use guildhall_protocol::{PublicKey, SecretKey};
+use guildhall_host::{Host, LockedDisk, Task};
+use guildhall_net::{HttpNet, Identity, NetOptions, ServeOptions, SystemThreads};
+use guildhall_protocol::{Hint, PublicKey, SecretKey};
 use guildhall_server::{Allow, Server};
 use tokio::net::TcpListener;
 
+use self::listeners::Listeners;
 use self::own_calls::OwnCalls;
-use crate::config::{Config, FILE_NAME, Text, Who};
+use crate::config::{Config, FILE_NAME, Process, Text, Who};
 use crate::failure::{Failure, OrFail, Outcome};
 use crate::process::Stop;
 use crate::{files, process};
@@ -31,18 +32,19 @@ use crate::{files, process};
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often a replica looks whether its directories are still at their paths.
 const DISPLACEMENT_CHECK: Duration = Duration::from_secs(1);
-/// Two fellow replicas, with a connection for each lane.
-const REPLICA_CONNECTIONS: usize = 8;
 
 /// The arguments of `serve`.
 #[derive(clap::Args)]
 pub struct Serve {
-    /// The server's config file, the same on every replica
+    /// The server's config file, the same on every replica and front
     #[arg(long, value_name = "FILE", default_value = FILE_NAME)]
     config: PathBuf,
     /// Which replica this process is: 0, 1 or 2. Not needed for a server of one
     #[arg(long, value_name = "N")]
     replica: Option<usize>,
+    /// Run this [[front]] of the config, from 0, and no replica. It needs no disk
+    #[arg(long, value_name = "N", conflicts_with = "replica")]
+    front: Option<usize>,
     /// End at once when standard input closes, as it does when a parent process dies
     #[arg(long, hide = true)]
     exit_with_stdin: bool,
@@ -59,6 +61,9 @@ impl Serve {
             });
         }
         let config = Config::load(&self.config)?;
+        if let Some(front) = self.front {
+            return front::run(&config, front, &files::read_key(&config.key_file())?, stop).await;
+        }
         let replica = config.choose_replica(self.replica)?;
         let key = files::read_key(&config.key_file())?;
         let directories = [config.directory(replica), config.sealed_directory(replica)];
@@ -83,12 +88,16 @@ impl Serve {
             }
         }
         tracing::info!("passing leadership on and draining");
-        tokio::select! {
-            () = server.shutdown() => tracing::info!("stopped"),
-            () = stop.requested() => tracing::warn!("stopped by a second signal"),
-            () = tokio::time::sleep(DRAIN_TIMEOUT) => tracing::warn!("stopped before the drain ended"),
-        }
+        drain(server.shutdown(), stop).await;
         Ok(())
+    }
+}
+
+async fn drain(shutdown: impl Future<Output = ()>, mut stop: Stop) {
+    tokio::select! {
+        () = shutdown => tracing::info!("stopped"),
+        () = stop.requested() => tracing::warn!("stopped by a second signal"),
+        () = tokio::time::sleep(DRAIN_TIMEOUT) => tracing::warn!("stopped before the drain ended"),
     }
 }
 
@@ -141,56 +150,27 @@ async fn start(
     disk: Arc<LockedDisk>,
 ) -> Outcome<(Arc<Server>, Vec<Task>)> {
     let replica = &config.replicas[index];
-    let certificate = config
-        .certificate_files()
-        .map(|(chain, key)| WebCertificate::from_pem_files(&chain, &key).cannot("serve the web"))
-        .transpose()?;
-    let limits = limits(config)?;
-    let public = listen(replica.listener())?;
-    let browsers = replica.web.as_ref().map(|web| listen(web.0)).transpose()?;
+    let logs = config.logs.unwrap_or(guildhall_server::Config::LOGS_DEFAULT);
+    let bound = Listeners::bind(config, replica, logs)?;
     let opening = Arc::new(operator::Opening::default());
     let mut listeners = Vec::new();
     if let Some(Text(address)) = replica.operator {
-        listeners.push(Task::spawn(operator::serve(listen(address)?, opening.clone())?));
+        listeners
+            .push(Task::spawn(operator::Port::new(listen(address)?)?.of_replica(opening.clone())));
     }
 
     let identity = Identity::new(key.seed());
     let host = Host { disk, ..host(config, index, identity.clone())? };
-    let options =
-        ServeOptions { limits, replica: Some(index), ..ServeOptions::new(host.threads.clone()) };
-    let connections = options.connections.clone();
-    let hint = config.hint(key.public());
+    let options = ServeOptions { replica: Some(index), ..ServeOptions::new(host.threads.clone()) };
+    let (hint, connections_max) = (config.hint(key.public()), bound.limits.connections_max);
     let report = |damage| _ = opening.damage.set(damage);
     let server = Server::open_reporting(host, server_config(config, index, key), report).await;
     let server = server.at("open", &config.directory(index))?;
     listeners.extend(first_start::begin_if_meant(config, &server));
-    listeners.push(Task::spawn(guildhall_net::serve(public, identity, options, server.clone())));
-    if let Some(listener) = browsers {
-        let files = web::files(&hint, &config.name.0);
-        let options = WebOptions { certificate, files, limits, connections };
-        let serving = guildhall_net::serve_web(listener, options, server.clone());
-        listeners.push(Task::spawn(serving.cannot("serve the web")?));
-    }
+    listeners.extend(bound.serve(config, identity, options, server.clone())?);
     opening.server.get_or_init(|| server.clone());
-    tracing::info!(replica = index, listen = %replica.listener(), server = %hint, connections_max = limits.connections_max, "started");
+    tracing::info!(replica = index, listen = %replica.listener(), server = %hint, connections_max, "started");
     Ok((server, listeners))
-}
-
-/// The limits of both listeners, which share what the logs leave of the limit on open files.
-fn limits(config: &Config) -> Outcome<Limits> {
-    let logs = config.logs.unwrap_or(guildhall_server::Config::LOGS_DEFAULT);
-    let files = OpenFiles::of_process();
-    let connections_max = files.incoming(logs.into());
-    if connections_max < 2 * REPLICA_CONNECTIONS {
-        return Err(Failure::local(format_args!(
-            "{} open files are too few for {logs} logs",
-            files.0
-        ))
-        .next("raise the limit to 1024 or more, with `ulimit -n` or systemd's LimitNOFILE"));
-    }
-    let limits =
-        Limits { connections_max, replica_connections: REPLICA_CONNECTIONS, ..Limits::default() };
-    Ok(limits.within_memory(guildhall_host::system_memory_bytes()))
 }
 
 pub fn listen(address: SocketAddr) -> Outcome<TcpListener> {
@@ -200,13 +180,17 @@ pub fn listen(address: SocketAddr) -> Outcome<TcpListener> {
 }
 
 pub fn host(config: &Config, replica: usize, identity: Identity) -> Outcome<Host> {
-    let public = config.hint(PublicKey(identity.key()));
-    let replicas = Vec::from_iter(config.replicas.iter().map(|it| it.address.0.to_string().into()));
+    host_of(config, &config.replicas[replica], &config.hint(PublicKey(identity.key())), identity)
+}
+
+/// That of the process `own`, which calls its own server at `public`.
+fn host_of(config: &Config, own: &Process, public: &Hint, identity: Identity) -> Outcome<Host> {
+    let replicas = Vec::from_iter(config.replica_addresses().into_iter().map(Arc::from));
     let options = NetOptions {
         replicas: replicas.clone(),
         allow_private_addresses: config.allow_private_addresses == Some(true),
         allow_loopback: config.allow_private_addresses.is_none() && config.is_on_loopback(),
-        source_ip: config.replicas[replica].source_ip.as_ref().map(|ip| ip.0),
+        source_ip: own.source_ip.as_ref().map(|ip| ip.0),
         threads: Some(Arc::new(SystemThreads::with_cores(process::cores()?).serving())),
         ..NetOptions::server(identity)
     };
@@ -233,7 +217,7 @@ pub fn server_config(config: &Config, replica: usize, key: SecretKey) -> guildha
         name: config.name.0.clone(),
         web: config.web_url(),
         replica,
-        replicas: config.replicas.iter().map(|replica| replica.address.0.to_string()).collect(),
+        replicas: config.replica_addresses(),
         directory: config.directory(replica),
         sealed_directory: Some(config.sealed_directory(replica)),
         logs: config.logs.unwrap_or(guildhall_server::Config::LOGS_DEFAULT),

@@ -12,7 +12,7 @@ use axum::{Json, Router};
 use guildhall_host::{Clock, SystemClock};
 use guildhall_log::Role;
 use guildhall_protocol::{Claim, GroupId, Hash, SecretKey, Signature, Tag, Time, hash};
-use guildhall_server::{Build, Doubt, Server, Status};
+use guildhall_server::{Build, Doubt, Front, Server, Status};
 use metrics::gauge;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use serde::de::DeserializeOwned;
@@ -98,40 +98,75 @@ impl Opening {
     }
 }
 
-/// Starts recording metrics, and returns the future that answers on `listener`.
-pub fn serve(listener: TcpListener, opening: Opened) -> Outcome<impl Future<Output = ()>> {
-    let metrics = PrometheusBuilder::new()
-        .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), &LATENCY_BUCKETS_S)
-        .and_then(PrometheusBuilder::install_recorder)
-        .cannot("record metrics")?;
-    let Build { version, wire, stream_format, data_format } = Build::current();
-    gauge!("guildhall_build_info", "version" => version, "wire" => wire.to_string(),
+/// An operator port that does not answer yet.
+pub struct Port(TcpListener, PrometheusHandle);
+
+impl Port {
+    /// Starts recording metrics.
+    pub fn new(listener: TcpListener) -> Outcome<Self> {
+        let metrics = PrometheusBuilder::new()
+            .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), &LATENCY_BUCKETS_S)
+            .and_then(PrometheusBuilder::install_recorder)
+            .cannot("record metrics")?;
+        let Build { version, wire, stream_format, data_format } = Build::current();
+        gauge!("guildhall_build_info", "version" => version, "wire" => wire.to_string(),
         "stream_format" => stream_format.to_string(), "data_format" => data_format.to_string())
-    .set(1);
-    gauge!("guildhall_serving").set(0);
-    let upkeep = keep_up(metrics.clone());
-    let scrape = async move |State(opening): State<Opened>| {
-        opening.server.get().into_iter().for_each(|server| publish(&server.status()));
-        ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], metrics.render())
-    };
-    let routes = Router::new()
-        .route("/health", get(health))
-        .route("/status", get(status))
-        .route("/metrics", get(scrape))
-        .route(Matter::Time.path(), post(confirm_time))
-        .merge(settling(Doubt::Copies))
-        .merge(settling(Doubt::New))
-        .merge(settling(Doubt::Loss))
-        .route(ORDER_PATH, post(obey))
-        .layer(map_response(async |answer: axum::response::Response| {
-            ([(header::CONNECTION, "close")], answer)
-        }))
-        .with_state(opening);
-    let listener = Places::new(listener);
-    Ok(async {
+        .set(1);
+        gauge!("guildhall_serving").set(0);
+        Ok(Self(listener, metrics))
+    }
+
+    /// Answers for a front.
+    pub async fn of_front(self, front: Arc<Front>) {
+        let health = async |State(front): State<Arc<Front>>| match front.status().serving {
+            true => (StatusCode::OK, "serving\n"),
+            false => (StatusCode::SERVICE_UNAVAILABLE, "not serving; see /status\n"),
+        };
+        let status = async |State(front): State<Arc<Front>>| Json(front.status());
+        let routes = Router::new().route("/health", get(health)).route("/status", get(status));
+        let routes = routes.with_state(front.clone());
+        let publish = move || {
+            let status = front.status();
+            gauge!("guildhall_serving").set(u8::from(status.serving));
+            gauge!("guildhall_open_tails").set(status.open_tails as f64);
+        };
+        self.serve(routes, publish).await;
+    }
+
+    /// Answers for a replica.
+    pub async fn of_replica(self, opening: Opened) {
+        let routes = Router::new()
+            .route("/health", get(health))
+            .route("/status", get(status))
+            .route(Matter::Time.path(), post(confirm_time))
+            .merge(settling(Doubt::Copies))
+            .merge(settling(Doubt::New))
+            .merge(settling(Doubt::Loss))
+            .route(ORDER_PATH, post(obey))
+            .with_state(opening.clone());
+        self.serve(routes, move || {
+            opening.server.get().into_iter().for_each(|it| publish(&it.status()))
+        })
+        .await;
+    }
+
+    /// Calls `publish` before each scrape.
+    async fn serve(self, routes: Router, publish: impl Fn() + Clone + Send + Sync + 'static) {
+        let Self(listener, metrics) = self;
+        let upkeep = keep_up(metrics.clone());
+        let scrape = move || {
+            publish();
+            std::future::ready((
+                [(header::CONTENT_TYPE, "text/plain; version=0.0.4")],
+                metrics.render(),
+            ))
+        };
+        let closing =
+            async |answer: axum::response::Response| ([(header::CONNECTION, "close")], answer);
+        let routes = routes.route("/metrics", get(scrape)).layer(map_response(closing));
         // Neither ends: axum retries a failed accept.
-        drop(tokio::join!(axum::serve(listener, routes), upkeep));
-    })
+        drop(tokio::join!(axum::serve(Places::new(listener), routes), upkeep));
+    }
 }
 
 /// Repeats the figures of `/status` that are worth a graph or an alert.
@@ -143,6 +178,8 @@ fn publish(status: &Status) {
     gauge!("guildhall_unsettled_groups").set(status.unsettled.len() as f64);
     gauge!("guildhall_accounts").set(status.accounts as f64);
     gauge!("guildhall_open_tails").set(status.open_tails as f64);
+    gauge!("guildhall_serving_fronts")
+        .set(status.fronts.iter().filter(|it| it.serving).count() as f64);
     gauge!("guildhall_open_trunks").set(status.open_trunks as f64);
     gauge!("guildhall_damaged_values").set(status.damaged_values as f64);
     gauge!("guildhall_diverged_logs").set(status.diverged_logs.len() as f64);
@@ -285,8 +322,8 @@ pub fn fetch(port: SocketAddr, path: &str) -> Result<String, ureq::Error> {
     agent(true).get(format!("http://{port}{path}")).call()?.body_mut().read_to_string()
 }
 
-/// A replica's status, or why there is none.
-pub fn fetch_status(port: SocketAddr) -> Result<Status, String> {
+/// A replica's or a front's status, or why there is none.
+pub fn fetch_status<T: DeserializeOwned>(port: SocketAddr) -> Result<T, String> {
     let text = answer(agent(false).get(format!("http://{port}/status")).call())?;
     serde_json::from_str(&text)
         .map_err(|error| format!("it may run another release than this program: {error}"))

@@ -7,7 +7,7 @@ use tokio::runtime::Runtime;
 use crate::fixture::{World, edit_config, start};
 
 /// Gives each connection to the next replica, whether or not that works.
-async fn balance(listener: TcpListener, replicas: Vec<String>) {
+pub async fn balance(listener: TcpListener, replicas: Vec<String>) {
     for replica in replicas.iter().cycle() {
         let (mut near, _) = listener.accept().await.unwrap();
         let Ok(mut far) = TcpStream::connect(replica).await else { continue };

@@ -6,6 +6,7 @@ mod dead_connections;
 mod demo;
 mod exit_codes;
 mod fixture;
+mod fronts;
 mod governance;
 mod homes;
 mod late_names;

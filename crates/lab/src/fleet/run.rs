@@ -128,8 +128,7 @@ impl Seat {
     ) -> anyhow::Result<Player> {
         let &Self { index, count, epoch, .. } = self;
         let servers = 0..plan.federation.servers.len();
-        let all =
-            Vec::from_iter(servers.flat_map(|server| cluster::processes(&plan, server)));
+        let all = Vec::from_iter(servers.flat_map(|server| cluster::processes(&plan, server)));
         let directory = if index == 0 { self.directory.clone() } else { self.file(index, "") };
         Ok(Player {
             share: Share {

@@ -25,6 +25,7 @@ mod false_purges;
 mod false_removals;
 mod false_sources;
 mod former_authority;
+mod fronts;
 mod full_disks;
 mod greed;
 mod growth;

@@ -2,6 +2,7 @@
 
 mod blind_spots;
 mod crowd;
+mod fronts;
 mod planted;
 mod quick;
 mod replay;

@@ -59,7 +59,9 @@ impl HomeEnd {
     }
 
     pub(super) fn search(&mut self, now: Instant, links: &impl Links) {
-        let are_all_lost = self.peers[self.siblings..].iter().all(|peer| peer.is_lost());
+        // A front has siblings alone, and is out of touch only once it has lost them all.
+        let first = if self.siblings < self.peers.len() { self.siblings } else { 0 };
+        let are_all_lost = self.peers[first..].iter().all(|peer| peer.is_lost());
         if self.is_searching() && are_all_lost {
             match self.outage {
                 None => self.outage = Some(Outage::Unexplained(self.draw())),

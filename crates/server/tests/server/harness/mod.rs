@@ -1,5 +1,6 @@
 //! What every test starts from.
 
+mod fronts;
 mod hang;
 mod keeper;
 mod meter;
@@ -14,6 +15,7 @@ mod wire;
 
 pub use std::time::Duration;
 
+pub use fronts::Fronts;
 pub use guildhall_testhost::run;
 pub use hang::Hang;
 pub use keeper::*;

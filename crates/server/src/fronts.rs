@@ -1,0 +1,141 @@
+//! What a replica gives its server's fronts, and what it knows of them.
+
+use std::future::ready;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use futures::future::select_all;
+use futures::{Stream, StreamExt, stream};
+use guildhall_machine::{View, diff};
+use guildhall_protocol::limits::STATUS_PERIOD;
+use guildhall_protocol::{Card, Signed};
+use guildhall_replica::{Answer, Notice, Replica, one};
+use tokio::sync::{broadcast, watch};
+use tokio::time::sleep;
+
+use crate::Server;
+use crate::front::message::{FrontRequest, Update};
+
+/// In one frame. Both come to about 1 MiB, unless the chains are very long.
+const CHAINS_MAX: usize = 256;
+const ACCOUNTS_MAX: usize = 1 << 15;
+
+impl Server {
+    pub(crate) async fn answer_front(self: Arc<Self>, request: FrontRequest) -> Answer {
+        let replica = &self.replica;
+        let update = match request {
+            FrontRequest::Watch => return Ok(self.watch().map(|it| it.to_bytes()).boxed()),
+            FrontRequest::Report(status) => {
+                self.fronts.take(status);
+                Update::Heartbeat
+            }
+            FrontRequest::ConfirmGroup(group) => {
+                replica.shard(group).log.confirm().await?;
+                Update::Known(replica.known(group))
+            }
+            FrontRequest::ConfirmAccounts(mut users) => {
+                let view = replica.shards[0].confirmed_view().await?;
+                users.retain(|user| view.accounts.has(user));
+                Update::Accounts(users)
+            }
+            FrontRequest::Hear { speaker, group, part } => {
+                match speaker {
+                    Some(speaker) => replica.hear(speaker, group, &part).await?,
+                    None => replica.learn(group, &part),
+                }
+                Update::Known(replica.known(group))
+            }
+        };
+        Ok(one(update.to_bytes()))
+    }
+
+    /// It ends once this replica may be behind, or is stopping. The front then watches another.
+    fn watch(self: Arc<Self>) -> impl Stream<Item = Update> {
+        let changes = stream::unfold(Watch::new(self.replica.clone()), Watch::next);
+        let changes = changes.flat_map(stream::iter).map(Some).chain(stream::iter([None]));
+        let beats = stream::unfold(self, async |server| {
+            sleep(STATUS_PERIOD).await;
+            let is_fit = !server.draining.load(Ordering::Relaxed)
+                && server.replica.yields().is_none()
+                && server.authority.confirm_any().await.is_ok();
+            Some((is_fit.then_some(Update::Heartbeat), server))
+        });
+        let updates = stream::select(changes, beats).scan((), |(), update| ready(update));
+        stream::iter([Update::Heartbeat]).chain(updates)
+    }
+}
+
+/// What one front has been sent of the directory.
+struct Watch {
+    replica: Arc<Replica>,
+    views: Vec<watch::Receiver<Arc<View>>>,
+    notices: broadcast::Receiver<Notice>,
+    /// For each log, the chains and accounts alone. A whole view would keep all that changes later.
+    sent: Vec<View>,
+    card: Option<Signed<Card>>,
+}
+
+impl Watch {
+    fn new(replica: Arc<Replica>) -> Self {
+        let views = Vec::from_iter(replica.shards.iter().map(|shard| shard.state.views()));
+        let (sent, notices) = (vec![View::default(); views.len()], replica.notices.subscribe());
+        Self { replica, views, notices, sent, card: None }
+    }
+
+    async fn next(mut self) -> Option<(Vec<Update>, Self)> {
+        if self.card.is_none() {
+            for shard in &self.replica.shards {
+                shard.log.confirm().await.ok()?;
+            }
+        }
+        loop {
+            let updates = self.changes().await;
+            if !updates.is_empty() {
+                return Some((updates, self));
+            }
+            let notice = tokio::select! {
+                biased;
+                notice = self.notices.recv() => notice.ok(),
+                _ = select_all(self.views.iter_mut().map(|it| Box::pin(it.changed()))) => None,
+            };
+            if let Some(Notice::Chain(group)) = notice {
+                return Some((vec![Update::Known(self.replica.known(group))], self));
+            }
+        }
+    }
+
+    async fn changes(&mut self) -> Vec<Update> {
+        let mut updates = Vec::new();
+        for (views, sent) in self.views.iter_mut().zip(&mut self.sent) {
+            let view = views.borrow_and_update().clone();
+            if !view.directory.ptr_eq(&sent.directory)
+                || !Arc::ptr_eq(&view.accounts, &sent.accounts)
+            {
+                let (directory, accounts) = (view.directory.clone(), view.accounts.clone());
+                let old = std::mem::replace(sent, View { directory, accounts, ..View::default() });
+                updates.extend(self.replica.host.threads.read(move || between(&old, &view)).await);
+            }
+        }
+        let card = self.replica.card();
+        if self.card.as_ref() != Some(&card) {
+            let introductions_max = self.replica.memory.introductions_max();
+            updates.push(Update::Whole { card: Box::new(card.clone()), introductions_max });
+            self.card = Some(card);
+        }
+        updates
+    }
+}
+
+/// No chain is ever dropped.
+fn between(old: &View, new: &View) -> Vec<Update> {
+    let chains =
+        Vec::from_iter(diff(&old.directory, &new.directory).filter_map(|it| it.2.cloned()));
+    let handles = || diff(old.accounts.handles(), new.accounts.handles());
+    let users = Vec::from_iter(handles().filter_map(|it| it.2.copied()));
+    let gone =
+        Vec::from_iter(handles().filter_map(|it| it.1.copied()).filter(|it| !new.accounts.has(it)));
+    let filed = chains.chunks(CHAINS_MAX).map(|it| Update::Filed(it.to_vec()));
+    let users = users.chunks(ACCOUNTS_MAX).map(|it| Update::Accounts(it.to_vec()));
+    let gone = gone.chunks(ACCOUNTS_MAX).map(|it| Update::Unregistered(it.to_vec()));
+    filed.chain(users).chain(gone).collect()
+}

@@ -1,0 +1,134 @@
+//! A user's call, as far as a replica and a front answer it alike.
+
+use std::iter;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, stream};
+use guildhall_home::Home;
+use guildhall_host::Response;
+use guildhall_protocol::limits::{FIRST_STATUS, STATUS_PERIOD};
+use guildhall_protocol::{Frame, GroupId, Problem, Request, Status, Wanted};
+use guildhall_replica::{Answer, Reply, Serving, one, respond};
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use tokio::time::{Instant, sleep_until, timeout};
+
+/// How long answers get to reach their users at a shutdown.
+pub(crate) const DRAIN: Duration = Duration::from_millis(200);
+
+/// A process that users call.
+pub(crate) trait ServesUsers: Send + Sync + 'static {
+    fn parts(&self) -> (&Serving, &Arc<Home>);
+
+    /// Answers a request that is for the server itself, and not for a home to pass on.
+    fn answer_itself(
+        self: Arc<Self>,
+        request: Request,
+        wanted: Wanted,
+    ) -> impl Future<Output = Answer> + Send;
+
+    /// What to tell a user whose request for `group` is slow.
+    fn request_status(
+        &self,
+        group: GroupId,
+    ) -> impl Future<Output = Result<Status, Problem>> + Send;
+}
+
+/// Keeps `guard` for as long as the request waits for its answer.
+pub(crate) fn answer_user(
+    process: Arc<impl ServesUsers>,
+    body: &Bytes,
+    guard: impl Send + 'static,
+) -> Response {
+    let (request, weight, wanted) = match Request::weighed(body) {
+        Ok(decoded) => decoded,
+        Err(error) => return one(Reply::from(error).0),
+    };
+    let (group, (send, ahead), own) =
+        (request.awaited_group(), unbounded_channel(), process.clone());
+    let answer = async move {
+        let (serving, home) = own.parts();
+        let _held = (guard, serving.admission.hold_request(weight)?);
+        match request {
+            Request::ViaHome { lookup, request, time_left_ms, chain } => {
+                let time_left = Duration::from_millis(time_left_ms.into());
+                let deadline = Instant::now() + time_left;
+                let carry = pin!(async {
+                    if let Some(chain) = chain {
+                        Box::pin(home.take_chain(&lookup, chain)).await?;
+                    }
+                    home.clone()
+                        .carry(lookup, (request, wanted), deadline, |it| {
+                            drop(send.send(it.to_bytes()))
+                        })
+                        .await
+                });
+                in_time(Some(time_left), carry).await
+            }
+
+            Request::Reached(signed) => Ok(one(home.reached(&signed)?.to_bytes())),
+            request => own.clone().answer_itself(request, wanted).await,
+        }
+    };
+    match group {
+        Some(group) => with_status(process, group, ahead, answer),
+        None => respond(answer),
+    }
+}
+
+/// The response that `answer` resolves to, with status frames until it does. The frames in
+/// `ahead` go out as they come, and before the answer.
+fn with_status(
+    process: Arc<impl ServesUsers>,
+    group: GroupId,
+    ahead: UnboundedReceiver<Bytes>,
+    answer: impl Future<Output = Answer> + Send + 'static,
+) -> Response {
+    let next = move |waiting: Option<(BoxFuture<'static, Answer>, UnboundedReceiver<_>, _)>| {
+        let process = process.clone();
+        // Boxed, so that a tail does not keep the room for it.
+        Box::pin(async move {
+            let (mut answer, mut ahead, due) = waiting?;
+            let status = sleep_until(due).then(|()| Box::pin(process.request_status(group)));
+            let answer = tokio::select! {
+                biased;
+                answer = &mut answer => answer,
+                Some(frame) = ahead.recv() => {
+                    return Some((one(frame), Some((answer, ahead, due))));
+                }
+                status = status => match status {
+                    Ok(status) => {
+                        let frame = one(Frame::Status(status).to_bytes());
+                        let due = Instant::now() + STATUS_PERIOD;
+                        return Some((frame, Some((answer, ahead, due))));
+                    }
+                    Err(problem) => Err(problem.into()),
+                },
+            };
+            let answer = answer.unwrap_or_else(|reply| one(reply.0));
+            if ahead.is_empty() {
+                return Some((answer, None));
+            }
+            let ahead = iter::from_fn(move || ahead.try_recv().ok());
+            Some((stream::iter(ahead).chain(answer).boxed(), None))
+        })
+    };
+    let waiting = (answer.boxed(), ahead, Instant::now() + FIRST_STATUS);
+    stream::unfold(Some(waiting), next).flatten().boxed()
+}
+
+/// Drops a request whose user no longer waits. One that comes with no time left is not begun.
+/// The answer is pinned by the caller, since a future that is moved here takes its room thrice.
+pub(crate) async fn in_time(
+    time_left: Option<Duration>,
+    answer: Pin<&mut impl Future<Output = Answer>>,
+) -> Answer {
+    match time_left {
+        None => answer.await,
+        Some(Duration::ZERO) => Err(Problem::Unavailable.into()),
+        Some(left) => timeout(left, answer).await.or(Err(Problem::Unavailable))?,
+    }
+}
