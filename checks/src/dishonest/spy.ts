@@ -80,7 +80,9 @@ export class Spy {
     const { group } = this;
     const wishes = [
       ...users.map((user): Change => ({ kind: "AddReader", user })),
-      ...[group, ...this.circles].map((stream): Change => ({ kind: "Follow", stream, from: BigInt(from(stream)) })),
+      ...[group, ...this.circles].map(
+        (stream): Change => ({ kind: "Follow", stream, from: BigInt(from(stream)), is_light: false }),
+      ),
     ];
     const trunk = await this.open();
     await this.ask({
@@ -92,7 +94,7 @@ export class Spy {
   }
 
   backfill(tenure: number, stream: string, user: string, from: number): Promise<string> {
-    return this.ask({ kind: "Backfill", group: this.group, tenure, stream, user, from: BigInt(from) });
+    return this.ask({ kind: "Backfill", group: this.group, tenure, stream, user, from: BigInt(from), is_light: false });
   }
 
   pass(tenure: number, request: Uint8Array): Promise<string> {

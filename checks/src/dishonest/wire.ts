@@ -17,7 +17,7 @@ import {
   u64,
   variants,
 } from "../../../clients/typescript/dist/wire/bcs.js";
-import { Entry, Opening, Slot } from "../../../clients/typescript/dist/wire/entries.js";
+import { Entry, Header, Opening, Slot } from "../../../clients/typescript/dist/wire/entries.js";
 import { Frame, Statement, Status } from "../../../clients/typescript/dist/wire/frames.js";
 import {
   Card,
@@ -28,7 +28,7 @@ import {
   Succession,
 } from "../../../clients/typescript/dist/wire/records.js";
 import { Relayed, Request } from "../../../clients/typescript/dist/wire/requests.js";
-import { Hash, Key, Signature, signed } from "../../../clients/typescript/dist/wire/state.js";
+import { Hash, Key, Roots, Signature, signed } from "../../../clients/typescript/dist/wire/state.js";
 import type { Dictionary } from "./dictionary.js";
 
 export { Frame, Relayed, Request, Slot };
@@ -41,7 +41,7 @@ const THIN = 5;
 const Change = variants({
   AddReader: { user: Key },
   RemoveReader: { user: Key },
-  Follow: { stream: Hash, from: u64 },
+  Follow: { stream: Hash, from: u64, is_light: bool },
   Unfollow: { stream: Hash },
   Close: {},
 });
@@ -72,7 +72,7 @@ export const Up = variants({
     opening: option(u64),
     card: option(signed(Card)),
   },
-  Backfill: { group: Hash, tenure: u32, stream: Hash, user: Key, from: u64 },
+  Backfill: { group: Hash, tenure: u32, stream: Hash, user: Key, from: u64, is_light: bool },
 });
 export type Up = Infer<typeof Up>;
 
@@ -90,11 +90,14 @@ export function successionOf(body: Uint8Array) {
   return struct({ tags: fixed(2), succession: signed(Succession) }).read(new Reader(body)).succession;
 }
 
+const Skipped = list(struct({ before: bytes, header: Header, roots: Roots }));
+
 const Batch = struct({
   stream: Hash,
   start: u64,
   opening: option(Opening),
   slots: bytes,
+  skipped: Skipped,
   warrants: list(Entry),
   signature: Signature,
 });
@@ -106,7 +109,14 @@ const Section = struct({
   grants: list(pair(Key, list(struct({ stream: Hash, floor: u64, joined: u64, size: u64 })))),
   offers: list(pair(Key, Hash)),
   batches: list(
-    struct({ start: u64, opening: option(Opening), packed: bytes, warrants: list(Entry), signature: Signature }),
+    struct({
+      start: u64,
+      opening: option(Opening),
+      packed: bytes,
+      skipped: Skipped,
+      warrants: list(Entry),
+      signature: Signature,
+    }),
   ),
   skips: list(pair(Hash, u64)),
   successor: option(signed(Card)),

@@ -8,7 +8,6 @@ use guildhall_flow::Turns;
 use guildhall_machine::TenureId;
 use guildhall_protocol::{GroupId, Hint, PublicKey, VouchTree};
 use guildhall_replica::{Load, Replica};
-use guildhall_tail::RateLimit;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -28,8 +27,6 @@ type Windows = HashMap<(GroupId, Load), Turns<Source>>;
 pub struct Authority {
     pub(crate) replica: Arc<Replica>,
     pub(crate) queues: Queues,
-    /// For the tails that no home carries.
-    pub(crate) direct_tails: RateLimit,
     pub(crate) openings: Openings,
     pub(crate) assemblies: Assemblies,
     pub(crate) proposed: Proposed,
@@ -47,8 +44,6 @@ impl Authority {
     /// It does nothing of its own accord until [`Self::start`].
     pub fn new(replica: Arc<Replica>) -> Arc<Self> {
         let (queues, openings, assemblies, proposed) = Default::default();
-        let direct_tails =
-            RateLimit::new(tokio::runtime::Handle::current().metrics().num_workers());
         Arc::new(Self {
             inquiries: replica.shards.iter().map(|_| Inquiry::default()).collect(),
             log_turns: replica
@@ -58,7 +53,6 @@ impl Authority {
                 .collect(),
             replica,
             queues,
-            direct_tails,
             openings,
             assemblies,
             proposed,

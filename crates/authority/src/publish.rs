@@ -21,27 +21,31 @@ const FILL_BYTES: usize = 2 << 20;
 /// The batch that starts at `tip`, of at most about `bytes_max`.
 ///
 /// A withheld slot's proof is its purge, so the batch ends only where no purge is owed: at the
-/// first removal there, or else as late as it can. `None` if there is no such place.
+/// first removal there, or else as late as it can. `None` if there is no such place. If it `is_live`,
+/// it ends at its last slot that light tails get, so that their frames need no skip after that.
 fn build(
     cut: &Cut,
     (stream, reader): (&Stream, &Reader<'_>),
-    tip: &Tip,
+    (tip, is_live): (&Tip, bool),
     bytes_max: usize,
 ) -> Result<Option<Arc<Batch>>, ReadError> {
     let from = tip.size();
     let slots =
         reader.slots(from..stream.size().min(from + u64::from(PAGE_SLOTS_MAX)), bytes_max)?;
-    let (mut owed, mut last) = (None, None);
+    let (mut owed, mut last, mut last_light) = (None, None, None);
     for (position, slot) in (from..).zip(slots.encoded()) {
         owed = owed.max(Slot::purge_of(slot)).filter(|purge| *purge > position);
         if owed.is_none() {
             last = Some((position, slot));
+            if is_live && !Slot::is_skippable(slot) {
+                last_light = last;
+            }
             if Batch::removed_by(slot).is_some() {
                 break;
             }
         }
     }
-    let Some((position, slot)) = last else { return Ok(None) };
+    let Some((position, slot)) = last_light.or(last) else { return Ok(None) };
     let head = Head { stream: tip.stream(), position, id: reader.id(position)? };
     let (id, time) = (cut.group.id(), stored_slot(slot).time());
     let statement = cut.group.tenure.key.sign(Statement::of_tail(id.group, id.number, time, head));
@@ -67,18 +71,19 @@ impl LocalTenure {
     }
 
     /// See [`build`]. Also `None` if `from` is not before the head, or is too far behind it.
-    /// A `tip` at `from` saves finding that.
+    /// A feed gives `live`, with a tip that saves finding the one at `from` if it is there.
     async fn batch(
         &self,
         cut: &Cut,
         stream: Arc<Stream>,
         from: u64,
-        tip: Option<Tip>,
+        live: Option<Option<Tip>>,
     ) -> Option<Arc<Batch>> {
         if !(1..=BACKFILL_SLOTS_MAX).contains(&stream.size().saturating_sub(from)) {
             return None;
         }
-        let (cut, tip) = (cut.clone(), tip.filter(|tip| tip.size() == from));
+        let (cut, is_live) = (cut.clone(), live.is_some());
+        let tip = live.flatten().filter(|tip| tip.size() == from);
         let read = move |archive: &_, reach| {
             let (reader, end) = (Reader::new(&stream, archive, reach), stream.tip());
             let tip = match &tip {
@@ -86,8 +91,8 @@ impl LocalTenure {
                 None => &Tip::open(end.group(), end.stream(), &reader.opening(from)?)
                     .or(Err(ReadError::Unreadable))?,
             };
-            match build(&cut, (&stream, &reader), tip, BATCH_BYTES_MAX)? {
-                None => build(&cut, (&stream, &reader), tip, PAGE_BYTES_MAX),
+            match build(&cut, (&stream, &reader), (tip, is_live), BATCH_BYTES_MAX)? {
+                None => build(&cut, (&stream, &reader), (tip, is_live), PAGE_BYTES_MAX),
                 batch => Ok(batch),
             }
         };
@@ -120,9 +125,9 @@ impl Publisher for LocalTenure {
             let mut tip = feed.tip.lock().replace(stream.tip().clone());
             let mut bytes = 0;
             while feed.end() < stream.size() && bytes < FILL_BYTES {
-                match self.batch(&cut, stream.clone(), feed.end(), tip.take()).await {
+                match self.batch(&cut, stream.clone(), feed.end(), Some(tip.take())).await {
                     Some(batch) => {
-                        bytes += batch.slots().0.len();
+                        bytes += batch.runs().map(|(_, slots)| slots.0.len()).sum::<usize>();
                         feed.push(batch, wakes);
                     }
                     None => feed.skip_to(stream.size(), wakes),

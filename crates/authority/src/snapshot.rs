@@ -9,7 +9,7 @@ use guildhall_machine::history::{Archive, Blanks, PAGE_BYTES_MAX, Reach, ReadErr
 use guildhall_protocol::limits::{LISTING_ROWS_MAX, SNAPSHOT_PAGES_WEIGHT};
 use guildhall_protocol::{
     Ask, Claim, Frame, Hash, Operation, Page, Problem, PublicKey, Refusal, Signed, Statement,
-    StreamId, StreamSnapshot, Verdict, Want, Window,
+    StreamId, StreamSnapshot, TailMode, Verdict, Want, Window,
 };
 use guildhall_replica::{
     Answer, Load, PAGE_PART_BYTES, Reader, SNAPSHOT_PART_BYTES, bad_request, one,
@@ -132,13 +132,13 @@ impl LocalTenure {
         if let Some(trunk) = relay.zip(held.and_then(|held| held.trunk))
             && open.tail.is_some()
         {
-            trunks.start_early(trunk, tenure, user, heads);
+            trunks.start_early(trunk, tenure, user, heads, open.tail != Some(TailMode::Full));
             return Ok(snapshot);
         }
         let Some(mode) = tail else { return Ok(snapshot) };
         let ticket = admission.admit_tail(user, heads.len()).map_err(no_room)?;
-        let (reader, limit) = ((user, self.id.number), self.authority.direct_tails.clone());
-        let tail = limit.apply(Tail::frames(move || self.hub(), reader, heads, mode));
+        let reader = (user, self.id.number);
+        let tail = Tail::frames(move || self.hub(), reader, heads, mode);
         Ok(snapshot.chain(ticket.keep_with(tail)).boxed())
     }
 

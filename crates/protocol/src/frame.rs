@@ -147,7 +147,7 @@ impl Frame {
 pub enum Status {
     /// The request is on its way to the authority, or waits there.
     Waiting,
-    /// The tail has brought all that the server has.
+    /// The tail has brought all that it is due. A light one's heads may lag by a few seconds.
     Idle,
     /// The home cannot reach the authority. It holds the request or the tail until it can.
     UpstreamDown,

@@ -47,6 +47,7 @@ mod rows;
 mod rules;
 mod settings;
 mod sha256;
+mod skip;
 mod slot;
 mod state;
 mod text;

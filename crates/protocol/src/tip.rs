@@ -132,9 +132,12 @@ impl Tip {
 
     /// Moves past `slots`. `None` if one does not decode or follow, which may leave it in between.
     pub fn append_all(&mut self, slots: &Slots) -> Option<()> {
-        slots.encoded().try_for_each(|encoded| {
-            self.append_decoded(&crate::decode(encoded).ok()?, Some(encoded)).ok().map(drop)
-        })
+        slots.encoded().try_for_each(|encoded| self.append_encoded(encoded).map(drop))
+    }
+
+    /// Moves past an encoded slot, and returns its header. `None` if it does not decode or follow.
+    pub fn append_encoded(&mut self, encoded: &[u8]) -> Option<Header> {
+        Some(self.append_decoded(&crate::decode(encoded).ok()?, Some(encoded)).ok()?.0)
     }
 
     /// As [`Self::append`]. With the bytes that `slot` was decoded from, it is not encoded again.

@@ -17,8 +17,10 @@ use tokio::sync::Notify;
 use tokio::task::coop::consume_budget;
 use tokio::time::{Instant, timeout_at};
 
-use crate::feed::RING_AGE;
+use crate::feed::HOLD;
 use crate::listener::Waker;
+use crate::rate_limit::RateLimit;
+use crate::ring::RING_AGE;
 use crate::sweep::{Sweep, TAILS, TRUNKS};
 use crate::{Feed, Wakes};
 
@@ -49,6 +51,9 @@ pub struct Fanout {
     trunk_sweep: Sweep,
     state: Mutex<State>,
     work: Notify,
+    /// Each has a budget of its own, so that full tails cannot use up what light ones need.
+    pub(crate) full_tails: RateLimit,
+    pub(crate) direct_light_tails: RateLimit,
     pub(crate) listeners_made: AtomicU64,
     pub(crate) open_tails: AtomicUsize,
 }
@@ -62,7 +67,8 @@ struct State {
     /// When `queued` and `trunks` are next served, and when `tails` are. `None` while they are empty.
     beat_due: Option<Instant>,
     tick_due: Option<Instant>,
-    /// Feeds, each with the time at which it got a batch.
+    /// Feeds, each with the time at which it got a batch: until its hold ends, and then until it is dropped.
+    holding: VecDeque<(Instant, Weak<Feed>)>,
     aging: VecDeque<(Instant, Weak<Feed>)>,
 }
 
@@ -77,6 +83,8 @@ impl Fanout {
             trunk_sweep,
             state,
             work,
+            full_tails: RateLimit::new(cores),
+            direct_light_tails: RateLimit::new(cores),
             listeners_made,
             open_tails,
         }
@@ -133,15 +141,14 @@ impl Fanout {
         }
         let (rested, resting): (Vec<_>, Vec<_>) =
             wakers.into_iter().partition(|it| it.rests_until.load(Ordering::Relaxed) <= rested_by);
-        let now = Instant::now();
-        let mut state = self.state.lock();
-        if state.aging.is_empty() {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        if state.holding.is_empty() && !filled.is_empty() {
             self.work.notify_one();
         }
-        state.aging.extend(filled.into_iter().map(|feed| (now, feed)));
+        state.holding.extend(filled.into_iter().map(|feed| (now, feed)));
         for waker in resting {
             let rests_until = waker.rests_until.load(Ordering::Relaxed);
-            if waker.is_trunk {
+            if waker.is_trunk() {
                 state.trunks.push(waker);
                 self.need(&mut state.beat_due, rests_until);
             } else {
@@ -150,7 +157,7 @@ impl Fanout {
             }
         }
         drop(state);
-        let (trunks, tails): (Vec<_>, _) = rested.into_iter().partition(|it| it.is_trunk);
+        let (trunks, tails): (Vec<_>, _) = rested.into_iter().partition(|it| it.is_trunk());
         self.tail_sweep.add(tails);
         trunks
     }
@@ -171,7 +178,7 @@ impl Fanout {
     async fn keep_time(&self) {
         loop {
             let now = Instant::now();
-            let (queued, (is_beat, is_tick), old) = {
+            let (queued, (is_beat, is_tick), held, old) = {
                 let state = &mut *self.state.lock();
                 let is_beat = state.beat_due.take_if(|due| *due <= now).is_some();
                 let is_tick = state.tick_due.take_if(|due| *due <= now).is_some();
@@ -179,11 +186,15 @@ impl Fanout {
                 if is_beat {
                     queued.append(&mut state.queued);
                 }
+                let held = state.holding.partition_point(|(filled, _)| *filled + HOLD <= now);
+                let held = Vec::from_iter(state.holding.drain(..held));
+                state.aging.extend(held.iter().cloned());
                 let old = state.aging.partition_point(|(filled, _)| *filled + RING_AGE <= now);
-                (queued, (is_beat, is_tick), Vec::from_iter(state.aging.drain(..old)))
+                (queued, (is_beat, is_tick), held, Vec::from_iter(state.aging.drain(..old)))
             };
-            old.iter().filter_map(|(_, feed)| feed.upgrade()).for_each(|feed| feed.age(now));
-            let mut wakes = Wakes::default();
+            let (mut wakes, upgrade) = (Wakes::default(), |it: (_, Weak<Feed>)| it.1.upgrade());
+            held.into_iter().filter_map(upgrade).for_each(|it| it.release_held(now, &mut wakes));
+            old.into_iter().filter_map(upgrade).for_each(|feed| feed.age(now, &mut wakes));
             for (hub, feed) in queued {
                 if hub.fill(feed.clone(), &mut wakes).await {
                     self.queue(hub, feed.as_ref());
@@ -200,7 +211,8 @@ impl Fanout {
             let due = {
                 let state = self.state.lock();
                 let aging = state.aging.front().map(|(filled, _)| *filled + RING_AGE + LULL);
-                [state.beat_due, state.tick_due, aging].into_iter().flatten().min()
+                let holding = state.holding.front().map(|(filled, _)| *filled + HOLD);
+                [state.beat_due, state.tick_due, holding, aging].into_iter().flatten().min()
             };
             match due {
                 Some(due) => drop(timeout_at(due, self.work.notified()).await),
@@ -220,11 +232,11 @@ mod tests {
             let (fanout, began) = (Arc::new(Fanout::new(1)), Instant::now());
             tokio::spawn(fanout.clone().run());
             let times_woken = async |phase| {
-                let waker = Arc::new(Waker { is_trunk: true, phase, ..Waker::default() });
+                let waker = Arc::new(Waker { phase, ..Waker::default() });
                 let mut times = Vec::new();
                 while times.len() < 4 {
                     let mut wakes = Wakes::default();
-                    wakes.add_waker(&waker);
+                    wakes.add_waker(waker.clone());
                     fanout.wake_paced(wakes);
                     waker.woken.notified().await;
                     times.push(began.elapsed().as_millis());

@@ -1,25 +1,28 @@
-//! One stream's recent batches, and who is reading them.
+//! One stream's recent batches, and when each of its readers is due them.
+//!
+//! A trunk or a full tail is due every batch, and a tail of messages each that brings it a slot.
+//! All else is held back until it has waited for [`HOLD`]. None of that looks at any other stream.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering, fence};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use guildhall_protocol::{Positions, Slots, StreamId, Tip};
+use guildhall_protocol::{Positions, PublicKey, Slots, StreamId, TailMode, Tip};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::Batch;
 use crate::listener::{Listener, Waker};
+use crate::ring::Ring;
+use crate::stretch::{Audience, Stretch};
+use crate::waiters::Waiters;
 
-/// A reader further behind than this is served by a backfill.
-pub(crate) const RING_AGE: Duration = Duration::from_secs(8);
-const RING_BYTES: usize = 8 << 20;
-/// Readers that wait their turn fall behind alike, so a few joined batches serve them all.
-const JOINED_MAX: usize = 8;
-/// A search of the ring first walks back so far from its end.
-const NEAR_BATCHES: usize = 16;
+/// How long a light tail's head may lag. A spot check allows it 10 s, and the ring keeps 8.
+pub(crate) const HOLD: Duration = Duration::from_millis(3500);
+/// Readers that wait their turn fall behind alike, so a few stretches serve them all.
+const SHARED_MAX: usize = 16;
 
 /// Those to wake after some change to hubs or feeds.
 #[derive(Default)]
@@ -31,21 +34,38 @@ pub struct Wakes {
 impl Wakes {
     pub(crate) fn add(&mut self, listener: &Listener) {
         listener.has_changed.store(true, Ordering::Release);
-        self.add_waker(&listener.waker);
+        self.add_waker(listener.waker.clone());
     }
 
-    pub(crate) fn add_waker(&mut self, waker: &Arc<Waker>) {
+    pub(crate) fn add_waker(&mut self, waker: Arc<Waker>) {
         if !waker.is_due.swap(true, Ordering::AcqRel) {
-            self.wakers.push(waker.clone());
+            self.wakers.push(waker);
         }
     }
 }
 
-pub(crate) enum Next {
-    Batch(Arc<Batch>),
-    /// The position is before this one, where the oldest batch starts.
-    Behind(u64),
-    Idle,
+/// Whoever can find a user's tails.
+pub(crate) trait Readers: Send + Sync + 'static {
+    /// The feed of `stream` has a commit that removes `user`.
+    fn hasten(&self, user: PublicKey, stream: StreamId, wakes: &mut Wakes);
+}
+
+/// How many trunks and tails read a feed.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Followers {
+    light: usize,
+    full: usize,
+}
+
+impl Followers {
+    pub fn count(&mut self, is_light: bool) -> &mut usize {
+        if is_light { &mut self.light } else { &mut self.full }
+    }
+
+    /// Whether all are light, if there are any.
+    pub fn are_light(self) -> Option<bool> {
+        (self.light + self.full > 0).then_some(self.full == 0)
+    }
 }
 
 /// See the module.
@@ -56,71 +76,65 @@ pub struct Feed {
     pub tip: Mutex<Option<Tip>>,
     /// It waits in the fan-out's list to be filled.
     pub(crate) is_queued: AtomicBool,
-    /// The position after the last batch. An idle reader looks at nothing else.
-    end: AtomicU64,
+    /// Changed only while the hub is locked.
+    pub(crate) followers: Mutex<Followers>,
+    pub(crate) trunks: Mutex<BTreeMap<u64, Arc<Listener>>>,
+    readers: Weak<dyn Readers>,
     /// The tenure whose batches have come since the source was last told what to send, so that
     /// each later one will too.
     flowing_from: Mutex<Option<u32>>,
-    /// One of those two has changed.
+    /// That or the end has changed.
     moved: Notify,
-    state: RwLock<State>,
-    /// Apart from the ring, so that nobody who reads that waits while thousands are told.
-    listeners: Mutex<BTreeMap<u64, Arc<Listener>>>,
-    joined: Mutex<VecDeque<Arc<Batch>>>,
-}
-
-#[derive(Default)]
-struct State {
-    /// Consecutive, and ending at `end`.
-    ring: VecDeque<(Instant, Arc<Batch>)>,
-    ring_bytes: usize,
-}
-
-impl State {
-    fn drop_while(&mut self, is_unwanted: impl Fn(Instant, usize) -> bool) {
-        while let Some((_, oldest)) =
-            self.ring.pop_front_if(|(added, _)| is_unwanted(*added, self.ring_bytes))
-        {
-            self.ring_bytes -= oldest.size_bytes();
-        }
-    }
-}
-
-/// The index of the first batch that ends after `position`. Most readers are a tick from the end,
-/// and each probe of an old batch misses the processor's cache.
-fn index_of(ring: &VecDeque<(Instant, Arc<Batch>)>, position: u64) -> usize {
-    let is_before = |(_, batch): &(Instant, Arc<Batch>)| batch.end <= position;
-    match ring.iter().rev().take(NEAR_BATCHES).position(is_before) {
-        Some(later) => ring.len() - later,
-        None => ring.partition_point(is_before),
-    }
+    /// It ends where the feed does, unless it is empty. The end moves only while this is locked.
+    ring: RwLock<Ring>,
+    /// For each mode. A lighter one is never due more, and all are due what lies before the ring.
+    tails: [Waiters; 3],
+    /// The latest, each with the limit that it was made for.
+    shared: RwLock<VecDeque<(u64, Arc<Stretch>)>>,
 }
 
 impl Feed {
-    pub(crate) fn new(stream: StreamId, end: u64) -> Self {
-        let (tip, is_queued, flowing_from, moved, state, listeners, joined) = Default::default();
-        Self {
+    pub(crate) fn new(stream: StreamId, readers: &Arc<impl Readers>) -> Arc<Self> {
+        let (tip, is_queued, followers, trunks, flowing_from, moved, ring, tails, shared) =
+            Default::default();
+        let readers = Arc::downgrade(readers);
+        Arc::new(Self {
             stream,
             tip,
             is_queued,
-            end: end.into(),
+            followers,
+            trunks,
+            readers,
             flowing_from,
             moved,
-            state,
-            listeners,
-            joined,
-        }
+            ring,
+            tails,
+            shared,
+        })
+    }
+
+    pub(crate) fn tails(&self, mode: TailMode) -> &Waiters {
+        &self.tails[mode as usize]
     }
 
     /// The position after the last batch.
     pub fn end(&self) -> u64 {
-        self.end.load(Ordering::Acquire)
+        self.tails(TailMode::Full).due()
     }
 
-    /// Gives a feed that has no position yet the position `end`.
+    /// Makes all before `end` due to tails of the `lightest` mode, and so to the others.
+    fn release(&self, lightest: TailMode, end: u64, wakes: &mut Wakes) {
+        self.tails[..=lightest as usize]
+            .iter()
+            .for_each(|tails| tails.raise(end, |it| wakes.add_waker(it)));
+    }
+
+    /// Gives a feed that nobody follows, and that has no position yet, the position `end`.
     pub(crate) fn place(&self, end: u64) {
-        let _state = self.state.write();
-        let _ = self.end.compare_exchange(0, end, Ordering::AcqRel, Ordering::Acquire);
+        let _ring = self.ring.write();
+        if self.end() == 0 {
+            self.release(TailMode::Heads, end, &mut Wakes::default());
+        }
     }
 
     /// Whether all that `tenure` sends of the stream from now on will get here.
@@ -146,105 +160,117 @@ impl Feed {
         }
     }
 
+    /// The slots that are [held](Batch::runs) of `positions`, if their batches are all here.
+    pub fn runs(&self, positions: Positions) -> Option<Vec<(Positions, Slots)>> {
+        let (ring, Positions { mut start, end }) = (self.ring.read(), positions);
+        (ring.start()? <= start && end <= self.end()).then_some(())?;
+        let mut runs = Vec::new();
+        for batch in ring.after(start).take_while(|batch| batch.start < end) {
+            let new = std::mem::replace(&mut start, batch.end)..end;
+            let within = batch.runs.iter().filter_map(|run| run.within(&new));
+            runs.extend(within.filter_map(|run| Some((run.positions, run.slots?))));
+        }
+        Some(runs)
+    }
+
     /// The slots at `positions`, if they are all here.
     pub fn slots(&self, positions: Positions) -> Option<Slots> {
-        let (ring, Positions { start, end }) = (&self.state.read().ring, positions);
-        let index = index_of(ring, start);
-        (ring.get(index)?.1.start <= start && end <= self.end()).then_some(())?;
-        let batches = ring.range(index..).map(|(_, batch)| batch).take_while(|it| it.start < end);
-        let within = |batch: &Arc<Batch>| {
-            let first = start.max(batch.start);
-            batch.slots().slice(first - batch.start, end - first).0
-        };
-        Some(Slots(Vec::from_iter(batches.map(within)).concat().into()))
+        let runs = self.runs(positions.clone())?;
+        let count: u64 = runs.iter().map(|(run, _)| run.end - run.start).sum();
+        let packed = Vec::from_iter(runs.iter().map(|(_, slots)| &slots.0[..]));
+        (positions.start + count == positions.end).then(|| Slots(packed.concat().into()))
     }
 
     /// Adds what is new of `batch`. If that leaves a gap, the older batches are dropped.
     pub fn push(self: &Arc<Self>, batch: Arc<Batch>, wakes: &mut Wakes) {
-        let (mut state, end) = (self.state.write(), self.end());
+        let (mut ring, end) = (self.ring.write(), self.end());
         *self.flowing_from.lock() = Some(batch.tenure());
         if batch.end <= end {
             return;
         }
-        let batch = batch.since(end);
-        state.drop_while(|_, bytes| batch.start > end || bytes > RING_BYTES);
-        state.ring_bytes += batch.size_bytes();
-        self.end.store(batch.end, Ordering::Release);
-        state.ring.push_back((Instant::now(), batch));
-        drop(state);
+        if batch.start > end {
+            ring.clear();
+            self.release(TailMode::Heads, batch.start, wakes);
+        }
+        ring.push(batch.start.max(end), batch.clone(), Instant::now());
+        let ring = parking_lot::RwLockWriteGuard::downgrade(ring);
+        let has_news = batch.runs.iter().any(|run| run.kind >= TailMode::Messages.into());
+        self.release(if has_news { TailMode::Messages } else { TailMode::Full }, batch.end, wakes);
+        self.release(TailMode::Heads, ring.crowded_end(), wakes);
+        drop(ring);
+        for (user, _) in &batch.removals {
+            self.readers.upgrade().inspect(|it| it.hasten(*user, self.stream, wakes));
+        }
         wakes.filled.push(Arc::downgrade(self));
         self.tell(wakes);
     }
 
     /// Moves on to `end` without the batches between. Readers that need them will backfill.
     pub fn skip_to(&self, end: u64, wakes: &mut Wakes) {
-        let mut state = self.state.write();
-        state.drop_while(|_, _| true);
-        self.end.fetch_max(end, Ordering::AcqRel);
-        drop(state);
+        let mut ring = self.ring.write();
+        ring.clear();
+        self.release(TailMode::Heads, end, wakes);
+        drop(ring);
         self.tell(wakes);
     }
 
-    /// Tells everyone that the end has moved.
+    /// Tells all but tails that the end has moved.
     fn tell(&self, wakes: &mut Wakes) {
         self.moved.notify_waiters();
-        // With the fence in `Waker::wake`: a tail that is seen to be due will see the new end.
-        fence(Ordering::SeqCst);
-        let is_due = |waker: &Waker| !waker.is_trunk && waker.is_due.load(Ordering::Relaxed);
-        let listeners = self.listeners.lock();
-        listeners.values().filter(|it| !is_due(&it.waker)).for_each(|it| wakes.add(it));
+        self.trunks.lock().values().for_each(|trunk| wakes.add(trunk));
     }
 
     /// When the last batch came, if it is still here.
     pub(crate) fn filled_at(&self) -> Option<Instant> {
-        Some(self.state.read().ring.back()?.0)
+        self.ring.read().filled_at()
     }
 
-    /// Drops the batches that are too old. They may hold text that has been purged since.
-    pub(crate) fn age(&self, now: Instant) {
-        self.state.write().drop_while(|added, _| added + RING_AGE <= now);
-        self.joined.lock().clear();
+    /// Ends the hold of the batches that have waited long enough.
+    pub(crate) fn release_held(&self, now: Instant, wakes: &mut Wakes) {
+        let end = self.ring.read().older_end(HOLD, now);
+        self.release(TailMode::Heads, end, wakes);
     }
 
-    /// What a reader at `position` gets next: all that waits for it, as far as one batch can hold.
-    pub(crate) fn next(&self, position: u64) -> Next {
-        if position >= self.end() {
-            return Next::Idle;
-        }
-        let ring = &self.state.read().ring;
-        let index = index_of(ring, position);
-        let batches = ring.range(index..).map(|(_, batch)| batch);
-        let count = Batch::joinable(batches.clone());
-        let batch = match ring.get(index) {
-            None => return Next::Behind(self.end()),
-            Some((_, first)) if first.start > position => return Next::Behind(first.start),
-            Some((_, first)) if count == 1 => first.clone(),
-            Some(_) => self.join(batches.take(count).collect()),
+    /// See [`Ring::age`].
+    pub(crate) fn age(&self, now: Instant, wakes: &mut Wakes) {
+        self.release_held(now, wakes);
+        let mut ring = self.ring.write();
+        ring.age(now);
+        let start = ring.start().unwrap_or(u64::MAX);
+        self.shared.write().retain(|(_, stretch)| stretch.start >= start);
+    }
+
+    /// What a reader at `position` gets next, up to the batch that reaches `until`. If that is not
+    /// here, the error is a later position from which it may be.
+    pub(crate) fn next(
+        &self,
+        position: u64,
+        until: u64,
+        audience: Audience,
+    ) -> Result<Arc<Stretch>, u64> {
+        let is_same = |(limit, it): &&(u64, Arc<Stretch>)| {
+            *limit == until && it.start == position && it.audience == audience
         };
-        Next::Batch(batch.since(position))
-    }
-
-    fn join(&self, batches: Vec<&Arc<Batch>>) -> Arc<Batch> {
-        let positions = (batches[0].start, batches[batches.len() - 1].end);
-        let mut joined = self.joined.lock();
-        if let Some(same) = joined.iter().find(|batch| (batch.start, batch.end) == positions) {
-            return same.clone();
+        if let Some((_, stretch)) = self.shared.read().iter().find(is_same) {
+            return Ok(stretch.clone());
         }
-        joined.truncate(JOINED_MAX - 1);
-        joined.push_front(Batch::join(&batches));
-        joined[0].clone()
-    }
-
-    pub(crate) fn subscribe(&self, listener: &Arc<Listener>) {
-        self.listeners.lock().insert(listener.number, listener.clone());
-    }
-
-    pub(crate) fn unsubscribe(&self, listener: &Listener) {
-        self.listeners.lock().remove(&listener.number);
+        let ring = self.ring.read();
+        let (start, mut batches) = (ring.start().unwrap_or(self.end()), ring.after(position));
+        let first = batches.next().filter(|_| start <= position).ok_or(start)?;
+        if !audience.can_use(first) {
+            return Err(first.end);
+        }
+        let mut end = first.end;
+        let later = batches.take_while(|batch| std::mem::replace(&mut end, batch.end) < until);
+        let stretch = Arc::new(Stretch::new(position, first, later, audience));
+        let mut shared = self.shared.write();
+        shared.truncate(SHARED_MAX - 1);
+        shared.push_front((until, stretch.clone()));
+        Ok(stretch)
     }
 
     /// Whether anyone reads it.
     pub fn is_followed(&self) -> bool {
-        !self.listeners.lock().is_empty()
+        self.followers.lock().are_light().is_some()
     }
 }

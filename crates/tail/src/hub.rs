@@ -6,12 +6,14 @@ use std::sync::atomic::Ordering;
 
 use futures::future::BoxFuture;
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
-use guildhall_protocol::{Attestation, PublicKey, Status, StreamId, Tag, hash};
+use guildhall_protocol::{Attestation, PublicKey, Status, StreamId, Tag, TailMode, hash};
 use guildhall_trunk::{Change, Ending};
 use parking_lot::Mutex;
 
 use crate::fanout::Fill;
+use crate::feed::{Followers, Readers};
 use crate::listener::{Listener, Waker};
+use crate::rate_limit::RateLimit;
 use crate::source::Source;
 use crate::{Access, Fanout, Feed, Publisher, Relay, Wakes};
 
@@ -92,6 +94,19 @@ impl Fill for Hub {
     }
 }
 
+impl Readers for Hub {
+    /// An outsider can be banned too, and their tails must not stir.
+    fn hasten(&self, user: PublicKey, stream: StreamId, wakes: &mut Wakes) {
+        for listener in self.state.lock().listeners_of(user) {
+            let mut inbox = listener.inbox.lock();
+            if inbox.streams.contains(&stream) {
+                inbox.is_hastened = true;
+                wakes.add(listener);
+            }
+        }
+    }
+}
+
 impl Hub {
     /// An authority's hub, which nobody reads yet.
     pub fn publishing(publisher: impl Publisher, fanout: Arc<Fanout>) -> Arc<Self> {
@@ -117,7 +132,7 @@ impl Hub {
     pub fn guard(self: &Arc<Self>, stream: StreamId) -> FeedGuard {
         let mut state = self.state.lock();
         *state.guards.entry(stream).or_default() += 1;
-        let feed = state.feeds.entry(stream).or_insert_with(|| Arc::new(Feed::new(stream, 0)));
+        let feed = state.feeds.entry(stream).or_insert_with(|| Feed::new(stream, self));
         FeedGuard { hub: self.clone(), feed: feed.clone() }
     }
 
@@ -187,13 +202,15 @@ impl Hub {
         let state = self.state.lock();
         let mut users = Vec::from_iter(state.readers.keys().map(|(user, _)| *user));
         users.dedup();
-        let follow = |feed: &Arc<Feed>| Change::Follow { stream: feed.stream, from: feed.end() };
+        let follow = |feed: &Arc<Feed>| {
+            let is_light = feed.followers.lock().are_light()?;
+            Some(Change::Follow { stream: feed.stream, from: feed.end(), is_light })
+        };
         let changes = users.into_iter().map(Change::AddReader);
-        let followed = state.feeds.values().filter(|feed| feed.is_followed());
-        changes.chain(followed.map(follow)).for_each(|change| self.tell_relay(change));
+        changes.chain(state.feeds.values().filter_map(follow)).for_each(|it| self.tell_relay(it));
         state.feeds.values().for_each(|feed| feed.interrupt());
         // A trunk to another replica finds out here that its tenure has ended.
-        state.listeners.values().filter(|it| it.waker.is_trunk).for_each(|it| it.wake_now());
+        state.listeners.values().filter(|it| it.waker.is_trunk()).for_each(|it| it.wake_now());
     }
 
     /// The source has dropped the group. Returns whether it may not have heard of the readers by
@@ -215,7 +232,7 @@ impl Hub {
     /// Asks one tail, drawn by `random`, to check on the authority. `false` if there is none.
     pub fn ask_one_tail(&self, check: Attestation, random: u64) -> bool {
         let state = self.state.lock();
-        let mut tails = state.listeners.values().filter(|it| !it.waker.is_trunk);
+        let mut tails = state.listeners.values().filter(|it| !it.waker.is_trunk());
         let drawn = (random as usize).checked_rem(tails.clone().count());
         let Some(tail) = drawn.and_then(|index| tails.nth(index)) else { return false };
         tail.inbox.lock().check = Some(check);
@@ -225,6 +242,14 @@ impl Hub {
 
     pub(crate) fn outage(&self) -> Option<Status> {
         *self.outage.lock()
+    }
+
+    /// The budget that a tail's bytes come from. Light tails at a home have none, since they are its job.
+    pub(crate) fn rate_limit(&self, mode: TailMode) -> Option<RateLimit> {
+        match mode {
+            TailMode::Full => Some(self.fanout.full_tails.clone()),
+            _ => self.source.publisher().map(|_| self.fanout.direct_light_tails.clone()),
+        }
     }
 
     pub(crate) fn listen(&self, waker: Arc<Waker>) -> Arc<Listener> {
@@ -264,6 +289,7 @@ impl Hub {
         listener: &Arc<Listener>,
         stream: StreamId,
         from: u64,
+        is_light: bool,
     ) -> Arc<Feed> {
         // Before the lock: a publisher is locked while it tells its hubs of commits.
         let size = self.source.publisher().map(|publisher| publisher.size(stream));
@@ -271,28 +297,54 @@ impl Hub {
         let from = size.map_or(from, |size| from.clamp(size.saturating_sub(SHARED_SLOTS), size));
         let mut state = self.state.lock();
         if !state.listeners.contains_key(&listener.number) {
-            return Arc::new(Feed::new(stream, 0));
+            return Feed::new(stream, self);
         }
-        let feed = state.feeds.entry(stream).or_insert_with(|| Arc::new(Feed::new(stream, 0)));
+        let feed = state.feeds.entry(stream).or_insert_with(|| Feed::new(stream, self));
         if !feed.is_followed() {
             feed.place(from);
-            match &self.source {
-                Source::Log(_) => self.fanout.queue(self.clone(), Some(feed)),
-                // A guarded feed may end before `from`, and a reader at its end would wait there.
-                Source::Trunk(relay) => relay.changed(Change::Follow { stream, from: feed.end() }),
-            }
+            self.source.publisher().inspect(|_| self.fanout.queue(self.clone(), Some(feed)));
         }
-        feed.subscribe(listener);
+        self.recount(feed, |followers| *followers.count(is_light) += 1);
+        if listener.waker.is_trunk() {
+            feed.trunks.lock().insert(listener.number, listener.clone());
+        }
         feed.clone()
     }
 
-    pub(crate) fn unsubscribe(&self, listener: &Listener, feed: &Arc<Feed>) {
+    /// One of the feed's followers has become light, or full.
+    pub(crate) fn switch(&self, feed: &Arc<Feed>, is_light: bool) {
+        let state = self.state.lock();
+        if state.is_current(feed) {
+            self.recount(feed, |followers| {
+                *followers.count(is_light) += 1;
+                *followers.count(!is_light) -= 1;
+            });
+        }
+    }
+
+    pub(crate) fn unsubscribe(&self, listener: &Listener, feed: &Arc<Feed>, is_light: bool) {
         let mut state = self.state.lock();
-        feed.unsubscribe(listener);
-        if state.is_current(feed) && !feed.is_followed() {
-            self.tell_relay(Change::Unfollow(feed.stream));
+        feed.trunks.lock().remove(&listener.number);
+        if state.is_current(feed) {
+            self.recount(feed, |followers| *followers.count(is_light) -= 1);
         }
         self.drop_if_unused(&mut state, feed);
+    }
+
+    /// Tells the source what follows from a `change` of followers. The hub is locked.
+    fn recount(&self, feed: &Feed, change: impl FnOnce(&mut Followers)) {
+        let (mut followers, stream) = (feed.followers.lock(), feed.stream);
+        let before = followers.are_light();
+        change(&mut followers);
+        let after = followers.are_light();
+        drop(followers);
+        self.tell_relay(match (before, after) {
+            _ if before == after => return,
+            // A guarded feed may end before its reader's position, and another at its end would wait there.
+            (None, Some(is_light)) => Change::Follow { stream, from: feed.end(), is_light },
+            (_, Some(is_light)) => Change::Switch { stream, is_light },
+            (_, None) => Change::Unfollow(stream),
+        });
     }
 
     fn drop_if_unused(&self, state: &mut State, feed: &Arc<Feed>) {

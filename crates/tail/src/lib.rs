@@ -6,19 +6,25 @@
 //! [`Fanout`] for the whole replica decides when feeds are filled and readers are woken.
 
 mod batch;
+mod cursor;
 mod fanout;
 mod feed;
 mod hub;
 mod hubs;
 mod listener;
+mod outline;
 mod rate_limit;
+mod ring;
+mod run;
 mod source;
+mod stretch;
 mod subscriber;
 mod sweep;
 mod tail;
 mod trunk_end;
 mod trunk_group;
 mod trunks;
+mod waiters;
 
 pub use batch::{BATCH_BYTES_MAX, Batch};
 pub use fanout::Fanout;
@@ -26,7 +32,6 @@ pub use feed::{Feed, Wakes};
 pub use hub::{FeedGuard, Hub};
 pub use hubs::Hubs;
 pub use listener::Access;
-pub use rate_limit::RateLimit;
 pub use source::{Backfill, Publisher, Relay};
 pub use tail::Tail;
 pub use trunks::{Found, Groups, Trunks};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering, fence};
 
-use guildhall_protocol::{Attestation, Hash, PublicKey};
+use guildhall_protocol::{Attestation, Hash, PublicKey, StreamId, TailMode};
 use guildhall_trunk::{Ending, Grant};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -24,7 +24,8 @@ pub struct Access {
 #[derive(Default)]
 pub(crate) struct Waker {
     pub woken: Notify,
-    pub is_trunk: bool,
+    /// A tail's. A trunk has none.
+    pub mode: Option<TailMode>,
     /// The fan-out has it in a list, and will wake it.
     pub is_due: AtomicBool,
     /// Any number, from which follows the beat that its ticks begin with.
@@ -34,6 +35,10 @@ pub(crate) struct Waker {
 }
 
 impl Waker {
+    pub fn is_trunk(&self) -> bool {
+        self.mode.is_none()
+    }
+
     /// Wakes a reader that was due.
     pub fn wake(&self, rests_until: u64) {
         self.rests_until.store(rests_until, Ordering::Relaxed);
@@ -58,6 +63,10 @@ pub(crate) struct Inbox {
     pub access: BTreeMap<PublicKey, Option<Access>>,
     /// For a tail: its user is asked to have the authority sign this.
     pub check: Option<Attestation>,
+    /// For a tail: the streams that it still reads.
+    pub streams: Vec<StreamId>,
+    /// The feed of one of them has its user's removal, so nothing is to be held back.
+    pub is_hastened: bool,
     /// Set once, after the last batch.
     pub ending: Option<Ending>,
 }

@@ -37,7 +37,7 @@ pub trait Publisher: Send + Sync + 'static {
 /// calls, which orders them.
 pub trait Relay: Send + Sync + 'static {
     /// The batch that starts at `from`, from whichever tenure governs now.
-    fn backfill(&self, stream: StreamId, user: PublicKey, from: u64) -> Backfill;
+    fn backfill(&self, stream: StreamId, user: PublicKey, from: u64, is_light: bool) -> Backfill;
 
     /// The rest of the chain, if `tenure` has ended.
     fn chain_after(&self, tenure: u32) -> Option<ChainPart>;
@@ -63,10 +63,16 @@ impl Source {
         if let Self::Trunk(relay) = self { Some(&**relay) } else { None }
     }
 
-    pub fn backfill(&self, stream: StreamId, user: PublicKey, from: u64) -> Backfill {
+    pub fn backfill(
+        &self,
+        stream: StreamId,
+        user: PublicKey,
+        from: u64,
+        is_light: bool,
+    ) -> Backfill {
         match self {
             Self::Log(publisher) => publisher.backfill(stream, user, from),
-            Self::Trunk(relay) => relay.backfill(stream, user, from),
+            Self::Trunk(relay) => relay.backfill(stream, user, from, is_light),
         }
     }
 }

@@ -12,7 +12,8 @@ pub(crate) struct Subscriber {
     pub hub: Arc<Hub>,
     pub listener: Arc<Listener>,
     pub users: BTreeSet<PublicKey>,
-    pub feeds: BTreeMap<StreamId, Arc<Feed>>,
+    /// Each with whether it is followed lightly.
+    pub feeds: BTreeMap<StreamId, (Arc<Feed>, bool)>,
 }
 
 impl Subscriber {
@@ -30,19 +31,29 @@ impl Subscriber {
         self.hub.remove_reader(&self.listener, user);
     }
 
-    pub fn subscribe(&mut self, stream: StreamId, from: u64) -> &Arc<Feed> {
-        self.feeds.entry(stream).or_insert_with(|| self.hub.subscribe(&self.listener, stream, from))
+    /// Follows `stream`, or changes how.
+    pub fn subscribe(&mut self, stream: StreamId, from: u64, is_light: bool) -> &Arc<Feed> {
+        let subscribe = || (self.hub.subscribe(&self.listener, stream, from, is_light), is_light);
+        let (feed, was_light) = self.feeds.entry(stream).or_insert_with(subscribe);
+        if std::mem::replace(was_light, is_light) != is_light {
+            self.hub.switch(feed, is_light);
+        }
+        feed
     }
 
     pub fn unsubscribe(&mut self, stream: StreamId) {
-        self.feeds.remove(&stream).inspect(|feed| self.hub.unsubscribe(&self.listener, feed));
+        if let Some((feed, is_light)) = self.feeds.remove(&stream) {
+            self.hub.unsubscribe(&self.listener, &feed, is_light);
+        }
     }
 }
 
 impl Drop for Subscriber {
     fn drop(&mut self) {
         // Streams first, so that the authority never sees a home follow a group with no reader.
-        self.feeds.values().for_each(|feed| self.hub.unsubscribe(&self.listener, feed));
+        for (feed, is_light) in self.feeds.values() {
+            self.hub.unsubscribe(&self.listener, feed, *is_light);
+        }
         self.users.iter().for_each(|user| self.hub.remove_reader(&self.listener, *user));
         self.hub.unlisten(&self.listener);
     }

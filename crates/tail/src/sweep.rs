@@ -3,11 +3,14 @@
 //! Thousands of tails, or hundreds of trunks, woken at once would stand in the scheduler's queues, ahead of every join and
 //! write. So only a few are woken at a time, and the next few once the scheduler has run dry. The
 //! more readers there are, the longer each waits for its turn, and the more it gets in it.
+//!
+//! Tails of messages go first, then those of heads, and full ones get the time that is left.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use guildhall_protocol::TailMode;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::yield_now;
@@ -36,7 +39,8 @@ const BURST: Duration = Duration::from_millis(5);
 pub(crate) struct Sweep {
     round: usize,
     rest_per_work: f64,
-    waiting: Mutex<VecDeque<Arc<Waker>>>,
+    /// The most urgent first.
+    waiting: Mutex<[VecDeque<Arc<Waker>>; 3]>,
     added: Notify,
 }
 
@@ -48,7 +52,15 @@ impl Sweep {
 
     pub fn add(&self, readers: Vec<Arc<Waker>>) {
         if !readers.is_empty() {
-            self.waiting.lock().extend(readers);
+            let mut waiting = self.waiting.lock();
+            for reader in readers {
+                let rank = match reader.mode {
+                    None | Some(TailMode::Messages) => 0,
+                    Some(TailMode::Heads) => 1,
+                    Some(TailMode::Full) => 2,
+                };
+                waiting[rank].push_back(reader);
+            }
             self.added.notify_one();
         }
     }
@@ -58,10 +70,10 @@ impl Sweep {
         let (mut round, mut rested_at) = (Vec::new(), Instant::now());
         loop {
             round.clear();
-            {
-                let mut waiting = self.waiting.lock();
-                let count = waiting.len().min(self.round);
-                round.extend(waiting.drain(..count));
+            for waiting in &mut *self.waiting.lock() {
+                // No kind waits for good.
+                let room = self.round.saturating_sub(round.len()).max(self.round / 8);
+                round.extend(waiting.drain(..room.min(waiting.len())));
             }
             if round.is_empty() {
                 self.added.notified().await;
@@ -108,6 +120,21 @@ mod tests {
     fn trunks_take_a_third_of_the_time_and_a_held_up_round_earns_no_long_rest() {
         let [busy, held_up] = [2, 1000].map(Duration::from_millis).map(last_woken);
         assert_eq!((busy.as_millis(), held_up.as_millis()), (9 * 6 - 5, 9 * 1005 - 5));
+    }
+
+    #[test]
+    fn light_tails_pass_any_number_of_full_ones_which_still_move() {
+        guildhall_testhost::run(async {
+            let (sweep, modes) = (Sweep::new(TAILS, 1), Mutex::new(Vec::new()));
+            for mode in [TailMode::Full, TailMode::Heads, TailMode::Messages].map(Some) {
+                sweep.add((0..500).map(|_| Arc::new(Waker { mode, ..Waker::default() })).collect());
+            }
+            let run = sweep.run(|round| modes.lock().extend(round.iter().flat_map(|it| it.mode)));
+            assert!(futures::poll!(std::pin::pin!(run)).is_pending());
+            let round =
+                [&[TailMode::Messages; 16][..], &[TailMode::Heads; 2], &[TailMode::Full; 2]];
+            assert_eq!(*modes.lock(), round.concat());
+        });
     }
 
     #[test]

@@ -33,7 +33,7 @@ pub(crate) enum Flush {
 /// What waits for its group's hub.
 enum Input {
     Change(Change),
-    Snapshot(PublicKey, Vec<Head>),
+    Snapshot { user: PublicKey, heads: Vec<Head>, is_light: bool },
 }
 
 impl Input {
@@ -41,7 +41,9 @@ impl Input {
     fn apply(self, group: &mut TrunkGroup) -> bool {
         match self {
             Self::Change(change) => group.apply(change),
-            Self::Snapshot(user, heads) => return group.start_early(user, &heads),
+            Self::Snapshot { user, heads, is_light } => {
+                return group.start_early(user, &heads, is_light);
+            }
         }
         true
     }
@@ -128,9 +130,16 @@ impl TrunkEnd {
 
     /// The home has been given a snapshot of `heads` for `user`, and will soon ask to follow them.
     /// Returns whether there may be more to send.
-    pub fn handle_snapshot(&mut self, tenure: Tenure, user: PublicKey, heads: Vec<Head>) -> bool {
+    pub fn handle_snapshot(
+        &mut self,
+        tenure: Tenure,
+        user: PublicKey,
+        heads: Vec<Head>,
+        is_light: bool,
+    ) -> bool {
         let weight = if self.groups.contains_key(&tenure) { 0 } else { heads.len() };
-        self.unflushed < CHANGES_MAX && self.apply(tenure, Input::Snapshot(user, heads), weight)
+        self.unflushed < CHANGES_MAX
+            && self.apply(tenure, Input::Snapshot { user, heads, is_light }, weight)
     }
 
     /// `tenure` is about to hand its group to `successor`.

@@ -76,7 +76,7 @@ impl Trunks {
         groups: impl Groups,
         fanout: Arc<Fanout>,
     ) -> BoxStream<'static, Down> {
-        let waker = Arc::new(Waker { is_trunk: true, phase: id, ..Waker::default() });
+        let waker = Arc::new(Waker { phase: id, ..Waker::default() });
         let end = Mutex::new(Some(TrunkEnd::new(home, waker.clone())));
         let (input, flushed, changing) = Default::default();
         let trunk = Arc::new(Trunk { id, end, waker, input, flushed, changing });
@@ -138,9 +138,10 @@ impl Trunks {
         tenure: Tenure,
         user: PublicKey,
         heads: Vec<Head>,
+        is_light: bool,
     ) {
         let is_news = |trunk: &Arc<Trunk>| {
-            trunk.with(|end| end.handle_snapshot(tenure, user, heads)) == Some(true)
+            trunk.with(|end| end.handle_snapshot(tenure, user, heads, is_light)) == Some(true)
         };
         self.get(name).filter(is_news).inspect(|trunk| trunk.input.notify_one());
     }
@@ -232,7 +233,7 @@ impl Driver {
             }
         }
         let mut wakes = Wakes::default();
-        wakes.add_waker(&self.trunk.waker);
+        wakes.add_waker(self.trunk.waker.clone());
         match self.is_paced {
             true => self.fanout.wake_paced(wakes),
             false => self.fanout.wake(wakes),

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use guildhall_protocol::{Entry, Opening, Signature, Slots, StreamId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, Section};
+use crate::{Batch, Section, Skipped};
 
 /// Places for ids and keys, which two bytes name, and for shorter values, which one does.
 const KEYS: u16 = 1 << 12;
@@ -28,13 +28,14 @@ pub struct PackedBatch {
     opening: Option<Box<Opening>>,
     /// The stream's id, and then the slots.
     packed: Bytes,
+    skipped: Vec<Skipped>,
     warrants: Vec<Entry>,
     signature: Signature,
 }
 
 impl PackedBatch {
     pub(crate) fn size_hint(&self) -> usize {
-        self.packed.len() + 128
+        self.packed.len() + self.skipped.iter().map(Skipped::size_bytes).sum::<usize>() + 128
     }
 }
 
@@ -57,12 +58,19 @@ struct Place {
 impl Dictionary {
     /// The sender's part. Each result must be sent, and in this order.
     pub fn pack(&mut self, sections: Vec<Section>) -> Vec<Section<PackedBatch>> {
-        let mut pack = |Batch { stream, start, opening, slots, warrants, signature }| {
+        let mut pack = |Batch { stream, start, opening, slots, skipped, warrants, signature }| {
             let mut coder = Coder::new(self, &stream.0, true, slots.0.len() + KEY_BYTES);
             coder.stream();
             coder.input = &slots.0;
             coder.slots(usize::MAX).expect("a batch's slots are whole");
-            Some(PackedBatch { start, opening, packed: coder.output.into(), warrants, signature })
+            Some(PackedBatch {
+                start,
+                opening,
+                packed: coder.output.into(),
+                skipped,
+                warrants,
+                signature,
+            })
         };
         sections.into_iter().filter_map(|section| section.try_map(&mut pack)).collect()
     }
@@ -70,7 +78,7 @@ impl Dictionary {
     /// The receiver's part. `None` if it is malformed, or its slots are more than `room` bytes,
     /// which they are taken from.
     pub fn unpack(&mut self, section: Section<PackedBatch>, room: &mut usize) -> Option<Section> {
-        section.try_map(|PackedBatch { start, opening, packed, warrants, signature }| {
+        section.try_map(|PackedBatch { start, opening, packed, skipped, warrants, signature }| {
             let mut coder = Coder::new(self, &packed, false, packed.len() * 3 / 2);
             coder.stream()?;
             let stream = StreamId(*coder.output.first_chunk()?);
@@ -82,6 +90,7 @@ impl Dictionary {
                 start,
                 opening,
                 slots: Slots(coder.output.into()),
+                skipped,
                 warrants,
                 signature,
             })

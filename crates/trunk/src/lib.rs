@@ -23,7 +23,7 @@ pub use dictionary::{Dictionary, PackedBatch};
 pub use home_end::{Action, Event, HomeEnd, LINGER, Links, RequestId};
 pub use message::{CHANGES_MAX, Change, Class, Down, FLUSH_BYTES, FRAME_BYTES_MAX, Up, ViaReplica};
 pub use passed::Passed;
-pub use section::{Batch, End, Ending, Grant, Section};
+pub use section::{Batch, End, Ending, Grant, Section, Skipped};
 pub use seen::{SEEN_MAX, Seen};
 pub use subscriptions::{Cursor, Subscriptions};
 pub use thin::{Held, HeldStream, Kept, Thin};

@@ -48,7 +48,14 @@ pub enum Up {
         card: Option<Box<Signed<Card>>>,
     },
     /// One batch from `from`, for a reader who is behind what the home still holds.
-    Backfill { group: GroupId, tenure: u32, stream: StreamId, user: PublicKey, from: u64 },
+    Backfill {
+        group: GroupId,
+        tenure: u32,
+        stream: StreamId,
+        user: PublicKey,
+        from: u64,
+        is_light: bool,
+    },
     /// To the sibling that has the trunk: a user has brought the authority's signature over this.
     Reached(Nonce),
 }
@@ -102,14 +109,17 @@ pub enum Change {
     AddReader(PublicKey),
     /// The user's last tail has closed.
     RemoveReader(PublicKey),
-    /// Send the stream from this position on, starting with an opening.
-    Follow { stream: StreamId, from: u64 },
+    /// Send the stream from this position on, starting with an opening. If it `is_light`, ids
+    /// will do for what a tail of messages skips, but for removals.
+    Follow { stream: StreamId, from: u64, is_light: bool },
     /// Stop sending it.
     Unfollow(StreamId),
     /// Forget all readers and streams of the group.
     Close,
     /// The group's chain, for a replica of the same home that may not have heard of it yet.
     Chain(Box<ChainPart>),
+    /// Go on with the stream lightly, or in full.
+    Switch { stream: StreamId, is_light: bool },
 }
 
 /// From the authority. A call may get a client's [`Frame`] instead: an answer, a redirect or a problem.

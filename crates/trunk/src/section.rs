@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use guildhall_protocol::{
-    Card, ChainPart, Entry, GroupId, Hash, Opening, PublicKey, Signature, Signed, Slots, StreamId,
+    Card, ChainPart, Entry, GroupId, Hash, Header, Opening, Positions, PublicKey, Roots, Signature,
+    Signed, Slots, StreamId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -68,16 +70,57 @@ pub struct Grant {
 pub struct Batch {
     /// The stream.
     pub stream: StreamId,
-    /// The position of the first slot.
+    /// The position of the first commit.
     pub start: u64,
     /// The tip at `start`, unless the last batch of this stream ended there.
     pub opening: Option<Box<Opening>>,
-    /// At least one.
+    /// Those of all its commits that are not `skipped`.
     pub slots: Slots,
+    /// Ascending.
+    pub skipped: Vec<Skipped>,
     /// Those of the purges among them.
     pub warrants: Vec<Entry>,
     /// The tenure's, over the statement of a tail frame with these slots.
     pub signature: Signature,
+}
+
+impl Batch {
+    /// About the size of all that grows with its commits.
+    pub fn size_bytes(&self) -> usize {
+        let skipped = self.skipped.iter().map(Skipped::size_bytes).sum::<usize>();
+        self.slots.0.len() + skipped + size_of_val(&self.warrants[..])
+    }
+}
+
+/// Consecutive commits that no light reader is sent. From their ids a home can prove a skip to a
+/// reader whose head is any of them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Skipped {
+    /// The ids of all but the last, one after another.
+    pub before: Bytes,
+    /// The last.
+    pub header: Header,
+    /// The roots after it.
+    pub roots: Roots,
+}
+
+impl Skipped {
+    /// Their positions, unless it is malformed.
+    pub fn positions(&self) -> Option<Positions> {
+        let ((ids, []), last) = (self.before.as_chunks::<32>(), self.header.position) else {
+            return None;
+        };
+        Some(last.checked_sub(ids.len() as u64)?..last.checked_add(1)?)
+    }
+
+    /// All their ids.
+    pub fn ids(&self) -> impl Iterator<Item = Hash> {
+        self.before.as_chunks().0.iter().copied().map(Hash).chain([self.header.id().into()])
+    }
+
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.before.len() + size_of::<Self>()
+    }
 }
 
 /// Why a group's subscriptions are over.

@@ -20,6 +20,8 @@ pub struct Cursor {
     pub position: u64,
     /// Whether the home lacks the tip there.
     pub needs_opening: bool,
+    /// Whether it wants only the ids of what light readers skip.
+    pub is_light: bool,
 }
 
 /// One stream that is sent.
@@ -29,6 +31,15 @@ struct Flow {
     sent: Positions,
     /// Until the home follows it: the user whose snapshot started it, and the bytes left.
     early: Option<(PublicKey, usize)>,
+    is_light: bool,
+    /// The position after the last commit that was sent without its slot, or 0.
+    skipped_end: u64,
+}
+
+impl Flow {
+    fn new(from: u64, is_light: bool) -> Self {
+        Self { sent: from..from, early: None, is_light, skipped_end: 0 }
+    }
 }
 
 /// One home's readers and streams in one tenure of one group.
@@ -101,22 +112,33 @@ impl Subscriptions {
     ///
     /// A grant ends when its removal is sent, and this may pass over one. So each of the stream's
     /// readers must be granted anew before more of it is sent.
-    pub fn follow(&mut self, stream: StreamId, from: u64) {
+    pub fn follow(&mut self, stream: StreamId, from: u64, is_light: bool) {
         self.unfollow(stream);
-        self.flows.insert(stream, Flow { sent: from..from, early: None });
+        self.flows.insert(stream, Flow::new(from, is_light));
         self.followed += 1;
+    }
+
+    /// Has `stream` go on from its cursor lightly, or in full.
+    pub fn switch(&mut self, stream: StreamId, is_light: bool) {
+        self.flows.entry(stream).and_modify(|flow| flow.is_light = is_light);
     }
 
     /// Starts `stream` at `from`, just past the head of a snapshot for `user`, unless the home
     /// follows it. Returns whether it did. It flows for a bounded number of bytes and needs no
     /// grant, so the caller must check before each batch that `user` may still read it.
-    pub fn start_early(&mut self, user: PublicKey, stream: StreamId, from: u64) -> bool {
-        let from = match self.flows.get(&stream) {
+    pub fn start_early(
+        &mut self,
+        user: PublicKey,
+        stream: StreamId,
+        from: u64,
+        is_light: bool,
+    ) -> bool {
+        let flow = match self.flows.get(&stream) {
             Some(Flow { early: None, .. }) => return false,
-            Some(flow) => from.min(flow.sent.end),
-            None => from,
+            Some(flow) => Flow::new(from.min(flow.sent.end), is_light && flow.is_light),
+            None => Flow::new(from, is_light),
         };
-        self.flows.insert(stream, Flow { sent: from..from, early: Some((user, EARLY_BYTES_MAX)) });
+        self.flows.insert(stream, Flow { early: Some((user, EARLY_BYTES_MAX)), ..flow });
         true
     }
 
@@ -138,12 +160,13 @@ impl Subscriptions {
 
     /// Where `stream` goes on, if it flows.
     pub fn cursor(&self, stream: StreamId) -> Option<Cursor> {
-        let Flow { sent, early } = self.flows.get(&stream)?;
+        let Flow { sent, early, is_light, .. } = self.flows.get(&stream)?;
         let is_free = self.is_trusted || early.is_some();
         let floor = if is_free { 0 } else { self.floors.get(&stream)?.first()?.0 };
         Some(Cursor {
             position: sent.end.max(floor),
             needs_opening: sent.is_empty() || sent.end < floor,
+            is_light: *is_light,
         })
     }
 
@@ -174,9 +197,15 @@ impl Subscriptions {
         true
     }
 
-    /// The positions of `stream` that have been sent in one run, up to its cursor.
+    /// Notes that the commit at `position` was sent without its slot.
+    pub fn skip(&mut self, stream: StreamId, position: u64) {
+        self.flows.entry(stream).and_modify(|flow| flow.skipped_end = position + 1);
+    }
+
+    /// The positions of `stream` whose slots have been sent in one run, up to its cursor.
     pub fn sent(&self, stream: StreamId) -> Option<Positions> {
-        Some(self.flows.get(&stream)?.sent.clone())
+        let Flow { sent, skipped_end, .. } = self.flows.get(&stream)?;
+        Some(sent.start.max(*skipped_end)..sent.end)
     }
 }
 
@@ -199,7 +228,7 @@ mod tests {
     #[test]
     fn a_stream_flows_only_from_the_lowest_floor_of_a_present_reader() {
         let mut home = Subscriptions::default();
-        home.follow(CIRCLE, 5);
+        home.follow(CIRCLE, 5, false);
         assert_eq!(position(&home), None);
         home.grant(BOB, since(20));
         assert_eq!(position(&home), Some(20));
@@ -209,7 +238,10 @@ mod tests {
         assert!(home.send(CIRCLE, 11, 0));
         assert_eq!(home.sent(CIRCLE), Some(5..11));
         home.remove(ADA, CIRCLE, 10);
-        assert_eq!(home.cursor(CIRCLE), Some(Cursor { position: 20, needs_opening: true }));
+        assert_eq!(
+            home.cursor(CIRCLE),
+            Some(Cursor { position: 20, needs_opening: true, is_light: false })
+        );
         assert_eq!(home.readers_of(CIRCLE).next(), Some(BOB));
         home.grant(BOB, Vec::new());
         assert_eq!(position(&home), None);
@@ -218,7 +250,7 @@ mod tests {
     #[test]
     fn a_removal_from_before_a_rejoin_ends_nothing() {
         let mut home = Subscriptions::default();
-        home.follow(CIRCLE, 0);
+        home.follow(CIRCLE, 0, false);
         home.grant(ADA, since(20));
         home.remove(ADA, CIRCLE, 10);
         assert_eq!(position(&home), Some(20));
@@ -227,14 +259,14 @@ mod tests {
     #[test]
     fn a_stream_that_was_started_early_stops_by_itself_unless_the_home_follows_it() {
         let mut home = Subscriptions::default();
-        assert!(home.start_early(ADA, CIRCLE, 7) && !home.follows_any());
+        assert!(home.start_early(ADA, CIRCLE, 7, false) && !home.follows_any());
         assert!(home.send(CIRCLE, 8, EARLY_BYTES_MAX) && !home.send(CIRCLE, 9, 1));
         assert!(home.is_empty());
 
-        home.start_early(ADA, CIRCLE, 9);
-        home.follow(CIRCLE, 9);
+        home.start_early(ADA, CIRCLE, 9, false);
+        home.follow(CIRCLE, 9, false);
         assert_eq!((home.early_reader(CIRCLE), position(&home)), (None, None));
-        assert!(!home.start_early(BOB, CIRCLE, 12));
+        assert!(!home.start_early(BOB, CIRCLE, 12, false));
     }
 
     #[test]
@@ -242,7 +274,7 @@ mod tests {
         let mut home = Subscriptions::default();
         let stream = |n: u16| StreamId(std::array::from_fn(|at| n.to_le_bytes()[at % 2]));
         let is_taken = |n: &u16| {
-            home.follow(stream(*n), 0);
+            home.follow(stream(*n), 0, false);
             !home.is_over_limit()
         };
         assert_eq!((0..u16::MAX).take_while(is_taken).count(), UNGRANTED_MAX);

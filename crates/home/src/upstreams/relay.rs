@@ -24,7 +24,7 @@ pub(crate) struct GroupRelay {
 }
 
 impl Relay for GroupRelay {
-    fn backfill(&self, stream: StreamId, user: PublicKey, from: u64) -> Backfill {
+    fn backfill(&self, stream: StreamId, user: PublicKey, from: u64, is_light: bool) -> Backfill {
         let (upstreams, group) = (self.upstreams.clone(), self.group);
         let fetch = async move {
             let mut least = 0;
@@ -32,7 +32,7 @@ impl Relay for GroupRelay {
             let (tenure, answer) = loop {
                 let (tenure, upstream) = upstreams.of_group(group)?;
                 let tenure = Some(tenure.number).filter(|tenure| *tenure >= least)?;
-                let up = Up::Backfill { group, tenure, stream, user, from };
+                let up = Up::Backfill { group, tenure, stream, user, from, is_light };
                 let answer = upstreams.insist(&upstream, user, &up).await;
                 let Ok(Frame::Chain(part)) = decode_frame(&answer) else { break (tenure, answer) };
                 upstreams.base.directory.learn(group, &part);

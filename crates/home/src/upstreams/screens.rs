@@ -40,9 +40,11 @@ impl Run {
         Self { start, end: start.saturating_add(slots.count()), slots }
     }
 
-    /// A batch may hold a message and its purge.
-    fn of_batch(start: u64, slots: &Slots) -> Self {
-        Self::new(start, Slots::default()).merged(Self::new(start, slots.clone()))
+    /// The slots after a batch's last skip. It may hold a message and its purge.
+    fn of_batch<'a>(runs: impl IntoIterator<Item = (u64, &'a Slots)>, end: u64) -> Self {
+        let runs = runs.into_iter().map(|(start, slots)| Self::new(start, slots.clone()));
+        let [first, last] = [0, end].map(|at| Self::new(at, Slots::default()));
+        runs.chain([last]).fold(first, Self::merged)
     }
 
     /// The newest slots of both.
@@ -153,19 +155,21 @@ impl Screens {
         let followed = followed.filter(|(positions, _)| batch.start <= positions.end);
         let (old, lease) = followed.unwrap_or_else(|| (batch.start..batch.start, Lease::new()));
         let end = old.end.max(batch.end);
+        let purged_end = batch.runs().map(|(_, slots)| purged_end(slots)).max().unwrap_or(0);
         // A lease that is not renewed runs out, and takes any purged text with it.
-        let followed = (purged_end(batch.slots()) <= old.start).then(|| {
+        let followed = (purged_end <= old.start).then(|| {
             lease.renew();
             let unkept = old.start.max(old.end - old.end % BLOCK_SLOTS);
             cache.keep_followed(group, feed, unkept..end, &lease);
             (old.start..end, lease)
         });
         // A purge may have taken a name or a topic that the settings held when they were last seen.
-        let state = match purged_end(batch.slots()) {
+        let state = match purged_end {
             0 => state,
             _ => Arc::new(Kept { settings: None, ..(*state).clone() }),
         };
-        let run = run.merged(Run::of_batch(batch.start, batch.slots()));
+        let runs = batch.runs().map(|(positions, slots)| (positions.start, slots));
+        let run = run.merged(Run::of_batch(runs, batch.end));
         self.put(key, Screen { run, state, followed, vouched: Instant::now() });
     }
 
@@ -236,7 +240,7 @@ mod tests {
 
     #[test]
     fn a_batch_that_comes_again_does_not_bring_back_what_it_purges() {
-        let batch = Run::of_batch(20, &run(20..26, Some((25, 22..24))).slots);
+        let batch = Run::of_batch([(20, &run(20..26, Some((25, 22..24))).slots)], 26);
         let screen = run(10..20, None).merged(batch.clone());
         assert_eq!(screen.start, 24);
         let again = screen.merged(batch);

@@ -82,7 +82,7 @@ fn no_changed_byte_in_a_request_goes_unanswered_or_commits_anything() {
         let passed = server.ask(&resident.key, Operation::Read(whole(scene.stream)));
         let steps = server.handoff_steps(&chain, order, home.hint());
         let _trunk = server.trunk((&scene.first, 0), 1, []).await;
-        let follow = Change::Follow { stream: scene.stream, from: 5 };
+        let follow = Change::Follow { stream: scene.stream, from: 5, is_light: false };
         let ups = [
             server.backfill(scene.stream, resident.id, 5),
             server.changes(1, [Change::AddReader(resident.id), follow]),

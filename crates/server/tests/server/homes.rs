@@ -127,7 +127,7 @@ fn a_home_gets_nothing_for_users_who_never_chose_it() {
 
         let mut claimant = scene.wire(Some(key_of("claimant").public()));
         let readers = [resident.id, homeless.id].map(Change::AddReader);
-        let follow_it = Change::Follow { stream: scene.stream, from: floor };
+        let follow_it = Change::Follow { stream: scene.stream, from: floor, is_light: false };
         let mut trunk = claimant.trunk(at, 1, readers.into_iter().chain([follow_it])).await;
         let Some(Down::Flush(sections)) =
             Down::from_prefixed(&drain(&mut trunk, seconds(1)).await.0)
@@ -161,7 +161,10 @@ fn a_user_who_moves_takes_the_right_to_read_with_them() {
         let mut left_open = scene.join(&before).await;
         let circle = scene.circle(&[&before]).await;
         let wire = scene.wire(Some(old.key()));
-        let changes = [Change::AddReader(before.id), Change::Follow { stream: circle, from: 2 }];
+        let changes = [
+            Change::AddReader(before.id),
+            Change::Follow { stream: circle, from: 2, is_light: false },
+        ];
         let mut follows = [wire.trunk((&scene.first, 1), 1, changes).await];
         let (bytes, has_ended) = drain(&mut follows[0], ms(200)).await;
         assert!(contains(&bytes, &circle.0) && !has_ended);

@@ -43,6 +43,7 @@ mod large_writes;
 mod late_answers;
 mod late_tails;
 mod leaps;
+mod light_tails;
 mod long_handoffs;
 mod loopback;
 mod losses;

@@ -53,8 +53,10 @@ fn a_trunk_that_has_a_reader_from_before_their_removal_goes_on_after_their_retur
         let (home, id) = (scene.home("home").await, scene.stream);
         let (user, view) = (scene.resident(&home).await, View { tail: None, ..View::default() });
         user.group.join(&scene.link, &view).await.unwrap();
-        let changes =
-            [Change::AddReader(user.key.public()), Change::Follow { stream: id, from: u64::MAX }];
+        let changes = [
+            Change::AddReader(user.key.public()),
+            Change::Follow { stream: id, from: u64::MAX, is_light: false },
+        ];
         let mut trunk = scene.wire(Some(home.key())).trunk((&scene.first, 0), 1, changes).await;
         drain(&mut trunk, ms(200)).await;
         user.group.leave(id).await.unwrap();

@@ -154,7 +154,7 @@ fn a_home_cannot_follow_a_stream_past_its_last_readers_removal() {
             let ask = direct.ask(&owner, open(Vec::new(), Some(TailMode::Full)));
             let _other = direct.begin(at, &ask).await;
             let start = scene.owner.send_text(circle, "ALLOWED").await.unwrap().position();
-            let follow = |from| Change::Follow { stream: circle, from };
+            let follow = |from| Change::Follow { stream: circle, from, is_light: false };
             let changes = [Change::AddReader(user.id), follow(start)];
             let mut trunk = wire.trunk(at, 1, changes).await;
             assert!(contains(&drain(&mut trunk, ms(200)).await.0, b"ALLOWED"));
@@ -187,8 +187,10 @@ fn a_trunk_that_is_read_only_after_its_group_was_erased_says_where_that_went() {
         let scene = Scene::new(Policy::Full).await;
         let home = scene.home("home").await;
         let (user, wire) = (quiet_resident(&scene, &home).await, scene.wire(Some(home.key())));
-        let changes =
-            [Change::AddReader(user.id), Change::Follow { stream: scene.stream, from: 0 }];
+        let changes = [
+            Change::AddReader(user.id),
+            Change::Follow { stream: scene.stream, from: 0, is_light: false },
+        ];
         let mut trunk = wire.trunk((&scene.first, 0), 1, changes).await;
         for _ in 0..50 {
             scene.say("more than the connection holds").await;

@@ -48,13 +48,14 @@ pub fn prying(dice: &Dice, memory: &Memory, (group, tenure): (GroupId, u32)) -> 
         let ((stream, member, at), (_, anyone, _)) = (dice.pick(&readers), dice.pick(&readers));
         let user = dice.pick(&[member, member, anyone]);
         let from = dice.pick(&[0, at, at.saturating_add(dice.within(0..20)), u64::MAX]);
+        let is_light = serial % 2 == 1;
         let changes = match dice.index(6) {
-            0 => vec![Change::RemoveReader(user), Change::Follow { stream, from }],
-            1 => vec![Change::Follow { stream, from }],
-            _ => vec![Change::AddReader(user), Change::Follow { stream, from }],
+            0 => vec![Change::RemoveReader(user), Change::Follow { stream, from, is_light }],
+            1 => vec![Change::Follow { stream, from, is_light }],
+            _ => vec![Change::AddReader(user), Change::Follow { stream, from, is_light }],
         };
         ups.push(match dice.one_in(4) {
-            true => Up::Backfill { group, tenure, stream, user, from },
+            true => Up::Backfill { group, tenure, stream, user, from, is_light },
             false => Up::Change { trunk, serial, changes: of_tenure((group, tenure), changes) },
         });
     }

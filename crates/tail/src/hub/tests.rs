@@ -7,13 +7,14 @@ use parking_lot::Mutex;
 
 use super::Hub;
 use crate::source::Backfill;
+use crate::subscriber::Subscriber;
 use crate::{Access, Fanout, Feed, Publisher, Relay, Wakes};
 
 /// Keeps what it is told, and sends nothing.
 struct Told(Arc<Mutex<Vec<Change>>>);
 
 impl Relay for Told {
-    fn backfill(&self, _: StreamId, _: PublicKey, _: u64) -> Backfill {
+    fn backfill(&self, _: StreamId, _: PublicKey, _: u64, _: bool) -> Backfill {
         Box::pin(async { None })
     }
 
@@ -34,9 +35,28 @@ fn a_guarded_feed_is_followed_from_its_own_end_also_for_a_reader_who_is_ahead() 
     let (told, stream) = (Arc::new(Mutex::new(Vec::new())), StreamId::ZERO);
     let hub = Hub::relaying(Told(told.clone()), Arc::new(Fanout::new(1)));
     let (_guard, listener) = (hub.guard(stream), hub.listen(Arc::default()));
-    hub.unsubscribe(&listener, &hub.subscribe(&listener, stream, 5));
-    let feed = hub.subscribe(&listener, stream, 6);
-    assert_eq!(told.lock().last(), Some(&Change::Follow { stream, from: feed.end() }));
+    hub.unsubscribe(&listener, &hub.subscribe(&listener, stream, 5, false), false);
+    let feed = hub.subscribe(&listener, stream, 6, false);
+    assert_eq!(
+        told.lock().last(),
+        Some(&Change::Follow { stream, from: feed.end(), is_light: false })
+    );
+}
+
+#[test]
+fn a_stream_is_followed_in_full_only_while_a_reader_does() {
+    let (told, stream) = (Arc::new(Mutex::new(Vec::new())), StreamId::ZERO);
+    let hub = Hub::relaying(Told(told.clone()), Arc::new(Fanout::new(1)));
+    let [mut first, mut second] = [(); 2].map(|()| Subscriber::new(hub.clone(), Arc::default()));
+    first.subscribe(stream, 5, true);
+    second.subscribe(stream, 5, true);
+    second.subscribe(stream, 5, false);
+    drop(second);
+    hub.restate();
+    drop(first);
+    let [full, light] = [false, true].map(|is_light| Change::Switch { stream, is_light });
+    let follow = Change::Follow { stream, from: 5, is_light: true };
+    assert_eq!(*told.lock(), [follow.clone(), full, light, follow, Change::Unfollow(stream)]);
 }
 
 /// Streams of three commits, which take a turn each. Keeps whose turn each was.
@@ -76,8 +96,8 @@ fn feeds_that_are_behind_take_turns_and_one_that_was_left_gets_none() {
         let (turns, fanout) = (Arc::new(Mutex::new(Vec::new())), Arc::new(Fanout::new(1)));
         let hub = Hub::publishing(Slow(turns.clone()), fanout.clone());
         let listener = hub.listen(Arc::default());
-        let feeds = [1, 2, 3].map(|name| hub.subscribe(&listener, StreamId([name; 32]), 0));
-        hub.unsubscribe(&listener, &feeds[1]);
+        let feeds = [1, 2, 3].map(|name| hub.subscribe(&listener, StreamId([name; 32]), 0, false));
+        hub.unsubscribe(&listener, &feeds[1], false);
         let _ = tokio::time::timeout(std::time::Duration::from_secs(1), fanout.run()).await;
         assert_eq!(*turns.lock(), [1, 3, 1, 3, 1, 3]);
     });

@@ -59,7 +59,7 @@ impl Bench {
         let tip = Tip::start(TENURE.0, STREAM, 0);
         let history = Arc::new(Mutex::new(History { tip, batches: Vec::new(), has_ada: true }));
         let hub = Hub::publishing(history.clone(), Arc::new(Fanout::new(1)));
-        let waker = Arc::new(Waker { is_trunk: true, ..Waker::default() });
+        let waker = Arc::new(Waker::default());
         let bench = Self { history, hub, end: TrunkEnd::new(Some(HOME), waker), serial: 0 };
         (0..count).for_each(|_| _ = bench.commit());
         bench
@@ -108,7 +108,7 @@ impl Bench {
 }
 
 fn follow(from: u64) -> [Change; 2] {
-    [Change::AddReader(ADA), Change::Follow { stream: STREAM, from }]
+    [Change::AddReader(ADA), Change::Follow { stream: STREAM, from, is_light: false }]
 }
 
 #[test]
@@ -126,7 +126,7 @@ fn a_home_that_is_behind_the_feed_is_backfilled_in_one_flush_and_only_that_count
 #[test]
 fn a_snapshot_starts_its_streams_for_as_long_as_its_user_may_read_them() {
     let mut bench = Bench::with_commits(4);
-    assert!(bench.end.handle_snapshot(TENURE, ADA, vec![bench.commit()]));
+    assert!(bench.end.handle_snapshot(TENURE, ADA, vec![bench.commit()], false));
     assert_eq!(bench.flush(), []);
     bench.commit();
     assert_eq!(bench.batches(), [(5, true)]);

@@ -7,7 +7,15 @@ use super::*;
 
 fn section(slots: Slots) -> Section {
     let (stream, signature) = (StreamId([7; 32]), Signature::ZERO);
-    let batch = Batch { stream, start: 9, opening: None, slots, warrants: Vec::new(), signature };
+    let batch = Batch {
+        stream,
+        start: 9,
+        opening: None,
+        slots,
+        skipped: Vec::new(),
+        warrants: Vec::new(),
+        signature,
+    };
     Section { batches: vec![batch], ..Section::new(GroupId::ZERO, 0) }
 }
 

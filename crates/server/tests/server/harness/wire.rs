@@ -157,6 +157,7 @@ impl Wire {
             stream,
             user,
             from,
+            is_light: false,
         })
     }
 

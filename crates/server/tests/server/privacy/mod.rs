@@ -3,18 +3,19 @@
 mod probes;
 mod twin;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use futures::StreamExt;
 use guildhall_host::{Handler, Incoming, Response, Route};
-use guildhall_protocol::{Frame, Policy, Request, Status, decode_message};
+use guildhall_protocol::{Frame, Policy, Request, Status, StreamId, decode, decode_message};
 use guildhall_server::Server;
 use guildhall_trunk::{Down, Thin};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use self::twin::{Act, Hidden, INSIDERS, Transcript, Visible, transcript};
+use self::twin::{Act, Hidden, INSIDERS, LODGER, Transcript, Visible, transcript};
 use crate::harness::*;
 
 fn honest(server: Arc<Server>) -> Arc<dyn Handler> {
@@ -95,6 +96,32 @@ fn a_group_with_250_busy_hidden_circles_looks_like_one_with_none() {
     for tail in ["outsider, from", "a tail via the home, from", "the neighbour, from"] {
         let (_, bytes) = with.iter().rfind(|(label, _)| label.starts_with(tail)).unwrap();
         assert_eq!(bytes.windows(idle.len()).filter(|it| *it == idle).count(), 6, "{tail}");
+    }
+    assert_eq!(first_difference(&with, &without), None);
+}
+
+/// Hidden circles act, at the same replica and the same home, while joins and a message are held back.
+#[test]
+fn when_a_light_tail_is_woken_does_not_depend_on_hidden_circles() {
+    use Visible::*;
+    let steps = [Crowd(0), Nothing, Post(0), Crowd(1), Crowd(2)];
+    let mut hidden = busy(4, 5);
+    for (circle, acts) in hidden.iter_mut().enumerate() {
+        acts.push(Hidden { circle, act: Act::Add(LODGER) });
+        acts.extend((0..circle).map(|circle| Hidden { circle, act: Act::BanObservers }));
+    }
+    let [with, without] = [hidden, busy(0, 5)].map(|it| run(transcript(&steps, &it, honest)));
+    for (tail, has_messages) in [
+        ("moderator, from", true),
+        ("the neighbour's Messages", true),
+        ("the neighbour's Heads", false),
+    ] {
+        let (_, bytes) = with.iter().find(|(label, _)| label.starts_with(tail)).unwrap();
+        let frames: BTreeMap<(u128, Option<StreamId>), Vec<u8>> = decode(bytes).unwrap();
+        let mut wakings = Vec::from_iter(frames.keys().filter_map(|(at, it)| it.and(Some(at / 5))));
+        wakings.dedup();
+        // The steps are taken in seconds 17, 21, 25, 29 and 33.
+        assert_eq!(wakings, [20, if has_messages { 25 } else { 28 }, 32, 36], "{tail}");
     }
     assert_eq!(first_difference(&with, &without), None);
 }

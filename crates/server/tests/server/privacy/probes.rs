@@ -106,7 +106,7 @@ impl Twin {
         let readers =
             [outsider, insider(0), insider(1)].map(|user| Change::AddReader(user.public()));
         let streams = self.unseen().into_iter().chain([stream]);
-        let follows = streams.map(|stream| Change::Follow { stream, from: 0 });
+        let follows = streams.map(|stream| Change::Follow { stream, from: 0, is_light: false });
         self.record_tail(
             "the home",
             home.trunk(authority, 1, readers.into_iter().chain(follows)).await,
@@ -123,6 +123,10 @@ impl Twin {
             wire.call(at, &wire.ask(&insider(LODGER), Operation::Read(whole(circle)))).await;
         }
         self.record_tail("the neighbour", wire.begin(at, &follow(key_of("neighbour"))).await);
+        for mode in [TailMode::Messages, TailMode::Heads] {
+            let request = wire.ask(&key_of("neighbour"), open(Vec::new(), Some(mode)));
+            self.record_tail(&format!("the neighbour's {mode:?}"), wire.begin(at, &request).await);
+        }
     }
 
     pub async fn probe(&self, replica: usize) {

@@ -38,6 +38,9 @@ pub enum Visible {
     Kick(usize),
     Leave(usize),
     Rejoin(usize),
+    /// Three newcomers join, whom a light tail skips.
+    Crowd(usize),
+    Nothing,
     Purge,
     HandOff,
     BackUp,
@@ -81,6 +84,8 @@ pub struct Twin {
     backup: Vec<Image>,
     has_moved: bool,
     began: Instant,
+    /// How finely the times of frames are compared.
+    grain_ms: u128,
 }
 
 pub fn insider(number: usize) -> SecretKey {
@@ -93,6 +98,10 @@ pub async fn transcript(
     wrap: fn(Arc<Server>) -> Arc<dyn Handler>,
 ) -> Transcript {
     let mut twin = Twin::new().await;
+    // How long a copy or a restore takes is a known timing channel.
+    if steps.iter().any(|step| matches!(step, Visible::HandOff | Visible::Lose)) {
+        twin.grain_ms = 1000;
+    }
     for replica in twin.scene.first.replicas() {
         twin.scene.first.node(replica).serve(wrap(twin.scene.first.server(replica)));
     }
@@ -141,6 +150,7 @@ impl Twin {
             backup: Vec::new(),
             has_moved: false,
             began,
+            grain_ms: 200,
         }
     }
 
@@ -263,6 +273,11 @@ impl Twin {
             }
             Visible::Leave(user) => vec![wire.entry(&insider(user), stream, Content::Leave)],
             Visible::Rejoin(user) => vec![self.join(&insider(user), Profile::default())],
+            Visible::Crowd(number) => {
+                let newcomer = |it| key_of(&format!("newcomer-{number}-{it}"));
+                (0..3).map(|it| self.join(&newcomer(it), Profile::default())).collect()
+            }
+            Visible::Nothing => return,
             Visible::Purge => {
                 let last = wire.entry(&moderator, stream, text("spam"));
                 vec![
@@ -291,10 +306,10 @@ impl Twin {
         self.record(&format!("{step:?}"), (self.authority(), 0), wire, &wire.submit(entries)).await;
     }
 
-    /// Keeps reading `reply`, and notes the second in which each frame arrives. Within a second,
+    /// Keeps reading `reply`, and notes when each frame arrives. Within one grain of time,
     /// which stream's frames come first is up to the scheduler.
     pub fn record_tail(&self, label: &str, mut reply: Reply) {
-        let (transcript, began) = (self.transcript.clone(), self.began);
+        let (transcript, began, grain_ms) = (self.transcript.clone(), self.began, self.grain_ms);
         let row = transcript.lock().len();
         transcript
             .lock()
@@ -306,7 +321,10 @@ impl Twin {
                     Ok(Frame::Tail(tail)) => Some(tail.statement.value.heads[0].stream),
                     _ => None,
                 };
-                frames.entry((began.elapsed().as_secs(), stream)).or_default().extend(frame);
+                frames
+                    .entry((began.elapsed().as_millis() / grain_ms, stream))
+                    .or_default()
+                    .extend(frame);
                 transcript.lock()[row].1 = encode(&frames);
             }
         });

@@ -1,0 +1,115 @@
+//! A light tail pays for what it reads, and not for others' joins.
+
+use guildhall_client::{Event, Session, View};
+use guildhall_protocol::{Content, Policy, Profile, Setting, TailMode};
+
+use crate::harness::*;
+
+/// So many newcomers join, ten in each 10 ms.
+async fn rush(scene: &Scene, count: usize) {
+    let (wire, (stream, invite)) = (scene.wire(None), &scene.link.invites[0]);
+    let join = |_| {
+        let user = key_of(&scene.world.random().below(u64::MAX).to_string());
+        let join = Content::join(wire.group, *stream, invite, user.public(), Profile::default());
+        wire.entry(&user, *stream, join)
+    };
+    for _ in 0..count / 10 {
+        let joins = wire.submit((0..10).map(join).collect());
+        tokio::join!(wire.call((&scene.first, 0), &joins), sleep(ms(10)));
+    }
+}
+
+/// A member's open tail, direct or through `home`.
+async fn reader(scene: &Scene, home: Option<&Site>, mode: TailMode) -> (User, Session) {
+    let user = match home {
+        Some(home) => scene.resident(home).await,
+        None => scene.user(),
+    };
+    drop(scene.join(&user).await);
+    let mut session =
+        user.group.resume(&View { tail: Some(mode), ..View::default() }).await.unwrap();
+    catch_up(&mut session).await;
+    (user, session)
+}
+
+fn frames(events: &[Event]) -> usize {
+    events.iter().filter(|event| matches!(event, Event::Commits { .. })).count()
+}
+
+#[test]
+fn a_rush_wakes_a_light_tail_once_in_a_few_seconds_and_its_spot_checks_pass() {
+    for mode in [TailMode::Messages, TailMode::Heads] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let home = scene.site("home").await;
+            for home in [None, Some(&home)] {
+                let (user, mut session) = reader(&scene, home, mode).await;
+                let read = async {
+                    let early = read_for(&mut session, seconds(1)).await;
+                    session.spot_check();
+                    (early, read_for(&mut session, seconds(15)).await)
+                };
+                let ((early, late), ()) = tokio::join!(read, rush(&scene, 4000));
+                assert_eq!((frames(&early), frames(&late), reconnects(&late)), (0, 2, 0));
+                let head = session.follower(scene.stream).unwrap().head();
+                assert_eq!(head.position + 1, scene.say("after").await);
+                assert!(user.group.take_incidents().is_empty());
+            }
+        });
+    }
+}
+
+#[test]
+fn a_message_a_purge_a_setting_and_the_readers_removal_are_not_held_back() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, stream) = (scene.site("home").await, scene.stream);
+        for home in [None, Some(&home)] {
+            let (user, mut session) = reader(&scene, home, TailMode::Messages).await;
+            let (lurker, mut heads) = reader(&scene, home, TailMode::Heads).await;
+            let purge = Content::Purge { ranges: vec![0..1, 1..2] };
+            let kick = Content::Kick { user: user.id };
+            for content in
+                [text("hello"), purge, Content::Set(Setting::KeysOpen(home.is_none())), kick]
+            {
+                rush(&scene, 30).await;
+                let position = scene.owner.write(stream, content).await.unwrap().position();
+                let began = Instant::now();
+                let events = reach(&mut session, stream, position).await;
+                assert!(began.elapsed() < ms(200), "{:?}: {events:?}", began.elapsed());
+                assert_eq!((frames(&events), reconnects(&events)), (1, 0));
+            }
+            scene.owner.write(stream, Content::Kick { user: lurker.id }).await.unwrap();
+            let removed = until(&mut heads, |event| matches!(event, Event::StreamRemoved(_)));
+            assert_eq!(reconnects(&timeout(ms(200), removed).await.unwrap()), 0);
+        }
+    });
+}
+
+#[test]
+fn a_full_tail_that_opens_at_a_light_home_in_a_rush_gets_every_commit() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, stream) = (scene.site("home").await, scene.stream);
+        let (_user, mut light) = reader(&scene, Some(&home), TailMode::Messages).await;
+        let come_and_go = async {
+            for _ in 0..4 {
+                sleep(ms(200)).await;
+                let (_user, mut full) = reader(&scene, Some(&home), TailMode::Full).await;
+                let head = full.follower(stream).unwrap().head().position;
+                let events = read_for(&mut full, ms(500)).await;
+                let got = positions(&delivered(&events, stream));
+                assert_eq!(
+                    (&got[..300], reconnects(&events)),
+                    (&span(head + 1..=head + 300)[..], 0)
+                );
+            }
+        };
+        tokio::join!(come_and_go, rush(&scene, 4000));
+        let events = reach(&mut light, stream, scene.say("after").await).await;
+        assert_eq!(
+            (texts(&delivered(&events, stream)), reconnects(&events)),
+            (vec!["after".into()], 0)
+        );
+    });
+}

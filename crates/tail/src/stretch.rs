@@ -1,0 +1,231 @@
+//! What one reader is sent at once: batches from its position on, under the last one's head.
+//! Readers at the same position share it, and its encoding.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use guildhall_protocol::limits::PAGE_SLOTS_MAX;
+use guildhall_protocol::tree::{self, Node};
+use guildhall_protocol::{
+    Due, Entry, Frame, Hash, Opening, PublicKey, Slots, Step, TailFrame, TailMode, Warrants,
+};
+use guildhall_trunk::Skipped;
+
+use crate::run::{Kind, Run};
+use crate::{BATCH_BYTES_MAX, Batch};
+
+#[cfg(test)]
+mod tests;
+
+/// About what a skip takes, beside any ids.
+const SKIP_BYTES: usize = 400;
+
+/// Whom a stretch is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Audience {
+    Tail(TailMode),
+    Trunk { is_light: bool },
+}
+
+impl Audience {
+    pub fn is_light(self) -> bool {
+        !self.gets(Kind::Other)
+    }
+
+    fn gets(self, kind: Kind) -> bool {
+        match self {
+            Self::Tail(mode) => kind >= mode.into(),
+            Self::Trunk { is_light } => kind >= Kind::Removal || !is_light,
+        }
+    }
+
+    /// A trunk passes on what there is, and full tails behind it fetch the rest.
+    pub fn can_use(self, batch: &Batch) -> bool {
+        self != Self::Tail(TailMode::Full) || batch.is_whole()
+    }
+
+    /// How many slots of `run` it is sent, and about how many bytes for the whole of it.
+    fn weigh(self, run: &Run) -> (u64, usize) {
+        let skip_bytes = usize::from(self.is_light()) * SKIP_BYTES;
+        match (run.slots.as_ref().filter(|_| self.gets(run.kind)), self) {
+            (Some(slots), _) => (run.count(), slots.0.len() + skip_bytes),
+            (None, Self::Trunk { .. }) => (0, run.count() as usize * 32 + SKIP_BYTES - skip_bytes),
+            (None, Self::Tail(_)) => (0, 0),
+        }
+    }
+}
+
+/// See the module.
+pub(crate) struct Stretch {
+    pub start: u64,
+    pub end: u64,
+    pub audience: Audience,
+    pub removals: BTreeSet<(PublicKey, u64)>,
+    /// Each ends after the one before it, and may start within that.
+    batches: Vec<Arc<Batch>>,
+    for_tails: OnceLock<Bytes>,
+    for_trunks: OnceLock<guildhall_trunk::Batch>,
+}
+
+/// What the stretch has of a run, and that run's batch and index.
+type Piece<'a> = (Run, &'a Batch, usize);
+
+fn concat<'a>(runs: impl IntoIterator<Item = &'a Piece<'a>>) -> Slots {
+    let slots = runs.into_iter().flat_map(|(run, ..)| &run.slots);
+    Slots(Vec::from_iter(slots.map(|slots| &slots.0[..])).concat().into())
+}
+
+impl Batch {
+    /// The answer to a home's backfill.
+    pub fn for_trunk(self: &Arc<Self>, is_light: bool) -> guildhall_trunk::Batch {
+        Stretch::new(self.start, self, [], Audience::Trunk { is_light }).for_trunk(true)
+    }
+}
+
+impl Stretch {
+    /// `first` from `start` on, and as many of the `later` batches as one frame holds. Only what
+    /// is sent counts, so a light tail's frame passes any number of joins.
+    pub fn new<'a>(
+        start: u64,
+        first: &'a Arc<Batch>,
+        later: impl IntoIterator<Item = &'a Arc<Batch>>,
+        audience: Audience,
+    ) -> Self {
+        let (mut batches, mut slots, mut bytes) = (Vec::new(), 0, 0);
+        for batch in [first].into_iter().chain(later) {
+            for weight in batch.runs.iter().map(|run| audience.weigh(run)) {
+                (slots, bytes) = (slots + weight.0, bytes + weight.1);
+            }
+            bytes += size_of_val(&batch.warrants[..]);
+            let fits = slots <= PAGE_SLOTS_MAX.into() && bytes <= BATCH_BYTES_MAX;
+            let joins = fits && batch.tenure() == first.tenure() && audience.can_use(batch);
+            if !joins && !batches.is_empty() {
+                break;
+            }
+            batches.push(batch.clone());
+            // The home may have no other reader.
+            if matches!(audience, Audience::Trunk { .. }) && !batch.removals.is_empty() {
+                break;
+            }
+        }
+        let removals = batches.iter().flat_map(|batch| &batch.removals);
+        let removals = removals.copied().filter(|(_, position)| *position >= start).collect();
+        let (end, (for_tails, for_trunks)) = (batches[batches.len() - 1].end, Default::default());
+        Self { start, end, audience, removals, batches, for_tails, for_trunks }
+    }
+
+    pub fn tenure(&self) -> u32 {
+        self.last().tenure()
+    }
+
+    /// The first of its commits that removes `user`.
+    pub fn removal_of(&self, user: PublicKey) -> Option<u64> {
+        self.removals.range((user, 0)..=(user, u64::MAX)).next().map(|(_, position)| *position)
+    }
+
+    fn last(&self) -> &Batch {
+        &self.batches[self.batches.len() - 1]
+    }
+
+    fn pieces(&self) -> Vec<Piece<'_>> {
+        let (mut pieces, mut start) = (Vec::new(), self.start);
+        for batch in &self.batches {
+            let new = std::mem::replace(&mut start, batch.end)..batch.end;
+            let piece = |(index, run): (usize, &Run)| Some((run.within(&new)?, &**batch, index));
+            pieces.extend(batch.runs.iter().enumerate().filter_map(piece));
+        }
+        pieces
+    }
+
+    fn node(&self, node: Node) -> Hash {
+        self.batches[self.batches.partition_point(|it| it.end < node.end())].outline().node(node)
+    }
+
+    fn warrants_of<'a>(&self, slots: impl IntoIterator<Item = &'a Slots>) -> Vec<Entry> {
+        let all = Vec::from_iter(self.batches.iter().flat_map(|batch| &batch.warrants).cloned());
+        if all.is_empty() {
+            return all;
+        }
+        let due = Due::in_tail(self.last().tip.group(), self.last().tip.stream());
+        Warrants::among(&all).select(due, &due.rights_in(slots), u64::MAX).0
+    }
+
+    pub fn for_tail(&self) -> Bytes {
+        self.for_tails.get_or_init(|| self.frame(|run| self.audience.gets(run.kind))).clone()
+    }
+
+    /// For the one whom its last commit removes, who gets that in any mode.
+    pub fn for_removed(&self) -> Bytes {
+        self.frame(|run| self.audience.gets(run.kind) || run.positions.end == self.end)
+    }
+
+    fn frame(&self, is_sent: impl Fn(&Run) -> bool) -> Bytes {
+        let step = |pieces: &[Piece]| {
+            let ((first, ..), (_, batch, index)) = (&pieces[0], &pieces[pieces.len() - 1]);
+            if is_sent(first) {
+                return Step::Slots(concat(pieces));
+            }
+            let (header, roots) = batch.outline().lasts[*index];
+            let nodes = tree::cover(first.positions.start, header.position);
+            let subtrees = nodes.map(|node| self.node(node)).collect();
+            Step::Skip { subtrees, header: Box::new(header), roots, settings: None }
+        };
+        let pieces = self.pieces();
+        let alike = pieces.chunk_by(|left, right| is_sent(&left.0) == is_sent(&right.0));
+        let steps = Vec::from_iter(alike.map(step));
+        let warrants = self.warrants_of(steps.iter().filter_map(|step| match step {
+            Step::Slots(slots) => Some(slots),
+            Step::Skip { .. } => None,
+        }));
+        let statement = self.last().statement().clone();
+        Frame::Tail(TailFrame { statement, steps, warrants }).to_bytes()
+    }
+
+    pub fn for_trunk(&self, with_opening: bool) -> guildhall_trunk::Batch {
+        let opening = with_opening.then(|| Box::new(self.opening().expect("a batch links")));
+        guildhall_trunk::Batch { opening, ..self.for_trunks.get_or_init(|| self.relayed()).clone() }
+    }
+
+    fn relayed(&self) -> guildhall_trunk::Batch {
+        let is_sent = |(run, ..): &Piece| self.audience.gets(run.kind) && run.slots.is_some();
+        let (pieces, mut sent, mut skipped) = (self.pieces(), Vec::new(), Vec::new());
+        for alike in pieces.chunk_by(|left, right| is_sent(left) == is_sent(right)) {
+            let ((first, ..), (last, batch, index)) = (&alike[0], &alike[alike.len() - 1]);
+            let before_last = first.positions.start..last.positions.end - 1;
+            // One slot is shorter than its header and its roots.
+            if is_sent(&alike[0]) || before_last.is_empty() && first.slots.is_some() {
+                sent.extend(alike);
+                continue;
+            }
+            let ids =
+                Vec::from_iter(before_last.map(|start| self.node(Node { level: 0, start }).0));
+            let (header, roots) = batch.outline().lasts[*index];
+            skipped.push(Skipped { before: ids.into_flattened().into(), header, roots });
+        }
+        let slots = concat(sent);
+        guildhall_trunk::Batch {
+            stream: self.last().tip.stream(),
+            start: self.start,
+            opening: None,
+            warrants: self.warrants_of([&slots]),
+            slots,
+            skipped,
+            signature: self.last().statement().signature,
+        }
+    }
+
+    fn opening(&self) -> Option<Opening> {
+        let first = &self.batches[0];
+        let mut tip = first.tip.clone();
+        for (index, run) in
+            first.runs.iter().map_while(|it| it.within(&(0..self.start))).enumerate()
+        {
+            match &run.slots {
+                Some(slots) => tip.append_all(slots)?,
+                None => tip = first.outline().jump(&tip, index, run.positions.end)?,
+            }
+        }
+        Some(tip.opening())
+    }
+}
