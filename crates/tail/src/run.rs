@@ -51,4 +51,3 @@ impl Run {
         Some(Self { slots: self.slots.as_ref().map(cut), positions, kind: self.kind })
     }
 }
-
