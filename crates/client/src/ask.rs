@@ -17,9 +17,15 @@ pub(crate) const CORRECTIONS_MAX: u32 = 5;
 #[derive(Default)]
 pub(crate) struct Asker {
     corrections: u32,
+    /// Whether they show a certificate even for the first key.
+    presents: bool,
 }
 
 impl Asker {
+    pub fn presenting() -> Self {
+        Self { presents: true, ..Self::default() }
+    }
+
     pub fn sign(
         &self,
         group: &Group,
@@ -27,7 +33,8 @@ impl Asker {
         via: Option<PublicKey>,
         operation: Operation,
     ) -> (Request, Ask) {
-        sign(group, tenure, via, group.guess_time().saturating_add(LIFETIME_S), operation)
+        let expires = group.guess_time().saturating_add(LIFETIME_S);
+        sign(group, tenure, via, expires, operation, self.presents)
     }
 
     /// What to make of a frame that is not the kind that `ask` hoped for.
@@ -63,12 +70,16 @@ fn sign(
     via: Option<PublicKey>,
     expires: Time,
     operation: Operation,
+    presents: bool,
 ) -> (Request, Ask) {
     let client = group.client();
     let (user, secret) = (client.user(), client.random().bytes());
     let nonce = Ask::nonce_of(&secret);
     let record = group.knowledge().directory.record_of(tenure).filter(|_| via.is_none());
-    let certificate = client.keyring().credential();
+    let certificate = match presents {
+        true => client.keyring().certificate().cloned().map(Box::new),
+        false => client.keyring().credential(),
+    };
     let ask = Ask {
         group: group.id(),
         tenure,
@@ -117,7 +128,7 @@ impl Question for TimeProbe {
         tenure: u32,
         via: Option<PublicKey>,
     ) -> Result<(Request, Ask), Error> {
-        Ok(sign(group, tenure, via, 0, Operation::Open(Open::default())))
+        Ok(sign(group, tenure, via, 0, Operation::Open(Open::default()), false))
     }
 
     fn check(

@@ -59,6 +59,9 @@ pub struct Options {
     /// Where joins are kept until they have a verdict. The default is in memory. An application that
     /// may join, end, and then join and leave within two minutes gives one that outlasts it.
     pub joins: Arc<dyn JoinLog>,
+    /// [Protect](crate::Group::protect_ownership) each group that the user owns. Turn it off only while
+    /// they have not saved their phrase, since they could then do nothing as its owner without it.
+    pub protects_ownership: bool,
 }
 
 impl Default for Options {
@@ -73,6 +76,7 @@ impl Default for Options {
             spot_check_after: Duration::from_secs(60),
             vouches: true,
             joins: Arc::new(()),
+            protects_ownership: true,
         }
     }
 }
@@ -124,6 +128,11 @@ impl Client {
     /// The keys that it was made with.
     pub fn keyring(&self) -> &Keyring {
         &self.0.keyring
+    }
+
+    /// Another client like this one, with other keys.
+    pub fn with_keys(&self, keyring: Keyring) -> Self {
+        Self::new(keyring, self.0.environment.clone(), self.options().clone())
     }
 
     /// The options that it was made with.

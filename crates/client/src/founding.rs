@@ -65,6 +65,8 @@ impl Client {
         let mut unfinished = Unfinished { client: self, key, charter: Some(charter.clone()) };
         let group = self.chartered(server, charter).await?;
         group.create(name, history).await?;
+        // The next snapshot tries again.
+        let _ = group.protect_ownership().await;
         unfinished.charter = None;
         Ok(group)
     }

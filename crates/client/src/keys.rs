@@ -1,16 +1,124 @@
 //! The user's keys in one group.
 
-use guildhall_protocol::{Chain, KeyError, SecretKey};
+use guildhall_protocol::verify::{VerifiedSnapshot, Verifier};
+use guildhall_protocol::{
+    Ask, Chain, Frame, KeyError, Operation, Provision, PublicKey, Refusal, Request, Role, SecretKey,
+};
+use tokio::time::timeout;
 
-use crate::{Client, Error};
+use crate::ask::Asker;
+use crate::govern::with_room;
+use crate::question::{Question, Routing, Setback};
+use crate::{Client, Error, Fault, Group};
 
 impl Client {
     /// What signs for the user in `chain`: their recovery key if it says so, and else their first.
     pub(crate) fn owner_key(&self, chain: &Chain) -> Result<SecretKey, Error> {
         let keyring = self.keyring();
-        match keyring.recovery() == Some(chain.provisions().owner_key) {
+        match chain.owner() == self.user() && chain.provisions().owner_key != self.user() {
             true => Ok(keyring.phrase().ok_or(KeyError::NeedsPhrase)?.recovery()),
             false => Ok(keyring.first().clone()),
         }
+    }
+}
+
+/// An ask that is made for the certificate that it shows.
+struct Presentation(Asker);
+
+impl Question for Presentation {
+    type Sent = Ask;
+    type Answer = ();
+
+    fn routing(&self) -> Routing {
+        Routing::Live
+    }
+
+    fn request(
+        &mut self,
+        group: &Group,
+        tenure: u32,
+        via: Option<PublicKey>,
+    ) -> Result<(Request, Ask), Error> {
+        Ok(self.0.sign(group, tenure, via, Operation::Heads))
+    }
+
+    fn check(
+        &mut self,
+        group: &Group,
+        verifier: Verifier<'_>,
+        ask: Ask,
+        frame: Frame,
+    ) -> Result<(), Setback> {
+        match frame {
+            Frame::Verdicts(signed) if signed.value.verdicts.is_empty() => {
+                Ok(verifier.heads(&ask, &signed).map(drop)?)
+            }
+            frame => match self.0.other(group, verifier, &ask, frame) {
+                // The key is checked first, and a new one has cleared the home.
+                Setback::Fault(Fault::WrongHome) => Ok(()),
+                setback => Err(setback),
+            },
+        }
+    }
+}
+
+impl Group {
+    /// Returns once the authority has signed that it admits the client's certificate, which it
+    /// commits first if that is news.
+    pub(crate) async fn present_key(&self) -> Result<(), Error> {
+        self.exchange(&mut Presentation(Asker::presenting())).await
+    }
+
+    /// Has the group take the client's keys, whether the user is in it or has left. It also names the
+    /// client's home again, which a new key clears, and [protects](Self::protect_ownership) an owner.
+    pub async fn announce_keys(&self) -> Result<(), Error> {
+        self.present_key().await?;
+        let client = self.client();
+        let as_member = async {
+            if client.keyring().keys().number > 0 && client.options().home.is_some() {
+                self.set_home().await?;
+            }
+            self.snapshot().await
+        };
+        match as_member.await {
+            Err(Error::NotMember) => Ok(()),
+            Err(error) => Err(error),
+            Ok(_) => self.protect_ownership().await,
+        }
+    }
+
+    /// If the user owns the group, makes their recovery key the one that signs in its chain. From
+    /// then on a handoff, a reopening and a change of owner or provisions take the phrase.
+    pub async fn protect_ownership(&self) -> Result<(), Error> {
+        let (client, keyring) = (self.client(), self.client().keyring());
+        let is_due = || self.chain().is_some_and(|it| it.provisions().owner_key == client.user());
+        let recovery = keyring.recovery().filter(|_| client.options().protects_ownership);
+        let Some(recovery) = recovery.filter(|_| is_due()) else { return Ok(()) };
+        let chain = self.locate().await?;
+        if let Some((_, link)) = self.location().filter(|_| is_due()) {
+            let amendment = with_room(&chain)?.amendment(Provision::OwnerKey(recovery));
+            self.order_at(&link, &Request::Amend(keyring.first().sign(amendment))).await?;
+        }
+        if is_due() { Err(Refusal::StaleChain.into()) } else { Ok(()) }
+    }
+
+    /// Supplies what `snapshot` shows to be missing, as after a loss or a change of owner. What fails
+    /// here holds nothing else up, and is tried again with the next.
+    pub(crate) async fn keep_keys(&self, snapshot: &VerifiedSnapshot) {
+        let wide =
+            snapshot.streams().first().filter(|_| self.client().keyring().recovery().is_some());
+        let Some(row) = wide.map(|stream| stream.member()) else { return };
+        let supply = async {
+            if row.keys.recovery.is_none() {
+                self.present_key().await?;
+            }
+            if row.role == Role::Owner
+                && self.chain().is_some_and(|it| it.owner() != self.client().user())
+            {
+                self.locate().await?;
+            }
+            self.protect_ownership().await
+        };
+        let _ = Box::pin(timeout(self.client().options().outage_limit, supply)).await;
     }
 }

@@ -79,7 +79,7 @@ impl Group {
     }
 
     /// Sends an order whose answer is the chain, and learns that.
-    async fn order_at(&self, link: &Arc<Link>, order: &Request) -> Result<(), Error> {
+    pub(crate) async fn order_at(&self, link: &Arc<Link>, order: &Request) -> Result<(), Error> {
         let part = self.chain_from(link, order).await?;
         Ok(self.learn(&part, link).map_err(|fault| Incident { server: link.server(), fault })?)
     }

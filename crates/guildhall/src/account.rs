@@ -11,11 +11,12 @@ use guildhall_host::{NetError, SystemClock, SystemRandom};
 use guildhall_net::{HttpNet, NetOptions};
 use guildhall_protocol::limits::ADDRESSES_MAX;
 use guildhall_protocol::verify::VerifiedSnapshot;
-use guildhall_protocol::{Card, Evidence, GroupId, Hint, Problem, PublicKey, SecretKey};
+use guildhall_protocol::{Card, Evidence, GroupId, Hint, Phrase, Problem, PublicKey};
+use tokio::time::timeout;
 
-use crate::failure::{Failure, Outcome};
-use crate::files;
+use crate::failure::{Failure, Kind, Outcome};
 use crate::joins::SavedJoins;
+use crate::keys::{SavedKeys, read_phrase};
 use crate::names::Search;
 use crate::output::Output;
 use crate::store::{Hold, Home, SavedGroup, Store};
@@ -43,12 +44,13 @@ pub struct Account {
     options: Options,
     opened: Vec<Opened>,
     home_lock: Option<File>,
+    phrase: Option<Phrase>,
 }
 
 impl Account {
     pub fn new(output: Output, store: Store, options: Options) -> Self {
         let options = Options { joins: Arc::new(SavedJoins(store.clone(), output)), ..options };
-        Self { output, store, options, opened: Vec::new(), home_lock: None }
+        Self { output, store, options, opened: Vec::new(), home_lock: None, phrase: None }
     }
 
     /// Waits for its turn, which lasts until all is saved. A profile that cannot be locked cannot
@@ -67,30 +69,70 @@ impl Account {
         SavedJoins(self.store.clone(), self.output)
     }
 
-    /// The user's key.
-    pub fn key(&self) -> Outcome<SecretKey> {
-        let path = self.store.key_file();
-        if !path.exists() {
-            return Err(Failure::local(format_args!("there is no key at {}", path.display()))
-                .next("guildhall key new, or name your profile with --profile"));
-        }
-        files::read_key(&path)
+    /// The user's keys.
+    pub fn keys(&self) -> Outcome<SavedKeys> {
+        self.store.keys()?.ok_or_else(|| {
+            Failure::local(format_args!("there is no key at {}", self.store.key_file().display()))
+                .next("guildhall key new, or `key restore`, or name your profile with --profile")
+        })
     }
 
     /// Makes a key if there is none, for the commands that a new user starts with.
     pub fn ensure_key(&self) -> Outcome {
-        let path = self.store.key_file();
-        if !path.exists() {
-            match files::create_key(&path) {
-                Ok(_) => {
-                    self.output.note(format_args!("Made your key, {}. Back it up.", path.display()))
-                }
-                // Another command has just made it.
-                Err(_) if path.exists() => {}
-                Err(failure) => return Err(failure),
-            }
+        if self.store.keys()?.is_none() {
+            self.store.create_keys()?;
+            self.output.note(format_args!("Made your key, {}.", self.store.key_file().display()));
         }
         Ok(())
+    }
+
+    /// Reads the recovery phrase, once, for all of this command's clients.
+    pub fn ask_for_phrase(&mut self) -> Outcome<Phrase> {
+        let phrase = self.phrase.take().map_or_else(read_phrase, Ok)?;
+        Ok(self.phrase.insert(phrase).clone())
+    }
+
+    /// Asks the user to add a recovery phrase or to save it, if they have not.
+    pub fn prompt(&self) {
+        self.keys().ok().and_then(|keys| keys.prompt()).inspect(|line| self.output.note(line));
+    }
+
+    /// Every group whose file can be read. They are not [opened](Self::open), and so not saved again.
+    pub fn saved_groups(&self, client: &Client) -> Outcome<Vec<Group>> {
+        let saved = self.groups()?.into_iter().filter_map(|(id, _)| self.store.group(id).ok()?);
+        Ok(saved.map(|saved| client.restore(saved.state)).collect())
+    }
+
+    /// Adds what `group` has verified to its file, if it has one or `is_wanted`.
+    pub fn merge_group(&self, group: &Group, is_wanted: bool) -> Outcome {
+        if !self.store.group(group.id()).is_ok_and(|saved| saved.is_some() || is_wanted) {
+            return Ok(());
+        }
+        self.store.update_group(group.id(), |saved| {
+            let mut saved = saved.unwrap_or_else(|| SavedGroup::new(group.state()));
+            saved.state.merge(group.state().with_cursors([], []));
+            saved
+        })
+    }
+
+    /// Ends a command that has given the user a group or a home, which is to list all their groups.
+    pub async fn deposit(&mut self) {
+        let deposit = async {
+            self.save()?;
+            let client = self.client(None)?;
+            let late = |_| Failure::new(Kind::Unreachable, "it has not answered in time");
+            let groups = self.saved_groups(&client)?;
+            let answer = timeout(self.options.outage_limit, client.deposit(&groups)).await;
+            Outcome::Ok(answer.map_err(late)??)
+        };
+        if let Err(Failure { kind, cause, .. }) = deposit.await
+            && kind != Kind::Local
+        {
+            self.output.warn(format_args!(
+                "your home has not listed your groups for your recovery phrase: {cause}; later: guildhall key sync"
+            ));
+        }
+        self.prompt();
     }
 
     /// A client that goes by `name`, or else by the user's handle.
@@ -101,9 +143,14 @@ impl Account {
     /// As [`Account::client`], with a home that need not be the saved one.
     pub fn client_at(&self, home: Option<Home>, name: Option<String>) -> Outcome<Client> {
         let (home, handle) = home.map(|home| (home.server, home.handle)).unzip();
-        let options =
-            Options { home, name: name.or(handle).unwrap_or_default(), ..self.options.clone() };
-        Ok(Client::new(self.key()?, environment(), options))
+        let keyring = self.keys()?.unlocked(self.phrase.clone())?;
+        Ok(Client::new(keyring, environment(), self.options(home, name.or(handle))))
+    }
+
+    /// This command's options for a client.
+    pub fn options(&self, home: Option<Hint>, name: Option<String>) -> Options {
+        let protects_ownership = self.keys().is_ok_and(|keys| keys.unsaved_phrase.is_none());
+        Options { home, name: name.unwrap_or_default(), protects_ownership, ..self.options.clone() }
     }
 
     /// Every saved group's id and name. One whose file cannot be read has only its id.

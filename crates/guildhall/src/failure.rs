@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::path::Path;
 
 use guildhall_client::Error;
-use guildhall_protocol::{DecodeError, Evidence, LinkError, Problem, Refusal};
+use guildhall_protocol::{DecodeError, Evidence, KeyError, LinkError, Problem, Refusal};
 use serde::Serialize;
 
 /// What a command returns.
@@ -119,6 +119,9 @@ impl From<Error> for Failure {
             }
             Error::Declined { problem: Problem::NotAllowed, .. } => failure(Kind::Refused)
                 .next("ask its operator to add your key (`guildhall key show`) under [allow]"),
+            Error::Keys(KeyError::NeedsPhrase) => failure(Kind::Usage).next("repeat the command with --phrase"),
+            Error::Keys(KeyError::Outdated) | Error::Refused(Refusal::WrongKey(_)) => { failure(Kind::Refused).next("guildhall key restore") }
+            Error::Keys(KeyError::OtherPhrase | KeyError::NeedsHome) => failure(Kind::Usage),
             Error::Refused(Refusal::OwnerMustStay) => {
                 failure(Kind::Refused).next("guildhall owner GROUP USER")
             }

@@ -101,12 +101,18 @@ pub fn save_key(path: &Path, key: &SecretKey) -> Outcome {
 
 /// Reads a key file, unless other users could have read it too.
 pub fn read_key(path: &Path) -> Outcome<SecretKey> {
+    check_private(path)?;
+    let seed: Hash = read_text_file(path)?.parse().at("read the key", path)?;
+    Ok(SecretKey::from_seed(seed.0))
+}
+
+/// Fails if other users could read the keys in a file.
+pub fn check_private(path: &Path) -> Outcome {
     let shown = path.display();
     let mode = fs::metadata(path).at("read the key", path)?.permissions().mode();
     if mode & 0o077 != 0 {
         let cause = format!("the key {shown} is open to other users (mode {:o})", mode & 0o777);
         return Err(Failure::local(cause).next(format_args!("chmod 600 {shown}")));
     }
-    let seed: Hash = read_text_file(path)?.parse().at("read the key", path)?;
-    Ok(SecretKey::from_seed(seed.0))
+    Ok(())
 }

@@ -3,7 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `commands` | The arguments and steps of each command, on the client library |
-//! | `account`, `store` | A user's key, home and verified state, between runs |
+//! | `account`, `keys`, `store` | A user's keys, home and verified state, between runs |
 //! | `visit`, `names` | Which group, circle or member an argument means |
 //! | `output`, `commits`, `people`, `failure` | What is printed, and the exit code |
 //! | [`config`], `serve` | A server's file, and the process that runs one replica |
@@ -18,6 +18,7 @@ mod demo;
 pub mod failure;
 mod files;
 mod joins;
+mod keys;
 mod legacy;
 pub mod local;
 mod names;

@@ -267,12 +267,12 @@ impl Store {
     }
 }
 
-fn save(path: &Path, contents: impl Serialize) -> Outcome {
+pub fn save(path: &Path, contents: impl Serialize) -> Outcome {
     let text = serde_json::to_vec(&Versioned { version: FORMAT_VERSION, contents });
     files::replace(path, &text.at("write", path)?)
 }
 
-fn load<T: DeserializeOwned>(path: &Path) -> Outcome<Option<T>> {
+pub fn load<T: DeserializeOwned>(path: &Path) -> Outcome<Option<T>> {
     load_with(path, parse)
 }
 

@@ -48,6 +48,8 @@ impl View {
                 self.certify(tenure, (user, certificate), salt, changes)
             }
             Command::Register { user, handle } => Some(self.register(user, handle)),
+            Command::Deposit(vault) => Some(self.deposit(&vault)),
+            Command::Unregister { user, handle, key } => Some(self.unregister(user, &handle, key)),
             Command::Halt { tenure, halt } => self.halt(tenure, halt, changes),
             Command::Source { tenure, attempt, step } => {
                 self.source_step(tenure, attempt, step, changes)

@@ -2,7 +2,7 @@
 //!
 //! | Table | Header | Rows |
 //! |---|---|---|
-//! | Root | The format, the log's mark, the time, the mandates, the ticks and the lineage | Tenures, the directory, offers, accounts |
+//! | Root | The format, the log's mark, the time, the mandates, the ticks and the lineage | Tenures, the directory, offers, accounts, vaults |
 //! | Tenure | Its state, with the key | Its streams, its refusals, its homes |
 //! | Stream | The head, the settings and the open block | Roster, bans, invites, purged ranges, warrants, turns, slots with names, meters |
 //!
@@ -50,6 +50,8 @@ type RootChanges = (
     Rows<GroupId, (u32, u64)>,
     Rows<String, PublicKey>,
 );
+/// What follows those since format 4.
+type VaultRows = Rows<PublicKey, Arc<guildhall_protocol::Vault>>;
 /// The streams, the refusals, and the homes.
 type TenureChanges<Name = PublicKey, Home = Arc<HomeRow>> =
     (Rows<StreamId, ()>, RefusalRows, Rows<Name, Home>);
@@ -125,19 +127,25 @@ fn load_from(
     mut excuse: impl FnMut(TenureId, StoreError) -> Result<(), StoreError>,
 ) -> Result<(View, Vec<u8>), StoreError> {
     let store = &*archive.store;
-    let (header, changes): ((Root, Mandates, (Ticks, crate::Lineage)), Vec<RootChanges>) =
-        match root.first_chunk().map(|format| u32::from_le_bytes(*format)) {
-            Some(1) => return format1::load(archive, root),
-            Some(format) if !(2..=u32::from(FORMAT)).contains(&format) => {
-                return Err(StoreError::Version(format));
-            }
-            Some(2) => table::load(store, ROOT.space)
-                .map(|(root, changes)| ((root, Mandates::default(), <_>::default()), changes))?,
-            Some(3) => table::load(store, ROOT.space)
-                .map(|((root, mandates), changes)| ((root, mandates, <_>::default()), changes))?,
-            _ => table::load(store, ROOT.space)?,
-        };
-    let (Root { format, mark, time }, mandates, (ticks, lineage)) = header;
+    let bare = |changes: Vec<RootChanges>| {
+        Vec::from_iter(changes.into_iter().map(|it| (it, VaultRows::new())))
+    };
+    let (header, changes): ((Root, Mandates, (Ticks, crate::Lineage, u64)), _) = match root
+        .first_chunk()
+        .map(|format| u32::from_le_bytes(*format))
+    {
+        Some(1) => return format1::load(archive, root),
+        Some(format) if !(2..=u32::from(FORMAT)).contains(&format) => {
+            return Err(StoreError::Version(format));
+        }
+        Some(2) => table::load(store, ROOT.space)
+            .map(|(root, changes)| ((root, Mandates::default(), <_>::default()), bare(changes)))?,
+        Some(3) => table::load(store, ROOT.space)
+            .map(|((root, mandates), changes)| ((root, mandates, <_>::default()), bare(changes)))?,
+        _ => table::load(store, ROOT.space)?,
+    };
+    let (Root { format, mark, time }, mandates, (ticks, lineage, closures)) = header;
+    let (changes, vaults): (Vec<_>, Vec<_>) = changes.into_iter().collect();
     let (tenures, directory, offers, handles): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
         changes.into_iter().collect();
     let mut groups = OrdMap::new();
@@ -157,6 +165,7 @@ fn load_from(
         ticks: Arc::new(ticks),
         lineage,
         accounts: Arc::new(OrdMap::from_iter(fold(handles)).into()),
+        vaults: (fold(vaults).collect(), closures).into(),
         ..View::default()
     };
     Ok((view, mark))

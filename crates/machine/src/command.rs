@@ -105,6 +105,14 @@ pub enum Command {
         certificate: Box<guildhall_protocol::Certificate>,
         salt: Salt,
     },
+    /// Adds to a user's vault.
+    Deposit(Box<guildhall_protocol::Vault>),
+    /// Closes an account, if `key`, which has signed for that, is the one that may.
+    Unregister {
+        user: PublicKey,
+        handle: String,
+        key: PublicKey,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -71,6 +71,7 @@ impl Digest {
         changed(&mut rows, mandates[0], mandates[1], |key, it| row("mandate", key, it));
         let handles = [&old, &new].map(|view| view.accounts.handles());
         changed(&mut rows, handles[0], handles[1], |handle, user| row("account", handle, user));
+        changed(&mut rows, old.vaults.rows(), new.vaults.rows(), |user, it| row("vault", user, it));
         if old.ticks != new.ticks {
             rows.extend([&old, &new].map(|view| row("ticks", (), &view.ticks)));
         }

@@ -219,6 +219,10 @@ impl Accounts {
         self.users.insert(user);
     }
 
+    pub(crate) fn remove(&mut self, handle: &str) {
+        self.handles.remove(handle).map(|user| self.users.remove(&user));
+    }
+
     pub fn is_empty(&self) -> bool {
         self.handles.is_empty()
     }

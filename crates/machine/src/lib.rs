@@ -50,6 +50,7 @@ mod target;
 mod tests;
 mod ticks;
 mod update;
+mod vaults;
 mod view;
 
 pub use ancestry::{Ancestry, Keeper, Process, Span, process_of};
@@ -75,4 +76,5 @@ pub use refusals::{Refusals, Refused};
 pub use reopen::NoCopy;
 pub use ticks::{Ticks, Witnessed};
 pub use update::Update;
+pub use vaults::Vaults;
 pub use view::{Changes, View};

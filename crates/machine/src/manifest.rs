@@ -24,6 +24,7 @@ pub struct Outline {
     pub offers: OrdMap<GroupId, (u32, u64)>,
     pub mandates: Mandates,
     pub ticks: Arc<Ticks>,
+    pub vaults: crate::Vaults,
     pub lineage: crate::Lineage,
 }
 
@@ -44,6 +45,7 @@ impl Outline {
             offers: view.offers.clone(),
             mandates: view.mandates.clone(),
             ticks: view.ticks.clone(),
+            vaults: view.vaults.clone(),
             lineage: view.lineage.clone(),
         }
     }
@@ -63,6 +65,7 @@ impl Outline {
             offers: self.offers,
             mandates: self.mandates,
             ticks: self.ticks,
+            vaults: self.vaults,
             lineage: self.lineage,
             accounts,
             ..View::default()

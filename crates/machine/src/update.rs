@@ -53,11 +53,13 @@ impl Update {
                 None => erased.push(*id),
             }
         }
+        let closures = Some(new.vaults.closures).filter(|it| *it == old.vaults.closures)?;
         let part = View {
             groups,
             directory: changed(&old.directory, &new.directory)?.into(),
             offers: changed(&old.offers, &new.offers)?,
             accounts: Arc::new(changed(old.accounts.handles(), new.accounts.handles())?.into()),
+            vaults: (changed(old.vaults.rows(), new.vaults.rows())?, closures).into(),
             ..new.clone()
         };
         Some((part, erased))
@@ -81,8 +83,9 @@ impl Update {
         for (handle, user) in part.accounts.handles() {
             Arc::make_mut(&mut kept.accounts).insert(*user, handle.clone());
         }
-        let View { groups, directory, offers, accounts, .. } = kept;
-        View { groups, directory, offers, accounts, ..part }
+        part.vaults.rows().values().for_each(|vault| kept.vaults.insert(vault.clone()));
+        let View { groups, directory, offers, accounts, vaults, .. } = kept;
+        View { groups, directory, offers, accounts, vaults, ..part }
     }
 }
 
@@ -91,11 +94,14 @@ impl View {
     /// circle or an account that is lost leaves no shorter stream behind, and would pass for erased.
     pub fn first_loss_since(&self, old: &Self) -> Option<String> {
         let mut groups = diff(&old.groups, &self.groups).filter_map(|(_, old, _)| old);
-        let mut accounts = diff(old.accounts.handles(), self.accounts.handles());
+        let accounts = diff(old.accounts.handles(), self.accounts.handles());
+        let closed = self.vaults.closures.saturating_sub(old.vaults.closures) as usize;
         let [ours, theirs] = [self, old].map(|view| view.lineage.begun(&view.groups));
         match groups.find(|old| !old.tenure.is_copy() && self.has_lost(old)) {
             Some(group) => Some(format!("commits of group {}", group.id().group)),
-            None if accounts.any(|(_, old, _)| old.is_some()) => Some("an account".into()),
+            None if accounts.filter_map(|(_, old, _)| old).count() > closed => {
+                Some("an account".into())
+            }
             None => (!ours.descends_from(&theirs)).then(|| "writes that the backup has".into()),
         }
     }

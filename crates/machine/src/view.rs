@@ -25,6 +25,7 @@ pub struct View {
     pub mandates: Mandates,
     /// Only the first log has any.
     pub accounts: Arc<Accounts>,
+    pub vaults: crate::Vaults,
     pub ticks: Arc<Ticks>,
     pub lineage: crate::Lineage,
     /// Rises whenever text or a key must leave the disk. Not replicated.

@@ -71,6 +71,8 @@ pub enum Frame {
     /// The answer to [`crate::Request::Declare`]: the whole chain that is filed, and the highest
     /// loss number that has been seen on any other branch.
     Branches { chain: ChainPart, rival_loss: u32 },
+    /// The answer to [`crate::Request::Recall`].
+    Vault(Box<crate::Vault>),
 }
 
 impl Frame {

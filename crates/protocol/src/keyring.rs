@@ -36,12 +36,14 @@ pub enum KeyError {
     /// The home has nothing for the phrase, or nothing that fits it.
     #[error("that home has no account for this phrase; check the words and the home")]
     NoAccount,
-    /// A group or a home keeps the first recovery key that it hears of.
-    #[error(
-        "you have another recovery key already; restore from that phrase, or if you never made \
-         one, someone else has your key, and you need a new identity"
-    )]
+    /// A user has one for good.
+    #[error("you have a recovery key already; it cannot be changed")]
     OtherRecovery,
+    /// The home has refused the signing key.
+    #[error(
+        "your home knows a later key of yours, or another recovery key; restore this device from your phrase"
+    )]
+    Outdated,
     /// No number is left.
     #[error("the key has been replaced too often; make a new identity")]
     Exhausted,
@@ -78,7 +80,7 @@ impl Keyring {
         let recovery = phrase.recovery();
         let escrowed = vault.notes.iter().find_map(|sealed| match sealed.open(&recovery)? {
             Note::First(key) => Some(key),
-            Note::Group { .. } => None,
+            _ => None,
         });
         let first = derived.or(escrowed).ok_or(KeyError::NoAccount)?;
         let keyring = Self::of(first, phrase.clone(), vault.certificate.number);

@@ -119,6 +119,6 @@ pub use text::{Cover, Naming};
 pub use tick::Tick;
 pub use tip::{LinkFault, Opening, Tip};
 pub use turns::{NO_TURN, Turns};
-pub use vault::{Note, Sealed, Vault};
+pub use vault::{Deposit, Note, Recall, Sealed, Unregistration, Vault};
 pub use vouch::{Staple, Staples, Vouch, VouchTree, Wanted};
 pub use warrant::{Due, Right, Source, Warrants};

@@ -67,6 +67,10 @@ pub const MANDATE_STATEMENTS_MAX: usize = 64;
 pub const MANDATE_HOMES_MAX: usize = 4;
 /// Certificates that a group takes of a former member, until they are back.
 pub const ABSENT_CERTIFICATES_MAX: u8 = 8;
+/// Notes in a vault, and groups that it names.
+pub const VAULT_NOTES_MAX: usize = 1024;
+/// One sealed note.
+pub const NOTE_BYTES_MAX: usize = 512;
 /// Entries in one request.
 pub const ENTRIES_MAX: usize = 256;
 /// A member in this many circles cannot enter another. One that they were the last to leave counts

@@ -74,6 +74,12 @@ pub enum Request {
     Amend(Signed<crate::Amendment>),
     /// From anyone, to the authority: commit this certificate, if it is news.
     Certify { group: GroupId, tenure: u32, user: PublicKey, certificate: Box<Certificate> },
+    /// To the user's home: keep this for their recovery phrase.
+    Deposit(Signed<crate::Deposit>),
+    /// To a home: what is kept for this recovery key.
+    Recall(Signed<crate::Recall>),
+    /// To the user's home: close their account.
+    Unregister(Signed<crate::Unregistration>),
 }
 
 /// What a home carries. Its tenure is the least that may answer.
@@ -426,6 +432,8 @@ impl Request {
                     .or_else(|| over(terms.homes.len(), MANDATE_HOMES_MAX, "homes"))
                     .or_else(|| broken_hint(&terms.homes))
             }
+            Self::Deposit(Signed { value, .. }) => (!value.vault.is_well_formed())
+                .then(|| "a note that is too long, or under another key".to_owned()),
             Self::Tell { joins, .. } => over(joins.len(), INTRODUCED_JOINS_MAX, "joins"),
             Self::Vouch { servers, .. } => over(servers.len(), VOUCHED_SERVERS_MAX, "servers"),
             _ => self.ask()?.value.broken_rule(),

@@ -1,10 +1,17 @@
 //! What a home keeps so that a user's phrase brings back their keys and their groups.
 
+use std::collections::BTreeSet;
+
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Certificate, GroupId, Hint, PublicKey, SecretKey, Tag, decode, encode, hash};
+use crate::codec::tagged;
+use crate::limits::{NOTE_BYTES_MAX, VAULT_NOTES_MAX};
+use crate::{
+    ByUser, Certificate, GroupId, Hint, Problem, PublicKey, SecretKey, Tag, bounded, decode,
+    encode, hash,
+};
 
 /// One thing that a new device needs.
 #[allow(missing_docs)]
@@ -14,6 +21,8 @@ pub enum Note {
     First(SecretKey),
     /// A group that the user is or was in, and who may know where it is.
     Group { id: GroupId, hints: Vec<Hint> },
+    /// What they go by.
+    Name(String),
 }
 
 /// A [`Note`] that only the phrase opens, and the key that wrote it.
@@ -54,8 +63,78 @@ pub struct Vault {
     /// The one with the highest number.
     pub certificate: Certificate,
     /// A signing key only adds to them, so a thief cannot make the user forget a group.
+    #[serde(deserialize_with = "bounded::list::<VAULT_NOTES_MAX, _, _>")]
     pub notes: Vec<Sealed>,
     /// The groups that knew the user before that certificate. The home submits it to each of their
     /// tenures, so these it must be able to read.
+    #[serde(deserialize_with = "bounded::list::<VAULT_NOTES_MAX, _, _>")]
     pub groups: Vec<GroupId>,
 }
+
+impl Vault {
+    /// Whether one signing key could have made it, within the limits.
+    pub(crate) fn is_well_formed(&self) -> bool {
+        let fits = |note: &Sealed| {
+            note.number.is_none_or(|number| number == self.certificate.number)
+                && note.bytes.len() <= NOTE_BYTES_MAX
+        };
+        self.notes.len().max(self.groups.len()) <= VAULT_NOTES_MAX && self.notes.iter().all(fits)
+    }
+
+    /// This with what a deposit adds. A thief may have filled it, so the newest of what it holds makes
+    /// way for the deposit that brings a later key, and for no other.
+    pub fn merged(&self, added: &Self) -> Result<Self, Problem> {
+        let (old, new) = (self.certificate.keys(self.user), added.certificate.keys(added.user));
+        old.admit(new).then_some(()).ok_or(Problem::NotAllowed)?;
+        let is_later = new.number > old.number;
+        Ok(Self {
+            user: self.user,
+            certificate: if is_later { added } else { self }.certificate.clone(),
+            notes: union(&self.notes, &added.notes, is_later)?,
+            groups: union(&self.groups, &added.groups, is_later)?,
+        })
+    }
+}
+
+/// Each item once, oldest first.
+fn union<T: Ord + Clone>(old: &[T], new: &[T], makes_room: bool) -> Result<Vec<T>, Problem> {
+    let (wanted, mut seen) = (BTreeSet::from_iter(new), BTreeSet::new());
+    let mut room = wanted.len()..if makes_room { VAULT_NOTES_MAX } else { usize::MAX };
+    let stays = |item: &&T| wanted.contains(item) || room.next().is_some();
+    let all = old.iter().chain(new).filter(|item| seen.insert(*item)).filter(stays);
+    Some(Vec::from_iter(all.cloned())).filter(|it| it.len() <= VAULT_NOTES_MAX).ok_or(Problem::Full)
+}
+
+/// A user's request that `home` add to their vault. The key in its certificate signs.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deposit {
+    pub home: PublicKey,
+    pub vault: Box<Vault>,
+}
+
+impl ByUser for Deposit {
+    fn signer(&self) -> (PublicKey, Option<&Certificate>) {
+        (self.vault.user, Some(&self.vault.certificate))
+    }
+}
+
+/// A recovery key's request for the vault that `home` keeps for it.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recall {
+    pub home: PublicKey,
+    pub recovery: PublicKey,
+}
+
+/// A user's request that `home` forget them. If it keeps a vault, the recovery key signs, or a thief
+/// could empty that. Otherwise the first key does.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unregistration {
+    pub user: PublicKey,
+    pub home: PublicKey,
+    pub handle: String,
+}
+
+tagged!(Deposit => Deposit, Recall => Recall, Unregistration => Unregistration);

@@ -1,7 +1,10 @@
-//! Registration.
+//! Accounts: their registration, their vaults and their closing.
 
 use guildhall_machine::{Command, Outcome};
-use guildhall_protocol::{Frame, GroupId, Problem, Registration, Signed};
+use guildhall_protocol::{
+    Claim, Deposit, Frame, GroupId, Problem, PublicKey, Recall, Registration, Signed,
+    Unregistration,
+};
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
 
 use crate::Server;
@@ -19,11 +22,7 @@ impl Server {
             ));
         }
         let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
-        if home != self.replica.config.key.public()
-            || !self.replica.signatures.all_hold(GroupId::ZERO, claims).await
-        {
-            return Err(bad_request("the registration is not signed for this server"));
-        }
+        self.check_signed(home, claims).await?;
         let book = async {
             self.replica
                 .config
@@ -45,5 +44,70 @@ impl Server {
             Outcome::Done => Ok(Frame::Done),
             _ => Err(Problem::HandleTaken.into()),
         }
+    }
+
+    /// Adds to a user's vault.
+    pub(crate) async fn deposit(&self, deposit: Signed<Deposit>) -> Answer<Frame> {
+        let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
+        self.check_signed(deposit.value.home, deposit.claims()).await?;
+        let (log, mut added) = (&self.replica.shards[0], deposit.value.vault);
+        let view = log.confirmed_view().await?;
+        if view.after_deposit(&added)?.is_none() {
+            return Ok(Frame::Done);
+        }
+        // With no room, a vault still takes a later certificate.
+        let room = self.replica.memory.check_vault();
+        if let Err(problem) = &room {
+            (added.notes, added.groups) = (Vec::new(), Vec::new());
+            let held = view.vaults.rows().get(&added.user);
+            held.and(view.after_deposit(&added)?).ok_or(problem.clone())?;
+        }
+        drop(view);
+        let command = Command::Deposit(added);
+        let bytes = COMMAND_BYTES + command.encode().len();
+        let _booking = self.replica.space.book(Floor::Additions, bytes).await?;
+        match log.propose(&command).await? {
+            Outcome::Done => Ok(room.map(|()| Frame::Done)?),
+            // Another request came between. The next try is told what of it.
+            _ => Err(Problem::Unavailable.into()),
+        }
+    }
+
+    /// The vault that is kept for a recovery key.
+    pub(crate) async fn recall(&self, recall: Signed<Recall>) -> Answer<Frame> {
+        let Recall { home, recovery } = recall.value;
+        let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
+        self.check_signed(home, vec![recall.claim(recovery)]).await?;
+        let view = self.replica.shards[0].confirmed_view().await?;
+        let vault = view.vaults.by_recovery(&recovery).ok_or(Problem::NotRegistered)?;
+        Ok(Frame::Vault(Box::new((**vault).clone())))
+    }
+
+    /// Closes an account. It only frees room, so a full server does it too.
+    pub(crate) async fn unregister(&self, signed: Signed<Unregistration>) -> Answer<Frame> {
+        let (log, Unregistration { user, home, handle }) =
+            (&self.replica.shards[0], signed.value.clone());
+        let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
+        let view = log.confirmed_view().await?;
+        let key = view.closing_key(user);
+        self.check_signed(home, vec![signed.claim(key)]).await.or(Err(Problem::NotAllowed))?;
+        if !view.accounts.has(&user) {
+            return Ok(Frame::Done);
+        } else if view.accounts.handles().get(&handle) != Some(&user) {
+            return Err(Problem::HandleTaken.into());
+        }
+        drop(view);
+        match log.propose(&Command::Unregister { user, handle, key }).await? {
+            Outcome::Done => Ok(Frame::Done),
+            _ => Err(Problem::NotAllowed.into()),
+        }
+    }
+
+    async fn check_signed(&self, home: PublicKey, claims: Vec<Claim>) -> Answer<()> {
+        let is_signed = home == self.replica.config.key.public()
+            && self.replica.signatures.all_hold(GroupId::ZERO, claims).await;
+        is_signed
+            .then_some(())
+            .ok_or_else(|| bad_request("the request is not signed for this server"))
     }
 }

@@ -103,6 +103,9 @@ impl ServesUsers for Server {
             }
             Request::Lookup(lookup) => self.home.lookup(lookup).await?,
             Request::Register(registration) => Box::pin(self.register(registration)).await?,
+            Request::Deposit(signed) => Box::pin(self.deposit(signed)).await?,
+            Request::Recall(signed) => Box::pin(self.recall(signed)).await?,
+            Request::Unregister(signed) => Box::pin(self.unregister(signed)).await?,
             Request::Found(charter) => Box::pin(self.authority.found(charter)).await?,
             Request::Witness { group, chain, statement } => {
                 Box::pin(self.authority.witness(group, chain, statement)).await?

@@ -6,6 +6,7 @@
 //!
 //! A log's leader pays those of its groups. They follow from its view, so a new leader starts again.
 
+mod certificates;
 mod owed;
 mod payment;
 mod queues;
@@ -56,6 +57,8 @@ enum Kind {
     Card,
     /// The tenure owes a former server the chain, until that has erased its copy.
     News,
+    /// This server, as a home, owes the tenure that user's certificate.
+    Certificate(guildhall_protocol::PublicKey),
 }
 
 pub async fn pay(authority: Arc<Authority>, shard: Shard) {
@@ -76,6 +79,7 @@ async fn lead(authority: Arc<Authority>, shard: Shard) {
     *shard.state.untold.lock() = Some(stir);
     let mut tenures = Vec::from_iter(shard.view().groups.keys().copied());
     let (mut unannounced, mut reminders) = (Unannounced::default(), 0);
+    let mut submitted = certificates::Submitted::default();
     let [mut sweeps, mut reminding] = [SWEEP_PERIOD, PAUSE_MAX].map(|period| {
         let mut ticks = interval_at(Instant::now() + period, period);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -120,7 +124,10 @@ async fn lead(authority: Arc<Authority>, shard: Shard) {
                 queues.end(line, paid);
                 report(&shard, &queues, creditor);
             }
-            _ = sweeps.tick() => unannounced.sweep(replica, &mut queues),
+            _ = sweeps.tick() => {
+                unannounced.sweep(replica, &mut queues);
+                submitted.sweep(replica, &shard.view().directory, &mut queues);
+            }
             _ = reminding.tick() => {
                 owed::reminders(&shard.view(), reminders, &mut queues);
                 reminders += 1;

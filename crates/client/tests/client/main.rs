@@ -6,6 +6,7 @@ mod forks;
 mod governing;
 mod history;
 mod joins;
+mod keys;
 mod lies;
 mod mixed;
 mod order;

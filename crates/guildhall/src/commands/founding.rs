@@ -71,6 +71,9 @@ pub async fn found(
     if let Err(failure) = account.save().and_then(|()| founding.end(&account.store)) {
         account.output.warn(format_args!("the founding is not noted as done: {}", failure.cause));
     }
+    if let Err(error) = group.protect_ownership().await {
+        account.output.warn(format_args!("your recovery key does not own the group yet: {error}"));
+    }
     Ok(group.id())
 }
 

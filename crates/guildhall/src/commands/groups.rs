@@ -107,6 +107,7 @@ impl GroupCommand {
                     json!({ "group": id, "name": name }),
                     format_args!("Founded {}: {id}", quoted(&name)),
                 );
+                account.deposit().await;
                 Ok(())
             }
             Self::List => account.groups()?.iter().try_for_each(|(id, name)| {

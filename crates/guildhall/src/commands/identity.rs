@@ -6,16 +6,16 @@ use guildhall_client::{Client, Error};
 use guildhall_protocol::{GroupId, Hint};
 use serde_json::json;
 
+use super::keys::KeyCommand;
 use super::{saved, values};
 use crate::account::Account;
 use crate::failure::{Failure, Kind, Outcome};
-use crate::files;
 use crate::output::{quoted, timestamp};
 use crate::store::{Hold, Home};
 
 #[derive(clap::Subcommand)]
 pub enum IdentityCommand {
-    /// Make or show your key, which is your identity
+    /// Save your recovery phrase, restore a device from it, or replace a stolen key
     #[command(subcommand)]
     Key(KeyCommand),
     /// Claim a handle at a server, and make it your home
@@ -26,6 +26,8 @@ pub enum IdentityCommand {
         #[arg(value_parser = values::label)]
         handle: String,
     },
+    /// Close your account at your home, which frees your handle. You stay in your groups, with no home
+    Unregister,
     /// Show or change the server that relays for you
     #[command(subcommand)]
     Home(HomeCommand),
@@ -37,14 +39,6 @@ pub enum IdentityCommand {
         #[arg(value_parser = values::label)]
         name: String,
     },
-}
-
-#[derive(clap::Subcommand)]
-pub enum KeyCommand {
-    /// Make a key. An existing one is never overwritten
-    New,
-    /// Print your public key
-    Show,
 }
 
 #[derive(clap::Subcommand)]
@@ -69,11 +63,21 @@ pub enum HomeCommand {
 impl IdentityCommand {
     pub async fn run(self, account: &mut Account) -> Outcome {
         match self {
-            Self::Key(command) => command.run(account),
+            Self::Key(command) => command.run(account).await,
             Self::Register { server, handle } => {
                 account.ensure_key()?;
                 account.hold_home(Hold::Change);
                 settle(account, Some(Home { server, handle })).await
+            }
+            Self::Unregister => {
+                account.hold_home(Hold::Change);
+                let home = account.store.home()?.ok_or(Error::NoHome)?;
+                account.client(None)?.unregister(&home.handle).await?;
+                settle(account, None).await.map_err(|it| {
+                    it.next(
+                        "your account is closed; tell the other groups later: guildhall home clear",
+                    )
+                })
             }
             Self::Home(HomeCommand::Show) => {
                 let (value, line) = describe_home(account.store.home()?);
@@ -95,28 +99,6 @@ impl IdentityCommand {
                 let visit = account.visit_named(&group).await?;
                 saved(account.output, "Renamed", visit.group.set_name(&name).await?);
                 Ok(())
-            }
-        }
-    }
-}
-
-impl KeyCommand {
-    fn run(self, account: &Account) -> Outcome {
-        let path = account.store.key_file();
-        let value = |user| json!({ "user": user, "file": path.to_string_lossy() });
-        match self {
-            Self::New if path.exists() => {
-                Err(Failure::local(format_args!("{} already exists", path.display()))
-                    .next("for a second identity, use another --profile"))
-            }
-            Self::New => {
-                let user = files::create_key(&path)?.public();
-                account.output.done(value(user), user);
-                Ok(())
-            }
-            Self::Show => {
-                let user = account.key()?.public();
-                account.output.emit(value(user), user)
             }
         }
     }
@@ -158,6 +140,7 @@ async fn settle(account: &mut Account, home: Option<Home>) -> Outcome {
         }
         missed = Some(failure);
     }
+    account.deposit().await;
     match missed {
         None => {
             let (value, line) = describe_home(home);

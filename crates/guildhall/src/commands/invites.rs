@@ -101,6 +101,7 @@ impl Join {
             }
             printed => printed.map_err(Failure::after_change)?,
         }
+        account.deposit().await;
         Ok(())
     }
 }

@@ -9,6 +9,7 @@ mod groups;
 mod identity;
 mod invite_list;
 mod invites;
+mod keys;
 mod lost;
 mod members;
 mod messages;
@@ -23,6 +24,7 @@ mod status;
 mod values;
 mod verdict;
 
+use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -66,6 +68,9 @@ pub struct Arguments {
     /// Call a group's authority directly, not through your home
     #[arg(long, global = true, help_heading = "Common options")]
     direct: bool,
+    /// Read your recovery phrase from standard input, for what only an owner may do
+    #[arg(long, global = true, help_heading = "Common options")]
+    phrase: bool,
     /// Ask each of a group's hints whether it has moved, and take no vouch of theirs
     #[arg(long, global = true, help_heading = "Common options")]
     ask_hints: bool,
@@ -191,6 +196,13 @@ impl Arguments {
                     ..Options::default()
                 };
                 let mut account = Account::new(output, Store::at(self.profile)?, options);
+                if self.phrase {
+                    account.ask_for_phrase()?;
+                }
+                // A user of an earlier release may never again run a command that ends with the prompt.
+                if matches!(command, UserCommand::Tail(_)) && std::io::stderr().is_terminal() {
+                    account.prompt();
+                }
                 let outcome = command.run(&mut account).await;
                 account.finish(outcome)
             }

@@ -9,6 +9,7 @@ mod fixture;
 mod fronts;
 mod governance;
 mod homes;
+mod keys;
 mod late_names;
 mod light_tails;
 mod losses;

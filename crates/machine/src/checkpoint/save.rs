@@ -60,7 +60,7 @@ pub fn save(
     let root = (
         Root { format: FORMAT.into(), mark, time: view.time },
         &view.mandates,
-        (&view.ticks, &view.lineage),
+        (&view.ticks, &view.lineage, view.vaults.closures),
     );
     table::save(saver.output(), ROOT.space, &root, last, |old| root_changes(old, view));
 
@@ -201,5 +201,6 @@ fn root_changes(old: Option<&View>, new: &View) -> Vec<u8> {
         rows(&old.directory, &new.directory),
         rows(&old.offers, &new.offers),
         rows(old.accounts.handles(), new.accounts.handles()),
+        rows(old.vaults.rows(), new.vaults.rows()),
     ))
 }

@@ -66,8 +66,17 @@ impl Memory {
         self.has_room_for_account().then_some(()).ok_or_else(|| self.refuse(Load::AccountMemory))
     }
 
+    /// Refuses unless vaults may grow. They get half of the accounts' room, so they never fill it.
+    pub fn check_vault(&self) -> Result<(), Problem> {
+        let held = self.logs[0].view().vaults.footprint();
+        let has_room =
+            held < self.least_bytes() / ACCOUNTS_DIVISOR / 2 && self.has_room_for_account();
+        has_room.then_some(()).ok_or_else(|| self.refuse(Load::AccountMemory))
+    }
+
     fn has_room_for_account(&self) -> bool {
-        let held = footprint::of_accounts(self.logs[0].view().accounts.len());
+        let view = self.logs[0].view();
+        let held = footprint::of_accounts(view.accounts.len()) + view.vaults.footprint();
         held < self.least_bytes() / ACCOUNTS_DIVISOR
     }
 

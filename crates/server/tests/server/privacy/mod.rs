@@ -135,6 +135,25 @@ fn a_loss_shows_neither_the_hidden_circles_that_survive_it_nor_those_that_it_tak
     assert_eq!(first_difference(&with, &without), None);
 }
 
+#[test]
+fn a_replaced_key_shows_none_of_its_users_circles() {
+    use Visible::*;
+    let steps = [
+        Post(0),
+        ReplaceKey(0),
+        ReplaceKey(twin::LODGER),
+        Leave(1),
+        HandOff,
+        ReplaceKey(1),
+        Rejoin(1),
+    ];
+    let [with, without] =
+        [4, 0].map(|circles| run(transcript(&steps, &busy(circles, steps.len()), honest)));
+    let keys = guildhall_protocol::Keyring::from(twin::insider(0)).with_recovery([1; 16]).unwrap();
+    assert!(with.iter().any(|(_, bytes)| contains(bytes, &keys.recovery().unwrap().0)));
+    assert_eq!(first_difference(&with, &without), None);
+}
+
 /// Writes how many submissions it has had where a verdict's time belongs. No length changes.
 struct Counting(Arc<Server>, AtomicU32);
 

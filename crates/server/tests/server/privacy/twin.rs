@@ -7,8 +7,8 @@ use futures::StreamExt;
 use guildhall_host::{Handler, Reply};
 use guildhall_protocol::limits::IDLE_STATUS_PERIOD;
 use guildhall_protocol::{
-    Addressed, Content, Entry, Frame, InviteTerms, Policy, Profile, Request, Role, SecretKey,
-    Setting, StreamId, Verdict, decode_message, encode,
+    Addressed, Content, Entry, Frame, InviteTerms, Keyring, Policy, Profile, Request, Role,
+    SecretKey, Setting, StreamId, Verdict, decode_message, encode,
 };
 use guildhall_server::Server;
 use guildhall_testhost::{Image, START_UNIX_SECONDS, World};
@@ -41,6 +41,8 @@ pub enum Visible {
     /// Three newcomers join, whom a light tail skips.
     Crowd(usize),
     Nothing,
+    /// A stranger submits the certificate of their next key.
+    ReplaceKey(usize),
     Purge,
     HandOff,
     BackUp,
@@ -292,6 +294,21 @@ impl Twin {
                 self.scene.owner.locate().await.unwrap();
                 (self.wire.tenure, self.has_moved) = (1, true);
                 return;
+            }
+            Visible::ReplaceKey(user) => {
+                let keys = Keyring::from(insider(user)).with_recovery([1; 16]).unwrap();
+                let (user, certificate) =
+                    (keys.user(), keys.replacement(0).unwrap().credential().unwrap());
+                let request =
+                    Request::Certify { group: wire.group, tenure: wire.tenure, user, certificate };
+                let frame =
+                    self.record("a certificate", (self.authority(), 0), wire, &request).await;
+                assert_eq!(frame, Frame::Done);
+                // Whoever has the old key is an outsider now.
+                let circles = [FORMER, 1, 2, 3, SHARED].map(|circle| self.creation(circle).stream);
+                let knocks =
+                    |id| [text("mine"), Content::Accept].map(|it| wire.entry(keys.first(), id, it));
+                circles.into_iter().flat_map(knocks).collect()
             }
             Visible::BackUp => return self.backup = vec![self.scene.first.back_up().remove(0); 3],
             Visible::Lose => {

@@ -1,0 +1,143 @@
+//! Replacing a key, against thieves who do not keep to the library's rules.
+
+use std::time::Duration;
+
+use guildhall_client::{Client, Environment, Error, Group, Options, Recovered, Untold, View};
+use guildhall_protocol::limits::VAULT_NOTES_MAX;
+use guildhall_protocol::{GroupId, KeyError, Keyring, Policy, Refusal, SecretKey};
+use guildhall_testhost::{Node, run};
+use tokio::time::sleep;
+
+use crate::federation::*;
+
+impl Federation {
+    fn environment(&self) -> Environment {
+        Environment::from(&self.homeless().node.start(None))
+    }
+
+    fn at_home(&self) -> Options {
+        Options { home: Some(self.home.clone()), ..Options::default() }
+    }
+
+    /// The group on a device of its own, with no home.
+    fn under(&self, keys: impl Into<Keyring>) -> Group {
+        Client::new(keys, self.environment(), Options::default()).invited(&self.link)
+    }
+
+    async fn victim(&self, keys: impl Into<Keyring>) -> Group {
+        let client = Client::new(keys, self.environment(), self.at_home());
+        client.register("eve").await.unwrap();
+        client.join(&self.link, &View::default()).await.unwrap().group().clone()
+    }
+}
+
+fn eve() -> Keyring {
+    Keyring::generate([1; 16])
+}
+
+fn wrong_key(number: u32) -> Option<Error> {
+    Some(Refusal::WrongKey(number).into())
+}
+
+async fn replace(group: &Group) -> (Group, Untold) {
+    let replacement = group.client().replacement(std::slice::from_ref(group)).await;
+    let Recovered { client, groups } = replacement.unwrap();
+    (groups[0].clone(), client.announce_keys(&groups).await)
+}
+
+#[test]
+fn a_recovery_key_costs_a_join_no_request() {
+    run(async {
+        let world = Federation::new(Policy::SinceJoin).await;
+        let mut costs = Vec::new();
+        for group in [world.under(SecretKey::from_seed([9; 32])), world.under(eve())] {
+            catch_up(&mut group.join(&world.link, &View::default()).await.unwrap()).await;
+            costs.push((group.counts().attempts, group.counts().round_trips));
+        }
+        assert_eq!(costs[0], costs[1]);
+    });
+}
+
+#[test]
+fn a_new_owners_stolen_first_key_can_only_make_way_for_their_recovery_key() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (group, _) = replace(&world.victim(eve()).await).await;
+        world.owner.pass_ownership(world.stream, eve().user()).await.unwrap();
+        let first = Keyring::from(eve().first().clone());
+        let [bare, own] =
+            [first.clone(), first.with_recovery([2; 16]).unwrap()].map(|it| world.under(it));
+        own.locate().await.unwrap();
+        assert!(own.protect_ownership().await.is_err());
+        assert!(bare.set_standing_order(false).await.is_err());
+        assert_eq!(bare.hand_off(&world.second).await.err(), wrong_key(1));
+        let founder = world.owner.client().user();
+        assert_eq!(bare.pass_ownership(world.stream, founder).await.err(), wrong_key(1));
+        assert_eq!(bare.locate().await.unwrap().records().len(), 2);
+
+        // Her next look at the group is enough, also on a device that knew nothing of it.
+        world.under(group.client().keyring().clone()).snapshot().await.unwrap();
+        assert_eq!(Some(bare.locate().await.unwrap().provisions().owner_key), eve().recovery());
+    });
+}
+
+#[test]
+fn a_replacement_goes_past_a_key_that_only_a_group_knows() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let group = world.victim(eve()).await;
+        let stolen = world.under(eve().replacement(0).unwrap());
+        stolen.snapshot().await.unwrap();
+        world.each_replica(&world.home, Node::kill);
+        let (group, untold) = replace(&group).await;
+        assert!(untold.home.is_some() && untold.groups.is_empty(), "{untold:?}");
+        assert_eq!(stolen.snapshot().await.err(), wrong_key(2));
+        group.send_text(world.stream, "mine").await.unwrap();
+    });
+}
+
+#[test]
+fn the_home_brings_a_certificate_to_a_group_that_could_not_be_reached() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let group = world.victim(eve()).await;
+        world.each_replica(&world.first, Node::pause);
+        let (_, untold) = replace(&group).await;
+        assert!(untold.home.is_none() && untold.groups.len() == 1, "{untold:?}");
+        // Whatever the device had sent goes with the processes.
+        world.each_replica(&world.first, Node::kill);
+        sleep(Duration::from_secs(60)).await;
+        start(&world.world, "first", 3).await;
+        sleep(Duration::from_secs(600)).await;
+        assert_eq!(world.under(eve()).snapshot().await.err(), wrong_key(1));
+    });
+}
+
+#[test]
+fn a_thief_can_fill_the_list_at_the_home_but_takes_nothing_off_it() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let group = world.victim(eve()).await;
+        let stolen = group.client();
+        stolen.deposit(std::slice::from_ref(&group)).await.unwrap();
+        let made_up = |number: usize| {
+            let mut id = GroupId::ZERO;
+            id.0[..8].copy_from_slice(&number.to_le_bytes());
+            stolen.group(id, &[])
+        };
+        let noise = Vec::from_iter((0..VAULT_NOTES_MAX).map(made_up));
+        assert!(matches!(stolen.deposit(&noise).await, Err(Error::Full { .. })));
+        stolen.deposit(&noise[1..]).await.unwrap();
+        let rival = Keyring::from(eve().first().clone()).with_recovery([2; 16]).unwrap();
+        let outdated = Err(KeyError::Outdated.into());
+        assert_eq!(stolen.with_keys(rival.replacement(7).unwrap()).deposit(&[]).await, outdated);
+
+        let later = stolen.with_keys(eve().replacement(0).unwrap());
+        later.deposit(&noise[..1]).await.unwrap();
+        assert_eq!(stolen.deposit(&[]).await, outdated);
+        let recovered =
+            Client::recover(eve().phrase().unwrap(), world.environment(), world.at_home()).await;
+        let Recovered { client, groups } = recovered.unwrap();
+        assert_eq!((client.keyring().keys().number, groups[0].id()), (1, group.id()));
+    });
+}

@@ -1,0 +1,116 @@
+//! A profile's keys: `user.key`, the first, and `keys.json`, which has the rest if there is a recovery key.
+
+use std::io::{IsTerminal, stdin};
+
+use guildhall_client::Error;
+use guildhall_host::{Random, SystemRandom};
+use guildhall_protocol::{Keyring, Phrase, PhraseError};
+use serde::{Deserialize, Serialize};
+
+use crate::failure::{Failure, OrFail, Outcome};
+use crate::files;
+use crate::store::{Store, load, save};
+
+/// What a profile holds of its user's keys.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SavedKeys {
+    pub keyring: Keyring,
+    /// The phrase, until the user has shown that they have it elsewhere.
+    pub unsaved_phrase: Option<String>,
+}
+
+impl SavedKeys {
+    /// A keyring that has just got its recovery key.
+    pub fn new(keyring: Keyring) -> Self {
+        Self { unsaved_phrase: keyring.phrase().map(Phrase::to_string), keyring }
+    }
+
+    /// The keyring, with the phrase that was `given` or else is still here.
+    pub fn unlocked(self, given: Option<Phrase>) -> Outcome<Keyring> {
+        match given.or_else(|| self.unsaved_phrase?.parse().ok()) {
+            Some(phrase) => Ok(self.keyring.unlocked(phrase).map_err(Error::from)?),
+            None => Ok(self.keyring),
+        }
+    }
+
+    /// What the user has yet to do, before they can lose this device.
+    pub fn prompt(&self) -> Option<&'static str> {
+        match (self.keyring.recovery(), &self.unsaved_phrase) {
+            (None, _) => Some(
+                "You have no recovery phrase, so a lost key is lost for good, and a thief can lock you out. Add one: guildhall key phrase",
+            ),
+            (_, Some(_)) => {
+                Some("Your recovery phrase is only on this device. Save it: guildhall key phrase")
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Store {
+    /// `None` if the profile has no key yet.
+    pub fn keys(&self) -> Outcome<Option<SavedKeys>> {
+        let (path, rest) = (self.key_file(), self.key_file().with_file_name(KEYS_FILE));
+        let first = path.exists().then(|| files::read_key(&path)).transpose()?;
+        rest.exists().then(|| files::check_private(&rest)).transpose()?;
+        match (first, load::<SavedKeys>(&rest)?) {
+            (Some(first), Some(saved)) if saved.keyring.user() != first.public() => {
+                let cause =
+                    format_args!("{} is another user's than {}", rest.display(), path.display());
+                Err(Failure::local(cause).next("move one of them to another --profile"))
+            }
+            (first, saved) => Ok(saved.or(first.map(|key| SavedKeys::new(key.into())))),
+        }
+    }
+
+    /// Replaces the keys with what `change` makes of them, while no other command can.
+    pub fn update_keys(
+        &self,
+        change: impl FnOnce(Option<SavedKeys>) -> Outcome<SavedKeys>,
+    ) -> Outcome<SavedKeys> {
+        let (path, rest) = (self.key_file(), self.key_file().with_file_name(KEYS_FILE));
+        let lock = files::lock_file(files::directory_of(&path))?;
+        lock.lock().at("lock", &path)?;
+        let keys = change(self.keys()?)?;
+        // In this order, a crash between the two loses nothing.
+        save(&rest, &keys)?;
+        if !path.exists() {
+            files::save_key(&path, keys.keyring.first())?;
+        }
+        Ok(keys)
+    }
+
+    /// Makes a new user, unless another command has just done so.
+    pub fn create_keys(&self) -> Outcome<SavedKeys> {
+        self.update_keys(|old| {
+            Ok(old.unwrap_or_else(|| SavedKeys::new(Keyring::generate(random()))))
+        })
+    }
+}
+
+const KEYS_FILE: &str = "keys.json";
+
+/// For a new phrase.
+pub fn random() -> [u8; 16] {
+    <dyn Random>::bytes(&SystemRandom)
+}
+
+/// Reads the phrase from standard input. A terminal does not show it, and may take several lines.
+pub fn read_phrase() -> Outcome<Phrase> {
+    let mut text = String::new();
+    if stdin().is_terminal() {
+        while let Err(PhraseError::Count(count @ ..12)) = text.parse::<Phrase>() {
+            let prompt = format!("Recovery phrase, from word {} (not shown): ", count + 1);
+            match rpassword::prompt_password(prompt).cannot("read the phrase")? {
+                line if line.is_empty() => break,
+                line => text += &(line + "\n"),
+            }
+        }
+    } else {
+        text = files::read_text(stdin()).cannot("read the phrase from standard input")?;
+    }
+    let wrong = |error| {
+        Failure::usage(error).next("type its twelve words, or end the command with: < FILE")
+    };
+    text.parse().map_err(wrong)
+}
