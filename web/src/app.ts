@@ -1,12 +1,14 @@
 // The way in: from the URL's fragment, or the form, to an open group.
 
-import { Client, Forked, type InviteLink, parseLink, Refused, type SecretKey, Stopped, WebTransport } from "guildhall";
+import { Forked, type InviteLink, type Keyring, parseLink, Refused, Stopped } from "guildhall";
 import { Checks } from "./checks.js";
 import { byId, element, ignoreRepeatedClicks, quoted, short } from "./dom.js";
 import { Hall } from "./hall.js";
+import { Account, loadKey } from "./keyring.js";
+import { Keys } from "./keys.js";
 import { clearProblem, showProblem } from "./problems.js";
 import { outlast } from "./retry.js";
-import { askToKeep, KeptGroup, loadGroups, loadKey, loadName, saveName } from "./storage.js";
+import { askToKeep, KeptGroup, loadGroups, loadName, saveName } from "./storage.js";
 
 interface Home {
   readonly server: string;
@@ -22,7 +24,7 @@ async function fetchHome(): Promise<Home> {
   return response.json();
 }
 
-function showMe(key: SecretKey, home: Home): void {
+function showMe(key: Keyring, home: Home): void {
   const name = element("strong", "", quoted(loadName() || "You"));
   // In a group, this shows the name that the group has.
   name.dataset.key = key.public;
@@ -30,14 +32,9 @@ function showMe(key: SecretKey, home: Home): void {
 }
 
 /** Joins by the link, or returns to a group that this browser knows. */
-async function enter(key: SecretKey, home: Home, name: string, id: string, link: InviteLink | null): Promise<void> {
-  const web = new URL(".", location.href).href;
-  const client = new Client({
-    key,
-    name,
-    home: { server: home.server, addresses: home.addresses, web },
-    transport: new WebTransport(),
-  });
+async function enter(key: Keyring, home: Home, name: string, id: string, link: InviteLink | null): Promise<void> {
+  const account = new Account(home);
+  const client = account.client(name);
   saveName(name);
   showMe(key, home);
   const kept = new KeptGroup(client, id);
@@ -46,7 +43,7 @@ async function enter(key: SecretKey, home: Home, name: string, id: string, link:
   group.clearCursors();
   checks.set("invite", "passed", short(id), link ? " from your invite" : " from your last visit");
 
-  const register = () => client.register(`web-${key.public.slice(0, 16)}`);
+  const register = () => account.register(client);
   const open = async () => {
     checks.set("chain", "running", "Asking your home");
     await register();
@@ -60,6 +57,8 @@ async function enter(key: SecretKey, home: Home, name: string, id: string, link:
     );
     clearProblem();
     askToKeep();
+    // The next visit tries again.
+    account.list(client, group).catch(() => {});
 
     // The invite has done its work, and should not stay in the address bar.
     history.replaceState(null, "", `#${id}`);
@@ -78,7 +77,7 @@ function fail(error: unknown): void {
   showProblem(error);
 }
 
-function welcome(key: SecretKey, home: Home, fragment: string): void {
+function welcome(key: Keyring, home: Home, fragment: string): void {
   const invite = byId<HTMLTextAreaElement>("invite");
   const name = byId<HTMLInputElement>("name");
   const join = byId<HTMLButtonElement>("join-button");
@@ -126,6 +125,7 @@ async function start(): Promise<void> {
   const key = loadKey();
   const home = await fetchHome();
   showMe(key, home);
+  new Keys(new Account(home));
   const fragment = readFragment();
   if (!loadGroups().some(({ id }) => id === fragment)) return welcome(key, home, fragment);
   try {

@@ -11,11 +11,12 @@ import {
   Unreachable,
 } from "guildhall";
 import { button, byId } from "./dom.js";
-import { loadKey } from "./storage.js";
+import { loadKey } from "./keyring.js";
 
 const REFUSALS: Partial<Record<Refusal, string>> = {
   InviteInvalid:
     "This invite has expired, is used up or was revoked, or its circle has banned you or is holding it back. Ask for a new one.",
+  WrongKey: "The key in this browser has been replaced. Restore from your recovery phrase to go on.",
   Banned: "You are banned from this group.",
   NoAccess: "You are not a member here. To come in, you need an invite.",
 };

@@ -1,16 +1,10 @@
-// What this browser keeps for this home: the user's key, and each group's chain and verified heads.
+// What this browser keeps for this home: the user's name, and each group's chain and verified heads.
 
-import { type Client, type Group, SecretKey } from "guildhall";
+import type { Client, Group } from "guildhall";
 
 const GROUP_PREFIX = "guildhall.group.";
 /** A save takes as long as the user has streams, so a busy tail cannot have one for each event. */
 const SAVE_PAUSE_MS = 1000;
-
-export function loadKey(): SecretKey {
-  const key = new SecretKey(localStorage.getItem("guildhall.key") ?? undefined);
-  localStorage.setItem("guildhall.key", key.exportSeed());
-  return key;
-}
 
 /** A browser may otherwise drop the only copy of the key, when it is short of room or the site is long unused. */
 export function askToKeep(): void {

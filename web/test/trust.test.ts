@@ -17,14 +17,14 @@ async function revisit(page: Page, addition: string): Promise<void> {
 
 knownBug("K69: the home was sent the user's key")("a home cannot take its user's key", async (context) => {
   const page = await member(context, "Taken");
-  const key = await page.evaluate(`localStorage.getItem("guildhall.key")`);
+  const key = await page.evaluate(`localStorage.getItem("guildhall.keys")`);
   assert.ok(key);
   const taken: unknown[] = [];
   await page.route("**/taken", (route) => {
     taken.push(route.request().postData());
     return route.fulfill();
   });
-  await revisit(page, `await fetch("/taken", { method: "POST", body: localStorage.getItem("guildhall.key") })`);
+  await revisit(page, `await fetch("/taken", { method: "POST", body: localStorage.getItem("guildhall.keys") })`);
   assert.ok(!taken.includes(key), "K69: the home was sent the user's key");
 });
 

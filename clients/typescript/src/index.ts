@@ -1,4 +1,4 @@
-export { Client, type Options } from "./client/client.js";
+export { Client, type Options, type Recovered, type Untold } from "./client/client.js";
 export {
   Declined,
   errorForEntry,

@@ -3,8 +3,9 @@
 
 use std::sync::Arc;
 
+use guildhall_machine::history::Stream;
 use guildhall_machine::{Command, Outcome, TenureId};
-use guildhall_protocol::{Ask, ByUser, Certificate, Frame, PublicKey, Refusal};
+use guildhall_protocol::{Ask, ByUser, Certificate, Frame, Operation, PublicKey, Refusal};
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
 
 use crate::{Authority, Cut, LocalTenure};
@@ -13,6 +14,12 @@ impl Cut {
     /// Whether `ask` may be answered under its key, and by way of `relay`.
     pub fn check_asker(&self, ask: &Ask, relay: Option<PublicKey>) -> Result<(), Refusal> {
         self.group.check_key(&ask.user, ask.keys())?;
+        // A client takes this answer as the word that its key is the user's here.
+        let lacks_room =
+            |wide: &Arc<Stream>| wide.state().lacks_room_for_key(&ask.user, ask.keys());
+        if ask.operation == Operation::Heads && self.group.group_wide().is_some_and(lacks_room) {
+            return Err(Refusal::TooLarge);
+        }
         self.check_relay(ask.user, relay)
     }
 }

@@ -25,6 +25,8 @@ pub struct Recovered {
     pub client: Client,
     /// Nothing has been sent to them.
     pub groups: Vec<Group>,
+    /// The user's at their home.
+    pub handle: Option<String>,
 }
 
 /// What [`Client::announce_keys`] could not do. It can be repeated.
@@ -37,30 +39,25 @@ pub struct Untold {
 }
 
 impl Client {
-    /// The user with `phrase`, and their groups, from the home in `options`. If those have no name, it
-    /// takes the last that was [deposited](Self::deposit). With no home it is the first key, and no group.
+    /// The user with `phrase`, and their groups, from the home in `options`. With no home it is
+    /// the first key, and no group.
     pub async fn recover(
         phrase: &Phrase,
         environment: Environment,
-        mut options: Options,
+        options: Options,
     ) -> Result<Recovered, Error> {
-        let caller = Self::new(phrase.recovery(), environment.clone(), options.clone());
+        let caller = Self::new(phrase.recovery(), environment, options);
         let vault = caller.recall(phrase).await?;
         let keyring = Keyring::restore(phrase, vault.as_ref())?;
         let notes = vault.map(|vault| keyring.open(&vault)).unwrap_or_default();
-        for note in notes.iter().rev() {
-            if let (Note::Name(name), true) = (note, options.name.is_empty()) {
-                options.name.clone_from(name);
-            }
-        }
-        Ok(Self::new(keyring, environment, options).with_groups(&[], notes))
+        Ok(caller.with_keys(keyring).with_groups(&[], notes))
     }
 
-    /// Has the home keep the user's certificate, their name and the way to `groups`, for [`Self::recover`].
+    /// Has the home keep the user's certificate, their `handle` and the way to `groups`, for [`Self::recover`].
     /// Call it after registering, joining and founding. It only adds. Without a home or a recovery key
     /// it does nothing.
-    pub async fn deposit(&self, groups: &[Group]) -> Result<(), Error> {
-        self.deposit_for(groups, Vec::new()).await
+    pub async fn deposit(&self, handle: &str, groups: &[Group]) -> Result<(), Error> {
+        self.deposit_for(Some(handle), groups, Vec::new()).await
     }
 
     /// A client with the next signing key, with `groups` and any others that the home lists. It takes
@@ -73,7 +70,7 @@ impl Client {
         let vault = self.recall(phrase).await.ok().flatten();
         let at_home = Keyring::restore(phrase, vault.as_ref()).map_or(0, |it| it.keys().number);
         let notes = vault.map(|vault| keyring.open(&vault)).unwrap_or_default();
-        let Recovered { groups, .. } = self.clone().with_groups(groups, notes);
+        let Recovered { groups, .. } = self.clone().with_groups(groups, notes.clone());
         // The stolen device may have a key of which neither this one nor the home has heard.
         let number = async |group: &Group| match timeout(limit, group.present_key()).await {
             Ok(Err(Error::Refused(Refusal::WrongKey(number)))) => number,
@@ -83,7 +80,7 @@ impl Client {
         let told = each(&groups, number).await.into_iter();
         let highest =
             told.filter(|it| it.saturating_sub(known) <= NUMBERS_BELIEVED).fold(known, u32::max);
-        Ok(self.with_keys(keyring.replacement(highest)?).with_groups(&groups, Vec::new()))
+        Ok(self.with_keys(keyring.replacement(highest)?).with_groups(&groups, notes))
     }
 
     /// Has the home and each of `groups` [take](Group::announce_keys) a recovery key that was added, or
@@ -91,7 +88,7 @@ impl Client {
     pub async fn announce_keys(&self, groups: &[Group]) -> Untold {
         let ids = Vec::from_iter(groups.iter().map(Group::id));
         let (home, told) = futures::join!(
-            self.deposit_for(groups, ids.clone()),
+            self.deposit_for(None, groups, ids.clone()),
             each(groups, Group::announce_keys)
         );
         let untold = ids.into_iter().zip(told).filter_map(|(id, told)| Some((id, told.err()?)));
@@ -125,9 +122,14 @@ impl Client {
     }
 
     /// The home is to submit the certificate to the groups that are `named`.
-    async fn deposit_for(&self, groups: &[Group], mut named: Vec<GroupId>) -> Result<(), Error> {
-        let name = Some(self.options().name.clone()).filter(|name| !name.is_empty());
-        let notes = name.map(Note::Name).into_iter().chain(groups.iter().map(Group::note));
+    async fn deposit_for(
+        &self,
+        handle: Option<&str>,
+        groups: &[Group],
+        mut named: Vec<GroupId>,
+    ) -> Result<(), Error> {
+        let handle = handle.map(|it| Note::Handle(it.into()));
+        let notes = handle.into_iter().chain(groups.iter().map(Group::note));
         let Some((link, mut vault)) = self.account().zip(self.keyring().vault(notes)) else {
             return Ok(());
         };
@@ -148,6 +150,10 @@ impl Client {
     fn with_groups(self, groups: &[Group], notes: Vec<Note>) -> Recovered {
         let mut groups = Vec::from_iter(groups.iter().map(|group| self.restore(group.state())));
         let mut places = BTreeMap::from_iter(groups.iter().map(Group::id).zip(0..));
+        let handle = notes.iter().find_map(|note| match note {
+            Note::Handle(handle) => Some(handle.clone()),
+            _ => None,
+        });
         for note in notes {
             let Note::Group { id, hints } = note else { continue };
             let place = *places.entry(id).or_insert_with(|| {
@@ -156,7 +162,7 @@ impl Client {
             });
             hints.into_iter().for_each(|hint| groups[place].add_hint(hint));
         }
-        Recovered { client: self, groups }
+        Recovered { client: self, groups, handle }
     }
 }
 

@@ -122,7 +122,9 @@ impl Account {
             let client = self.client(None)?;
             let late = |_| Failure::new(Kind::Unreachable, "it has not answered in time");
             let groups = self.saved_groups(&client)?;
-            let answer = timeout(self.options.outage_limit, client.deposit(&groups)).await;
+            let answer =
+                timeout(self.options.outage_limit, client.deposit(&client.options().name, &groups))
+                    .await;
             Outcome::Ok(answer.map_err(late)??)
         };
         if let Err(Failure { kind, cause, .. }) = deposit.await

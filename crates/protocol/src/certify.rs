@@ -5,7 +5,7 @@
 use crate::fold::require;
 use crate::limits::ABSENT_CERTIFICATES_MAX;
 use crate::{
-    Certificate, Content, Entry, FORMAT_3, Keys, Member, PublicKey, Refusal, Signer, State,
+    Certificate, Content, Entry, FORMAT_3, Keys, Member, PublicKey, Refusal, Signer, State, Turns,
 };
 
 impl Entry {
@@ -66,6 +66,16 @@ impl State {
         let old = self.roster.get(&user).map(|it| it.keys).or_else(|| Some(absent()?.keys));
         let new = certificate.keys(user);
         old.is_some_and(|old| old != new) && self.keys(&user).admit(new)
+    }
+
+    /// Whether `shown` is a later key of a former member's, who has had all their certificates.
+    pub fn lacks_room_for_key(&self, user: &PublicKey, shown: Keys) -> bool {
+        let is_full = |it: &Turns| {
+            it.certificates >= ABSENT_CERTIFICATES_MAX && it.keys.number < shown.number
+        };
+        shown.number > 0
+            && self.turns.get(user).is_some_and(is_full)
+            && self.roster.get(user).is_none()
     }
 
     /// Those in the row of whoever `entry` admits. An author's follow from the entry alone, so that a

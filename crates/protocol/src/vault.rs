@@ -21,8 +21,8 @@ pub enum Note {
     First(SecretKey),
     /// A group that the user is or was in, and who may know where it is.
     Group { id: GroupId, hints: Vec<Hint> },
-    /// What they go by.
-    Name(String),
+    /// Their handle at this home.
+    Handle(String),
 }
 
 /// A [`Note`] that only the phrase opens, and the key that wrote it.

@@ -39,6 +39,7 @@ mod sweep;
 mod switch;
 mod tails;
 mod tally;
+mod thieves;
 mod wire;
 
 use cast::Cast;

@@ -53,6 +53,9 @@ async fn simulate(seed: u64, focus: Option<&str>) -> Report {
     if focus == Some("Restores") {
         return crate::restores::simulate(seed).await;
     }
+    if focus == Some("Thieves") {
+        return crate::thieves::simulate(seed).await;
+    }
     let dice = Dice::new(seed);
     let mut plan = Plan::draw(&dice);
     plan.draw_uplink(&Dice::new(!seed));

@@ -1,20 +1,21 @@
-import { Lie } from "../lie.js";
 import type { Server, Transport } from "../net/transport.js";
-import { PAUSE_MAX } from "../routing/step.js";
 import { hash } from "../rules/hashes.js";
-import { Keyring } from "../rules/keyring.js";
+import { KeyError, Keyring } from "../rules/keyring.js";
 import type { SecretKey } from "../rules/keys.js";
 import { fits, LIMITS } from "../rules/limits.js";
 import { isValidHint, parseLink } from "../rules/link.js";
+import type { Phrase } from "../rules/phrase.js";
+import type { Note } from "../wire/keys.js";
 import type { Hint } from "../wire/records.js";
 import type { Hash } from "../wire/state.js";
 import type { User } from "./directory.js";
 import { Dispatcher } from "./dispatcher.js";
-import { CallFailed, Declined, errorOf, Incompatible, Unreachable } from "./errors.js";
 import { Group } from "./group.js";
+import { SPARE_STEP_MS } from "./keys.js";
 import { Link, Links } from "./link.js";
 import type { Session, View } from "./session.js";
-import { backoffMs, never, race, sleep } from "./timing.js";
+import { soleCall } from "./sole-call.js";
+import { deposit, each, groupsOf, noteOf, recall, unregister } from "./vault.js";
 
 export interface Options {
   /** One `SecretKey` is a user with no recovery key. */
@@ -34,21 +35,45 @@ export interface Options {
    * former authority can fool a newcomer for about one second after a handoff, and a join waits for each hint's handshake.
    */
   readonly vouches?: boolean;
+  /**
+   * Make the recovery key the one that signs in the chain of each group that the user owns. That is the default. Turn it
+   * off only while they have not saved their phrase, since they could then do nothing as its owner without it.
+   */
+  readonly protectsOwnership?: boolean;
 }
+
+/** A client, whose `keyring` is to be stored, with the groups that its user is in or has been in. */
+export interface Recovered {
+  readonly client: Client;
+  readonly groups: readonly Group[];
+  /** The user's at their home. */
+  readonly handle: string | null;
+}
+
+/** Why the home lacks the certificate, and why an earlier key may still work in some groups. The call can be repeated. */
+export interface Untold {
+  readonly home: unknown;
+  readonly groups: ReadonlyMap<Hash, unknown>;
+}
+
+/** How far an authority is believed that the user's key has moved on. A liar could use the numbers up. */
+const NUMBERS_BELIEVED = 1024;
 
 /** One user. It trusts their key and each group's id, and hands over only what it has verified. */
 export class Client {
   private readonly user: User;
 
-  constructor({
-    key,
-    transport,
-    home,
-    name = "",
-    timeLimitMs = 20_000,
-    spotCheckAfterMs = 60_000,
-    vouches = true,
-  }: Options) {
+  constructor(private readonly options: Options) {
+    const {
+      key,
+      transport,
+      home,
+      name = "",
+      timeLimitMs = 20_000,
+      spotCheckAfterMs = 60_000,
+      vouches = true,
+      protectsOwnership = true,
+    } = options;
     if (!fits(name, LIMITS.labelBytes)) throw new RangeError(`a name has at most ${LIMITS.labelBytes} bytes`);
     if (!(spotCheckAfterMs > 0)) throw new RangeError("spotCheckAfterMs must be more than 0");
     const homeLink = home ? new Link(transport, home.server, transport.addresses(home)) : null;
@@ -66,6 +91,7 @@ export class Client {
       timeLimitMs,
       spotCheckAfterMs,
       vouches,
+      protectsOwnership,
     };
   }
 
@@ -79,20 +105,73 @@ export class Client {
       handle,
       certificate: key.credential,
     });
-    let cause: unknown = "no answer";
-    // There is no way to choose, since only the home can answer. Only a busy one is asked again.
-    const ask = async (signal: AbortSignal): Promise<boolean> => {
-      for (let failures = 1; ; failures++) {
-        const { first } = await home.call({ kind: "Register", value }, { signal });
-        if (first.kind === "Done") return true;
-        cause = first.kind === "Problem" ? errorOf(first.value) : new Lie("Shape");
-        if (first.kind !== "Problem" || first.value.kind !== "Busy") return false;
-        await sleep(Math.min(first.value.retry_after_ms, PAUSE_MAX) + backoffMs(failures), signal);
-      }
-    };
-    if (await race((signal) => [ask(signal)], timeLimitMs, never())) return dispatcher.tellAll({ type: "Mended" });
-    if (cause instanceof Declined || cause instanceof Incompatible) throw cause;
-    throw new Unreachable([new CallFailed(home.addresses.join(), cause)]);
+    await soleCall(home, { kind: "Register", value }, "Done", timeLimitMs);
+    dispatcher.tellAll({ type: "Mended" });
+  }
+
+  /** Closes the user's account at their home, which frees `handle` and drops their vault. With a vault it takes the phrase. */
+  unregister(handle: string): Promise<void> {
+    return unregister(this.user, handle);
+  }
+
+  get keyring(): Keyring {
+    return this.user.key;
+  }
+
+  /** Another client like this one, with other keys. */
+  withKeys(key: Keyring): Client {
+    return new Client({ ...this.options, key });
+  }
+
+  /** The user with `phrase`, and their groups, from their home. With no home it is the first key, and no group. */
+  static async recover(phrase: Phrase, options: Omit<Options, "key">): Promise<Recovered> {
+    const caller = new Client({ ...options, key: phrase.recovery() });
+    const vault = await recall(caller.user, phrase);
+    const client = caller.withKeys(Keyring.restore(phrase, vault));
+    return client.withGroups([], vault ? client.keyring.open(vault) : []);
+  }
+
+  /**
+   * Has the home keep the user's certificate, their `handle` and the way to `groups`, for `recover`. Call it after
+   * registering and joining. It only adds. Without a home or a recovery key it does nothing.
+   */
+  deposit(handle: string, groups: readonly Group[]): Promise<void> {
+    return deposit(this.user, [{ kind: "Handle", value: handle }, ...groups.map(noteOf)], []);
+  }
+
+  /**
+   * A client with the next signing key, with `groups` and any others that the home lists. It takes a keyring that is
+   * `unlocked`. Nothing changes until that client makes a request: store its keyring, and then `announceKeys`.
+   */
+  async replacement(groups: readonly Group[]): Promise<Recovered> {
+    const { keyring, user } = this;
+    const { phrase } = keyring;
+    if (!phrase) throw new KeyError("NeedsPhrase");
+    // A key must be replaced even while the home is down.
+    const [atHome, notes] = await recall(user, phrase)
+      .then((vault) => [Keyring.restore(phrase, vault).keys.number, vault ? keyring.open(vault) : []] as const)
+      .catch(() => [0, []] as const);
+    const [all, known] = [groupsOf(user, groups, notes), Math.max(atHome, keyring.keys.number)];
+    // The stolen device may have a key of which neither this one nor the home has heard.
+    const told = await each(all, (group) => group.laterKey(SPARE_STEP_MS).catch(() => null));
+    const believed = told.map((number) => (number !== null && number - known <= NUMBERS_BELIEVED ? number : 0));
+    return this.withKeys(keyring.replacement(Math.max(known, ...believed))).withGroups(all, notes);
+  }
+
+  /** Has the home and each of `groups` take a recovery key that was added, or a signing key that replaces the earlier ones. */
+  async announceKeys(groups: readonly Group[]): Promise<Untold> {
+    const [ids, untold] = [groups.map(({ id }) => id), new Map<Hash, unknown>()];
+    const home = deposit(this.user, groups.map(noteOf), ids).then(
+      () => null,
+      (error: unknown) => error,
+    );
+    await each(groups, (group) => group.announceKeys().catch((error: unknown) => void untold.set(group.id, error)));
+    return { home: await home, groups: untold };
+  }
+
+  private withGroups(groups: readonly Group[], notes: readonly Note[]): Recovered {
+    const handle = notes.find((note) => note.kind === "Handle")?.value ?? null;
+    return { client: this, groups: groupsOf(this.user, groups, notes), handle };
   }
 
   /** Joins by a pasted invite link. Throws `Refused` if that leaves the user outside the group. */

@@ -32,6 +32,7 @@ export interface User {
   readonly timeLimitMs: number;
   readonly spotCheckAfterMs: number;
   readonly vouches: boolean;
+  readonly protectsOwnership: boolean;
 }
 
 export const SOURCE_LIMIT_MS = 5000;

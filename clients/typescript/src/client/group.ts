@@ -26,12 +26,14 @@ import {
   errorForEntry,
   Full,
   Incompatible,
+  NotMember,
   OtherBranch,
   OutcomeUnknown,
   Refused,
   Stopped,
   Unreachable,
 } from "./errors.js";
+import { keepKeys, supplyKeys } from "./keys.js";
 import type { Lost } from "./losses.js";
 import { GroupReader, newest } from "./reader.js";
 import { repeat, surviving } from "./repeat.js";
@@ -232,6 +234,26 @@ export class Group {
     this.parts.requester.losses.dismiss(lost);
   }
 
+  /**
+   * Has the group take the client's keys, whether the user is in it or has left. It also names the client's home again,
+   * which a new key clears, and makes an owner's recovery key the one that signs in the chain.
+   */
+  async announceKeys(): Promise<void> {
+    const { key, home, timeLimitMs } = this.parts.user;
+    if ((await this.laterKey(timeLimitMs)) !== null) throw new Refused("WrongKey");
+    try {
+      if (key.credential && home) await this.write(this.id, { kind: "SetHome", value: home.server });
+    } catch (error) {
+      if (!(error instanceof NotMember)) throw error;
+    }
+    await supplyKeys(this.parts, await this.snapshot());
+  }
+
+  /** Null if the group admits the client's certificate, and else the number of the key that it has for the user. */
+  laterKey(limitMs: number): Promise<number | null> {
+    return this.parts.requester.presentKey({ signal: never(), limitMs });
+  }
+
   sendText(stream: Hash, text: string): Promise<Receipt> {
     return this.write(stream, { kind: "Message", content_type: "text/plain", body: utf8(text) });
   }
@@ -384,6 +406,7 @@ export class Group {
       const { streams, refusals } = opened.value.answer;
       if (streams.length === 0)
         throw sent[0] && refusals[0] ? errorForEntry(sent[0], refusals[0]) : new Refused("NoAccess");
+      await keepKeys(this.parts, opened.value.answer);
       return follower.session(opened);
     } catch (error) {
       follower.close();

@@ -9,9 +9,9 @@ import { LIMITS } from "../rules/limits.js";
 import { positionIn } from "../rules/positions.js";
 import type { Chain } from "../verify/chain.js";
 import { holdsOffers } from "../verify/offers.js";
-import { type Answer, verifyReceipts, verifyVerdict } from "../verify/statement.js";
+import { type Answer, verifyHeads, verifyReceipts, verifyVerdict } from "../verify/statement.js";
 import type { Addressed } from "../wire/entries.js";
-import { type Frame, type Refusal, refusalOf, toldTurn } from "../wire/frames.js";
+import { type Frame, type Refusal, refusalOf, toldNumber, toldTurn } from "../wire/frames.js";
 import type { Hint } from "../wire/records.js";
 import type { Ask, Operation, Relayed } from "../wire/requests.js";
 import type { Key } from "../wire/state.js";
@@ -169,6 +169,26 @@ export class Requester {
     return answer;
   }
 
+  /** Shows the user's certificate, which is committed if it is news. Gives the number of their key if it is refused. */
+  async presentKey(terms: Terms): Promise<number | null> {
+    for (let clockRetries = 0; ; clockRetries++) {
+      const { value, hangUp } = await this.exchange<Answer>("live", terms, (via) => {
+        const { ask, request } = this.sign({ kind: "Heads" }, via, this.deadline(), this.user.key.certificate);
+        const isRefusal = (frame: Frame) => frame.kind === "Verdicts" && frame.value.value.verdicts.length > 0;
+        return {
+          request,
+          verify: (chain, frame) => (isRefusal(frame) ? verifyVerdict : verifyHeads)(chain, ask, frame),
+        };
+      });
+      hangUp();
+      const [verdict] = value.answer.statement.value.verdicts;
+      const refusal = verdict?.kind === "Refused" ? refusalOf(verdict.value) : null;
+      // The key is checked first, and a new one has cleared the home.
+      if (!refusal || refusal === "WrongHome" || refusal === "WrongKey") return toldNumber(verdict, "WrongKey");
+      if (!isAboutTime(refusal) || clockRetries === CLOCK_RETRIES) throw new Refused(refusal);
+    }
+  }
+
   askTime(via: Key | null, timeLeftMs: number): ReturnType<Attempt<unknown>> {
     return this.attempt(this.timeQuestion(via), via, timeLeftMs);
   }
@@ -184,13 +204,18 @@ export class Requester {
     return { request, verify: (chain, frame) => verifyVerdict(chain, ask, frame) };
   }
 
-  private sign(asked: Operation, via: Key | null, expires: number): { ask: Ask; request: Relayed } {
+  private sign(
+    asked: Operation,
+    via: Key | null,
+    expires: number,
+    certificate = this.user.key.credential,
+  ): { ask: Ask; request: Relayed } {
     const { key } = this.user;
     const operation = asked.kind === "Open" ? { ...asked, home: this.homeToBring(asked.joins, via) } : asked;
     // Only the home gets the secret, so an authority cannot send the ask there as the user.
     const secret = randomHex(16);
     const nonce = hash.nonce(secret).slice(0, 32);
-    const ask = { ...this.address(via), nonce, user: key.public, via, expires, operation, certificate: key.credential };
+    const ask = { ...this.address(via), nonce, user: key.public, via, expires, operation, certificate };
     return { ask, request: { kind: "Ask", ask: key.signed(hash.ask, ask), secret } };
   }
 

@@ -3,6 +3,7 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import { bytes, type Codec, joined, list, option, pair, string, struct, u32, u64, Writer } from "../wire/bcs.js";
 import { Head, Header, Unsigned } from "../wire/entries.js";
 import { Statement, Verdict } from "../wire/frames.js";
+import { Deposit, Recall, Unregistration } from "../wire/keys.js";
 import {
   Amendment,
   Card,
@@ -79,6 +80,9 @@ export const hash = {
   recoverySeed: tagged(92, Salt),
   signingSeed: tagged(93, pair(Salt, u32)),
   sealingKey: tagged(94, Hash),
+  deposit: tagged(95, Deposit),
+  recall: tagged(96, Recall),
+  unregistration: tagged(97, Unregistration),
   vouch: tagged(50, Vouch),
   vouchLeaf: tagged(51, Hash),
   vouchNode: tagged(52, twoHashes),

@@ -17,9 +17,8 @@ const MESSAGES = {
   OtherPhrase: "that is not this user's recovery phrase; check the words, and whose they are",
   NeedsHome: "this phrase was added to an earlier key, which your home keeps; name your home",
   NoAccount: "that home has no account for this phrase; check the words and the home",
-  OtherRecovery:
-    "you have another recovery key already; restore from that phrase, or if you never made one, someone else has " +
-    "your key, and you need a new identity",
+  OtherRecovery: "you have a recovery key already; it cannot be changed",
+  Outdated: "your home knows a later key of yours, or another recovery key; restore this device from your phrase",
   Exhausted: "the key has been replaced too often; make a new identity",
 } as const;
 

@@ -4,6 +4,8 @@ import { FORMAT_1, FORMAT_VERSION, type Settings } from "../wire/state.js";
 
 /** The protocol's limits. Text is measured in UTF-8 bytes. */
 export const LIMITS = {
+  vaultNotes: 1024,
+  noteBytes: 512,
   frameBytes: 48 << 20,
   deadlineS: 300,
   bodyBytes: 60 << 10,

@@ -354,6 +354,9 @@ export function reshaped<P, T>(packed: Codec<P>, unpack: (packed: P) => T, pack:
   return { read: (reader) => unpack(packed.read(reader)), write: (writer, value) => packed.write(writer, pack(value)) };
 }
 
+/** The fields of a variant that this client neither sends nor is sent. It only keeps the numbers of later ones. */
+export const UNUSED = { value: choice() as Codec<never> };
+
 /** Variants, numbered in the order written and told apart by `kind`. A lone unnamed field is called `value`. */
 export function variants<V extends Record<string, Fields>>(kinds: V): Codec<Variant<V>> {
   const all = Object.entries(kinds).map(([kind, fields]) => ({ kind, body: struct(fields) }));

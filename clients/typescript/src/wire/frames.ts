@@ -10,12 +10,14 @@ import {
   pair,
   string,
   struct,
+  UNUSED,
   u8,
   u32,
   u64,
   variants,
 } from "./bcs.js";
 import { Addressed, Entry, Head, Header, Opening } from "./entries.js";
+import { Vault } from "./keys.js";
 import { ChainPart, ChainRecord, Hint } from "./records.js";
 import { Hash, Invite, Key, Member, Roots, Salt, Settings, signed, token } from "./state.js";
 
@@ -193,6 +195,10 @@ export const Frame = variants({
   Status: { value: Status },
   Offers: {},
   Attested: { value: signed(Attestation) },
+  Parcel: UNUSED,
+  Vouch: UNUSED,
+  Branches: UNUSED,
+  Vault: { value: Vault },
 });
 export type Frame = Infer<typeof Frame>;
 

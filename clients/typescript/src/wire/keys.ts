@@ -1,6 +1,6 @@
 // The formats of a user's certificates, and of what their home keeps for their phrase.
 
-import { bytes, type Infer, list, option, struct, u32, variants } from "./bcs.js";
+import { bytes, type Infer, list, option, string, struct, u32, variants } from "./bcs.js";
 import { Hint } from "./records.js";
 import { Hash, Key, RecoveryId, Signature } from "./state.js";
 
@@ -18,7 +18,11 @@ export type Certificate = Infer<typeof Certificate>;
 export const Signer = variants({ First: {}, Appointing: { value: RecoveryId }, Certified: { value: Certificate } });
 export type Signer = Infer<typeof Signer>;
 
-export const Note = variants({ First: { value: Hash }, Group: { id: Hash, hints: list(Hint) } });
+export const Note = variants({
+  First: { value: Hash },
+  Group: { id: Hash, hints: list(Hint) },
+  Handle: { value: string },
+});
 export type Note = Infer<typeof Note>;
 
 /** A note under the signing key with that number, or else under the recovery key. */
@@ -27,3 +31,7 @@ export type Sealed = Infer<typeof Sealed>;
 
 export const Vault = struct({ user: Key, certificate: Certificate, notes: list(Sealed), groups: list(Hash) });
 export type Vault = Infer<typeof Vault>;
+
+export const Deposit = struct({ home: Key, vault: Vault });
+export const Recall = struct({ home: Key, recovery: Key });
+export const Unregistration = struct({ user: Key, home: Key, handle: string });

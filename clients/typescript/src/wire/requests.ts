@@ -1,10 +1,10 @@
 // The formats of what a client sends.
 
-import { choice, type Infer, list, option, string, struct, u32, u64, variants } from "./bcs.js";
+import { choice, type Infer, list, option, string, struct, UNUSED, u32, u64, variants } from "./bcs.js";
 import { Addressed } from "./entries.js";
 import { Attestation, Statement } from "./frames.js";
-import { Certificate } from "./keys.js";
-import { ChainPart, Charter, Hint, Order } from "./records.js";
+import { Certificate, Deposit, Recall, Unregistration } from "./keys.js";
+import { Amendment, ChainPart, Charter, Hint, Order } from "./records.js";
 import { Hash, Key, Salt, signed } from "./state.js";
 
 export const Lookup = struct({
@@ -84,5 +84,16 @@ export const Request = variants({
   Attest: { value: Salt },
   Reached: { value: signed(Attestation) },
   Endorse: { value: signed(struct({ server: Key, group: Hash, chain: ChainPart })) },
+  Mandate: UNUSED,
+  Deliver: UNUSED,
+  Tell: UNUSED,
+  Vouch: UNUSED,
+  Declare: UNUSED,
+  Reopen: UNUSED,
+  Amend: { value: signed(Amendment) },
+  Certify: { group: Hash, tenure: u32, user: Key, certificate: Certificate },
+  Deposit: { value: signed(Deposit) },
+  Recall: { value: signed(Recall) },
+  Unregister: { value: signed(Unregistration) },
 });
 export type Request = Infer<typeof Request>;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use guildhall_client::{Client, Environment, Error, Group, Options, Recovered, Untold, View};
-use guildhall_protocol::limits::VAULT_NOTES_MAX;
+use guildhall_protocol::limits::{ABSENT_CERTIFICATES_MAX, VAULT_NOTES_MAX};
 use guildhall_protocol::{GroupId, KeyError, Keyring, Policy, Refusal, SecretKey};
 use guildhall_testhost::{Node, run};
 use tokio::time::sleep;
@@ -41,7 +41,7 @@ fn wrong_key(number: u32) -> Option<Error> {
 
 async fn replace(group: &Group) -> (Group, Untold) {
     let replacement = group.client().replacement(std::slice::from_ref(group)).await;
-    let Recovered { client, groups } = replacement.unwrap();
+    let Recovered { client, groups, .. } = replacement.unwrap();
     (groups[0].clone(), client.announce_keys(&groups).await)
 }
 
@@ -119,25 +119,60 @@ fn a_thief_can_fill_the_list_at_the_home_but_takes_nothing_off_it() {
         let world = Federation::new(Policy::Full).await;
         let group = world.victim(eve()).await;
         let stolen = group.client();
-        stolen.deposit(std::slice::from_ref(&group)).await.unwrap();
+        stolen.deposit("eve", std::slice::from_ref(&group)).await.unwrap();
         let made_up = |number: usize| {
             let mut id = GroupId::ZERO;
             id.0[..8].copy_from_slice(&number.to_le_bytes());
             stolen.group(id, &[])
         };
-        let noise = Vec::from_iter((0..VAULT_NOTES_MAX).map(made_up));
-        assert!(matches!(stolen.deposit(&noise).await, Err(Error::Full { .. })));
-        stolen.deposit(&noise[1..]).await.unwrap();
+        let noise = Vec::from_iter((1..VAULT_NOTES_MAX).map(made_up));
+        assert!(matches!(stolen.deposit("eve", &noise).await, Err(Error::Full { .. })));
+        stolen.deposit("eve", &noise[1..]).await.unwrap();
         let rival = Keyring::from(eve().first().clone()).with_recovery([2; 16]).unwrap();
         let outdated = Err(KeyError::Outdated.into());
-        assert_eq!(stolen.with_keys(rival.replacement(7).unwrap()).deposit(&[]).await, outdated);
+        assert_eq!(
+            stolen.with_keys(rival.replacement(7).unwrap()).deposit("eve", &[]).await,
+            outdated
+        );
 
         let later = stolen.with_keys(eve().replacement(0).unwrap());
-        later.deposit(&noise[..1]).await.unwrap();
-        assert_eq!(stolen.deposit(&[]).await, outdated);
+        later.deposit("eve", &noise[..1]).await.unwrap();
+        assert_eq!(stolen.deposit("eve", &[]).await, outdated);
         let recovered =
             Client::recover(eve().phrase().unwrap(), world.environment(), world.at_home()).await;
-        let Recovered { client, groups } = recovered.unwrap();
+        let Recovered { client, groups, .. } = recovered.unwrap();
         assert_eq!((client.keyring().keys().number, groups[0].id()), (1, group.id()));
+    });
+}
+
+#[test]
+fn a_former_member_is_told_when_the_group_takes_no_more_of_their_certificates() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        world.victim(eve()).await.leave(world.stream).await.unwrap();
+        let after = |number: u8| world.under(eve().replacement(number.into()).unwrap());
+        for number in 0..ABSENT_CERTIFICATES_MAX {
+            after(number).announce_keys().await.unwrap();
+        }
+        let last = after(ABSENT_CERTIFICATES_MAX);
+        assert_eq!(last.announce_keys().await, Err(Refusal::TooLarge.into()));
+        last.join(&world.link, &View::default()).await.unwrap();
+        last.announce_keys().await.unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "K430: a replaced key has joined a group that its user was never in")]
+fn a_replaced_key_joins_no_other_group() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        replace(&world.victim(eve()).await).await;
+        let other = world.owner.client().found(&world.second, "Other", Policy::Full).await.unwrap();
+        let link = other.invite(&[other.id().stream()], HOUR, None).await.unwrap();
+        let joined = world.under(eve()).client().join(&link, &View::default()).await;
+        assert!(
+            joined.is_err(),
+            "K430: a replaced key has joined a group that its user was never in"
+        );
     });
 }

@@ -77,7 +77,10 @@ async fn show_phrase(account: &mut Account) -> Outcome {
         let first = |now: Option<SavedKeys>| now.filter(|it| it.keyring.recovery().is_some());
         account.store.update_keys(|now| Ok(first(now).unwrap_or(added)))?;
         // Each group keeps the first that it hears of, so a second device must not spread another.
-        if let Err(Error::Keys(KeyError::Outdated)) = account.client(None)?.deposit(&[]).await {
+        if let Some(home) = account.store.home()?
+            && let Err(Error::Keys(KeyError::Outdated)) =
+                account.client(None)?.deposit(&home.handle, &[]).await
+        {
             account.store.update_keys(|_| Ok(old))?;
             return Err(Failure::from(Error::from(KeyError::OtherRecovery)).next(
                 "guildhall key restore; if you never made a phrase, someone else has your key",
@@ -114,14 +117,14 @@ fn keep(account: &Account, keyring: &Keyring) -> Outcome {
 
 async fn restore(account: &mut Account, home: Option<Hint>) -> Outcome<String> {
     let phrase = account.ask_for_phrase()?;
-    let saved = account.store.home()?;
-    let home = home.or(saved.clone().map(|home| home.server));
-    let handle = saved.filter(|it| Some(it.server.server) == home.as_ref().map(|home| home.server));
-    let options = account.options(home.clone(), handle.map(|home| home.handle));
-    let Recovered { client, groups } = Client::recover(&phrase, environment(), options).await?;
+    let (saved, saved_handle) = account.store.home()?.map(|it| (it.server, it.handle)).unzip();
+    let home = home.or(saved);
+    let options = account.options(home.clone(), None);
+    let Recovered { client, groups, handle } =
+        Client::recover(&phrase, environment(), options).await?;
     keep(account, client.keyring())?;
     account.hold_home(Hold::Change);
-    let handle = client.options().name.clone();
+    let handle = handle.or(saved_handle).unwrap_or_default();
     account.store.set_home(home.map(|server| Home { server, handle }).as_ref())?;
     if client.options().home.is_none() {
         account.output.warn("without a home, your groups and any later key are not known: name it, or open each group with `guildhall group show ID --server SERVER`");
@@ -158,7 +161,8 @@ async fn replace(account: &mut Account) -> Outcome<String> {
     account.ask_for_phrase()?;
     account.hold_home(Hold::Keep);
     let client = account.client(None)?;
-    let Recovered { client, groups } = client.replacement(&account.saved_groups(&client)?).await?;
+    let Recovered { client, groups, .. } =
+        client.replacement(&account.saved_groups(&client)?).await?;
     keep(account, client.keyring())?;
     announce(account, &client, groups).await?;
     Ok("Your key is replaced, and your invites have ended. On each device that you still have: guildhall key restore".into())

@@ -8,3 +8,4 @@ mod quick;
 mod replay;
 mod restores;
 mod stampede;
+mod thieves;

@@ -20,6 +20,11 @@ fn attestation() -> Signed<Attestation> {
     key("server 0").sign(Attestation { server: id("server 0"), nonce: [9; 16] })
 }
 
+fn vault() -> Box<Vault> {
+    let vault = crate::keys::eve(1).vault([Note::Handle("eve".into())]).unwrap();
+    Vault { groups: vec![GroupId([5; 32])], ..vault }.into()
+}
+
 fn of_case(name: &str) -> &'static crate::cases::Exchange {
     &CASES.iter().find(|case| case.name == name).unwrap().exchange
 }
@@ -53,7 +58,21 @@ pub fn requests() -> Vec<Request> {
         time_left_ms: 19_500,
         chain: Some(chain.clone()),
     };
+    let eve = crate::keys::eve(1);
+    let recovery = eve.phrase().unwrap().recovery();
     let made = [
+        Request::Amend(
+            key("ben").sign(moved.chain.amendment(Provision::OwnerKey(recovery.public()))),
+        ),
+        Request::Certify {
+            group,
+            tenure: 2,
+            user: eve.user(),
+            certificate: eve.credential().unwrap(),
+        },
+        Request::Deposit(eve.signing().sign(Deposit { home, vault: vault() })),
+        Request::Recall(recovery.sign(Recall { home, recovery: recovery.public() })),
+        Request::Unregister(key("ada").sign(Unregistration { user, home, handle: "ada".into() })),
         Request::Chain { group, known: 2, last: Some(moved.chain.tenures()[1].record) },
         Request::Lookup(key("ada").sign(lookup)),
         Request::Ask(key("ada").sign(ask.clone())),
@@ -124,7 +143,7 @@ fn frames() -> Vec<Frame> {
     .map(Frame::Status);
     [
         &answered[..],
-        &[Frame::Renew, Frame::Done],
+        &[Frame::Renew, Frame::Done, Frame::Vault(vault())],
         &problems.map(Frame::Problem),
         &statuses,
         &[Frame::Offers, Frame::Attested(attestation())],

@@ -1,0 +1,32 @@
+// A request that only one server can answer, and that therefore has no route.
+
+import { Lie } from "../lie.js";
+import { PAUSE_MAX } from "../routing/step.js";
+import type { Frame } from "../wire/frames.js";
+import type { Request } from "../wire/requests.js";
+import { CallFailed, Declined, errorOf, Incompatible, Unreachable } from "./errors.js";
+import type { Link } from "./link.js";
+import { backoffMs, never, race, sleep } from "./timing.js";
+
+/** The answer, which is of that `kind`. Only a busy server is asked again. Throws `Declined` if it says no. */
+export async function soleCall<Kind extends Frame["kind"]>(
+  link: Link,
+  request: Request,
+  kind: Kind,
+  limitMs: number,
+): Promise<Extract<Frame, { kind: Kind }>> {
+  let cause: unknown = "no answer";
+  const ask = async (signal: AbortSignal): Promise<Frame | null> => {
+    for (let failures = 1; ; failures++) {
+      const { first } = await link.call(request, { signal });
+      if (first.kind === kind) return first;
+      cause = first.kind === "Problem" ? errorOf(first.value) : new Lie("Shape");
+      if (first.kind !== "Problem" || first.value.kind !== "Busy") return null;
+      await sleep(Math.min(first.value.retry_after_ms, PAUSE_MAX) + backoffMs(failures), signal);
+    }
+  };
+  const answer = await race((signal) => [ask(signal)], limitMs, never());
+  if (answer) return answer as Extract<Frame, { kind: Kind }>;
+  if (cause instanceof Declined || cause instanceof Incompatible) throw cause;
+  throw new Unreachable([new CallFailed(link.addresses.join(), cause)]);
+}
