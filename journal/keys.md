@@ -45,4 +45,4 @@ Then, that a return must show the recovery key: that locked out a second machine
 
 ## Costs
 
-FIGURES
+A join with a recovery key has 16 more bytes, and the same two signatures and requests. Every entry and ask has one more byte.

@@ -134,7 +134,6 @@ impl Account {
                 "your home has not listed your groups for your recovery phrase: {cause}; later: guildhall key sync"
             ));
         }
-        self.prompt();
     }
 
     /// A client that goes by `name`, or else by the user's handle.

@@ -108,6 +108,7 @@ impl GroupCommand {
                     format_args!("Founded {}: {id}", quoted(&name)),
                 );
                 account.deposit().await;
+                account.prompt();
                 Ok(())
             }
             Self::List => account.groups()?.iter().try_for_each(|(id, name)| {

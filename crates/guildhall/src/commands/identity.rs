@@ -67,7 +67,7 @@ impl IdentityCommand {
             Self::Register { server, handle } => {
                 account.ensure_key()?;
                 account.hold_home(Hold::Change);
-                settle(account, Some(Home { server, handle })).await
+                settle(account, Some(Home { server, handle })).await.map(|()| account.prompt())
             }
             Self::Unregister => {
                 account.hold_home(Hold::Change);

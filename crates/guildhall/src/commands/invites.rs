@@ -102,6 +102,7 @@ impl Join {
             printed => printed.map_err(Failure::after_change)?,
         }
         account.deposit().await;
+        account.prompt();
         Ok(())
     }
 }
