@@ -7,6 +7,7 @@
 
 #![allow(missing_docs, reason = "a part of guildhall-server, which may change in any release")]
 
+mod accounts;
 mod ancestry;
 mod apply;
 mod checked;

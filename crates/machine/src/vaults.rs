@@ -1,12 +1,10 @@
-//! What a home keeps for its users' recovery phrases, and the closing of accounts.
+//! What a home keeps for its users' recovery phrases.
 
 use std::sync::Arc;
 
-use guildhall_protocol::{GroupId, Problem, PublicKey, Vault};
+use guildhall_protocol::{GroupId, PublicKey, Vault};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-
-use crate::{Outcome, View};
 
 type Rows = OrdMap<PublicKey, Arc<Vault>>;
 
@@ -57,7 +55,7 @@ impl Vaults {
         self.rows.insert(*user, vault);
     }
 
-    fn remove(&mut self, user: &PublicKey) {
+    pub(crate) fn remove(&mut self, user: &PublicKey) {
         let Some(vault) = self.rows.remove(user) else { return };
         self.users.remove(&vault.certificate.recovery);
         vault.groups.iter().for_each(|group| _ = self.owed.remove(&(*group, *user)));
@@ -76,37 +74,5 @@ impl From<(Rows, u64)> for Vaults {
 impl From<Vaults> for (Rows, u64) {
     fn from(vaults: Vaults) -> Self {
         (vaults.rows, vaults.closures)
-    }
-}
-
-impl View {
-    /// The user's vault once `added` is in it, unless that changes nothing.
-    pub fn after_deposit(&self, added: &Vault) -> Result<Option<Vault>, Problem> {
-        self.accounts.has(&added.user).then_some(()).ok_or(Problem::NotRegistered)?;
-        // Another user's vault under the same recovery key refuses it.
-        let held = self.vaults.rows.get(&added.user);
-        let held = held.or_else(|| self.vaults.by_recovery(&added.certificate.recovery));
-        let merged = held.map_or(added, Arc::as_ref).merged(added)?;
-        Ok(held.is_none_or(|held| **held != merged).then_some(merged))
-    }
-
-    pub(super) fn deposit(&mut self, added: &Vault) -> Outcome {
-        let Ok(merged) = self.after_deposit(added) else { return Outcome::Rejected };
-        merged.into_iter().for_each(|vault| self.vaults.insert(vault.into()));
-        Outcome::Done
-    }
-
-    /// Whose signature closes the account of `user`.
-    pub fn closing_key(&self, user: PublicKey) -> PublicKey {
-        self.vaults.rows.get(&user).map_or(user, |vault| vault.certificate.recovery)
-    }
-
-    pub(super) fn unregister(&mut self, user: PublicKey, handle: &str, key: PublicKey) -> Outcome {
-        if self.accounts.handles().get(handle) == Some(&user) && self.closing_key(user) == key {
-            Arc::make_mut(&mut self.accounts).remove(handle);
-            self.vaults.remove(&user);
-            self.vaults.closures += 1;
-        }
-        if self.accounts.has(&user) { Outcome::Rejected } else { Outcome::Done }
     }
 }

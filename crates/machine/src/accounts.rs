@@ -1,0 +1,39 @@
+//! Deposits in vaults, and the closing of accounts.
+
+use std::sync::Arc;
+
+use guildhall_protocol::{Problem, PublicKey, Vault};
+
+use crate::{Outcome, View};
+
+impl View {
+    /// The user's vault once `added` is in it, unless that changes nothing.
+    pub fn after_deposit(&self, added: &Vault) -> Result<Option<Vault>, Problem> {
+        self.accounts.has(&added.user).then_some(()).ok_or(Problem::NotRegistered)?;
+        // Another user's vault under the same recovery key refuses it.
+        let held = self.vaults.rows().get(&added.user);
+        let held = held.or_else(|| self.vaults.by_recovery(&added.certificate.recovery));
+        let merged = held.map_or(added, Arc::as_ref).merged(added)?;
+        Ok(held.is_none_or(|held| **held != merged).then_some(merged))
+    }
+
+    pub(super) fn deposit(&mut self, added: &Vault) -> Outcome {
+        let Ok(merged) = self.after_deposit(added) else { return Outcome::Rejected };
+        merged.into_iter().for_each(|vault| self.vaults.insert(vault.into()));
+        Outcome::Done
+    }
+
+    /// Whose signature closes the account of `user`.
+    pub fn closing_key(&self, user: PublicKey) -> PublicKey {
+        self.vaults.rows().get(&user).map_or(user, |vault| vault.certificate.recovery)
+    }
+
+    pub(super) fn unregister(&mut self, user: PublicKey, handle: &str, key: PublicKey) -> Outcome {
+        if self.accounts.handles().get(handle) == Some(&user) && self.closing_key(user) == key {
+            Arc::make_mut(&mut self.accounts).remove(handle);
+            self.vaults.remove(&user);
+            self.vaults.closures += 1;
+        }
+        if self.accounts.has(&user) { Outcome::Rejected } else { Outcome::Done }
+    }
+}
