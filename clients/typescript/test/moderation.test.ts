@@ -48,6 +48,7 @@ test("each rule refuses in clear words", { timeout: 120_000 }, async () => {
   await set({ kind: "SlowS", value: 3600 });
   await bob.sendText(id, "once");
   await assert.rejects(bob.sendText(id, "twice"), /slow mode is on/);
+  await bob.write(id, { kind: "SetName", value: "once" });
   await assert.rejects(bob.write(id, { kind: "SetName", value: "twice" }), { refusal: "SlowMode" });
   await set({ kind: "ReadOnly", value: true });
   await assert.rejects(bob.sendText(id, "scam"), /only moderators can post/);

@@ -34,8 +34,8 @@ impl Group {
         Ok((count, self.leave(stream).await.map_err(|it| it.after_changes(count))?))
     }
 
-    /// Those of the user's texts in the [`OWN_SLOTS`] slots from the index `from`.
-    pub(crate) async fn retractions(
+    /// What would retract each of the user's texts in the [`OWN_SLOTS`] slots from the index `from`.
+    pub async fn retractions(
         &self,
         shown: &VerifiedStream,
         from: u64,

@@ -174,7 +174,12 @@ pub fn slot(users: &mut impl Numbering, commit: &Commit) -> Slot {
     let (header, fact) = (commit.header(), fact(users, commit.entry()));
     let is_ruled = matches!(
         fact,
-        Fact::Message | Fact::Purge(_) | Fact::Set(_) | Fact::SetName(..) | Fact::SetProfile(..)
+        Fact::Message
+            | Fact::Purge(_)
+            | Fact::Set(_)
+            | Fact::SetName(..)
+            | Fact::SetHome(..)
+            | Fact::SetProfile(..)
     );
     Slot {
         id: digest(&commit.id().0),

@@ -18,12 +18,14 @@ pub enum Meter {
     Joins(PublicKey),
     /// The positions in a moderator's purges that reach back past [`crate::limits::RECENT_S`].
     OldPurges(PublicKey),
+    /// As [`Self::Posts`], for their changes of name, home or application keys.
+    Changes(PublicKey, u32),
 }
 
 impl Meter {
     fn period_s(self) -> u32 {
         match self {
-            Self::Posts(_, slow_s) => slow_s,
+            Self::Posts(_, slow_s) | Self::Changes(_, slow_s) => slow_s,
             Self::Joins(_) => 60,
             Self::OldPurges(_) => 24 * 3600,
         }

@@ -12,7 +12,8 @@ use crate::{Content, Entry, Facts, PublicKey, Refusal, Role, Setting, State, Tim
 pub struct Rules {
     /// Only moderators post.
     pub read_only: bool,
-    /// A plain member waits so long between two messages or changes of name. 0 is off.
+    /// A plain member waits so long between two messages, and between two changes of their name,
+    /// their home or an application key. 0 is off.
     pub slow_s: u32,
     /// Only the group's moderators make circles. Group-wide stream only.
     pub no_circles: bool,
@@ -117,6 +118,15 @@ impl Rules {
     }
 }
 
+/// What slow mode counts `content` as. It never holds up a leave or a retraction.
+fn slowed(content: &Content) -> Option<fn(PublicKey, u32) -> Meter> {
+    match content {
+        Content::Message { .. } => Some(Meter::Posts),
+        Content::Set(_) => Some(Meter::Changes),
+        _ => content.changes_profile().then_some(Meter::Changes),
+    }
+}
+
 impl State {
     /// Counts `entry` against the rate that holds for it, if any. It is the fold's last check.
     pub(crate) fn meter(
@@ -126,14 +136,13 @@ impl State {
         cited: Option<Facts>,
     ) -> Result<(), Refusal> {
         let (Rules { slow_s, guarded, .. }, author) = (self.settings.rules, entry.author);
+        if slow_s > 0
+            && let Some(meter) = slowed(&entry.content)
+            && self.role(&author) == Some(Role::Member)
+        {
+            return self.meters.spend(meter(author, slow_s), 1, 1, time).map_err(Refusal::SlowMode);
+        }
         match entry.content {
-            Content::Message { .. } | Content::SetName(_) | Content::SetProfile(_)
-                if slow_s > 0 && self.role(&author) == Some(Role::Member) =>
-            {
-                self.meters
-                    .spend(Meter::Posts(author, slow_s), 1, 1, time)
-                    .map_err(Refusal::SlowMode)
-            }
             Content::Join { invite, .. } => {
                 let Some(most) = self.invites.get(&invite).and_then(|it| it.gate.per_minute) else {
                     return Ok(());

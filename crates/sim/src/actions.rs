@@ -165,6 +165,7 @@ impl<'a> Actor<'a> {
                 let heir = self.cast.users[(self.user + 1) % KEEPERS].client.user();
                 handle.pass_ownership(self.guild.id.stream(), heir).await.map(drop)
             }
+            Action::Retract if dice.one_in(8) => self.retract_some(stream).await,
             Action::Set if dice.one_in(2) => self.write(Action::Moderate, stream).await,
             _ => self.write(action, stream).await,
         };
@@ -260,6 +261,16 @@ impl<'a> Actor<'a> {
         };
         // A failure is the guest's, and is judged by their route.
         let _ = self.cast.stage.vet(handle, answered.await);
+        Ok(())
+    }
+
+    /// Retracts some of the texts that the authority says are the user's, from any of their stays.
+    async fn retract_some(&mut self, stream: StreamId) -> Result<(), Error> {
+        let shown = self.handle.read(stream, Window::NONE).await?.stream;
+        let from = self.cast.stage.dice.within(0..shown.indexes().end);
+        for content in self.handle.retractions(&shown, from).await?.into_iter().take(3) {
+            self.submit(vec![self.handle.sign(stream, content).await?]).await?;
+        }
         Ok(())
     }
 

@@ -147,7 +147,7 @@ fn one_command_clears_a_raid() {
 }
 
 #[test]
-#[ignore = "a measurement, for a release build"]
+#[ignore = "a measurement"]
 fn one_command_clears_five_thousand_raiders() {
     clear_a_raid_of(5000);
 }

@@ -22,8 +22,8 @@ pub struct Rules {
 
 #[derive(Default)]
 pub(super) struct Times {
-    /// Each member's last post under each wait.
-    posts: FxHashMap<(UserNumber, u32), u32>,
+    /// Each member's last message, and last other write, under each wait.
+    posts: FxHashMap<(UserNumber, bool, u32), u32>,
     /// When each invite's last minute began, and how many it has admitted since.
     joins: FxHashMap<Digest, (u32, u32)>,
 }
@@ -46,10 +46,12 @@ impl State<'_> {
                 false
             }
             Message if rules.read_only && role == Some(Role::Member) => false,
-            Message | SetName(..) | SetProfile(..)
+            Message | SetName(..) | SetProfile(..) | SetHome(..) | Set(_)
                 if rules.slow_s > 0 && role == Some(Role::Member) =>
             {
-                let last = author.and_then(|it| self.times.posts.insert((it, rules.slow_s), time));
+                let last = author.and_then(|it| {
+                    self.times.posts.insert((it, *fact == Message, rules.slow_s), time)
+                });
                 last.is_none_or(|last| last + rules.slow_s <= time)
             }
             Join { invite, .. } => {

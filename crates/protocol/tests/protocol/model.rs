@@ -16,8 +16,8 @@ pub struct Model {
     pub settings: Settings,
     /// The commits that still hold a name or a topic which can be purged.
     pub texts: BTreeSet<u64>,
-    /// Each post by a plain member, with the wait of its time. Nothing is ever dropped.
-    pub posts: Vec<(PublicKey, u32, Time)>,
+    /// Each write by a plain member, whether it is a message, and the wait of its time. Nothing is ever dropped.
+    pub posts: Vec<((PublicKey, bool), u32, Time)>,
     /// Each join by an invite with a rate, and when its minute began.
     pub joins: Vec<(PublicKey, Time)>,
     /// Each commit's entry and time, and whether history was full after it.
@@ -221,9 +221,14 @@ impl Model {
     fn count(&mut self, old: &Self, entry: &Entry, time: Time) -> Result<(), Refusal> {
         let (author, slow_s) = (entry.author, old.settings.rules.slow_s);
         match entry.content {
-            Content::Message { .. } | Content::SetName(_) | Content::SetProfile(_)
+            Content::Message { .. }
+            | Content::SetName(_)
+            | Content::SetProfile(_)
+            | Content::SetHome(_)
+            | Content::Set(_)
                 if old.roster[&author].role == Role::Member =>
             {
+                let author = (author, entry.content.class() == Class::Message);
                 self.posts.push((author, slow_s, time));
                 let last = old.posts.iter().rfind(|it| (it.0, it.1) == (author, slow_s));
                 let wait_s = last.map_or(0, |it| (it.2 + slow_s).saturating_sub(time));
