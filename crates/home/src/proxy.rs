@@ -229,7 +229,8 @@ impl Home {
                 if open.tail.is_some() {
                     self.base.serving.admission.check(&[Load::Tails(user)])?;
                 }
-                let Answered { frame: answer, heads } = pass(Class::Join(user)).await?;
+                let class = if open.joins.is_empty() { Class::Resume } else { Class::Join };
+                let Answered { frame: answer, heads } = pass(class(user)).await?;
                 // Not `Busy`, which would say that nothing was done.
                 let answer = self
                     .base

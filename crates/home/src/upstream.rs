@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use futures::channel::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use futures::stream::{self, BoxStream, StreamExt};
-use guildhall_flow::{Flow, Room, Turn, Turns};
+use guildhall_flow::Turn;
 use guildhall_host::Net;
 use guildhall_protocol::{Card, Frame, GroupId, Problem, PublicKey, Signed, Status};
 use guildhall_serving::{Admission, Serving};
@@ -16,20 +16,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::way::Way;
-
-/// Requests under way on one trunk: 6,000 a second over a path of 80 ms.
-const LIVE_WINDOW: usize = 512;
-const HISTORY_WINDOW: usize = 128;
-/// Orders to hand off, which may take hours. With the live requests they must leave room for pings
-/// among the 1,024 calls that an authority allows on one connection.
-const ORDERS_WINDOW: usize = 256;
-/// Requests that wait for a place in one window, and those of one user.
-const WAITING_MAX: usize = 1 << 15;
-const WAITING_PER_USER_MAX: usize = 1024;
-
-/// The share and weight of writes and checks. They give their places back soon, where a crowd's joins
-/// keep theirs while they wait at the authority.
-const BRIEF: (u8, u32) = (1, 16);
+use crate::windows::Windows;
 
 /// A request's place in its window.
 pub(crate) type Place = Turn<PublicKey>;
@@ -45,9 +32,7 @@ pub struct Upstream {
     requests_made: AtomicU64,
     /// For the flushes of its trunk.
     pub(crate) dictionary: Mutex<Dictionary>,
-    live: Turns<PublicKey>,
-    history: Turns<PublicKey>,
-    orders: Turns<PublicKey>,
+    pub(crate) windows: Windows,
 }
 
 /// What the trunk's task shows of its state. Nobody else writes it.
@@ -120,13 +105,7 @@ impl Upstream {
             reminders: watch::Sender::default(),
             requests_made: AtomicU64::new(0),
             dictionary: Mutex::default(),
-            live: Turns::with_room(Room::for_crowds(
-                LIVE_WINDOW,
-                WAITING_MAX,
-                WAITING_PER_USER_MAX,
-            )),
-            history: Turns::new(HISTORY_WINDOW, WAITING_MAX, WAITING_PER_USER_MAX),
-            orders: Turns::new(ORDERS_WINDOW, WAITING_MAX, WAITING_MAX),
+            windows: Windows::default(),
         };
         (upstream, received)
     }
@@ -202,14 +181,7 @@ impl Upstream {
 
     /// Waits until the window has room for a request of `class`.
     pub(crate) async fn turn(&self, class: Class) -> Result<Place, Problem> {
-        let turn = match class {
-            Class::Join(user) => self.live.take(user).await,
-            Class::Live(user) => {
-                self.live.take_in(|| Flow { share: BRIEF, ..Flow::of(user) }, 1).await
-            }
-            Class::History(user) => self.history.take(user).await,
-            Class::Control => self.orders.take(PublicKey::ZERO).await,
-        };
+        let turn = self.windows.take(class).await;
         turn.ok_or(Problem::Busy { retry_after_ms: 1000 })
     }
 
@@ -225,10 +197,7 @@ impl Upstream {
         let (sender, mut orders) = mpsc::unbounded();
         self.command(Command::Request(id, class, sender));
         let mut ending = Ending(self, Event::Cancelled(id));
-        let user = match class {
-            Class::Live(user) | Class::Join(user) | Class::History(user) => user,
-            Class::Control => PublicKey::ZERO,
-        };
+        let user = class.user();
         let mut order = orders.next().await;
         loop {
             let (way, send) = match order.ok_or(Problem::Unavailable)? {

@@ -10,6 +10,8 @@ use guildhall_host::{Call, Frames, Lane, Net, NetError, Reply, Route, ServerKey}
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{Card, Hint, PublicKey, Signed, encode_versioned};
 use guildhall_trunk::{Class, Links, Up, ViaReplica};
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::base::Base;
 use crate::{Place, SiblingRequest};
@@ -25,6 +27,8 @@ pub(crate) struct Ways {
     card: Arc<Signed<Card>>,
     addresses: Vec<Arc<str>>,
     siblings: usize,
+    /// The least time that one of the trunk's own calls to the authority has taken.
+    quickest: Arc<Mutex<Option<Duration>>>,
 }
 
 /// How to make one call to a peer.
@@ -52,7 +56,14 @@ impl Ways {
         let all = ranked.chain(rotated(&ways, first));
         let addresses = Vec::from_iter(all.map(|(_, address)| address.as_str().into()));
         let (net, siblings) = (base.serving.host.net.clone(), addresses.len() - ways.len());
-        Self { net, home: base.server(), card: Arc::new(card), addresses, siblings }
+        Self {
+            net,
+            home: base.server(),
+            card: Arc::new(card),
+            addresses,
+            siblings,
+            quickest: Arc::default(),
+        }
     }
 
     pub fn authority(&self) -> PublicKey {
@@ -95,7 +106,20 @@ impl Ways {
         up: Up,
     ) -> BoxFuture<'static, Option<(Bytes, Frames)>> {
         let call = self.to(peer, has_trunk).call(&*self.net, Class::Control, up, |reply| reply);
-        call.map(Result::ok).boxed()
+        let (quickest, began) =
+            (self.is_direct(peer).then(|| self.quickest.clone()), Instant::now());
+        let note = move |_: &_| {
+            if let Some(mut least) = quickest.as_ref().map(|it| it.lock()) {
+                *least = Some(began.elapsed().min(least.unwrap_or(Duration::MAX)));
+            }
+        };
+        call.map(|reply| reply.ok().inspect(note)).boxed()
+    }
+
+    /// What the windows of a trunk to `peer` go by. A sibling has windows of its own, which know the
+    /// path, so those before it are as wide as they can be.
+    pub fn least_round_trip(&self, peer: usize) -> Duration {
+        if self.is_direct(peer) { self.quickest.lock().unwrap_or_default() } else { Duration::MAX }
     }
 }
 
@@ -142,8 +166,11 @@ impl Way {
         };
         let call = Call { server: self.server, address: self.address, lane, route, body };
         // One first screen that the home does not have about fills a quiet connection's window.
-        let reply =
-            if matches!(class, Class::Join(_)) { net.call_wide(call) } else { net.call(call) };
+        let reply = if matches!(class, Class::Join(_) | Class::Resume(_)) {
+            net.call_wide(call)
+        } else {
+            net.call(call)
+        };
         async move {
             let mut frames = Frames::new(count(reply.await?), bytes_max);
             let first = frames.next_prefixed().await?;

@@ -18,8 +18,8 @@ pub(crate) const FRAME_BYTES_MAX: u32 = 64 << 10;
 pub(crate) const HEADER_BYTES_MAX: u32 = 8 << 10;
 /// Calls that a replica may have open on one connection to another.
 pub(crate) const SERVER_CALLS_MAX: u32 = 1 << 18;
-/// The same for any other server, which may be a stranger. A home's trunk has 512 requests under way.
-pub(crate) const PEER_CALLS_MAX: u32 = 1 << 10;
+/// The same for any other server, which may be a stranger. A home's trunk has nearly so many under way, on a long path.
+pub(crate) const PEER_CALLS_MAX: u32 = 1 << 13;
 /// The library ends a connection after this many stream errors in its whole life. Data that
 /// crosses a cancellation can count as one, so its default of 1,024 is too few between servers.
 pub(crate) const STREAM_ERRORS_MAX: usize = 1 << 20;

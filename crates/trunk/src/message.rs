@@ -82,12 +82,24 @@ impl Up {
 pub enum Class {
     /// Writes, spot checks and backfills, which take turns by user.
     Live(PublicKey),
-    /// Joins and other opens, which take turns with those, and keep to the trunk's replica longer.
+    /// Joins, which take turns with those, and keep to the trunk's replica longer.
     Join(PublicKey),
     /// Pages and listings, which take turns apart from those.
     History(PublicKey),
     /// The trunk's own calls, which never wait, and orders to hand off, which wait only for each other.
     Control,
+    /// Opens that join nothing. They go as joins do, but take turns apart from them.
+    Resume(PublicKey),
+}
+
+impl Class {
+    /// Whose turn it takes. The trunk's own calls are nobody's.
+    pub fn user(self) -> PublicKey {
+        match self {
+            Self::Live(user) | Self::Join(user) | Self::History(user) | Self::Resume(user) => user,
+            Self::Control => PublicKey::ZERO,
+        }
+    }
 }
 
 /// From one replica of a home to the one that has the trunk, which passes it on.

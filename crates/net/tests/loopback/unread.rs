@@ -50,7 +50,7 @@ async fn another_servers_further_calls_wait_and_any_number_may_be_cancelled() {
     let net = tap.net(peer([2; 32]));
     let _kept = hold(&net, &server).await;
     for _ in 0..30 {
-        let replies = join_all((1..1024).map(|_| hold(&net, &server))).await;
+        let replies = join_all((1..8192).map(|_| hold(&net, &server))).await;
         let mut extra = tokio::spawn(net.call(server.call("extra")));
         assert!(timeout(Duration::from_millis(20), &mut extra).await.is_err());
         drop(replies);

@@ -17,7 +17,7 @@ const JOIN_MARGIN: usize = 16;
 fn margin(class: Class) -> usize {
     match class {
         Class::Live(_) => WRITE_MARGIN,
-        Class::Join(_) => JOIN_MARGIN,
+        Class::Join(_) | Class::Resume(_) => JOIN_MARGIN,
         Class::History(_) | Class::Control => usize::MAX,
     }
 }
