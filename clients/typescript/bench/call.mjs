@@ -4,7 +4,7 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { Client, SecretKey } from "guildhall";
 import { PinnedTransport } from "guildhall/node";
 
-const [savedFile, seed, link, call, start] = process.argv.slice(2);
+const [savedFile, seed, link, call, argument] = process.argv.slice(2);
 const transport = new PinnedTransport();
 const client = new Client({ key: new SecretKey(seed), transport });
 const lines = [];
@@ -24,7 +24,7 @@ const calls = {
     writeFileSync(savedFile, group.save());
   },
   async resume(group) {
-    await catchUp(await group.resume());
+    await catchUp(await group.resume({ mode: argument ?? "Full" }));
   },
   async send(group) {
     note(group.id, await group.sendText(group.id, "Hello!"));
@@ -33,7 +33,7 @@ const calls = {
     for await (const [user] of group.list(group.id, "Roster")) lines.push({ user });
   },
   async history(group) {
-    for await (const page of group.pages(group.id, BigInt(start))) for (const commit of page) note(group.id, commit);
+    for await (const page of group.pages(group.id, BigInt(argument))) for (const commit of page) note(group.id, commit);
   },
 };
 

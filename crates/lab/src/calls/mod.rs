@@ -1,5 +1,6 @@
 //! Times each thing that a user calls, one at a time on idle servers, and checks every answer.
 
+mod absence;
 mod command_line;
 mod join;
 mod library;
@@ -31,6 +32,8 @@ enum Part {
     /// Needs `npm ci && npm run build`, and is skipped without.
     Typescript,
     Handoff,
+    /// A reader of messages, back after 100,000 joins and 100 messages.
+    Return,
 }
 
 #[derive(clap::Args)]
@@ -97,6 +100,9 @@ async fn measure(stage: &mut Stage, wanted: impl Fn(Part) -> bool) -> anyhow::Re
     if wanted(Part::Handoff) {
         library::hand_off(stage).await?;
         command_line::hand_back(stage).await?;
+    }
+    if wanted(Part::Return) {
+        absence::measure(stage).await?;
     }
     Ok(())
 }

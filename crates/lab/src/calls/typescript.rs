@@ -22,7 +22,15 @@ struct Called {
     lines: Vec<Line>,
 }
 
-fn call(stage: &Stage, key: &SecretKey, words: &[&str]) -> anyhow::Result<(Vec<Line>, Duration)> {
+pub fn is_built() -> bool {
+    Path::new(CLIENT).join("dist").exists()
+}
+
+pub fn call(
+    stage: &Stage,
+    key: &SecretKey,
+    words: &[&str],
+) -> anyhow::Result<(Vec<Line>, Duration)> {
     let mut node = Command::new("node");
     node.arg(Path::new(CLIENT).join("bench/call.mjs")).arg(stage.directory.join("saved"));
     run_to_file(stage, node.arg(hex::encode(key.seed())).arg(stage.link.to_string()).args(words))?;
@@ -31,7 +39,7 @@ fn call(stage: &Stage, key: &SecretKey, words: &[&str]) -> anyhow::Result<(Vec<L
 }
 
 pub async fn measure(stage: &mut Stage) -> anyhow::Result<()> {
-    if !Path::new(CLIENT).join("dist").exists() {
+    if !is_built() {
         println!("# the TypeScript client is not built, and is skipped");
         return Ok(());
     }
