@@ -6,7 +6,7 @@ import { inspect } from "node:util";
 import { type Header, hash, parseHint, type SecretKey } from "guildhall";
 import { append, headOf, openTip, type Tip } from "../../../clients/typescript/dist/rules/tip.js";
 import { cover, Tree } from "../../../clients/typescript/dist/rules/tree.js";
-import { windowRange } from "../../../clients/typescript/dist/verify/snapshot.js";
+import { windowRange } from "../../../clients/typescript/dist/rules/window.js";
 import { type Replica, startServer } from "../cluster.js";
 import { Founder } from "../founder.js";
 import { must } from "../program.js";
@@ -58,10 +58,12 @@ class Past {
       head: { header, peaks: opening.peaks, roots: tip.roots },
       seal: seal === null ? null : this.span(seal),
       known: known === null ? null : this.inclusion(known),
-      page: near === null ? null : { span: this.span(near), purges: [] },
+      page: near === null ? null : { span: this.span(near), skips: new Uint8Array(), purges: [] },
     };
     const verdicts =
-      near === null ? [] : [{ kind: "Pages", value: hash.pages([{ start: near, count: 1n, withheld: [] }]) } as const];
+      near === null
+        ? []
+        : [{ kind: "Pages", value: hash.pages([{ start: near, count: 1n, withheld: [], skipped: [] }]) } as const];
     const told = { ...truth.statement.value, request: hash.ask(ask), heads: [headOf(tip)], verdicts };
     const statement = key.signed(hash.statement, { ...told, time: Math.floor(Date.now() / 1000) });
     return operation.kind === "Open" || want

@@ -6,7 +6,7 @@ import { randomHex } from "../src/rules/keys.js";
 import { settingsAfter } from "../src/rules/settings.js";
 import { append, headOf, type Tip } from "../src/rules/tip.js";
 import { cover, Tree } from "../src/rules/tree.js";
-import { windowRange } from "../src/verify/snapshot.js";
+import { windowRange } from "../src/rules/window.js";
 import { decodeMessage, encode } from "../src/wire/bcs.js";
 import { type Header, NO_ANNEX, type Opening, Slot } from "../src/wire/entries.js";
 import type { Frame, Span, StreamSnapshot, Verdict } from "../src/wire/frames.js";
@@ -142,7 +142,10 @@ export class Stream {
       membership: [{ kind: "Leaf", key: reader.public, value: row }],
       seal: settings.seal === null ? null : this.span(settings.seal, settings.seal + 1n),
       known: showsDescent && known < tree.size ? proof(known) : null,
-      page: start < end ? { span: this.span(start, end), purges: named.map((at) => this.span(at, at + 1n)) } : null,
+      page:
+        start < end
+          ? { span: this.span(start, end), skips: new Uint8Array(), purges: named.map((at) => this.span(at, at + 1n)) }
+          : null,
       warrants: this.warrants,
     };
   }
@@ -212,7 +215,7 @@ export class Forger {
       const { start, end } = want ? windowRange(want.window, row?.floor ?? 0n, tip.tree.size) : { start: 0n, end: 0n };
       const page = slots.slice(Number(start), Number(end));
       const withheld = page.flatMap((it, index) => ("purge" in it ? [[BigInt(index), it.purge] as const] : []));
-      return start < end ? { start, count: end - start, withheld } : null;
+      return start < end ? { start, count: end - start, withheld, skipped: [] } : null;
     });
     const pages: Verdict[] = outlines.some(Boolean) ? [{ kind: "Pages", value: hash.pages(outlines) }] : [];
     const tail = operation.kind === "Open" && operation.tail ? this.tail : [];

@@ -154,7 +154,7 @@ impl Grant {
             .filter(|known| (self.floor..stream.size() - 1).contains(known));
         let page = want.map(|want| reader.page(want.window, self.floor, page_bytes));
         let page = page.transpose()?.flatten();
-        let end = page.as_ref().map(|page| page.span.opening.position + page.span.slots.count());
+        let end = page.as_ref().map(|page| page.positions().end);
         let (header, roots) = (*stream.head(), *stream.tip().roots());
         let peaks = (!is_open || end != Some(stream.size())).then(|| reader.head_peaks());
         let with_seal = is_open && Want::needs_seal(want, stream.tip().is_group_wide());
@@ -189,7 +189,9 @@ impl Grant {
     ) -> Result<(StreamSnapshot, Blanks), ReadError> {
         let bare = Want { window: Window::NONE, ..want };
         let part = self.snapshot(archive, Reach::Bulk, Some(&bare), false, 0)?;
-        let reader = Reader::new(&self.stream, archive, Reach::Bulk);
+        // Members who return together all want the same few messages, each from a block of its own.
+        let reach = if want.window.skips() { Reach::Disk } else { Reach::Bulk };
+        let reader = Reader::new(&self.stream, archive, reach);
         let (page, blanks) =
             reader.page_with_blanks(want.window, self.floor, page_bytes, runs)?.unzip();
         let warrants = self.warrants(&reader, page.as_ref())?;

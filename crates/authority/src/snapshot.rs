@@ -38,7 +38,7 @@ fn parts(
         // With no room left, the stream still gets its proof of descent.
         let window = |want: &Want| if left > 0 { want.window } else { Window::NONE };
         let want = wants.get(&grant.stream()).map(|want| Want { window: window(want), ..*want });
-        let is_gap = matches!(want, Some(Want { window: Window::From { .. }, .. }));
+        let is_gap = want.is_some_and(|want| want.window.is_forwards());
         let bytes = left.min(if is_gap { GAP_BYTES } else { PAGE_BYTES_MAX });
         let part = grant.snapshot(archive, reach, want.as_ref(), true, bytes)?;
         left = left.saturating_sub(part.page.as_ref().map_or(0, Page::weight));

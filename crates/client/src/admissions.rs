@@ -10,6 +10,15 @@ use guildhall_protocol::{Member, PublicKey, Refusal, StreamId, Window};
 use crate::heads::SignedHead;
 use crate::{Error, Group};
 
+/// Where `window` would have started with no floor, given its `page`. One that goes back for messages
+/// has no start of its own, and if the floor stops it, its page has the commit there.
+pub(crate) fn wanted_from(window: Window, shown: &VerifiedStream, page: &[Commit]) -> u64 {
+    match (window, page.first()) {
+        (Window::MessagesBefore { .. }, Some(first)) => first.index(),
+        _ => window.within(0..shown.indexes().end).start,
+    }
+}
+
 impl Group {
     /// Keeps the heads of the circles that there was no [room](crate::heads::Heads::has_room_for)
     /// for, each once the user is proven to have entered it. A failure names its circle.

@@ -11,7 +11,7 @@ use futures::StreamExt;
 use guildhall_protocol::limits::READS_MAX;
 use guildhall_protocol::verify::{AuthorCheck, Commit, Lie};
 use guildhall_protocol::{
-    Chain, Claim, Facts, Head, Ledger, Owed, ReplayError, State, StreamId, Tip, Window,
+    Chain, Claim, Facts, Head, Ledger, Owed, Positions, ReplayError, State, StreamId, Tip, Window,
 };
 
 use crate::parallel::in_parallel;
@@ -167,9 +167,13 @@ struct Audited(StreamId);
 
 impl Source for Audited {
     type Page = Part;
-    const PAGE_SLOTS: u64 = 2048;
 
-    async fn read(self, group: Group, start: u64, mut count: u32) -> Result<(u64, Part), Error> {
+    fn page_slots(&self) -> u64 {
+        2048
+    }
+
+    async fn read(self, group: Group, positions: Positions) -> Result<(u64, Part), Error> {
+        let (start, mut count) = (positions.start, (positions.end - positions.start) as u32);
         let commits = loop {
             match read(&group, self.0, start, count).await {
                 // Halving a page that the authority cannot prove closes in on the commit at fault.

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{Head, Numbering, StreamId, TailMode};
+use guildhall_protocol::{Entry, Head, Numbering, StreamId, TailMode};
 
 use crate::cursor::Cursors;
 use crate::progress::Progress;
@@ -32,7 +32,7 @@ struct Step {
 
 pub(crate) struct Delivery {
     group: Group,
-    mode: TailMode,
+    pub mode: TailMode,
     selection: Selection,
     events: VecDeque<(Event, Option<(StreamId, Move)>)>,
     /// One for each event that has been taken and not confirmed.
@@ -146,26 +146,24 @@ impl Delivery {
         if is_read { cursor.commits } else { admission.end }
     }
 
-    /// Queues what the session has from `start` up to `head`. If that `is_last` of its stream,
-    /// nothing is left to a later session.
+    /// Queues what a reader in `mode` has from `start` up to `head`.
     pub fn deliver(
         &mut self,
         start: u64,
         head: Head,
         mut commits: Vec<Commit>,
         origin: Origin,
-        is_last: bool,
+        mode: TailMode,
     ) {
-        if self.selection.skips_movements && self.mode == TailMode::Messages {
-            let user = self.group.client().user();
-            commits.retain(|commit| {
-                let mover = commit.entry().and_then(|entry| entry.admits().or(entry.removes()));
-                mover.is_none_or(|mover| mover == user)
-            });
+        if self.mode != TailMode::Full {
+            // A page brings its first and last slot, whatever they hold.
+            let user = Some(self.group.client().user());
+            let is_own = |entry: &Entry| entry.admits().or(entry.removes()) == user;
+            commits.retain(|it| !it.is_skippable() || it.entry().is_some_and(is_own));
         }
-        let (stream, mode) = (head.stream, if is_last { TailMode::Full } else { self.mode });
+        let stream = head.stream;
         self.queue(
-            Event::Commits { stream, head, commits, origin },
+            Event::Commits { stream, head, commits, notices: Vec::new(), origin },
             stream,
             Move::Pass(mode, start),
         );
@@ -181,17 +179,15 @@ impl Delivery {
         let step = movement.and_then(|(stream, movement)| {
             let after = match (movement, &mut event) {
                 (Move::Place(cursor), _) => Progress::At(cursor),
-                (Move::Pass(mode, start), Event::Commits { head, commits, .. }) => {
+                (Move::Pass(mode, start), Event::Commits { head, commits, notices, .. }) => {
                     let before = self.cursor(stream).expect("a stream begins before its commits");
                     let positions = commits.iter().map(Commit::position);
                     let after = before.after(mode, start..head.position + 1, positions);
-                    commits.retain(|commit| {
-                        before.delivers(
-                            after,
-                            commit.position(),
-                            commit.header().class.is_counted(),
-                        )
+                    let is_counted = |commit: &Commit| commit.header().class.is_counted();
+                    let undue = commits.extract_if(.., |it| {
+                        !before.delivers(after, it.position(), is_counted(it))
                     });
+                    notices.extend(undue.filter(|it| !is_counted(it) && !it.is_skippable()));
                     Progress::At(after)
                 }
                 (Move::Pass(..), _) => unreachable!("only commits are passed"),

@@ -1,8 +1,8 @@
 //! Reading the commits that lie between a session's cursors and its snapshot's heads.
 
-use guildhall_protocol::Window;
 use guildhall_protocol::limits::READS_MAX;
 use guildhall_protocol::verify::Commit;
+use guildhall_protocol::{Positions, Window};
 
 use crate::heads::SignedHead;
 use crate::read_ahead::{ReadAhead, Source};
@@ -11,20 +11,39 @@ use crate::{Error, Group};
 /// Pages under way at once. The rest of what a replica allows is left to the application.
 const PAGES_MAX: usize = READS_MAX * 3 / 4;
 
-pub(crate) struct Gaps(ReadAhead<SignedHead>);
+/// Members who return together ask their home for the same pages, and few are cut short.
+const PAGE_SLOTS: u32 = 2048;
 
-/// The head is the snapshot's, which fixes every commit of the gap.
-impl Source for SignedHead {
+pub(crate) struct Gaps(ReadAhead<Gap>);
+
+#[derive(Clone)]
+struct Gap {
+    /// The snapshot's, which fixes every commit of the gap.
+    head: SignedHead,
+    /// Whether only messages are wanted.
+    skips: bool,
+    /// How many positions a page is expected to cover.
+    stride: u64,
+}
+
+impl Source for Gap {
     type Page = Vec<Commit>;
-    /// Members who return together ask their home for the same pages, and few are cut short.
-    const PAGE_SLOTS: u64 = 2048;
 
-    async fn read(self, group: Group, start: u64, count: u32) -> Result<(u64, Vec<Commit>), Error> {
-        let mut page = group.read_under(self, Window::From { start, count }).await?;
+    fn page_slots(&self) -> u64 {
+        self.stride
+    }
+
+    async fn read(self, group: Group, positions: Positions) -> Result<(u64, Vec<Commit>), Error> {
+        let Positions { start, end } = positions;
+        let window = match self.skips {
+            true => Window::MessagesFrom { start, end, count: PAGE_SLOTS },
+            false => Window::From { start, count: (end - start) as u32 },
+        };
+        let mut page = group.read_under(self.head, window).await?;
         if page.first().is_none_or(|first| first.index() != start) {
             page.clear();
         }
-        Ok((page.len() as u64, page))
+        Ok((page.last().map_or(0, |last| last.index() + 1 - start), page))
     }
 }
 
@@ -39,10 +58,13 @@ impl Gaps {
         self.0.is_empty()
     }
 
-    /// Adds the positions from `start` up to and including `head`.
-    pub fn add(&mut self, start: u64, head: SignedHead) {
+    /// Adds the positions from `start` up to and including `head`. A reader of messages says how
+    /// many it knows to be `counted`, so that pages can be read side by side.
+    pub fn add(&mut self, start: u64, head: SignedHead, counted: Option<u64>) {
         let positions = start..head.head.position + 1;
-        self.0.add(head, positions);
+        let spacing = counted.map_or(1, |counted| (positions.end - start) / counted.max(1));
+        let stride = spacing.max(1).saturating_mul(PAGE_SLOTS.into());
+        self.0.add(Gap { head, skips: counted.is_some(), stride }, positions);
     }
 
     /// The next commits, or none if the user's floor has moved past them. After an error, calling

@@ -11,6 +11,7 @@ use guildhall_protocol::{
 };
 use tokio::time::Instant;
 
+use crate::admissions::wanted_from;
 use crate::anchors::Anchors;
 use crate::ask::Asker;
 use crate::exchange::Exchange;
@@ -44,35 +45,49 @@ pub struct Pages {
     left: Positions,
     direction: Direction,
     page_slots: u32,
+    skips: bool,
 }
 
 impl Pages {
+    /// Has each page count messages, and hold only those, purges and changes of settings. The
+    /// rest is skipped with proof, at a cost that does not grow with it.
+    pub fn of_messages(self) -> Self {
+        Self { skips: true, ..self }
+    }
+
     /// The next page, which is never empty, or `None` at the end. After an error, calling again
     /// asks for the same page. Safe to cancel.
     pub async fn next(&mut self) -> Result<Option<Vec<Commit>>, Error> {
-        if self.left.is_empty() {
-            return Ok(None);
+        while !self.left.is_empty() {
+            let mut page = self.read().await?;
+            page.retain(|commit| !(self.skips && commit.is_skippable()));
+            if !page.is_empty() {
+                return Ok(Some(page));
+            }
         }
+        Ok(None)
+    }
+
+    async fn read(&mut self) -> Result<Vec<Commit>, Error> {
         let Positions { start, end } = self.left;
         let count = (end - start).min(self.page_slots.into()) as u32;
-        let window = match self.direction {
-            Direction::Forwards => Window::From { start, count },
-            Direction::Backwards => Window::Before { end, count },
+        let window = match (self.direction, self.skips) {
+            (Direction::Forwards, false) => Window::From { start, count },
+            (Direction::Backwards, false) => Window::Before { end, count },
+            (Direction::Forwards, true) => Window::MessagesFrom { start, end, count },
+            (Direction::Backwards, true) => Window::MessagesBefore { start, end, count },
         };
         let Reading { stream, mut page } = self.group.read(self.stream, window).await?;
         self.group.check_floor(&stream, &page, stream.numbering().index(start)).await?;
         let readable = stream.readable();
         self.left = start.max(readable.start)..end.min(readable.end);
         page.retain(|commit| self.left.contains(&commit.position()));
-        let (Some(first), Some(last)) = (page.first(), page.last()) else {
-            self.left = 0..0;
-            return Ok(None);
-        };
-        match self.direction {
-            Direction::Forwards => self.left.start = last.position() + 1,
-            Direction::Backwards => self.left.end = first.position(),
+        match (page.first().zip(page.last()), self.direction) {
+            (None, _) => self.left = 0..0,
+            (Some((_, last)), Direction::Forwards) => self.left.start = last.position() + 1,
+            (Some((first, _)), Direction::Backwards) => self.left.end = first.position(),
         }
-        Ok(Some(page))
+        Ok(page)
     }
 
     pub(crate) async fn all(mut self) -> Result<Vec<Commit>, Error> {
@@ -173,9 +188,17 @@ struct Export<F> {
 
 impl<T: Send + 'static, F: Fn(Vec<Commit>) -> T + Clone + Send + 'static> Source for Export<F> {
     type Page = T;
-    const PAGE_SLOTS: u64 = 1024;
 
-    async fn read(self, group: Group, start: u64, count: u32) -> Result<(u64, T), Error> {
+    fn page_slots(&self) -> u64 {
+        1024
+    }
+
+    async fn read(
+        self,
+        group: Group,
+        Positions { start, end }: Positions,
+    ) -> Result<(u64, T), Error> {
+        let count = (end - start) as u32;
         let page = group.read_indexes(self.stream, Window::From { start, count }).await?.page;
         // Only a loss, or leaving and rejoining, can move it meanwhile. Callers must have no hole.
         let start = self.numbering.position(start);
@@ -215,7 +238,7 @@ impl Group {
     ) -> Result<Reading, Error> {
         let reading = self.read_page(stream, window, authors).await?;
         self.check_receipts(&reading.stream).await?;
-        let start = window.within(0..reading.stream.indexes().end).start;
+        let start = wanted_from(window, &reading.stream, &reading.page);
         self.check_floor(&reading.stream, &reading.page, start).await.map(|()| reading)
     }
 
@@ -247,10 +270,10 @@ impl Group {
     /// arrive. Later reads ask for as few, and for twice as many after each quick one.
     async fn read_in_time(&self, mut read: Read<'_>) -> Result<Reading, Error> {
         loop {
-            let (Window::From { count, .. } | Window::Before { count, .. }) = &mut read.window;
             let most = self.knowledge().page_slots_max;
-            *count = most.min(*count);
-            let (count, began, exchange) = (*count, Instant::now(), Exchange::new(self));
+            let count = most.min(read.window.count());
+            read.window = read.window.with_count(count);
+            let (began, exchange) = (Instant::now(), Exchange::new(self));
             let error = match exchange.run(&mut read).await {
                 Ok((reading, _)) => {
                     if count == most && began.elapsed() < self.client().options().time_limit / 4 {
@@ -278,7 +301,7 @@ impl Group {
         page_slots: u32,
     ) -> Pages {
         let page_slots = page_slots.clamp(1, PAGE_SLOTS_MAX);
-        Pages { group: self.clone(), stream, left: positions, direction, page_slots }
+        Pages { group: self.clone(), stream, left: positions, direction, page_slots, skips: false }
     }
 
     /// What [`Group::pages`] gives going forwards, for long ranges. Signatures take most of the

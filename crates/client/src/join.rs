@@ -13,7 +13,7 @@ use crate::{Client, Error, Group, Selection, Session};
 /// What a session shows.
 #[derive(Clone, Debug)]
 pub struct View {
-    /// How many of the newest readable commits make a first screen.
+    /// How many of the newest readable commits make a first screen. For a light tail, how many messages.
     pub first_screen: u32,
     /// The streams that get one. `None` is the group-wide stream and those being joined.
     pub streams: Option<Vec<StreamId>>,
@@ -48,7 +48,7 @@ impl Group {
     }
 
     /// [`Group::join`] with a link, or else [`Group::resume`], for a selection. It returns with the
-    /// snapshot, and what that lacks of the first screens is read like a gap.
+    /// snapshot, and what that lacks of a full tail's first screens is read like a gap.
     pub async fn select(
         &self,
         link: Option<&InviteLink>,
@@ -82,13 +82,13 @@ impl Group {
 
     /// The current state of all the user's streams, with no commits.
     pub async fn snapshot(&self) -> Result<VerifiedSnapshot, Error> {
-        let (snapshot, _) = Opener::resuming(&BTreeMap::new(), None, None).snapshot(self).await?;
+        let (snapshot, _) = Opener::bare().snapshot(self).await?;
         if snapshot.streams().is_empty() { Err(Error::NotMember) } else { Ok(snapshot) }
     }
 
     /// Takes a snapshot, which hides the heads and receipts of each stream that it lacks.
     pub(crate) async fn hide_streams_left(&self) -> Result<(), Error> {
-        self.exchange(&mut Opener::resuming(&BTreeMap::new(), None, None)).await.map(drop)
+        self.exchange(&mut Opener::bare()).await.map(drop)
     }
 
     async fn start(
@@ -101,11 +101,14 @@ impl Group {
             return Err(Refusal::TooLarge.into());
         }
         let (has_whole_screens, selection) = (selection.is_none(), selection.unwrap_or_default());
-        let delivery = Delivery::new(self.clone(), view.tail.unwrap_or(TailMode::Full), selection);
-        let mut opener = Opener::resuming(&delivery.starts(), view.tail, self.client().pace());
+        let untailed = if selection.skips_movements { TailMode::Messages } else { TailMode::Full };
+        let (mode, pace) = (view.tail.unwrap_or(untailed), self.client().pace());
+        let delivery = Delivery::new(self.clone(), mode, selection);
+        let mut opener = Opener::resuming(&delivery.starts(), (mode, view.tail), pace);
         let joined = invites.iter().map(|(stream, _)| *stream);
         let usual = || joined.chain([self.id().stream()]).collect();
-        let screen = |stream| (stream, Window::newest(view.first_screen));
+        let newest = if mode == TailMode::Full { Window::newest } else { Window::newest_messages };
+        let screen = |stream| (stream, newest(view.first_screen));
         let screens = view.streams.clone().unwrap_or_else(usual).into_iter().map(screen).collect();
         for (&stream, &window) in BTreeMap::iter(&screens).filter(|it| delivery.reads(*it.0)) {
             opener.windows.entry(stream).or_insert(window);

@@ -85,6 +85,12 @@ impl Cursor {
     }
 }
 
+/// The mode by which a snapshot's page moves a cursor. Any page has every message, and what the very
+/// first screen skips is no more owed than what lies before it.
+pub(crate) fn page_mode(mode: TailMode, is_resumed: bool) -> TailMode {
+    if is_resumed && mode != TailMode::Full { TailMode::Messages } else { TailMode::Full }
+}
+
 /// What has been delivered of one stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Progress {

@@ -19,15 +19,15 @@ const PAGE_TIME_MAX: Duration = Duration::from_secs(3);
 /// Where the pages of a range come from, and what is made of each.
 pub(crate) trait Source: Clone + Send + 'static {
     type Page: Send + 'static;
-    /// Pages end on multiples of this, unless they stop short for their bytes.
-    const PAGE_SLOTS: u64;
 
-    /// One page from `start` on, and how many of the `count` positions it covers.
+    /// Pages end on multiples of this, unless they stop short for their bytes.
+    fn page_slots(&self) -> u64;
+
+    /// The first page of `positions`, and how many of them it covers.
     fn read(
         self,
         group: Group,
-        start: u64,
-        count: u32,
+        positions: Positions,
     ) -> impl Future<Output = Result<(u64, Self::Page), Error>> + Send;
 }
 
@@ -122,11 +122,11 @@ impl<S: Source> ReadAhead<S> {
                 continue;
             }
             let (source, Positions { start, end }) = (part.source.clone(), part.positions.clone());
-            let count = (S::PAGE_SLOTS - start % S::PAGE_SLOTS).min(end - start);
+            let count = (source.page_slots() - start % source.page_slots()).min(end - start);
             let rest =
                 Part { source: source.clone(), positions: start + count..end, reading: None };
             part.positions.end = rest.positions.start;
-            let reading = spawn(source.read(group.clone(), start, count as u32));
+            let reading = spawn(source.read(group.clone(), part.positions.clone()));
             part.reading = Some((Instant::now(), maybe_done(reading)));
             if !rest.positions.is_empty() {
                 self.parts.insert(index + 1, rest);

@@ -10,8 +10,8 @@ pub struct Selection {
     pub only: Option<Vec<StreamId>>,
     /// Starts each stream with its first screen, wherever its cursor is. That only moves forward.
     pub skips_backlog: bool,
-    /// In [`guildhall_protocol::TailMode::Messages`], also leaves other people's comings and goings
-    /// out of first screens and gaps. A later full session delivers them.
+    /// Has a session with no tail read as [`guildhall_protocol::TailMode::Messages`] does. A later
+    /// full session delivers the comings and goings in its gaps.
     pub skips_movements: bool,
 }
 

@@ -14,6 +14,7 @@ use crate::gaps::Gaps;
 use crate::heads::SignedHead;
 use crate::open::{Opened, Opener};
 use crate::parallel::spawn;
+use crate::progress::page_mode;
 use crate::question::Routing;
 use crate::router::Way;
 use crate::spot_check::SpotChecks;
@@ -264,12 +265,23 @@ impl Session {
         self.delivery.tell(Event::Snapshot(snapshot.clone()));
         for (stream, page) in snapshot.streams().iter().zip(pages) {
             let (id, head) = (stream.id(), stream.head());
-            let screen = screens.get(&id).map(|window| window.within(stream.indexes()).start);
+            let start = |window: &Window| match window.skips() {
+                true => page.first().map_or(stream.indexes().end, Commit::index),
+                false => window.within(stream.indexes()).start,
+            };
+            let screen = screens.get(&id).map(start);
+            let counted = page.last().map_or(u64::MAX, |last| last.header().messages);
+            let counted = stream.header().messages.saturating_sub(counted);
             let screen = screen.map(|index| stream.numbering().position(index));
             self.absorb_stream(stream, page, before.remove(&id), screen, is_resumed);
             let next = index_of(self.cursors[&id]);
             if next <= head.position {
-                self.gaps.add(next, SignedHead { head, statement: Arc::clone(&statement) });
+                let counted = (self.delivery.mode != TailMode::Full).then_some(counted);
+                self.gaps.add(
+                    next,
+                    SignedHead { head, statement: Arc::clone(&statement) },
+                    counted,
+                );
             }
         }
         before.into_keys().for_each(|id| self.delivery.remove(id));
@@ -303,13 +315,19 @@ impl Session {
         let is_screen = next.is_none() && !(is_resumed && page.is_empty());
         let origin = if is_screen { Origin::FirstScreen } else { Origin::Gap };
         if let Some(last) = page.last() {
-            self.deliver(last.header().head(), page, origin);
+            let mode = page_mode(self.delivery.mode, is_resumed);
+            self.deliver_as(mode, last.header().head(), page, origin);
         } else if first < end && self.mode == Some(TailMode::Heads) {
             self.deliver(head, Vec::new(), origin);
         }
     }
 
-    fn deliver(&mut self, mut head: Head, commits: Vec<Commit>, origin: Origin) {
+    fn deliver(&mut self, head: Head, commits: Vec<Commit>, origin: Origin) {
+        self.deliver_as(self.delivery.mode, head, commits, origin);
+    }
+
+    /// The cursor moves as in `mode`. In a full one, nothing is left to a later session.
+    fn deliver_as(&mut self, mode: TailMode, mut head: Head, commits: Vec<Commit>, origin: Origin) {
         self.group.knowledge().losses.note_purges(&commits);
         // Finding a stream costs a search, which a group with no loss is spared.
         if self.snapshot.streams().first().is_some_and(|it| !it.numbering().is_plain())
@@ -322,7 +340,8 @@ impl Session {
         let is_last = origin == Origin::Tail
             && commits.last().is_some_and(|commit| self.removes_user(commit));
         let start = start.unwrap_or(head.position + 1);
-        self.delivery.deliver(start, head, commits, origin, is_last);
+        let mode = if is_last { TailMode::Full } else { mode };
+        self.delivery.deliver(start, head, commits, origin, mode);
     }
 
     fn fill_gap(&mut self, commits: Vec<Commit>) {
@@ -394,7 +413,7 @@ impl Session {
         (self.tail, self.gaps, self.is_outdated) = (None, Gaps::default(), true);
         self.follow_rewinds();
         let (group, pace) = (self.group.clone(), self.group.client().pace());
-        let mut opener = Opener::resuming(&self.cursors, self.mode, pace);
+        let mut opener = Opener::resuming(&self.cursors, (self.delivery.mode, self.mode), pace);
         opener.routing = Routing::Reopen;
         self.opening = Some(spawn(opener.run(group)));
     }

@@ -12,8 +12,8 @@ use crate::limits::{
 };
 use crate::{
     ChainPart, CommitId, Entry, GroupId, Hash, Header, Hint, Invite, MapProof, Member, Nonce,
-    Opening, Parcel, PublicKey, Refusal, Roots, Settings, Signed, Slot, Slots, StreamId, Tag, Tick,
-    Time, Vouch, bounded, hash,
+    Opening, Parcel, Positions, PublicKey, Refusal, Roots, Settings, Signed, Skips, Slot, Slots,
+    StreamId, Tag, Tick, Time, Vouch, bounded, hash,
 };
 
 const CHAIN_TAG: u8 = 0;
@@ -265,7 +265,7 @@ pub enum Verdict {
     Refused(Refusal),
     /// How a handoff ended.
     Handoff(HandoffOutcome),
-    /// The hash of where each page of the answer starts and ends, and of what it withholds. A slot
+    /// The hash of where each page of the answer starts and ends, and of what it skips and withholds. A slot
     /// has the same id whether or not it is withheld, so the heads do not cover that.
     Pages(Hash),
     /// The answer to [`crate::Operation::Offers`]. A full list may be followed by more.
@@ -313,13 +313,13 @@ pub struct Offer {
 impl Verdict {
     /// The verdict on the pages in `parts`, if there are any.
     pub fn on_pages(parts: &[StreamSnapshot]) -> Option<Self> {
-        let outline = |Page { span, .. }: &Page| {
+        let outline = |Page { span, skips, .. }: &Page| {
             let (start, mut count, mut withheld) = (span.opening.position, 0u64, Vec::new());
             for slot in span.slots.encoded() {
                 withheld.extend(Slot::purge_of(slot).map(|purge| (count, purge)));
                 count += 1;
             }
-            (start, count, withheld)
+            (start, count, withheld, Vec::from_iter(skips.packed().map(|(positions, _)| positions)))
         };
         let outlines = Vec::from_iter(parts.iter().map(|part| part.page.as_ref().map(outline)));
         outlines.iter().any(Option::is_some).then(|| Self::Pages(hash(Tag::Pages, &outlines)))
@@ -380,13 +380,31 @@ pub struct Span {
 /// A span with the reasons for its withheld slots.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
-    /// The slots.
+    /// The slots, which are consecutive but for `skips`.
     pub span: Span,
+    /// Each lies between two of the slots. Only a [window of messages](crate::Window::skips) has any.
+    pub skips: Skips,
     /// A span of one slot for each purge that they name and do not contain.
     pub purges: Vec<Span>,
 }
 
 impl Page {
+    /// Each of its slots, encoded, with the position that it is said to have.
+    pub fn slots(&self) -> impl Iterator<Item = (u64, &[u8])> {
+        let (mut skips, mut next) = (self.skips.packed().peekable(), self.span.opening.position);
+        self.span.slots.encoded().map(move |slot| {
+            let position = skips.next_if(|it| it.0.start == next).map_or(next, |it| it.0.end);
+            next = position.saturating_add(1);
+            (position, slot)
+        })
+    }
+
+    /// From its first slot to its last.
+    pub fn positions(&self) -> Positions {
+        let start = self.span.opening.position;
+        start..self.slots().last().map_or(start, |(last, _)| last.saturating_add(1))
+    }
+
     /// The slots of all its spans.
     pub fn all_slots(&self) -> impl Iterator<Item = &Slots> {
         self.purges.iter().chain([&self.span]).map(|span| &span.slots)
@@ -394,7 +412,7 @@ impl Page {
 
     /// Roughly its encoded size, by a rule that readers share.
     pub fn weight(&self) -> usize {
-        self.all_slots().map(|slots| slots.0.len() + 1536).sum()
+        self.all_slots().map(|slots| slots.0.len() + 1536).sum::<usize>() + self.skips.0.len()
     }
 }
 

@@ -59,6 +59,7 @@ mod vault;
 pub mod verify;
 mod vouch;
 mod warrant;
+mod window;
 
 pub use amendment::{Amendment, Provision, Provisions, STANDING_CHARTER_VERSION};
 pub use annex::Annex;
@@ -108,11 +109,12 @@ pub use positions::{Numbering, index_of};
 pub use refusal::Refusal;
 pub use request::{
     Ask, Lookup, MapName, Nonce, Open, Operation, Registration, Relayed, Request, Secret, Submit,
-    TailMode, Want, Window,
+    TailMode, Want,
 };
 pub use rows::{Gate, Invite, InviteTerms, Member, Origin, Profile, Role};
 pub use rules::{Rule, Rules};
 pub use settings::{Closing, Policy, Setting, Settings};
+pub use skip::{Last, Skip, Skips};
 pub use slot::{Authorship, Header, Slot, Slots};
 pub use state::{RootChange, Roots, State};
 pub use text::{Cover, Naming};
@@ -122,3 +124,4 @@ pub use turns::{NO_TURN, Turns};
 pub use vault::{Deposit, Note, Recall, Sealed, Unregistration, Vault};
 pub use vouch::{Staple, Staples, Vouch, VouchTree, Wanted};
 pub use warrant::{Due, Right, Source, Warrants};
+pub use window::Window;

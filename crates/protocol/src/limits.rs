@@ -87,6 +87,8 @@ pub const SNAPSHOT_PAGES_WEIGHT: usize = 2 << 20;
 pub const OWN_SLOTS: usize = 1024;
 /// Slots in a page.
 pub const PAGE_SLOTS_MAX: u32 = 4096;
+/// A window of messages ends early once its other commits outnumber its count by so many.
+pub const PAGE_OTHERS_MAX: usize = 64;
 /// Pages and listings that one reader may have under way at a replica. It refuses more.
 pub const READS_MAX: usize = 16;
 /// Rows in a page of a roster, of bans or of invites.

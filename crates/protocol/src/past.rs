@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::PAGE_SLOTS_MAX;
 use crate::tree::Frontier;
-use crate::{CommitId, GroupId, Hash, Head, Header, Span, StreamId, StreamSnapshot, Tip, bounded};
+use crate::{CommitId, GroupId, Hash, Head, Header, Page, StreamId, StreamSnapshot, Tip, bounded};
 
 /// Consecutive ids in the tree that ends with `header`'s own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,7 +28,7 @@ impl Past {
     /// What an unverified `part` of a snapshot says of its stream's past: by its proof of descent,
     /// and by its page.
     pub fn shown_in(group: GroupId, stream: StreamId, part: &StreamSnapshot) -> Vec<Self> {
-        let page = part.page.as_ref().and_then(|page| Self::of_span(group, stream, &page.span));
+        let page = part.page.as_ref().and_then(|page| Self::of_page(group, stream, page));
         let head = part.head.as_ref().map(|head| (head.header, head.peaks.clone()));
         let Some((header, peaks)) = head.or(page.clone().map(|it| (it.header, it.peaks))) else {
             return Vec::new();
@@ -44,18 +44,23 @@ impl Past {
         known.into_iter().chain(page.map(|page| Self { header, peaks, ..page })).collect()
     }
 
-    /// As if `span` ended with the head.
-    fn of_span(group: GroupId, stream: StreamId, span: &Span) -> Option<Self> {
-        let (mut tip, mut ids) = (Tip::open(group, stream, &span.opening).ok()?, Vec::new());
-        let mut last = None;
-        for slot in span.slots.iter().take(PAGE_SLOTS_MAX as usize) {
-            let peaks = tip.tree().peaks();
-            last = Some((tip.append(&slot.ok()?).ok()?.0, peaks));
-            ids.push(tip.previous());
+    /// Of the slots after its last skip, as if they ended with the head.
+    fn of_page(group: GroupId, stream: StreamId, Page { span, skips, .. }: &Page) -> Option<Self> {
+        let (mut tip, mut past) = (Tip::open(group, stream, &span.opening).ok()?, None);
+        (span.slots.count() <= PAGE_SLOTS_MAX.into()).then_some(())?;
+        for run in span.runs(skips) {
+            let ((slots, skip), start, before) = (run.ok()?, tip.size(), tip.tree().peaks());
+            let (mut ids, mut last) = (Vec::new(), None);
+            for slot in slots.iter() {
+                let peaks = tip.tree().peaks();
+                last = Some((tip.append(&slot.ok()?).ok()?.0, peaks));
+                ids.push(tip.previous());
+            }
+            let (header, peaks) = last?;
+            past = Some(Self { header, peaks, start, before, ids, closing: Vec::new() });
+            skip.map(|skip| tip.skip(&skip)).transpose().ok()?;
         }
-        let ((header, peaks), closing) = (last?, span.closing.clone());
-        let (start, before) = (span.opening.position, span.opening.peaks.clone());
-        Some(Self { header, peaks, start, before, ids, closing })
+        Some(Self { closing: span.closing.clone(), ..past? })
     }
 
     /// Whether the header's tree has the ids there.

@@ -69,10 +69,7 @@ impl Numbering {
 
     /// The indexes that a window of positions means.
     pub fn window(&self, window: Window) -> Window {
-        match window {
-            Window::From { start, count } => Window::From { start: self.index(start), count },
-            Window::Before { end, count } => Window::Before { end: self.index(end), count },
-        }
+        window.map(|position| self.index(position))
     }
 
     /// The runs of positions that have survived, ascending. The last has no end.

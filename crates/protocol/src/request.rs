@@ -10,8 +10,8 @@ use crate::limits::*;
 use crate::message::decode_request;
 use crate::{
     Addressed, Attestation, Certificate, ChainPart, Charter, Content, DecodeError, Delivery,
-    Endorsement, Entry, GroupId, Hash, Hint, LossOrder, Mandate, Order, Positions, PublicKey,
-    Refusal, SecretKey, Signed, Statement, StreamId, Tag, Tick, Time, Wanted, encode_versioned,
+    Endorsement, Entry, GroupId, Hash, Hint, LossOrder, Mandate, Order, PublicKey, Refusal,
+    SecretKey, Signed, Statement, StreamId, Tag, Tick, Time, Wanted, Window, encode_versioned,
     hash,
 };
 
@@ -224,36 +224,6 @@ impl Want {
     /// of its heads: an authority that began it anew could as well call it younger than the seal.
     pub fn needs_seal(want: Option<&Self>, is_group_wide: bool) -> bool {
         is_group_wide || want.is_some_and(|want| want.known.is_some())
-    }
-}
-
-/// Up to `count` slots, forwards from a position or backwards from one.
-#[allow(missing_docs)]
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Window {
-    From { start: u64, count: u32 },
-    Before { end: u64, count: u32 },
-}
-
-impl Window {
-    /// No slots.
-    pub const NONE: Self = Self::newest(0);
-
-    /// The newest `count` slots.
-    pub const fn newest(count: u32) -> Self {
-        Self::Before { end: u64::MAX, count }
-    }
-
-    /// The positions meant, of those in `readable`. A page may leave some out at the far end.
-    pub fn within(self, readable: Positions) -> Positions {
-        let clamp = |position: u64| position.max(readable.start).min(readable.end);
-        let most = |count: u32| u64::from(count.min(PAGE_SLOTS_MAX));
-        match self {
-            Self::From { start, count } => clamp(start)..clamp(clamp(start) + most(count)),
-            Self::Before { end, count } => {
-                clamp(clamp(end).saturating_sub(most(count)))..clamp(end)
-            }
-        }
     }
 }
 

@@ -1,6 +1,89 @@
-//! Which commits a light reader passes over.
+//! Commits that a reader passes over, with proof that none of them is a message or a purge.
+//!
+//! A commit's id covers the count of messages and purges so far. So if the next commit links with
+//! the count that the reader had before the skip, none was skipped.
 
-use crate::{RootChange, Slot, TailMode, decode};
+use bytes::{Buf, Bytes};
+use serde::{Deserialize, Serialize};
+
+use crate::slot::{pack, packed};
+use crate::{
+    CommitId, Hash, Header, Positions, RootChange, Slot, Slots, Span, TailMode, bounded, decode,
+};
+
+/// No range of a stream takes more subtrees to [cover](crate::tree::cover).
+const SUBTREES_MAX: usize = 106;
+
+/// See the module. It grows with the logarithm of its length.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Skip {
+    /// What is passed over.
+    pub positions: Positions,
+    /// Those that cover all but the last of them.
+    #[serde(deserialize_with = "bounded::list::<SUBTREES_MAX, _, _>")]
+    pub subtrees: Vec<Hash>,
+    /// The last of them.
+    pub last: Last,
+    /// The parts of the state root that they change, all told.
+    #[serde(deserialize_with = "bounded::list::<4, _, _>")]
+    pub changes: Vec<RootChange>,
+}
+
+/// The last commit of a [`Skip`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Last {
+    /// Enough if a slot follows that leaves the settings alone, since its id then proves the rest.
+    Id(CommitId),
+    /// Proves the count and the roots by itself.
+    Header(Box<Header>),
+}
+
+/// A page's skips, ascending, and packed as [`Slots`] are. Servers pass them on without decoding them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Skips(pub Bytes);
+
+impl Skips {
+    /// Each one's positions, and its bytes with their length. It ends at any that are cut short.
+    pub fn packed(&self) -> impl Iterator<Item = (Positions, &[u8])> {
+        let mut offset = 0;
+        packed(&self.0).map_while(move |encoded| {
+            let (start, rest) = encoded.split_first_chunk()?;
+            let positions = u64::from_le_bytes(*start)..u64::from_le_bytes(*rest.first_chunk()?);
+            offset += 2 + encoded.len();
+            Some((positions, &self.0[offset - 2 - encoded.len()..offset]))
+        })
+    }
+
+    /// Each skip.
+    pub fn iter(&self) -> impl Iterator<Item = Result<Skip, crate::DecodeError>> {
+        packed(&self.0).map(decode)
+    }
+}
+
+impl<'a> FromIterator<&'a Skip> for Skips {
+    fn from_iter<I: IntoIterator<Item = &'a Skip>>(skips: I) -> Self {
+        let mut bytes = Vec::new();
+        skips.into_iter().for_each(|skip| pack(&mut bytes, skip));
+        Self(bytes.into())
+    }
+}
+
+impl Span {
+    /// Its slots, cut at each of `skips`, with the skip that follows each run but the last.
+    pub(crate) fn runs(
+        &self,
+        skips: &Skips,
+    ) -> impl Iterator<Item = Result<(Slots, Option<Skip>), crate::DecodeError>> {
+        let (mut rest, mut position) = (self.slots.clone(), self.opening.position);
+        skips.iter().map(Some).chain([None]).map(move |skip| {
+            let Some(skip) = skip.transpose()? else { return Ok((rest.clone(), None)) };
+            let run = rest.slice(0, skip.positions.start.saturating_sub(position));
+            rest.0.advance(run.0.len());
+            position = skip.positions.end;
+            Ok((run, Some(skip)))
+        })
+    }
+}
 
 impl Slot {
     /// Whether it changes the settings.

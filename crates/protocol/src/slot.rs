@@ -200,6 +200,29 @@ fn time_of(encoded: &[u8]) -> Option<Time> {
     encoded.get(1..)?.first_chunk().map(|time| Time::from_le_bytes(*time))
 }
 
+/// Appends `item`, preceded by its length as two little-endian bytes.
+pub(crate) fn pack(packed: &mut Vec<u8>, item: &impl Serialize) {
+    let start = packed.len();
+    packed.extend([0; 2]);
+    encode_into(packed, item);
+    let size = u16::try_from(packed.len() - start - 2).expect("a valid item is under 64 KiB");
+    packed[start..start + 2].copy_from_slice(&size.to_le_bytes());
+}
+
+/// Undoes [`pack`].
+#[inline]
+pub(crate) fn packed(mut rest: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        rest.first()?;
+        let split = rest
+            .split_first_chunk()
+            .and_then(|(size, rest)| rest.split_at_checked(usize::from(u16::from_le_bytes(*size))));
+        let item;
+        (item, rest) = split.unwrap_or_default();
+        Some(item)
+    })
+}
+
 /// Consecutive slots, each preceded by its length as two little-endian bytes. Servers store,
 /// cut and send them in this form without decoding them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -208,26 +231,13 @@ pub struct Slots(pub Bytes);
 impl Slots {
     /// Appends `slot`, which is within the protocol's size limits, to `packed`.
     pub fn pack(packed: &mut Vec<u8>, slot: &Slot) {
-        let start = packed.len();
-        packed.extend([0; 2]);
-        encode_into(packed, slot);
-        let size = u16::try_from(packed.len() - start - 2).expect("a valid slot is under 64 KiB");
-        packed[start..start + 2].copy_from_slice(&size.to_le_bytes());
+        pack(packed, slot);
     }
 
     /// Each slot's bytes without its length. Bytes that are cut short end in an empty item,
     /// which does not decode.
     pub fn encoded(&self) -> impl Iterator<Item = &[u8]> {
-        let mut rest = &self.0[..];
-        std::iter::from_fn(move || {
-            rest.first()?;
-            let split = rest.split_first_chunk().and_then(|(size, rest)| {
-                rest.split_at_checked(usize::from(u16::from_le_bytes(*size)))
-            });
-            let slot;
-            (slot, rest) = split.unwrap_or_default();
-            Some(slot)
-        })
+        packed(&self.0)
     }
 
     /// Each slot.

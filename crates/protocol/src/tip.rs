@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::tree::Frontier;
 use crate::{
-    Class, CommitId, Content, EntryHashes, Facts, GroupId, Hash, Header, RootChange, Roots, Slot,
-    Slots, State, StreamId, Tagged, Time,
+    Class, CommitId, Content, EntryHashes, Facts, GroupId, Hash, Header, Last, RootChange, Roots,
+    Skip, Slot, Slots, State, StreamId, Tagged, Time,
 };
 
 /// A [`Tip`] as it is sent and stored. The ids computed from it show whether it is true.
@@ -170,6 +170,29 @@ impl Tip {
                 Ok((self.push(facts, hashes.entry, changes), Some(hashes)))
             }
         }
+    }
+
+    /// Moves past `skip`. After an error it may be left in between.
+    pub fn skip(&mut self, skip: &Skip) -> Result<(), LinkFault> {
+        let Skip { positions, subtrees, last, changes } = skip;
+        if positions.start != self.size() || positions.is_empty() {
+            return Err(LinkFault::Peaks);
+        }
+        let tree = std::mem::take(&mut self.tree).filled(positions.end - 1, subtrees);
+        let (mut tree, roots) = (tree.ok_or(LinkFault::Peaks)?, self.roots.with(changes));
+        if !self.roots.can_change_by(changes) {
+            return Err(LinkFault::Roots);
+        }
+        match last {
+            Last::Id(id) => {
+                tree.push(*id);
+                (self.tree, self.previous) = (tree, *id);
+                (self.roots, self.state) = (roots, roots.digest());
+            }
+            Last::Header(header) if header.time < self.time => return Err(LinkFault::Time),
+            Last::Header(header) => *self = Self::after(self.group, header, tree, roots)?,
+        }
+        Ok(())
     }
 
     /// Unlike a seal, a loss slot is itself of the next tenure. Else it would take a lost position.

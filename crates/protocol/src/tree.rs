@@ -106,16 +106,25 @@ impl Frontier {
     /// Appends one id.
     pub fn push(&mut self, id: impl Into<Hash>) {
         self.push_subtree(0, id.into());
+        self.fold_from(self.peaks.len() - 1);
     }
 
-    /// Appends a subtree. The size must be a multiple of `2^level`.
+    /// Gives the peaks from `first` on their roots.
+    fn fold_from(&mut self, first: usize) {
+        let mut root = self.peaks[..first].last().map_or(Hash::ZERO, |peak| peak.root);
+        for peak in &mut self.peaks[first..] {
+            root = hash_pair(Tag::TreeRoot, &root, &peak.hash);
+            peak.root = root;
+        }
+    }
+
+    /// Appends a subtree, and leaves its peak without a root. The size must be a multiple of `2^level`.
     fn push_subtree(&mut self, level: u32, mut hash: Hash) {
         let merges = (self.size >> level).trailing_ones() as usize;
         for left in self.peaks.drain(self.peaks.len() - merges..).rev() {
             hash = parent(&left.hash, &hash);
         }
-        let root = hash_pair(Tag::TreeRoot, &self.root(), &hash);
-        self.peaks.push(Peak { hash, root });
+        self.peaks.push(Peak { hash, root: Hash::ZERO });
         self.size += 1 << level;
     }
 
@@ -124,10 +133,12 @@ impl Frontier {
         if !(self.size..SIZE_MAX).contains(&size) {
             return None;
         }
-        let mut subtrees = subtrees.iter();
+        let (mut subtrees, mut unchanged) = (subtrees.iter(), self.peaks.len());
         for node in cover(self.size, size) {
             self.push_subtree(node.level, *subtrees.next()?);
+            unchanged = unchanged.min(self.peaks.len() - 1);
         }
+        self.fold_from(unchanged);
         subtrees.next().is_none().then_some(self)
     }
 

@@ -402,6 +402,8 @@ impl<'a> Actor<'a> {
             Window::From { start: position, count },
             Window::Before { end: position, count },
             Window::newest(count),
+            Window::MessagesFrom { start: position, end: u64::MAX, count },
+            Window::MessagesBefore { start: 0, end: position, count },
         ];
         read(self.cast, self.handle, stream, dice.pick(&windows)).await.map(drop)
     }

@@ -179,13 +179,26 @@ impl Record {
             }
             Seen::Page { stream, window, commits } => {
                 let view = translate::view(&key, number(stream.id()), &stream);
-                let (expect, asked) = match window {
-                    Window::From { start, count } => (Expect::StartsAt(start), count),
-                    Window::Before { end, count } => (Expect::EndsBefore(end), count),
+                let (head, asked) = (view.head, window.count());
+                let expect = match window {
+                    Window::From { start, .. } | Window::MessagesFrom { start, .. } => {
+                        Expect::StartsAt(start)
+                    }
+                    Window::Before { end, .. } | Window::MessagesBefore { end, .. } => {
+                        Expect::EndsBefore(end)
+                    }
                 };
-                let kind = ReadKind::Window { head: view.head, asked };
+                let kind = match window.skips() {
+                    true => ReadKind::Messages { head, asked },
+                    false => ReadKind::Window { head, asked },
+                };
                 let mut run = RunBuilder::new(reader, view.stream, kind, expect, began);
-                commits.iter().for_each(|commit| run.push_commit(nothing, commit));
+                for (index, commit) in commits.iter().enumerate() {
+                    if index > 0 {
+                        run.skip_to(commit.position());
+                    }
+                    run.push_commit(nothing, commit);
+                }
                 answers.runs.extend(run.finish(received));
                 answers.snapshots.push(snapshot(Some(view.stream), vec![view]));
             }

@@ -26,4 +26,4 @@ pub use passed::Passed;
 pub use section::{Batch, End, Ending, Grant, Section, Skipped};
 pub use seen::{SEEN_MAX, Seen};
 pub use subscriptions::{Cursor, Subscriptions};
-pub use thin::{Held, HeldStream, Kept, Thin};
+pub use thin::{Held, HeldStream, Kept, Messages, Thin};

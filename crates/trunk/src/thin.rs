@@ -3,6 +3,8 @@
 //! The authority decides the whole answer first, so floors and purges are applied as for any
 //! reader. A slot that is withheld now is always sent.
 
+mod messages;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -13,6 +15,8 @@ use guildhall_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::messages::Messages;
+use self::messages::{HeldMessages, LeftOut};
 use crate::Dictionary;
 
 /// An answer waits for at most so many slots of a stream that are still on their way. A trunk
@@ -26,6 +30,8 @@ const AWAITED_SLOTS_MAX: u64 = 1024;
 pub struct Kept {
     /// Runs of slots, ascending, each with its positions.
     pub runs: Vec<(Positions, Slots)>,
+    /// In place of those, for a window of messages.
+    pub messages: Messages,
     /// The settings last seen, and their digest.
     pub settings: Option<(Hash, Arc<Settings>)>,
     /// The seal last seen, without its closing, which changes as the stream grows.
@@ -33,10 +39,16 @@ pub struct Kept {
 }
 
 impl Kept {
+    /// Whether it spares an answer nothing.
+    pub fn is_empty(&self) -> bool {
+        self.runs.is_empty() && self.settings.is_none() && self.messages.held().is_empty()
+    }
+
     /// How the home names it.
     pub fn held(&self, is_flowing: bool) -> HeldStream {
         HeldStream {
             runs: self.runs.iter().map(|(positions, _)| positions.clone()).collect(),
+            messages: self.messages.held().clone(),
             is_flowing,
             settings: self.settings.as_ref().map(|(digest, _)| *digest),
             seal: self.seal.as_ref().map(|(opening, _)| opening.position),
@@ -60,6 +72,7 @@ pub struct Held {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldStream {
     pub runs: Vec<Positions>,
+    pub messages: HeldMessages,
     /// The home will also have all that the trunk sends of the stream.
     pub is_flowing: bool,
     pub settings: Option<Hash>,
@@ -104,6 +117,7 @@ pub struct Thin {
 struct Gaps {
     /// Ascending, and each within one run.
     slots: Vec<Positions>,
+    messages: Option<LeftOut>,
     settings: bool,
     /// The seal is left out but for this, its closing.
     seal: Option<Vec<Hash>>,
@@ -144,7 +158,13 @@ impl Thin {
                     let digest = blanks.get(&gap.start).copied().unwrap_or_else(|| slots.digest());
                     (gap, digest)
                 };
-                (gaps.slots, omitted.slots) = cut(&mut page.span, &held.runs).map(digest).unzip();
+                if !held.messages.is_empty() {
+                    omitted.slots = vec![messages::digest(page)];
+                    gaps.messages = Some(held.messages.cut(page));
+                } else if page.skips.0.is_empty() {
+                    (gaps.slots, omitted.slots) =
+                        cut(&mut page.span, &held.runs).map(digest).unzip();
+                }
                 dictionary.pack_slots(&mut page.span.slots);
             }
             omitted.settings = held.settings.filter(|digest| digest == settings);
@@ -186,6 +206,10 @@ impl Thin {
             if let Some(page) = &mut part.page {
                 dictionary.unpack_slots(&mut page.span.slots, &mut room)?;
                 omitted.slots = splice(&mut page.span, &gaps.slots, &kept.runs)?;
+                if let Some(left_out) = &gaps.messages {
+                    kept.messages.splice(page, left_out)?;
+                    omitted.slots = vec![messages::digest(page)];
+                }
             }
             if gaps.settings {
                 let (digest, settings) = kept.settings?;

@@ -5,6 +5,7 @@ import { contentFits, LIMITS } from "../rules/limits.js";
 import type { InviteLink } from "../rules/link.js";
 import type { Row } from "../rules/map.js";
 import { indexOf } from "../rules/positions.js";
+import { newest } from "../rules/window.js";
 import type { Chain } from "../verify/chain.js";
 import type { MapValues } from "../verify/listing.js";
 import { verifyOwn } from "../verify/own.js";
@@ -35,7 +36,7 @@ import {
 } from "./errors.js";
 import { keepKeys, supplyKeys } from "./keys.js";
 import type { Lost } from "./losses.js";
-import { GroupReader, newest } from "./reader.js";
+import { GroupReader } from "./reader.js";
 import { repeat, surviving } from "./repeat.js";
 import { isAboutTime, Requester } from "./requester.js";
 import { GroupRouter } from "./router.js";
@@ -192,6 +193,14 @@ export class Group {
   /** All that the user may read in `start..end`, oldest first, up to the head at the first page. */
   pages(stream: Hash, start = 0n, end = 2n ** 53n): AsyncIterable<readonly Commit[]> {
     return this.parts.reader.pages(stream, start, end, never());
+  }
+
+  /** The same with only messages, purges and changes of settings. The rest is skipped with proof, at little cost. */
+  async *messages(stream: Hash, start = 0n, end = 2n ** 53n): AsyncIterable<readonly Commit[]> {
+    for await (const page of this.parts.reader.pages(stream, start, end, never(), { ofMessages: true })) {
+      const kept = page.filter(({ isSkippable }) => !isSkippable);
+      if (kept.length > 0) yield kept;
+    }
   }
 
   /** Every row of a map. Each page of it is proven complete under the head of its moment. */

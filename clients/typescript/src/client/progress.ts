@@ -44,6 +44,14 @@ export function cursorAfter(
 }
 
 /**
+ * The mode by which a page moves a cursor. Any page has every message, and what the very first screen skips is no more
+ * owed than what lies before it.
+ */
+export function pageMode(mode: TailMode, isResumed: boolean): TailMode {
+  return isResumed && mode !== "Full" ? "Messages" : "Full";
+}
+
+/**
  * Whether the session that moved a cursor from `before` to `after` delivers a commit. It leaves out the messages and
  * purges, which are counted, that came before, and whatever the cursor cannot record, which a later full session delivers.
  */

@@ -4,12 +4,13 @@ import { check, Lie } from "../lie.js";
 import { LIMITS } from "../rules/limits.js";
 import type { Row } from "../rules/map.js";
 import { positionIn } from "../rules/positions.js";
+import { isForwards, mapBounds, newest, windowRange } from "../rules/window.js";
 import type { Chain } from "../verify/chain.js";
 import { type Listing, type MapValues, verifyListing } from "../verify/listing.js";
 import { type Offers, verifyOffers } from "../verify/offers.js";
 import { verifySeal } from "../verify/seal.js";
 import type { Commit } from "../verify/slots.js";
-import { type Snapshot, type StreamView, setAside, verifySnapshot, windowRange } from "../verify/snapshot.js";
+import { type Snapshot, type StreamView, setAside, verifySnapshot } from "../verify/snapshot.js";
 import type { VerifiedStatement } from "../verify/statement.js";
 import type { Head } from "../wire/entries.js";
 import { type Frame, type Offer, SNAPSHOT_STREAMS_MAX } from "../wire/frames.js";
@@ -32,10 +33,6 @@ const PAGE_SLOTS = 1000;
 const LISTING_ROWS = 1000;
 
 const NO_SLOTS = newest(0);
-
-export function newest(count: number): Window {
-  return { kind: "Before", end: 2n ** 64n - 1n, count };
-}
 
 export type Opening = Omit<Extract<Operation, { kind: "Open" }>, "kind" | "wants" | "home"> & {
   /** Streams that the user may be in, beyond those whose head is held. */
@@ -181,7 +178,7 @@ export class GroupReader {
         await this.checkReceipts(view, terms.signal);
         // A screen that reaches the floor has the commit there.
         const window = opening.windowOf(stream);
-        if (window.kind === "From") await this.checkFloor(view, window, terms.signal);
+        if (isForwards(window)) await this.checkFloor(view, window, terms.signal);
       } catch (error) {
         won.hangUp();
         if (!isNoAccess(error) || refused.includes(stream)) throw error;
@@ -207,12 +204,17 @@ export class GroupReader {
   }
 
   async read(stream: Hash, window: Window, signal: AbortSignal, isGap = false): Promise<StreamView> {
-    const [at, key] = window.kind === "From" ? [window.start, "start"] : [window.end, "end"];
+    const bounds = [...("start" in window ? [window.start] : []), ...("end" in window ? [window.end] : [])];
     // The answer itself may be the first to show a loss, and then the window is asked for again.
     for (let tries = 0; tries < 3; tries++) {
-      const index = this.requester.losses.numbering(stream).index(at);
-      const view = await this.readIndexes(stream, { ...window, [key]: index }, signal, isGap);
-      if (view.numbering.index(at) === index) return view;
+      const known = this.requester.losses.numbering(stream);
+      const view = await this.readIndexes(
+        stream,
+        mapBounds(window, (at) => known.index(at)),
+        signal,
+        isGap,
+      );
+      if (bounds.every((at) => view.numbering.index(at) === known.index(at))) return view;
     }
     throw new Unreachable([new CallFailed("the group's authority", new Lie("Settings"))]);
   }
@@ -227,6 +229,8 @@ export class GroupReader {
   /** Throws if the view's floor keeps the user from some of `window`, and the commit that it goes by is not their admission. */
   private async checkFloor(view: StreamView, window: Window, signal: AbortSignal): Promise<void> {
     const [{ stream, position }, { floor, joined }] = [view.state.head, view.member];
+    // One that goes back for messages has no start of its own, and if the floor stops it, its page has the commit there.
+    if (window.kind === "MessagesBefore" && view.page.length > 0) return;
     if (floor <= windowRange(window, 0n, position + 1n).start || this.admitted.get(stream) === joined) return;
     await admitterTo(view, this.requester, signal);
     this.admitted.set(stream, joined);
@@ -315,17 +319,18 @@ export class GroupReader {
     }
   }
 
-  /** The commits in `start..end` that the user may read, oldest first, a page at a time. */
+  /** The commits in `start..end` that the user may read, oldest first, a page at a time. Pages of messages skip. */
   async *pages(
     stream: Hash,
     start: bigint,
     end: bigint,
     signal: AbortSignal,
-    isGap = false,
+    { isGap = false, ofMessages = false } = {},
   ): AsyncGenerator<readonly Commit[], void> {
     for (let next = start, stop = end; next < stop; ) {
-      const count = Math.min(Number(stop - next), PAGE_SLOTS);
-      const { page, state, numbering } = await this.read(stream, { kind: "From", start: next, count }, signal, isGap);
+      const from = { start: next, count: Math.min(Number(stop - next), PAGE_SLOTS) };
+      const window: Window = ofMessages ? { kind: "MessagesFrom", ...from, end: stop } : { kind: "From", ...from };
+      const { page, state, numbering } = await this.read(stream, window, signal, isGap);
       stop = smaller(stop, numbering.position(state.head.position + 1n));
       const wanted = page.filter(({ position }) => position < stop);
       const last = wanted.at(-1);

@@ -4,9 +4,10 @@ import type { Kind } from "../routing/step.js";
 import { removedBy } from "../rules/entry.js";
 import { LIMITS } from "../rules/limits.js";
 import { indexOf, positionIn } from "../rules/positions.js";
+import { leftAfter, NO_END, newest, newestMessages, skips, windowRange } from "../rules/window.js";
 import type { Chain } from "../verify/chain.js";
-import { type Commit, headOfCommit } from "../verify/slots.js";
-import { type Snapshot, type StreamState, type StreamView, windowRange } from "../verify/snapshot.js";
+import { admitterOf, type Commit, headOfCommit } from "../verify/slots.js";
+import type { Snapshot, StreamState, StreamView } from "../verify/snapshot.js";
 import { verifyTail } from "../verify/tail.js";
 import type { Addressed, Head } from "../wire/entries.js";
 import type { Frame } from "../wire/frames.js";
@@ -16,8 +17,8 @@ import type { GroupCursors, SessionCursors } from "./cursors.js";
 import type { Directory, User } from "./directory.js";
 import { Declined, Forked, Full, Incompatible, Refused, Unreachable } from "./errors.js";
 import type { Terms, Won } from "./exchange.js";
-import { type Cursor, cursorAfter, cursorAt, isDue, renumbered, smaller } from "./progress.js";
-import { type GroupReader, newest } from "./reader.js";
+import { type Cursor, cursorAfter, cursorAt, isDue, pageMode, renumbered, smaller } from "./progress.js";
+import type { GroupReader } from "./reader.js";
 import type { Reply, Requester } from "./requester.js";
 import { SpotChecks } from "./spot-check.js";
 import { type Start, startOf } from "./start.js";
@@ -34,6 +35,13 @@ export type Event =
       readonly kind: "Commits";
       readonly stream: Hash;
       readonly commits: readonly Commit[];
+      /**
+       * In a light session, the changes of settings among them that follow a skip. They are not in `commits`, since a
+       * later full session delivers them in their turn.
+       */
+      readonly notices: readonly Commit[];
+      /** The position after the last that the session has now passed. */
+      readonly end: bigint;
       readonly state: StreamState;
     }
   /** Everything up to the last snapshot has been delivered. */
@@ -56,11 +64,11 @@ export type Event =
 
 export interface View {
   /**
-   * How many of the newest slots a stream starts with, unless it has a cursor. The default is 50. In a group that has
-   * been read before, a new stream also gets all from the user's first admission since then.
+   * How many of the newest commits a stream starts with, unless it has a cursor. In a light mode, how many messages.
+   * The default is 50. In a group that has been read before, a new stream also gets all from the user's first admission since then.
    */
   readonly screen?: number;
-  /** `Messages` skips state changes with proof, and `Heads` delivers no commits. The default is `Full`. */
+  /** `Messages` skips comings and goings with proof, and `Heads` all but first screens. The default is `Full`. */
   readonly mode?: TailMode;
   /** Closes the session, also while it is being opened. */
   readonly signal?: AbortSignal;
@@ -109,6 +117,8 @@ export class Follower {
   private readonly screen: Window;
   private readonly followed = new Map<Hash, StreamState>();
   private opened: Opened | null = null;
+  /** The last snapshot's first screens of messages. */
+  private readonly screens = new Map<Hash, readonly Commit[]>();
   /** The directory's `breaks` at the last snapshot that was told. */
   private breaks: number | null = null;
   /** For each stream, the position after the last that was delivered. No rewind sets it back. */
@@ -125,7 +135,7 @@ export class Follower {
     this.cursors = parts.cursors.openSession();
     for (const [stream, { messages }] of this.cursors.saved().cursors) this.delivered.set(stream, messages);
     this.mode = view.mode ?? "Full";
-    this.screen = newest(view.screen ?? 50);
+    this.screen = (this.mode === "Full" ? newest : newestMessages)(view.screen ?? 50);
     this.spotChecks = new SpotChecks(parts, () => this.wake());
     parts.spotChecks = this.spotChecks;
     reader.tailing = true;
@@ -161,18 +171,41 @@ export class Follower {
     this.opened = opened;
     this.announcedTenure ??= opened.value.chain.current.number;
     if (this.round.signal.aborted) opened.hangUp();
+    this.screens.clear();
+    for (const view of skips(this.screen) ? opened.value.answer.streams : []) {
+      const { stream } = view.state.head;
+      if (!this.cursors.get(stream)) this.screens.set(stream, await this.wholeScreen(view));
+    }
     return opened;
+  }
+
+  /** Reads what `view` lacks of a screen of messages, since only the whole shows where it starts. */
+  private async wholeScreen(view: StreamView): Promise<readonly Commit[]> {
+    const [{ stream }, start] = [view.state.head, view.numbering.position(view.member.floor)];
+    for (let { page } = view; ; ) {
+      const count = leftAfter(this.screen, page.length, page.filter(({ header }) => header.class === "Message").length);
+      const end = page[0]?.position ?? endOf(view);
+      if (count === 0 || end <= start) return page;
+      const window = { kind: "MessagesBefore", start, end, count } as const;
+      const earlier = await this.parts.reader.read(stream, window, this.round.signal, true).catch((error: unknown) => {
+        if (!(error instanceof Refused) || isFinal(error)) throw error;
+      });
+      // The user has been removed since, or there has been a loss. The tail will show that.
+      if (earlier?.page.at(-1)?.index !== indexOf(end) - 1n) return page;
+      page = [...earlier.page, ...page];
+    }
   }
 
   session(first: Opened): Session {
     const { streams } = first.value.answer;
     // No event tells of these, so none is waited for: a state that is saved before the first must not look like that of
     // a group which has never been read.
-    if (!this.cursors.isResumed) {
+    const { isResumed } = this.cursors;
+    if (!isResumed) {
       const starts = streams.map((view) => [view.state.head.stream, this.start(view).cursor] as const);
       for (const [stream, cursor] of starts) this.cursors.move(stream, cursor);
     }
-    const events = this.handOver(this.events(first));
+    const events = this.handOver(this.events(first, isResumed));
     return {
       snapshot: first.value.answer,
       spotCheck: () => this.spotChecks.hasten(),
@@ -187,11 +220,10 @@ export class Follower {
 
   private windowOf(stream: Hash): Window {
     const cursor = this.cursors.get(stream);
+    if (!cursor) return this.screen;
     // A cursor that is lost asks for the wrong page, and the gap is then read from the loss slot.
-    const window: Window = cursor
-      ? { kind: "From", start: indexOf(this.nextOf(cursor)), count: GAP_SLOTS }
-      : this.screen;
-    return this.mode === "Heads" ? { ...window, count: 0 } : window;
+    const gap = { start: indexOf(this.nextOf(cursor)), count: this.mode === "Heads" ? 0 : GAP_SLOTS };
+    return this.mode === "Messages" ? { kind: "MessagesFrom", ...gap, end: NO_END } : { kind: "From", ...gap };
   }
 
   private nextOf({ commits, messages }: Cursor): bigint {
@@ -229,14 +261,14 @@ export class Follower {
     }
   }
 
-  private async *events(first: Opened): AsyncGenerator<Pending, void> {
+  private async *events(first: Opened, isResumed: boolean): AsyncGenerator<Pending, void> {
     let opened: Opened | null = first;
     try {
       for (let failures = 0, isAsked = false; !this.closed.signal.aborted; ) {
         try {
           opened ??= yield* this.reopen(isAsked ? "Plain" : "Reopen");
           failures = 0;
-          const isWhole = yield* this.catchUp(opened.value);
+          const isWhole = yield* this.catchUp(opened.value, pageMode(this.mode, isResumed || opened !== first));
           if (this.followed.size === 0) return;
           if (isWhole) yield* this.tail(opened);
           opened.end();
@@ -291,7 +323,10 @@ export class Follower {
   }
 
   /** Returns false if a gap can no longer be read as the snapshot has it, so that a new one is needed. */
-  private async *catchUp({ answer: snapshot, chain, breaks }: Reply<Snapshot>): AsyncGenerator<Pending, boolean> {
+  private async *catchUp(
+    { answer: snapshot, chain, breaks }: Reply<Snapshot>,
+    mode: TailMode,
+  ): AsyncGenerator<Pending, boolean> {
     const { cursors } = this;
     this.spotChecks.settle();
     this.isSilent = false;
@@ -320,13 +355,14 @@ export class Follower {
       return { kind: "Snapshot", snapshot };
     };
     yield* this.announce();
-    for (const { view, cursor } of this.mode === "Heads" ? [] : starts) {
-      const { state, numbering } = view;
+    for (const { view, cursor } of starts) {
+      const [{ state, numbering }, screen] = [view, this.screens.get(view.state.head.stream)];
       let next = this.nextOf(cursor);
-      for await (const commits of this.backlog(view, next)) {
+      if (this.mode === "Heads" && !(screen?.[0] && screen[0].position <= next)) continue;
+      for await (const commits of this.backlog(view, screen ?? view.page, next)) {
         const [start, last] = [next, commits.at(-1)];
         if (!last || this.wouldSkip(last.stream, start)) return false;
-        yield () => this.deliver(this.mode, commits, state, start, last);
+        yield () => this.deliver(mode, commits, state, start, last);
         next = numbering.renumbered(last.position + 1n);
       }
       if (next < endOf(view)) return false;
@@ -339,7 +375,9 @@ export class Follower {
   private start(view: StreamView): Start {
     const [{ cursors }, { member, numbering }, { stream, position }] = [this, view, view.state.head];
     const at = (index: bigint) => numbering.position(index);
-    const screen = at(windowRange(this.screen, member.floor, position + 1n).start);
+    const screen = skips(this.screen)
+      ? (this.screens.get(stream)?.[0]?.position ?? endOf(view))
+      : at(windowRange(this.screen, member.floor, position + 1n).start);
     const admission = {
       floor: at(member.floor),
       first: at(view.firstJoined),
@@ -353,10 +391,13 @@ export class Follower {
    * From `start` to the head, of which `page` may be any part. It stops before a hole, which means that the user has
    * left and come back since the snapshot.
    */
-  private async *backlog(view: StreamView, start: bigint): AsyncGenerator<readonly Commit[]> {
-    const [{ head }, { page, numbering }] = [view.state, view];
+  private async *backlog(view: StreamView, page: readonly Commit[], start: bigint): AsyncGenerator<readonly Commit[]> {
+    const [{ head }, { numbering }] = [view.state, view];
     const read = (from: bigint, end: bigint) =>
-      this.parts.reader.pages(head.stream, from, end, this.round.signal, true);
+      this.parts.reader.pages(head.stream, from, end, this.round.signal, {
+        isGap: true,
+        ofMessages: this.mode !== "Full",
+      });
     const [held, size] = [page.filter(({ position }) => position >= start), endOf(view)];
     const rest = numbering.position((held.at(-1)?.index ?? head.position) + 1n);
     const parts = [read(start, held[0]?.position ?? size), [held], read(rest, size)];
@@ -364,30 +405,33 @@ export class Follower {
     for (const part of parts) {
       for await (const commits of part) {
         if (commits[0]?.position !== next) return;
-        next = numbering.position(indexOf(next) + BigInt(commits.length));
+        next = numbering.position((commits.at(-1) ?? commits[0]).index + 1n);
         yield commits;
       }
     }
   }
 
-  /** `commits` are what `mode` has of the positions from `start` up to `through`. */
+  /** `brought` is what `mode` has of the positions from `start` up to `through`. */
   private deliver(
     mode: TailMode,
-    commits: readonly Commit[],
+    brought: readonly Commit[],
     state: StreamState,
     start: bigint,
     through: Pick<Commit, "stream" | "position">,
   ): Event {
-    const { stream, position } = through;
+    const [{ stream, position }, user] = [through, this.parts.user.key.public];
+    // A page brings its first and last slot, whatever they hold.
+    const isOwn = (commit: Commit) => admitterOf(commit, user) || (commit.entry && removedBy(commit.entry) === user);
+    const commits = brought.filter((commit) => this.mode === "Full" || !commit.isSkippable || isOwn(commit));
     const before = this.cursors.get(stream) ?? cursorAt(start);
     const after = cursorAfter(before, mode, start, position + 1n, commits);
     this.cursors.move(stream, after);
     this.delivered.set(stream, after.messages);
     this.parts.requester.losses.notePurges(commits);
-    const due = commits.filter(({ position, header }) =>
-      isDue(before, after, position, header.class === "Message" || header.class === "Purge"),
-    );
-    return { kind: "Commits", stream, commits: due, state };
+    const isCounted = ({ header }: Commit) => header.class === "Message" || header.class === "Purge";
+    const due = new Set(commits.filter((commit) => isDue(before, after, commit.position, isCounted(commit))));
+    const notices = commits.filter((commit) => !due.has(commit) && !isCounted(commit) && !commit.isSkippable);
+    return { kind: "Commits", stream, commits: [...due], notices, end: position + 1n, state };
   }
 
   private remove(stream: Hash): Event {

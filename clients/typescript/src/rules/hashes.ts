@@ -68,7 +68,10 @@ export const hash = {
   link: tagged(28, bytes),
   witness: tagged(30, signed(OwnerChange)),
   nonce: tagged(32, Salt),
-  pages: tagged(33, list(option(struct({ start: u64, count: u64, withheld: list(pair(u64, u64)) })))),
+  pages: tagged(
+    33,
+    list(option(struct({ start: u64, count: u64, withheld: list(pair(u64, u64)), skipped: list(pair(u64, u64)) }))),
+  ),
   head: tagged(80, Head),
   heads: tagged(
     81,

@@ -2,6 +2,7 @@
 
 import { check } from "../lie.js";
 import type { Head, Header, Opening, Slot } from "../wire/entries.js";
+import type { Skip } from "../wire/frames.js";
 import type { Hash, RootChange, Roots } from "../wire/state.js";
 import { authorHash, classOf, entryHash } from "./entry.js";
 import { hash } from "./hashes.js";
@@ -53,6 +54,16 @@ export function tipAfter(group: Hash, header: Header, before: Tree | null, roots
   check(before && before.root() === header.tree, "Link.Peaks");
   check(hash.state(roots) === header.state, "Link.Roots");
   return advance(group, header, before, roots);
+}
+
+/** The tip after the commits that `skip` passes over. */
+export function tipPast(tip: Tip, { positions, subtrees, last, changes }: Skip): Tip {
+  const before = positions.start === tip.tree.size ? tip.tree.fill(positions.end - 1n, subtrees) : null;
+  check(before, "Link.Peaks");
+  const roots = changedRoots(tip.roots, changes);
+  if (last.kind === "Id") return { ...tip, tree: before.push(last.value), previous: last.value, roots };
+  check(last.value.time >= tip.time, "Link.Time");
+  return tipAfter(tip.group, last.value, before, roots);
 }
 
 export function append(tip: Tip, slot: Slot): { header: Header; tip: Tip } {

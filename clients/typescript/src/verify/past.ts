@@ -1,17 +1,17 @@
 // Some ids of a head's history, proven with none of their content.
 
 import { Lie } from "../lie.js";
-import { headNamedBy, openTip } from "../rules/tip.js";
+import { headNamedBy } from "../rules/tip.js";
 import { Tree } from "../rules/tree.js";
 import type { Head } from "../wire/entries.js";
-import type { Past, Span, StreamSnapshot } from "../wire/frames.js";
+import type { Page, Past, StreamSnapshot } from "../wire/frames.js";
 import type { Hash } from "../wire/state.js";
 import type { Chain } from "./chain.js";
 import { Linker } from "./slots.js";
 
 /** What an unverified part of a snapshot says of its stream's past: by its proof of descent, and by its page. */
 export function pastsShownIn(chain: Chain, stream: Hash, { head, known, page }: StreamSnapshot): Past[] {
-  const paged = page && pastOfSpan(chain, stream, page.span);
+  const paged = page && pastOfPage(chain, stream, page);
   const top = head ?? paged;
   if (!top) return [];
   const descent = known && {
@@ -23,14 +23,15 @@ export function pastsShownIn(chain: Chain, stream: Hash, { head, known, page }: 
   return [descent, paged].flatMap((past) => (past ? [{ ...past, header: top.header, peaks: top.peaks }] : []));
 }
 
-/** As if `span` ended with the head. */
-function pastOfSpan(chain: Chain, stream: Hash, { opening, slots, closing }: Span): Past | null {
+/** Of the slots after its last skip, as if they ended with the head. */
+function pastOfPage(chain: Chain, stream: Hash, page: Page): Past | null {
   try {
-    const tip = openTip(chain.group, stream, opening);
-    const { commits } = new Linker(chain).link(tip, slots);
-    const [ids, header] = [commits.map(({ id }) => id), commits.at(-1)?.header];
-    const peaks = grown(tip.tree, ids.slice(0, -1)).peaks.map(({ hash }) => hash);
-    return header ? { header, peaks, start: opening.position, before: opening.peaks, ids, closing } : null;
+    const { commits, lastRun } = new Linker(chain).walk(stream, page);
+    const [start, header] = [lastRun.tree.size, commits.at(-1)?.header];
+    const ids = commits.filter(({ index }) => index >= start).map(({ id }) => id);
+    const peaksOf = (tree: Tree) => tree.peaks.map(({ hash }) => hash);
+    const [before, peaks] = [peaksOf(lastRun.tree), peaksOf(grown(lastRun.tree, ids.slice(0, -1)))];
+    return header ? { header, peaks, start, before, ids, closing: page.span.closing } : null;
   } catch (error) {
     if (error instanceof Lie) return null;
     throw error;

@@ -7,10 +7,11 @@ import { hash } from "../rules/hashes.js";
 import { allHold, type Claim } from "../rules/keys.js";
 import { LIMITS } from "../rules/limits.js";
 import { positionIn } from "../rules/positions.js";
-import { append, openTip, type Tip } from "../rules/tip.js";
+import { append, openTip, type Tip, tipPast } from "../rules/tip.js";
 import { decode, Reader } from "../wire/bcs.js";
 import { type Entry, type Head, type Header, Slot } from "../wire/entries.js";
-import type { Page, Span } from "../wire/frames.js";
+import { type Page, Skip, type Span } from "../wire/frames.js";
+import type { TailMode } from "../wire/requests.js";
 import { FORMAT_1, FORMAT_VERSION, type Hash, type Key, type Member, type Settings } from "../wire/state.js";
 import type { Chain } from "./chain.js";
 import { type Verified, verified } from "./verified.js";
@@ -26,6 +27,8 @@ export type Linked = {
   readonly id: Hash;
   readonly header: Header;
   readonly settingsRoot: Hash;
+  /** It is no message, purge or change of settings. A page of messages has such a commit only at an end. */
+  readonly isSkippable: boolean;
 } & ({ readonly entry: Entry; readonly purge: bigint | null } | { readonly entry: null; readonly purge: bigint });
 
 /**
@@ -38,16 +41,17 @@ export function headOfCommit({ stream, index, id }: Linked): Head {
   return { stream, position: index, id };
 }
 
-/** Each slot's bytes, or null for a last one that is cut short. */
-function split(packed: Uint8Array, most: number): (Uint8Array | null)[] {
-  const reader = new Reader(packed);
-  const slots: (Uint8Array | null)[] = [];
-  while (reader.left > 0 && slots.length <= most && slots.at(-1) !== null) {
+/** The bytes of up to `count` slots or skips, with null for a last one that is cut short. */
+function* unpack(reader: Reader, count: number): Generator<Uint8Array | null> {
+  for (let taken = 0; taken < count && reader.left > 0; taken++) {
     const length = reader.left >= 2 ? reader.number(2) : Number.POSITIVE_INFINITY;
-    slots.push(length <= reader.left ? reader.take(length) : null);
+    if (length > reader.left) return yield null;
+    yield reader.take(length);
   }
-  check(slots.length >= 1 && slots.length <= most, "Range");
-  return slots;
+}
+
+function changesSettings(slot: Slot): boolean {
+  return slot.kind !== "Withheld" && slot.changes[0]?.kind === "Settings";
 }
 
 /** Refuses an expiry by another retention than that of `settings`, which are those of its time. */
@@ -59,20 +63,43 @@ export function checkExpiry({ entry }: Linked, settings: Settings): void {
 export class Linker {
   private readonly signed: { readonly stream: Hash; readonly entry: Entry | null }[] = [];
 
+  /** Whether the last step was a skip that only the next slot can prove. */
+  isOwedASlot = false;
+
   constructor(private readonly chain: Chain) {}
 
+  /** The tip after `skip`, if a reader in `mode` may pass over it. */
+  skip(from: Tip, skip: Skip, mode: TailMode): Tip {
+    check(mode !== "Full" && !this.isOwedASlot, "Skipped");
+    const tip = tipPast(from, skip);
+    this.isOwedASlot = skip.last.kind === "Id";
+    check(tip.stream === from.stream, "Head");
+    check(tip.tenure === from.tenure, "Tenure");
+    const hasCount = tip.messages === from.messages || (mode === "Heads" && tip.messages > from.messages);
+    check(hasCount && tip.roots.settings === from.roots.settings, "Skipped");
+    return tip;
+  }
+
   link(from: Tip, packed: Uint8Array, most: number = LIMITS.slots): { tip: Tip; commits: Linked[] } {
+    return this.linkEach(from, [...unpack(new Reader(packed), most + 1)], most);
+  }
+
+  private linkEach(from: Tip, slots: (Uint8Array | null)[], most: number): { tip: Tip; commits: Linked[] } {
+    check(slots.length >= 1 && slots.length <= most, "Range");
     let tip = from;
-    const commits = split(packed, most).map((bytes): Linked => {
+    const commits = slots.map((bytes): Linked => {
       check(bytes, "Malformed");
       const slot = decode(Slot, bytes);
+      check(!(this.isOwedASlot && changesSettings(slot)), "Skipped");
+      this.isOwedASlot = false;
       const appended = append(tip, slot);
       const { header } = appended;
       const [reached, tenure] = [this.chain.tenures[tip.tenure], this.chain.tenures[header.tenure]];
       tip = appended.tip;
       check(reached && tenure, "Tenure");
       const [{ stream, position: index }, id, settingsRoot] = [header, tip.previous, tip.roots.settings];
-      const linked = { stream, position: positionIn(tenure, index), index, id, header, settingsRoot };
+      const isSkippable = header.class !== "Message" && header.class !== "Purge" && !changesSettings(slot);
+      const linked = { stream, position: positionIn(tenure, index), index, id, header, settingsRoot, isSkippable };
       if (slot.kind === "Withheld") return { ...linked, entry: null, purge: positionIn(tenure, 0n) + slot.purge };
       const { content } = slot.entry;
       if (content.kind === "Loss") {
@@ -100,8 +127,24 @@ export class Linker {
     check(!next || (content.server === next.server && next.copied === null), "Seal");
   }
 
-  span(head: Tip, span: Span): Linked[] {
-    const { tip, commits } = this.link(openTip(head.group, head.stream, span.opening), span.slots);
+  /** The commits of a page, the tip after them, and the one before their last run. Nothing vouches for them yet. */
+  walk(stream: Hash, { span, skips }: Pick<Page, "span" | "skips">): { tip: Tip; commits: Linked[]; lastRun: Tip } {
+    const [commits, rest] = [[] as Linked[], new Reader(span.slots)];
+    let lastRun = openTip(this.chain.group, stream, span.opening);
+    for (const bytes of unpack(new Reader(skips), Infinity)) {
+      check(bytes, "Malformed");
+      const skip = decode(Skip, bytes);
+      const count = Math.min(Number(skip.positions.start - lastRun.tree.size), LIMITS.slots + 1);
+      const run = this.linkEach(lastRun, [...unpack(rest, count)], LIMITS.slots - commits.length);
+      commits.push(...run.commits);
+      lastRun = this.skip(run.tip, skip, "Messages");
+    }
+    const run = this.link(lastRun, rest.take(rest.left), LIMITS.slots - commits.length);
+    return { tip: run.tip, commits: [...commits, ...run.commits], lastRun };
+  }
+
+  span(head: Tip, span: Span, skips: Uint8Array = new Uint8Array()): Linked[] {
+    const { tip, commits } = this.walk(head.stream, { span, skips });
     check(head.tree.descendsFrom(tip.tree, span.closing), "Head");
     return commits;
   }

@@ -4,8 +4,9 @@ import { LIMITS } from "../rules/limits.js";
 import { provenRows } from "../rules/map.js";
 import { indexOf, Numbering, positionIn } from "../rules/positions.js";
 import { isWhole, settingsHash, strippedRow } from "../rules/text.js";
-import { headNamedBy, headOf, nextTenure, openTip, sameHead, type Tip, tipAfter } from "../rules/tip.js";
+import { headNamedBy, headOf, nextTenure, sameHead, type Tip, tipAfter } from "../rules/tip.js";
 import { Tree } from "../rules/tree.js";
+import { isForwards, newest, skips, windowRange } from "../rules/window.js";
 import type { Head, Header } from "../wire/entries.js";
 import {
   type Frame,
@@ -110,14 +111,15 @@ export async function verifySnapshot(
     const needsSeal = isOpen && (tip.stream === chain.group || (want?.known ?? null) !== null);
     const seal = needsSeal ? checkSeal(chain, linker, tip, claimed) : null;
     checkDescent(tip, member, claimed, held.get(tip.stream));
-    const page = commits ?? (claimed.page ? linker.span(tip, claimed.page.span) : []);
+    const page = commits ?? (claimed.page ? linker.span(tip, claimed.page.span, claimed.page.skips) : []);
     const purges = claimed.page ? linker.justify(tip, claimed.settings, claimed.page, page) : [];
     new Hindsight().checkPage(chain, { state: { tip, settings: claimed.settings }, member, page });
     for (const commit of page) {
       checkAgainstState(chain, commit, ask.user, member, claimed.settings);
       check(commit.position === numbering.position(commit.index), "Seal");
     }
-    if (claimed.page || weight < LIMITS.pagesWeight) checkWindow(page, want?.window, member.floor, tip.tree.size);
+    if (claimed.page || weight < LIMITS.pagesWeight)
+      checkWindow(page, want?.window ?? newest(0), member.floor, tip.tree.size);
     linker.warrant(tip.stream, member, [...page, ...purges], claimed.warrants);
     if (claimed.page) weight += weightOf(claimed.page);
     return { tip, settings: claimed.settings, member, numbering, seal, page };
@@ -150,7 +152,11 @@ function hashOfPages(pages: readonly (readonly Linked[])[]): Hash | null {
     const withheld = page.flatMap(({ purge }, index): [bigint, bigint][] =>
       purge === null ? [] : [[BigInt(index), indexOf(purge)]],
     );
-    return page[0] ? { start: page[0].index, count: BigInt(page.length), withheld } : null;
+    const skipped = page.flatMap(({ index }, at): [bigint, bigint][] => {
+      const next = page[at + 1]?.index ?? index;
+      return next > index + 1n ? [[index + 1n, next]] : [];
+    });
+    return page[0] ? { start: page[0].index, count: BigInt(page.length), withheld, skipped } : null;
   });
   return outlines.some(Boolean) ? hash.pages(outlines) : null;
 }
@@ -160,8 +166,8 @@ function withPurge(commit: Linked, numbering: Numbering): Linked {
   return commit.purge === null ? commit : { ...commit, purge: numbering.position(indexOf(commit.purge)) };
 }
 
-function weightOf({ span, purges }: Page): number {
-  return [span, ...purges].reduce((sum, { slots }) => sum + slots.length + 1536, 0);
+function weightOf({ span, skips, purges }: Page): number {
+  return [span, ...purges].reduce((sum, { slots }) => sum + slots.length + 1536, skips.length);
 }
 
 /** The tip after the head. If it comes from the page, also that page's commits. */
@@ -180,9 +186,8 @@ function checkHead(
     checkHeader(header);
     return { tip: tipAfter(chain.group, header, Tree.EMPTY.fill(header.position, peaks), roots) };
   }
-  const span = claimed.page?.span;
-  check(head && span?.closing.length === 0, "Head");
-  const linked = linker.link(openTip(chain.group, head.stream, span.opening), span.slots);
+  check(head && claimed.page?.span.closing.length === 0, "Head");
+  const linked = linker.walk(head.stream, claimed.page);
   checkHeader(linked.commits.at(-1)?.header);
   return linked;
 }
@@ -236,22 +241,15 @@ function checkDescent(tip: Tip, member: Member, { known }: StreamSnapshot, held:
   check(past?.root() === known.header.tree && tip.tree.descendsFrom(past.push(held.id), known.closing), "Fork");
 }
 
-/** The positions that a window means, in a stream that is readable in `floor..size`. */
-export function windowRange(window: Window, floor: bigint, size: bigint): { start: bigint; end: bigint } {
-  const clamp = (position: bigint) => (position < floor ? floor : position > size ? size : position);
-  const count = BigInt(Math.min(window.count, LIMITS.slots));
-  return window.kind === "From"
-    ? { start: clamp(window.start), end: clamp(clamp(window.start) + count) }
-    : { start: clamp(clamp(window.end) - count), end: clamp(window.end) };
-}
-
-function checkWindow(page: readonly Linked[], window: Window | undefined, floor: bigint, size: bigint): void {
-  const { start, end } = window ? windowRange(window, floor, size) : { start: 0n, end: 0n };
+function checkWindow(page: readonly Linked[], window: Window, floor: bigint, size: bigint): void {
+  const { start, end } = windowRange(window, floor, size);
   const [first, last] = [page[0]?.index, page.at(-1)?.index];
   if (first === undefined || last === undefined) {
     check(start === end, "Range");
     return;
   }
+  check(skips(window) || last - first + 1n === BigInt(page.length), "Skipped");
   check(start <= first && last < end, "Range");
-  check(window?.kind === "From" ? first === start : last === end - 1n, "Range");
+  check(isForwards(window) ? first === start : last === end - 1n, "Range");
+  check(page.filter(({ header }) => header.class === "Message").length <= window.count, "Range");
 }

@@ -19,7 +19,7 @@ import {
 import { Addressed, Entry, Head, Header, Opening } from "./entries.js";
 import { Vault } from "./keys.js";
 import { ChainPart, ChainRecord, Hint } from "./records.js";
-import { Hash, Invite, Key, Member, Roots, Salt, Settings, signed, token } from "./state.js";
+import { Hash, Invite, Key, Member, RootChange, Roots, Salt, Settings, signed, token } from "./state.js";
 
 export const Refusal = choice(
   "NoAccess",
@@ -131,7 +131,16 @@ export type Statement = Infer<typeof Statement>;
 export const Span = struct({ opening: Opening, slots: bytes, closing: list(Hash) });
 export type Span = Infer<typeof Span>;
 
-export const Page = struct({ span: Span, purges: list(Span) });
+/** Commits that a reader passes over. */
+export const Skip = struct({
+  positions: struct({ start: u64, end: u64 }),
+  subtrees: list(Hash, 106),
+  last: variants({ Id: { value: Hash }, Header: { value: Header } }),
+  changes: list(RootChange, 4),
+});
+export type Skip = Infer<typeof Skip>;
+
+export const Page = struct({ span: Span, skips: bytes, purges: list(Span) });
 export type Page = Infer<typeof Page>;
 
 export const SNAPSHOT_STREAMS_MAX = 2048;

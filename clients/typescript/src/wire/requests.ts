@@ -31,7 +31,12 @@ export const Submit = struct({
 });
 export type Submit = Infer<typeof Submit>;
 
-export const Window = variants({ From: { start: u64, count: u32 }, Before: { end: u64, count: u32 } });
+export const Window = variants({
+  From: { start: u64, count: u32 },
+  Before: { end: u64, count: u32 },
+  MessagesFrom: { start: u64, end: u64, count: u32 },
+  MessagesBefore: { start: u64, end: u64, count: u32 },
+});
 export type Window = Infer<typeof Window>;
 
 export const Want = struct({ stream: Hash, known: option(u64), window: Window });

@@ -134,7 +134,7 @@ impl Upstreams {
             self.cache.forget(group, want);
             return Kept::default();
         }
-        let mut kept = self.screens.get(group, want.stream).unwrap_or_default();
+        let mut kept = self.screens.get(group, want).unwrap_or_default();
         let end = kept.runs.first().map_or(u64::MAX, |(screen, _)| screen.start);
         kept.runs.splice(..0, self.cache.runs_for(group, want, end));
         kept
@@ -166,7 +166,7 @@ impl Upstreams {
         // Guarded first, so that no batch which the authority counts on can be dropped.
         let mut guards = Guards::from_iter(wants.keys().filter_map(|it| Some((*it, guard(*it)?))));
         let kept = wants.iter().map(|(stream, want)| (*stream, self.kept_for(passing, want)));
-        let kept = BTreeMap::from_iter(kept.filter(|(_, kept)| !kept.runs.is_empty()));
+        let kept = BTreeMap::from_iter(kept.filter(|(_, kept)| !kept.is_empty()));
         let held = |(stream, kept): (&StreamId, &Kept)| {
             let is_flowing = guards.get(stream).is_some_and(|guard| guard.feed.is_flowing(tenure));
             (*stream, kept.held(is_flowing && kept.settings.is_some()))
@@ -194,6 +194,10 @@ impl Upstreams {
             if let Some(guard) = guards.remove(&head.stream).or_else(|| guard(head.stream)) {
                 if !is_past {
                     self.screens.take_part(group, &guard.feed, head, part);
+                    let skips = |_: &_| wants.get(&head.stream).is_some_and(|it| it.window.skips());
+                    if let Some(page) = part.page.as_ref().filter(skips) {
+                        self.screens.take_messages(group, &guard.feed, head, page);
+                    }
                 }
                 unfollowed.extend((!guard.feed.is_followed()).then_some(guard));
             }

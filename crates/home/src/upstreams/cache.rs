@@ -79,8 +79,9 @@ fn whole_blocks(span: &Span) -> impl Iterator<Item = (u64, Slots)> {
     })
 }
 
+/// None for a window of messages, which its stream's screen serves.
 pub fn blocks_wanted(want: &Want) -> Positions {
-    blocks_of(&want.window.within(0..SIZE_MAX))
+    if want.window.skips() { 0..0 } else { blocks_of(&want.window.within(0..SIZE_MAX)) }
 }
 
 /// By the stream and the block.
@@ -204,7 +205,7 @@ mod tests {
             membership: MapProof(Vec::new()),
             seal: None,
             known: None,
-            page: Some(Page { span, purges: Vec::new() }),
+            page: Some(Page { span, skips: <_>::default(), purges: Vec::new() }),
         };
         cache.keep(&chain, (&ask, stream), &key(TENURE).sign(statement), &[part]);
         assert!(cache.runs_for(group, &want, u64::MAX).is_empty());

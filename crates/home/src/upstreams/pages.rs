@@ -129,13 +129,21 @@ impl Upstreams {
         thin: Thin,
         claim: Claim,
     ) -> Option<Bytes> {
-        let (this, ask) = (self.clone(), passing.ask.clone());
+        let (this, ask, is_past) = (self.clone(), passing.ask.clone(), self.is_past(passing));
         let fill = async move {
             let gaps = thin.gaps().flat_map(|(_, gaps)| gaps);
             let hits = gaps.fold(0, |sum: u64, it| sum.wrapping_add(it.end.wrapping_sub(it.start)));
             let (statement, streams) = thin.fill([(want.stream, kept)].into())?;
             counter!("guildhall_cached_slots_served_total").increment(hits);
-            if let Some(known) = this.base.directory.known(ask.group) {
+            if want.window.skips() {
+                let feed = this.hubs.get(&ask.group).and_then(|hub| hub.feed(want.stream));
+                if let Some(feed) = feed.filter(|_| !is_past)
+                    && let Some((head, part)) = statement.value.heads.first().zip(streams.first())
+                    && let Some(page) = &part.page
+                {
+                    this.screens.take_messages(ask.group, &feed, head, page);
+                }
+            } else if let Some(known) = this.base.directory.known(ask.group) {
                 this.cache.keep(&known.chain, (&ask, want.stream), &statement, &streams);
             }
             drop(claim);

@@ -1,4 +1,4 @@
-//! The newest slots, the settings and the seal of streams that users have lately opened, kept so
+//! The newest slots and messages, the settings and the seal of streams that users have lately opened, kept so
 //! that the authority need not send them with every join.
 //!
 //! A screen begins with an answer and grows with its stream's batches. It goes when the stream is
@@ -9,10 +9,11 @@ use std::sync::Arc;
 
 use guildhall_machine::history::BLOCK_SLOTS;
 use guildhall_protocol::{
-    GroupId, Head, Positions, Slot, Slots, StreamId, StreamSnapshot, Tagged, decode, encode,
+    GroupId, Head, Page, Positions, Slot, Slots, StreamId, StreamSnapshot, Tagged, Want, decode,
+    encode,
 };
 use guildhall_tail::{Batch, Feed};
-use guildhall_trunk::Kept;
+use guildhall_trunk::{Kept, Messages};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache as Lru;
 use tokio::time::Instant;
@@ -20,7 +21,7 @@ use tokio::time::Instant;
 use super::cache::{Cache, Lease, VOUCHED_AGE_MAX};
 
 /// All screens, and the slots of one.
-const SCREENS_BYTES: u64 = 32 << 20;
+const SCREENS_BYTES: u64 = 64 << 20;
 const SCREEN_SLOTS: u64 = 128;
 const SCREEN_BYTES: usize = 128 << 10;
 /// More than any that are within the protocol's limits.
@@ -77,6 +78,8 @@ fn purged_end(slots: &Slots) -> u64 {
 #[derive(Clone)]
 struct Screen {
     run: Run,
+    /// Empty until a reader has asked for messages.
+    messages: Messages,
     /// With no runs.
     state: Arc<Kept>,
     /// What has come in batches with no gap, and none of it purged. The cache keeps that.
@@ -99,7 +102,7 @@ fn state_after(old: Option<&Arc<Kept>>, part: &StreamSnapshot) -> Option<Arc<Kep
     let seal = seal.filter(|it| encode(it).len() <= SEAL_BYTES_MAX).or_else(|| old?.seal.clone());
     (encode(&part.settings).len() <= SETTINGS_BYTES_MAX).then(|| {
         let settings = Some((part.settings.digest(), part.settings.clone()));
-        Arc::new(Kept { runs: Vec::new(), settings, seal })
+        Arc::new(Kept { settings, seal, ..Kept::default() })
     })
 }
 
@@ -108,7 +111,8 @@ struct BySize;
 
 impl<K> Weighter<K, Screen> for BySize {
     fn weight(&self, _: &K, screen: &Screen) -> u64 {
-        screen.run.slots.0.len() as u64 + (SETTINGS_BYTES_MAX + SEAL_BYTES_MAX) as u64
+        let slots = screen.run.slots.0.len() + screen.messages.size_bytes();
+        (slots + SETTINGS_BYTES_MAX + SEAL_BYTES_MAX) as u64
     }
 }
 
@@ -122,36 +126,61 @@ impl Default for Screens {
 }
 
 impl Screens {
-    pub fn get(&self, group: GroupId, stream: StreamId) -> Option<Kept> {
-        let Screen { run, state, .. } = self.0.get(&(group, stream))?;
-        Some(Kept { runs: vec![(run.start..run.end, run.slots)], ..(*state).clone() })
+    pub fn get(&self, group: GroupId, want: &Want) -> Option<Kept> {
+        let Screen { run, messages, state, .. } = self.0.get(&(group, want.stream))?;
+        Some(match want.window.skips() {
+            true => Kept { messages, ..(*state).clone() },
+            false => Kept { runs: vec![(run.start..run.end, run.slots)], ..(*state).clone() },
+        })
+    }
+
+    /// Keeps a page of messages that came under `head`, if the stream of `feed` has a screen.
+    pub fn take_messages(&self, group: GroupId, feed: &Feed, head: &Head, page: &Page) {
+        let (_no_batch, key) = (feed.tip.lock(), (group, feed.stream));
+        let Some(mut screen) = self.0.peek(&key) else { return };
+        screen.messages.take_page(page, head.position);
+        if let Some(end) = screen.messages.end().filter(|end| *end < feed.end()) {
+            let Some(since) = feed.runs(end..feed.end()) else { return };
+            let slots = since.iter().flat_map(|(run, slots)| run.clone().zip(slots.encoded()));
+            screen.messages.follow(end..feed.end(), slots);
+        }
+        self.put(key, screen);
     }
 
     /// Keeps what an answer shows of the stream of `feed`, whose head it gives as `head`.
     pub fn take_part(&self, group: GroupId, feed: &Feed, head: &Head, part: &StreamSnapshot) {
         let (_no_batch, key) = (feed.tip.lock(), (group, feed.stream));
         let (old, end) = (self.0.peek(&key), head.position.saturating_add(1));
-        let page =
-            part.page.as_ref().map(|it| Run::new(it.span.opening.position, it.span.slots.clone()));
+        let page = part.page.as_ref().filter(|page| page.skips.0.is_empty());
+        let page = page.map(|it| Run::new(it.span.opening.position, it.span.slots.clone()));
         let page = page.filter(|page| page.end == end && page.slots.0.len() <= SCREEN_BYTES);
         let mut run = page.unwrap_or_else(|| Run::new(end, Slots::default()));
         if let Some(old) = &old {
             run = old.run.clone().merged(run);
         }
         if run.end < feed.end() {
-            let Some(since) = feed.slots(run.end..feed.end()) else { return };
-            run = run.clone().merged(Run::new(run.end, since));
+            let since = feed.slots(run.end..feed.end()).map(|since| Run::new(run.end, since));
+            run = run.merged(since.unwrap_or_else(|| Run::new(feed.end(), Slots::default())));
         }
         if let Some(state) = state_after(old.as_ref().map(|old| &old.state), part) {
-            let (followed, vouched) = (old.and_then(|old| old.followed), Instant::now());
-            self.put(key, Screen { run, state, followed, vouched });
+            let (followed, messages) =
+                old.map(|old| (old.followed, old.messages)).unwrap_or_default();
+            self.put(key, Screen { run, messages, state, followed, vouched: Instant::now() });
         }
     }
 
     /// Adds `batch`, which `feed` has just taken, to its screen and to `cache`, if it has a screen.
     pub fn take_batch(&self, group: GroupId, feed: &Feed, batch: &Batch, cache: &Cache) {
         let key = (group, feed.stream);
-        let Some(Screen { run, state, followed, .. }) = self.0.peek(&key) else { return };
+        let Some(Screen { run, mut messages, state, followed, .. }) = self.0.peek(&key) else {
+            return;
+        };
+        if messages.end().is_some() {
+            messages.follow(
+                batch.start..batch.end,
+                batch.runs().flat_map(|(positions, slots)| positions.zip(slots.encoded())),
+            );
+        }
         let followed = followed.filter(|(positions, _)| batch.start <= positions.end);
         let (old, lease) = followed.unwrap_or_else(|| (batch.start..batch.start, Lease::new()));
         let end = old.end.max(batch.end);
@@ -170,7 +199,7 @@ impl Screens {
         };
         let runs = batch.runs().map(|(positions, slots)| (positions.start, slots));
         let run = run.merged(Run::of_batch(runs, batch.end));
-        self.put(key, Screen { run, state, followed, vouched: Instant::now() });
+        self.put(key, Screen { run, messages, state, followed, vouched: Instant::now() });
     }
 
     fn put(&self, key: (GroupId, StreamId), screen: Screen) {

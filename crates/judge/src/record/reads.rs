@@ -89,12 +89,17 @@ pub enum Mode {
 /// How a run was asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadKind {
-    /// A first screen of this many slots, before a tail in this mode.
+    /// A first screen of this many slots, or of this many messages before a light tail.
     Screen(Mode, u32),
     Page,
     /// A page that came with a signed head. Its [`Expect`] is the bound as it was asked for, which
     /// may lie below the floor or beyond the head.
     Window {
+        head: u64,
+        asked: u32,
+    },
+    /// The same, for a window of messages.
+    Messages {
         head: u64,
         asked: u32,
     },
@@ -110,7 +115,7 @@ impl ReadKind {
     pub fn owes(self) -> Mode {
         match self {
             Self::Tail(mode) | Self::LastingTail(mode, _) => mode,
-            Self::Screen(Mode::Messages | Mode::Heads, _) => Mode::Messages,
+            Self::Screen(Mode::Messages | Mode::Heads, _) | Self::Messages { .. } => Mode::Messages,
             Self::Screen(Mode::Full, _) | Self::Page | Self::Window { .. } | Self::Final => {
                 Mode::Full
             }

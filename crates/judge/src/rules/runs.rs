@@ -7,13 +7,18 @@ use crate::Rule;
 use crate::model::{Stay, StreamModel};
 use crate::record::{Digest, Expect, Micros, Mode, ReadKind, Run};
 
+/// A screen of messages may end early once it has so many more slots than messages were wanted.
+const OTHERS_MAX: usize = 63;
+
 impl Judge<'_> {
     pub(super) fn check_runs(&mut self) {
         let evidence = self.evidence;
         for run in &evidence.record.runs {
             let subject = evidence.subject(run.reader, run.stream, run.ended);
             match run.kind {
-                ReadKind::Window { head, asked } => self.check_window(subject, run, head, asked),
+                ReadKind::Window { head, asked } | ReadKind::Messages { head, asked } => {
+                    self.check_window(subject, run, head, asked)
+                }
                 _ => self.check_meets(subject, run, run.expect),
             }
             self.check_is_whole(subject, run);
@@ -70,9 +75,15 @@ impl Judge<'_> {
                     format_args!("a tail of {stream} stopped at {positions:?} of {saved}");
                 self.check(Rule::NoGaps, Some(positions.end) > owed, subject, problem);
             }
-            ReadKind::Screen(_, wanted) if model.slots.is_some() => {
-                let start = positions.end.saturating_sub(wanted.into());
-                let whole = stay.is_none_or(|stay| positions.start <= start.max(stay.floor));
+            ReadKind::Screen(mode, wanted) if model.slots.is_some() => {
+                let next = |from: u64| model.first_counted(from..positions.end);
+                let counted = std::iter::successors(next(positions.start), |at| next(at + 1));
+                let (wanted, slots) = (wanted as usize, run.delivered().count());
+                let is_full = match mode {
+                    Mode::Full => slots >= wanted,
+                    _ => counted.take(wanted).count() == wanted || slots >= wanted + OTHERS_MAX,
+                };
+                let whole = is_full || stay.is_none_or(|stay| positions.start <= stay.floor);
                 let problem =
                     format_args!("a first screen of stream {stream} is only {positions:?}");
                 self.check(Rule::NoGaps, whole, subject, problem);
@@ -118,7 +129,7 @@ impl Judge<'_> {
         let (stream, skew) = (run.stream, self.evidence.record.skew);
         let model = self.evidence.stream(stream);
         let mut saved = model.saved_before(run.began - skew);
-        if let ReadKind::Window { head, .. } = run.kind {
+        if let ReadKind::Window { head, .. } | ReadKind::Messages { head, .. } = run.kind {
             saved = saved.max(Some(head));
         }
         let mut flipped = run.flipped.iter().flat_map(Range::clone).peekable();

@@ -134,21 +134,22 @@ impl Reader<'_> {
     fn take(&mut self, window: Window, reading: &Reading, began: Micros) -> Option<Window> {
         let (world, readable) = (&self.member.world, reading.stream.readable());
         let expect = match window {
-            Window::From { start, .. } => Expect::StartsAt(start),
-            Window::Before { end, .. } => Expect::EndsBefore(end.min(readable.end)),
+            Window::From { start, .. } | Window::MessagesFrom { start, .. } => {
+                Expect::StartsAt(start)
+            }
+            Window::Before { end, .. } | Window::MessagesBefore { end, .. } => {
+                Expect::EndsBefore(end.min(readable.end))
+            }
         };
         let mut run = RunBuilder::new(self.member.user, self.stream, ReadKind::Page, expect, began);
         world.push_commits(&mut run, self.stream, &reading.page);
         world.recorder.part().answers.runs.extend(run.finish(world.clock.now()));
         self.pager.slots += reading.page.len() as u64;
         let (end, start) = (reading.page.first()?.position(), reading.page.last()?.position() + 1);
-        match window {
-            Window::From { count, .. } => {
-                (start < readable.end).then_some(Window::From { start, count })
-            }
-            Window::Before { count, .. } => {
-                (end > readable.start).then_some(Window::Before { end, count })
-            }
+        let count = window.count();
+        match window.is_forwards() {
+            true => (start < readable.end).then_some(Window::From { start, count }),
+            false => (end > readable.start).then_some(Window::Before { end, count }),
         }
     }
 }

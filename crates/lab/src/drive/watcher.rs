@@ -149,7 +149,7 @@ impl Watcher {
     fn take(&mut self, event: Event) {
         match event {
             Event::Snapshot(snapshot) => self.take_snapshot(&snapshot),
-            Event::Commits { stream, head, commits, origin } => {
+            Event::Commits { stream, head, commits, origin, .. } => {
                 self.take_commits(stream, head, &commits, origin)
             }
             Event::CaughtUp => {

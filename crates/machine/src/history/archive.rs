@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
+use super::messages::{Hop, Tally};
 use super::{BLOCK_SLOTS, Block, Stream};
 
 const BLOCK_CACHE_BYTES: u64 = 32 << 20;
@@ -72,6 +73,10 @@ pub struct Archive {
     /// before a purge or from before it grew.
     pub(super) blocks: Cache<(Key, u64, u64), Arc<Block>, BySize>,
     pub(super) nodes: Cache<(Space, Node), Hash>,
+    /// By the block that each opens.
+    pub(super) tallies: Cache<(Space, u64), Tally>,
+    /// By the position that each leaves, and whether it goes forwards.
+    pub(super) hops: Cache<(Space, u64, bool), Hop>,
     /// The size and the digest of full blocks with nothing withheld, as of the stream's last purge.
     pub(super) summaries: Cache<(Key, u64), (usize, Hash)>,
     /// Seals and purges, by position and the end of their closing.
@@ -90,6 +95,8 @@ impl Archive {
             volumes: None,
             blocks: Cache::with_weighter(256, BLOCK_CACHE_BYTES, BySize),
             nodes: Cache::new(NODE_CACHE_ITEMS),
+            tallies: Cache::new(SUMMARY_CACHE_ITEMS),
+            hops: Cache::new(SUMMARY_CACHE_ITEMS),
             summaries: Cache::new(SUMMARY_CACHE_ITEMS),
             spans: Cache::with_weighter(256, SPAN_CACHE_BYTES, BySize),
             writing: Mutex::default(),

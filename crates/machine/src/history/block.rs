@@ -2,9 +2,10 @@
 
 use std::sync::OnceLock;
 
+use bytes::Bytes;
 use guildhall_protocol::tree::subtree;
 use guildhall_protocol::{
-    GroupId, Hash, Header, Opening, Slot, Slots, StreamId, Tip, decode, tree,
+    GroupId, Hash, Header, Opening, Positions, Roots, Slot, Slots, StreamId, Tip, decode, tree,
 };
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +34,17 @@ pub struct Block {
     pub(super) left_out: u64,
     #[serde(skip)]
     ids: OnceLock<Vec<Hash>>,
+    #[serde(skip)]
+    layout: OnceLock<Box<Layout>>,
+}
+
+/// What finds a block's messages.
+#[derive(Clone, Debug)]
+struct Layout {
+    /// Where each slot starts in the packed bytes, and where the last ends.
+    offsets: [u32; BLOCK_SLOTS as usize + 1],
+    /// A bit for each slot that readers of messages are sent.
+    unskipped: u64,
 }
 
 /// A block's bytes were made by this server or passed a checksum.
@@ -43,21 +55,54 @@ pub fn stored_slot(encoded: &[u8]) -> Slot {
 impl Block {
     pub fn new(opening: Opening, slots: Slots, ids: Vec<Hash>) -> Self {
         let root = if ids.len() as u64 == BLOCK_SLOTS { subtree(&ids) } else { Hash::ZERO };
-        Self { opening, slots, root, left_out: 0, ids: ids.into() }
+        Self { opening, slots, root, left_out: 0, ids: ids.into(), layout: OnceLock::new() }
     }
 
     /// A full block whose root is known, and whose ids are computed only if a reader needs them.
     pub fn with_root(opening: Opening, slots: Slots, root: Hash) -> Self {
-        Self { opening, slots, root, left_out: 0, ids: OnceLock::new() }
+        Self { opening, slots, root, left_out: 0, ids: OnceLock::new(), layout: OnceLock::new() }
     }
 
     /// This block with `slots`, which begin `left_out` slots after its start.
     pub(super) fn with_slots(&self, left_out: u64, slots: Slots) -> Self {
-        Self { left_out, slots, ..self.clone() }
+        Self { left_out, slots, layout: OnceLock::new(), ..self.clone() }
     }
 
     pub fn start(&self) -> u64 {
         self.opening.position
+    }
+
+    fn layout(&self) -> &Layout {
+        self.layout.get_or_init(|| {
+            let mut layout = Box::new(Layout { offsets: [0; _], unskipped: 0 });
+            for (index, slot) in self.slots.encoded().enumerate() {
+                layout.offsets[index + 1] = layout.offsets[index] + 2 + slot.len() as u32;
+                layout.unskipped |= u64::from(!Slot::is_skippable(slot)) << index;
+            }
+            layout
+        })
+    }
+
+    /// The slot at `position`, with its length.
+    pub(super) fn packed_slot(&self, position: u64) -> Bytes {
+        let offsets = &self.layout().offsets[(position - self.start()) as usize..];
+        self.slots.0.slice(offsets[0] as usize..offsets[1] as usize)
+    }
+
+    /// A bit for each of its slots within `positions` that readers of messages are sent.
+    pub(super) fn unskipped(&self, positions: &Positions) -> u64 {
+        let below =
+            |position: u64| (1u128 << position.saturating_sub(self.start()).min(BLOCK_SLOTS)) - 1;
+        self.layout().unskipped & (below(positions.end) & !below(positions.start)) as u64
+    }
+
+    /// The roots before `position`.
+    pub(super) fn roots_at(&self, position: u64) -> Roots {
+        let mut opening = Opening { peaks: Vec::new(), ..self.opening };
+        for slot in self.slots.encoded().take((position - self.start()) as usize) {
+            opening.pass(slot, Hash::ZERO).expect("a stored slot decodes");
+        }
+        opening.roots
     }
 
     /// Each slot's header, recomputed.

@@ -4,6 +4,7 @@ mod archive;
 mod block;
 mod leaves;
 mod links;
+mod messages;
 mod open_block;
 mod page;
 mod purges;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use guildhall_protocol::{Hash, Page, Positions, Slot, Slots, Span, Window};
+use guildhall_protocol::{Hash, Page, Positions, Skips, Slot, Slots, Span, Window};
 use guildhall_store::Key;
 
 use super::{BLOCK_SLOTS, ReadError, Reader, block_positions, blocks_of};
@@ -23,23 +23,31 @@ pub type Blanks = BTreeMap<u64, Hash>;
 
 /// What has been taken so far.
 #[derive(Clone, Default)]
-struct Taken {
+pub(super) struct Taken {
     count: u64,
-    bytes: usize,
+    pub bytes: usize,
     purges: BTreeSet<u64>,
 }
 
 impl Taken {
+    pub fn add(&mut self, slot: &[u8]) {
+        self.purges.extend(Slot::purge_of(slot));
+        self.count += 1;
+        self.bytes += slot.len() + 2;
+    }
+
+    pub fn is_full(&self, bytes_max: usize) -> bool {
+        self.count > 0 && (self.bytes >= bytes_max || self.purges.len() >= PURGES_MAX)
+    }
+
     /// Takes slots while they fit, and always the first. Returns how many.
     fn take<'a>(&mut self, slots: impl Iterator<Item = &'a [u8]>, bytes_max: usize) -> u64 {
         let before = self.count;
         for slot in slots {
-            if self.count > 0 && (self.bytes >= bytes_max || self.purges.len() >= PURGES_MAX) {
+            if self.is_full(bytes_max) {
                 break;
             }
-            self.purges.extend(Slot::purge_of(slot));
-            self.count += 1;
-            self.bytes += slot.len() + 2;
+            self.add(slot);
         }
         self.count - before
     }
@@ -57,15 +65,18 @@ impl Reader<'_> {
         if wanted.is_empty() {
             return Ok(None);
         }
-        let screen = &self.stream.memo.screen;
-        if let Some((_, page)) = screen.get().filter(|(positions, _)| *positions == wanted) {
+        let screen = &self.stream.memo.screens[usize::from(window.skips())];
+        let asked = (wanted.clone(), window);
+        if let Some((_, page)) = screen.get().filter(|(kept, _)| *kept == asked) {
             return Ok(Some(page.clone()));
         }
-        let forwards = matches!(window, Window::From { .. });
-        let (page, positions, _) = self.build(wanted.clone(), forwards, bytes_max, &[])?;
-        let is_screen = positions == wanted && wanted.end == self.stream.size() && !forwards;
-        if is_screen && wanted.start > floor && page.weight() <= SCREEN_BYTES_MAX {
-            screen.get_or_init(|| (wanted, page.clone()));
+        let page = match window.skips() {
+            true => self.messages(window, wanted.clone(), bytes_max)?,
+            false => self.build(wanted.clone(), window.is_forwards(), bytes_max, &[])?.0,
+        };
+        let is_screen = wanted.end == self.stream.size() && !window.is_forwards();
+        if is_screen && page.weight() <= SCREEN_BYTES_MAX.min(bytes_max) {
+            screen.get_or_init(|| (asked, page.clone()));
         }
         Ok(Some(page))
     }
@@ -80,10 +91,11 @@ impl Reader<'_> {
         bytes_max: usize,
         held: &[Positions],
     ) -> Result<Option<(Page, Blanks)>, ReadError> {
-        let wanted = window.within(floor..self.stream.size());
-        let forwards = matches!(window, Window::From { .. });
-        let built = (!wanted.is_empty()).then(|| self.build(wanted, forwards, bytes_max, held));
-        Ok(built.transpose()?.map(|(page, _, blanks)| (page, blanks)))
+        if window.skips() {
+            return Ok(self.page(window, floor, bytes_max)?.map(|page| (page, Blanks::new())));
+        }
+        let (wanted, forwards) = (window.within(floor..self.stream.size()), window.is_forwards());
+        (!wanted.is_empty()).then(|| self.build(wanted, forwards, bytes_max, held)).transpose()
     }
 
     fn build(
@@ -92,7 +104,7 @@ impl Reader<'_> {
         forwards: bool,
         bytes_max: usize,
         held: &[Positions],
-    ) -> Result<(Page, Positions, Blanks), ReadError> {
+    ) -> Result<(Page, Blanks), ReadError> {
         let is_held = |index: u64| {
             let block = block_positions(index);
             let found = held.binary_search_by_key(&block.start, |run| run.start);
@@ -148,13 +160,23 @@ impl Reader<'_> {
             }
         }
         let start = if forwards { wanted.start } else { wanted.end - taken.count };
-        let end = start + taken.count;
+        let slots = Slots(parts.make_contiguous().concat().into());
+        let page = self.proven(start..start + taken.count, (slots, Skips::default()), &taken)?;
+        Ok((page, blanks))
+    }
+
+    /// Adds the proofs to what was `taken` of `positions`.
+    pub(super) fn proven(
+        &self,
+        Positions { start, end }: Positions,
+        (slots, skips): (Slots, Skips),
+        taken: &Taken,
+    ) -> Result<Page, ReadError> {
         if taken.purges.last().is_some_and(|&purge| purge >= self.stream.size()) {
             return Err(ReadError::Stale);
         }
-        let slots = Slots(parts.make_contiguous().concat().into());
         let span = Span { opening: self.opening(start)?, slots, closing: self.closing(end)? };
         let purges = taken.purges.range(end..).map(|&purge| self.landmark(purge));
-        Ok((Page { span, purges: purges.collect::<Result<_, _>>()? }, start..end, blanks))
+        Ok(Page { span, skips, purges: purges.collect::<Result<_, _>>()? })
     }
 }

@@ -4,8 +4,8 @@ use super::{Lie, Verifier, ensure};
 use crate::fold::ascending;
 use crate::limits::PAGE_SLOTS_MAX;
 use crate::{
-    Claim, Class, CommitId, Content, Entry, FORMAT_1, FORMAT_VERSION, Hash, Header, Page,
-    PublicKey, Settings, Slot, Slots, Span, StreamId, Tenure, Tip, decode,
+    Claim, Class, CommitId, Content, Entry, FORMAT_1, FORMAT_VERSION, Hash, Header, Last, Page,
+    PublicKey, Settings, Skip, Skips, Slot, Slots, Span, StreamId, TailMode, Tenure, Tip, decode,
 };
 
 /// Checks the signatures of entries' authors.
@@ -84,6 +84,11 @@ impl Commit {
         self.slot.entry()
     }
 
+    /// Whether a reader of messages gets it only at an end of a page.
+    pub fn is_skippable(&self) -> bool {
+        !self.header.class.is_counted() && !self.slot.changes_settings()
+    }
+
     /// Who signed it, if it admits `user`. That is the user, but for a circle's `Add` of format 1.
     pub fn admitter_of(&self, user: PublicKey) -> Option<PublicKey> {
         self.entry().filter(|entry| entry.admits() == Some(user)).map(|entry| entry.author)
@@ -121,6 +126,26 @@ impl Commit {
 pub(super) struct Linked {
     pub commits: Vec<Commit>,
     pub claims: Vec<Claim>,
+    /// Whether they are followed by a skip that only the next slot can prove.
+    pub is_owed_a_slot: bool,
+}
+
+impl Linked {
+    /// Moves `tip` past `skip`, if a reader in `mode` may pass over it.
+    pub fn skip(&mut self, tip: &mut Tip, skip: &Skip, mode: TailMode) -> Result<(), Lie> {
+        ensure(mode != TailMode::Full && !self.is_owed_a_slot, Lie::Skipped)?;
+        let (stream, tenure) = (tip.stream(), tip.tenure());
+        let (messages, settings) = (tip.messages(), tip.roots().settings);
+        tip.skip(skip)?;
+        self.is_owed_a_slot = matches!(skip.last, Last::Id(_));
+        ensure(tip.stream() == stream, Lie::Head)?;
+        ensure(tip.tenure() == tenure, Lie::Tenure)?;
+        let has_count =
+            tip.messages() == messages || mode == TailMode::Heads && tip.messages() > messages;
+        #[cfg(feature = "planted")]
+        let has_count = has_count || super::planted::has(super::planted::Fault::SkipsUncounted);
+        ensure(has_count && tip.roots().settings == settings, Lie::Skipped)
+    }
 }
 
 /// Checks that every withheld commit has its purge in `commits` or `purges`, both ascending.
@@ -172,7 +197,9 @@ impl Verifier<'_> {
         linked.commits.reserve(count as usize);
         linked.claims.reserve(count as usize);
         for encoded in slots.encoded() {
-            let slot = decode(encoded)?;
+            let slot: Slot = decode(encoded)?;
+            let is_owed = std::mem::take(&mut linked.is_owed_a_slot);
+            ensure(!(is_owed && slot.changes_settings()), Lie::Skipped)?;
             let reached = tip.tenure();
             let (header, hashes) = tip.append_decoded(&slot, Some(encoded))?;
             let tenure = match slot.entry() {
@@ -227,10 +254,10 @@ impl Verifier<'_> {
     pub(super) fn span(
         &self,
         head: &Tip,
-        span: &Span,
+        (span, skips): (&Span, &Skips),
         claims: &mut Vec<Claim>,
     ) -> Result<Vec<Commit>, Lie> {
-        let (tip, commits) = self.walk(head.stream(), span, claims)?;
+        let (tip, commits) = self.walk(head.stream(), (span, skips), claims)?;
         ensure(head.tree().descends_from(tip.tree().clone(), &span.closing), Lie::Head)?;
         Ok(commits)
     }
@@ -239,12 +266,16 @@ impl Verifier<'_> {
     pub(super) fn walk(
         &self,
         stream: StreamId,
-        span: &Span,
+        (span, skips): (&Span, &Skips),
         claims: &mut Vec<Claim>,
     ) -> Result<(Tip, Vec<Commit>), Lie> {
         let mut tip = Tip::open(self.chain.group(), stream, &span.opening)?;
         let mut linked = Linked::default();
-        self.link(&mut tip, &span.slots, &mut linked)?;
+        for run in span.runs(skips) {
+            let (slots, skip) = run?;
+            self.link(&mut tip, &slots, &mut linked)?;
+            skip.map(|skip| linked.skip(&mut tip, &skip, TailMode::Messages)).transpose()?;
+        }
         claims.append(&mut linked.claims);
         Ok((tip, linked.commits))
     }
@@ -256,7 +287,8 @@ impl Verifier<'_> {
         span: &Span,
         claims: &mut Vec<Claim>,
     ) -> Result<Commit, Lie> {
-        let [commit] = self.span(head, span, claims)?.try_into().or(Err(Lie::Shape))?;
+        let commits = self.span(head, (span, &Skips::default()), claims)?;
+        let [commit] = commits.try_into().or(Err(Lie::Shape))?;
         Ok(commit)
     }
 

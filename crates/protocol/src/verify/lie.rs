@@ -62,8 +62,8 @@ pub enum Lie {
     /// An entry is forged.
     #[error("an entry is not signed by its author")]
     Author,
-    /// A tail left out what its mode must deliver.
-    #[error("the tail skipped commits that were asked for")]
+    /// A tail or a page left out what it must deliver.
+    #[error("commits were skipped that were asked for")]
     Skipped,
     /// A receipt is for another entry.
     #[error("the receipt is not for the entry sent")]

@@ -17,6 +17,8 @@ pub enum Fault {
     OneBranch,
     /// A purge, an expiry or a floor is believed without its warrant.
     NoWarrants,
+    /// A skip is believed whatever its count of messages.
+    SkipsUncounted,
 }
 
 thread_local!(static HERE: Cell<Option<Fault>> = const { Cell::new(None) });

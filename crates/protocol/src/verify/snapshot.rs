@@ -216,7 +216,7 @@ impl Verifier<'_> {
             let mut purges = Vec::new();
             if let Some(page) = &part.page {
                 if part.head.is_some() {
-                    stream.page = self.span(&stream.tip, &page.span, &mut claims)?;
+                    stream.page = self.span(&stream.tip, (&page.span, &page.skips), &mut claims)?;
                 }
                 purges = self.justify(
                     (&stream.tip, &stream.settings),
@@ -263,8 +263,9 @@ impl Verifier<'_> {
             let tip = Tip::after(self.chain.group(), header, tree, *roots)?;
             return Ok((*header, tip, Vec::new()));
         }
-        let span = part.page.as_ref().map(|page| &page.span).filter(|span| span.closing.is_empty());
-        let (tip, commits) = self.walk(head.stream, span.ok_or(Lie::Head)?, claims)?;
+        let page =
+            part.page.as_ref().filter(|page| page.span.closing.is_empty()).ok_or(Lie::Head)?;
+        let (tip, commits) = self.walk(head.stream, (&page.span, &page.skips), claims)?;
         let header = *commits.last().ok_or(Lie::Head)?.header();
         check(&header).map(|()| (header, tip, commits))
     }
@@ -380,10 +381,14 @@ fn check_range(stream: &VerifiedStream, window: Window) -> Result<(), Lie> {
     let right = match (stream.page.first(), stream.page.last()) {
         (Some(first), Some(last)) => {
             let (start, end) = (first.index(), last.index() + 1);
-            match window {
-                Window::From { .. } => start == wanted.start && end <= wanted.end,
-                Window::Before { .. } => start >= wanted.start && end == wanted.end,
-            }
+            ensure(window.skips() || end - start == stream.page.len() as u64, Lie::Skipped)?;
+            let messages = stream.page.iter().filter(|it| it.header().class == Class::Message);
+            let is_near =
+                if window.is_forwards() { start == wanted.start } else { end == wanted.end };
+            is_near
+                && wanted.start <= start
+                && end <= wanted.end
+                && messages.count() <= window.count() as usize
         }
         _ => wanted.is_empty(),
     };

@@ -104,11 +104,52 @@ impl Stream {
     }
 
     pub fn page(&self, positions: Positions) -> Page {
-        let span = self.span(positions.clone());
+        self.page_of(&Vec::from_iter(positions))
+    }
+
+    /// With the slots at `sent`, and skips between them.
+    pub fn page_of(&self, sent: &[u64]) -> Page {
+        let (end, slots) = (sent[sent.len() - 1] + 1, sent.iter().map(|at| self.served(*at)));
+        let span =
+            Span { slots: Vec::from_iter(slots).iter().collect(), ..self.span(sent[0]..end) };
+        let between = sent.windows(2).map(|pair| pair[0] + 1..pair[1]).filter(|it| !it.is_empty());
+        let skip =
+            |it: Positions| self.pass(it.clone(), self.slots[it.end as usize].changes_settings());
         let named = span.slots.encoded().filter_map(Slot::purge_of);
-        let beyond: std::collections::BTreeSet<_> =
-            named.filter(|&purge| purge >= positions.end).collect();
-        Page { span, purges: beyond.into_iter().map(|at| self.span(at..at + 1)).collect() }
+        let beyond: std::collections::BTreeSet<_> = named.filter(|&purge| purge >= end).collect();
+        let purges = beyond.into_iter().map(|at| self.span(at..at + 1)).collect();
+        Page { span, skips: Vec::from_iter(between.map(skip)).iter().collect(), purges }
+    }
+
+    pub fn pass(&self, Positions { start, end }: Positions, with_header: bool) -> Skip {
+        let (header, roots) = (self.headers[end as usize - 1], |at| self.tips[at as usize].roots());
+        Skip {
+            positions: start..end,
+            subtrees: self.hashes(tree::cover(start, end - 1)),
+            last: if with_header { Last::Header(header.into()) } else { Last::Id(header.id()) },
+            changes: roots(end).changes_from(roots(start)),
+        }
+    }
+
+    /// The positions whose slots answer `window`.
+    fn sent(&self, window: Window, readable: Positions) -> Vec<u64> {
+        let Positions { start, end } = window.within(readable);
+        let is_sent = |&at: &u64| {
+            let is_due = self.headers[at as usize].class.is_counted()
+                || self.states[at as usize].settings != self.states[at as usize + 1].settings;
+            is_due || !window.skips() || at == start || at + 1 == end
+        };
+        let mut sent = Vec::from_iter((start..end).filter(is_sent));
+        if !window.is_forwards() {
+            sent.reverse();
+        }
+        let is_message =
+            |index: &usize| self.headers[sent[*index] as usize].class == Class::Message;
+        let last =
+            (0..sent.len()).filter(is_message).nth(window.count().saturating_sub(1) as usize);
+        sent.truncate(last.map_or(usize::MAX, |last| last + 1));
+        sent.sort_unstable();
+        sent
     }
 
     pub fn inclusion(&self, position: u64) -> Inclusion {
@@ -130,14 +171,14 @@ impl Stream {
     ) -> StreamSnapshot {
         let state = self.state();
         let readable = state.roster.get(user).map_or(0, |member| member.floor)..self.size();
-        let window = want.map_or(Window::NONE, |want| want.window).within(readable.clone());
+        let sent = self.sent(want.map_or(Window::NONE, |want| want.window), readable.clone());
         let known = want
             .and_then(|want| want.known)
             .filter(|known| (readable.start..readable.end - 1).contains(known));
         let peaks = self.tips[self.slots.len() - 1].tree().peaks();
-        let in_page = is_open && !window.is_empty() && window.end == self.size();
+        let in_page = is_open && sent.last() == Some(&(self.size() - 1));
         let with_seal = is_open && Want::needs_seal(want, self.tip().is_group_wide());
-        let page = (!window.is_empty()).then(|| self.page(window));
+        let page = (!sent.is_empty()).then(|| self.page_of(&sent));
         let due = Due::at_floor(chain, self.tip().stream(), readable.start);
         StreamSnapshot {
             warrants: self.warrants(due, page.iter().flat_map(Page::all_slots)),

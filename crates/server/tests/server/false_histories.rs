@@ -62,7 +62,7 @@ async fn changed<const N: usize>(
         part.known = want.and_then(|want| want.known).map(inclusion);
         part.page = (!window.is_empty()).then(|| span(window)).map(|page| {
             let purges = page.slots.encoded().filter_map(Slot::purge_of).map(|at| span(at..at + 1));
-            Page { purges: purges.collect(), span: page }
+            Page { purges: purges.collect(), skips: <_>::default(), span: page }
         });
         let (heads, verdicts) = (vec![header.head()], Vec::from_iter(Verdict::on_pages(&streams)));
         let statement = key.sign(Statement { heads, verdicts, ..statement.value });

@@ -103,7 +103,7 @@ fn invented(scene: &Scene, user: PublicKey, number: u64, content: Content) -> St
         settings: state.settings,
         seal: None,
         known: None,
-        page: Some(Page { span, purges: vec![] }),
+        page: Some(Page { skips: <_>::default(), span, purges: vec![] }),
     }
 }
 

@@ -22,7 +22,11 @@ fn leaving_out(scene: &Scene, head: Head) -> Down {
     let slots = Slots::from_iter([&Slot::Full { time: 0, entry, changes: Vec::new() }]);
     let opening =
         Opening { position: head.position, ..Tip::start(group, head.stream, 0).opening() };
-    let page = Page { span: Span { opening, slots, closing: Vec::new() }, purges: Vec::new() };
+    let page = Page {
+        skips: <_>::default(),
+        span: Span { opening, slots, closing: Vec::new() },
+        purges: Vec::new(),
+    };
     let part = StreamSnapshot {
         warrants: Vec::new(),
         head: None,

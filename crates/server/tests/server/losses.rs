@@ -44,7 +44,15 @@ async fn read_to(session: &mut Session, stream: StreamId, last: u64) -> (Vec<u64
     let read = async {
         while delivered.last() != Some(&last) {
             match session.next().await {
-                Ok(Some(Event::Commits { stream: of, commits, .. })) if of == stream => {
+                Ok(Some(Event::Commits { stream: of, mut commits, notices, .. }))
+                    if of == stream =>
+                {
+                    for notice in notices {
+                        commits.insert(
+                            commits.partition_point(|it| it.position() < notice.position()),
+                            notice,
+                        );
+                    }
                     delivered.extend(commits.iter().map(|commit| commit.position()));
                 }
                 Ok(Some(Event::Lost { stream: of, positions })) if of == stream => {

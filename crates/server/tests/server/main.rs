@@ -88,6 +88,7 @@ mod sent_again;
 mod set_ups;
 mod shared_pages;
 mod sick_disks;
+mod skips;
 mod slow_copies;
 mod slow_links;
 mod slow_logs;

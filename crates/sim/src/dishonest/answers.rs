@@ -7,7 +7,9 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use guildhall_host::{Frames, Handler, Incoming, Response, Route};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
-use guildhall_protocol::{Ask, Frame, Operation, PublicKey, Request, Slot, decode_message};
+use guildhall_protocol::{
+    Ask, Frame, Operation, PublicKey, Request, Signed, Slot, Statement, decode_message,
+};
 use guildhall_server::peers::PeerRequest;
 
 use super::leaks::Arrival;
@@ -230,6 +232,14 @@ impl Answer {
             && liar.tries(Move::DropWarrant)
         {
             return Some((Move::DropWarrant, lie));
+        }
+        let key = |signed: &Signed<Statement>| {
+            liar.memory().tenure_key(signed.value.group, signed.value.tenure)
+        };
+        if let Some(lie) = forgery::skipping_message(frame, frame.statement().and_then(key))
+            && liar.tries(Move::SkipMessage)
+        {
+            return Some((Move::SkipMessage, lie));
         }
         let choices = [Move::CensorMessage, Move::ShortenChain, Move::SignForLaterTenure];
         let made = liar.draws(&choices)?;

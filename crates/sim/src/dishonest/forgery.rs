@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use guildhall_protocol::tree::Frontier;
 use guildhall_protocol::{
-    Ask, Content, Entry, Frame, GroupId, Head, Refusal, Role, SecretKey, Slot, Slots, Statement,
-    Step, StreamId, Tagged, TailFrame, Time, Tip, Verdict,
+    Ask, Class, Content, Entry, Frame, GroupId, Head, Last, Refusal, Role, SecretKey, Skip, Skips,
+    Slot, Slots, Statement, Step, StreamId, Tagged, TailFrame, Time, Tip, Verdict,
 };
 
 use crate::dice::Dice;
@@ -152,6 +152,27 @@ fn continued(
         Statement { request: None, heads, verdicts: Vec::new(), ..true_one.value.clone() };
     let steps = vec![Step::Slots(slots.iter().collect())];
     Some(TailFrame { statement: key.sign(statement), steps, warrants: Vec::new() })
+}
+
+/// `frame` with a message in the midst of its first page skipped. With the tenure's `key`, the page
+/// is signed for as it then is.
+pub fn skipping_message(frame: &Frame, key: Option<SecretKey>) -> Option<Frame> {
+    let Frame::Snapshot { mut statement, mut streams } = frame.clone() else { return None };
+    let (page, head) = (streams.first_mut()?.page.as_mut()?, statement.value.heads.first()?);
+    let mut slots = Vec::from_iter(page.span.slots.iter().flatten());
+    let (first, third) = (page.slots().next()?.0, page.slots().nth(2)?.0);
+    let mut tip = Tip::open(statement.value.group, head.stream, &page.span.opening).ok()?;
+    tip.append(slots.first().filter(|_| third == first + 2 && slots.len() > 2)?).ok()?;
+    let header = tip.append(&slots.remove(1)).ok().filter(|it| it.0.class == Class::Message)?.0;
+    let (positions, last) = (first + 1..third, Last::Header(header.into()));
+    let skip = Skip { positions, subtrees: Vec::new(), last, changes: Vec::new() };
+    page.skips.0 = [Skips::from_iter([&skip]).0, page.skips.0.clone()].concat().into();
+    page.span.slots = slots.iter().collect();
+    if let Some(key) = key {
+        *statement.value.verdicts.last_mut()? = Verdict::on_pages(&streams)?;
+        statement = key.sign(statement.value);
+    }
+    Some(Frame::Snapshot { statement, streams })
 }
 
 /// `frame` with no warrants, if it has any.

@@ -29,6 +29,8 @@ pub enum Move {
     ShortenChain,
     /// Leaves out the entries that gave the right to a purge, an expiry or a floor.
     DropWarrant,
+    /// Passes over a message in a page or a tail, with a skip that links.
+    SkipMessage,
     // On users' entries.
     SubmitToWrongStream,
     SubmitLate,
@@ -120,6 +122,7 @@ pub const MOVES: &[Move] = {
         SettleEarly,
         DropWarrant,
         PuppetPurge,
+        SkipMessage,
     ]
 };
 

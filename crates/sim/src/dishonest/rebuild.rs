@@ -142,7 +142,11 @@ impl Rebuilt {
             head: Some(self.head.clone()),
             seal: seal.map(|at| self.span(at)),
             known: known.and_then(inclusion),
-            page: near.map(|at| Page { span: self.span(at), purges: Vec::new() }),
+            page: near.map(|at| Page {
+                span: self.span(at),
+                skips: <_>::default(),
+                purges: Vec::new(),
+            }),
             ..self.part.clone()
         }];
         Some(self.snapshot(ask, streams))

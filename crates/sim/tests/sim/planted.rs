@@ -144,3 +144,9 @@ fn no_program_is_built_with_planted_faults() {
     assert!(packages.contains("guildhall-server v"), "{}", String::from_utf8_lossy(&output.stderr));
     assert_eq!(packages.lines().find(|line| line.contains("planted")), None);
 }
+
+#[test]
+fn a_skip_that_is_not_counted_hides_a_message() {
+    verify::planted::set(Some(verify::planted::Fault::SkipsUncounted));
+    assert_breaks("SkipMessage", Rule::NoGaps, "left out slot");
+}

@@ -34,7 +34,11 @@ fn answer(slots: &[Slot]) -> (Signed<Statement>, Vec<StreamSnapshot>) {
         membership: MapProof(Vec::new()),
         seal: Some(span(slots, 5..6)),
         known: None,
-        page: Some(Page { span: span(slots, 10..slots.len() as u64), purges: Vec::new() }),
+        page: Some(Page {
+            span: span(slots, 10..slots.len() as u64),
+            skips: <_>::default(),
+            purges: Vec::new(),
+        }),
     };
     let statement = Statement::of_tail(GroupId::ZERO, 0, 0, head);
     (SecretKey::from_seed([2; 32]).sign(statement), vec![part])
@@ -46,6 +50,7 @@ fn kept(slots: &[Slot], runs: &[Positions]) -> Kept {
         runs: runs.iter().map(|run| (run.clone(), span(slots, run.clone()).slots)).collect(),
         settings: Some((settings.digest(), settings)),
         seal: Some((seal.opening, seal.slots)),
+        ..Kept::default()
     }
 }
 

@@ -12,7 +12,7 @@ use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{
     Chain, Content, Entry, EntryHashes, Facts, GroupId, Hash, Header, Ledger, LinkFault, Numbering,
     Owed, Page, Positions, Refusal, Role, Settings, Slot, Slots, State, StreamId, Time, Tip,
-    Warrants, index_of,
+    Warrants, Window, index_of,
 };
 use guildhall_store::{Key, Space};
 use imbl::OrdMap;
@@ -56,8 +56,8 @@ pub struct Stream {
 pub(super) struct Memo {
     pub open_block: OnceLock<Arc<Block>>,
     pub head_peaks: OnceLock<Vec<Hash>>,
-    /// The first page that was asked for at this head, which in a rush is everyone's.
-    pub screen: OnceLock<(Positions, Page)>,
+    /// The first screen of slots, and of messages, that was asked for. In a rush it is everyone's.
+    pub screens: [OnceLock<((Positions, Window), Page)>; 2],
 }
 
 impl Clone for Memo {

@@ -9,6 +9,7 @@ pub mod losses;
 mod names;
 mod pages;
 mod rules;
+mod skips;
 mod snapshots;
 mod statements;
 mod tails;
@@ -40,6 +41,7 @@ pub static CASES: LazyLock<Vec<Case>> = LazyLock::new(|| {
     losses::add(&mut cases);
     names::add(&mut cases);
     rules::add(&mut cases);
+    skips::add(&mut cases);
     cases.0
 });
 

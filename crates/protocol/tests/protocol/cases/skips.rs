@@ -1,0 +1,93 @@
+//! Pages of messages, and each thing that their skips must not hide.
+
+use super::*;
+use crate::story::*;
+
+/// [`busy`], then a rush with one message and one change of settings in it.
+fn rushed() -> Authority {
+    let mut group = busy();
+    for position in 22..60 {
+        match position {
+            35 => group.post("olga", message("welcome")),
+            45 => group.post("olga", set_key("banner", "red")),
+            _ => group.join(&format!("user {position}")),
+        };
+    }
+    group
+}
+
+impl Authority {
+    fn window(&self, window: Window) -> Exchange {
+        self.exchange("ada", Operation::Read(Want { stream: self.main(), known: None, window }))
+    }
+}
+
+impl Exchange {
+    fn skips(&mut self, change: impl FnOnce(&mut Vec<Skip>)) {
+        let mut skips = self.page().skips.iter().map(Result::unwrap).collect();
+        change(&mut skips);
+        self.page().skips = skips.iter().collect();
+    }
+}
+
+pub(super) fn add(cases: &mut Cases) {
+    let (group, all) = (rushed(), Window::newest_messages(50));
+    let wants = vec![Want { stream: group.main(), known: None, window: all.with_count(2) }];
+    let open = Operation::Open(Open { wants, ..Open::default() });
+    cases.honest("skip: a first screen", group.exchange("ada", open));
+    cases.honest("skip: back to the floor", group.window(all));
+    cases.honest("skip: across a seal", handed_off().window(all));
+    cases.honest("skip: no messages wanted", group.window(all.with_count(0)));
+    let from = |start, end, count| group.window(Window::MessagesFrom { start, end, count });
+    cases.honest("skip: a gap", from(23, u64::MAX, 9));
+    cases.honest("skip: with its purges beyond it", from(0, 11, 9));
+    cases.honest("skip: a window that is inside out", from(30, 25, 9));
+
+    let base = group.window(all.with_count(2));
+    let mut relay = |lie, name: &str, change: &dyn Fn(&mut Vec<Skip>)| {
+        cases.relay(lie, &format!("skip: {name}"), &base, |it| it.skips(change));
+    };
+    relay("Link.Peaks", "another subtree", &|skips| skips[0].subtrees[0] = JUNK);
+    relay("Link.Peaks", "a subtree too few", &|skips| _ = skips[2].subtrees.pop());
+    relay("Head", "another last id", &|skips| skips[2].last = Last::Id(CommitId(JUNK.0)));
+    relay("Link.Roots", "other roots", &|skips| skips[1].changes.clear());
+    relay("Link.Roots", "changes out of order", &|skips| skips[0].changes.reverse());
+    relay("Link.Peaks", "of nothing", &|skips| skips[0].positions.end = 22);
+    relay("Range", "twice", &|skips| skips.insert(0, skips[0].clone()));
+    relay("Skipped", "with no header before a change of settings", &|skips| {
+        skips[1] = group.wide().pass(36..45, false);
+    });
+    cases.relay("Malformed", "skip: cut short", &base, |it| it.page().skips.0.truncate(9));
+
+    let mut signed = |lie, name: &str, base: &Exchange, sent: &[u64], headed: Option<usize>| {
+        cases.authority(lie, &format!("skip: {name}"), base, |it| {
+            *it.page() = group.wide().page_of(sent);
+            if let Some(at) = headed {
+                it.skips(|skips| skips[at] = group.wide().pass(skips[at].positions.clone(), true));
+            }
+            it.sign_pages();
+        });
+    };
+    let (gap, old) = (from(21, u64::MAX, 9), from(19, 30, 9));
+    signed("Head", "over a message", &gap, &[21, 40], None);
+    signed("Skipped", "over a message, with its header", &gap, &[21, 40], Some(0));
+    signed("Head", "over a purge", &old, &[19, 21], None);
+    signed("Skipped", "over a change of settings", &base, &[35, 59], None);
+    signed("Skipped", "in a window of slots", &group.read(group.main(), 21, 20), &[21, 35], None);
+    signed("Range", "with more messages than wanted", &from(21, 40, 1), &[21, 35], None);
+    signed("Range", "that starts late", &gap, &[22, 35], None);
+    signed("Range", "that ends early", &base, &[21, 35], None);
+    cases.authority("Head", "skip: that hides a change of settings", &base, |it| {
+        *it.page() = group.wide().page_of(&[35, 59]);
+        it.skips(|skips| _ = skips[0].changes.remove(0));
+        it.sign_pages();
+    });
+    cases.authority("Range", "skip: at the end of a page", &gap, |it| {
+        *it.page() = group.wide().page_of(&[21, 30]);
+        it.slots(|slots| slots.truncate(1));
+        it.sign_pages();
+    });
+    cases.relay("Pages", "skip: a screen cut short", &base, |it| {
+        *it.page() = group.wide().page_of(&[45, 59]);
+    });
+}

@@ -1,0 +1,196 @@
+//! Readers of messages pay for those, and not for the joins between them.
+
+use guildhall_client::{Direction, Options, Session, View};
+use guildhall_protocol::verify::Commit;
+use guildhall_protocol::{
+    Addressed, Content, Entry, Operation, Policy, Profile, Setting, TailMode, Window,
+};
+use tokio::time::Instant;
+
+use crate::harness::*;
+
+/// So many strangers join.
+pub async fn rush(scene: &Scene, joins: u64) {
+    let (group, (stream, invite)) = (scene.owner.id(), &scene.link.invites[0]);
+    let head = *scene.owner.read(*stream, Window::NONE).await.unwrap().stream.header();
+    let join = |number: u64| {
+        let key = key_of(&format!("stranger {}", head.position + number));
+        let content = Content::join(group, *stream, invite, key.public(), Profile::default());
+        let entry = Entry::sign(&key, group, *stream, [0; _], head.time + 200, content);
+        Addressed { stream: *stream, entry }
+    };
+    for entries in Vec::from_iter((0..joins).map(join)).chunks(250) {
+        let verdicts = scene.owner.submit(entries.to_vec()).await.unwrap();
+        assert!(verdicts.results().iter().all(Result::is_ok));
+    }
+}
+
+/// Messages that hold these numbers, each followed by up to `joins`.
+async fn talk(scene: &Scene, numbers: std::ops::Range<u64>, joins: u64) -> Vec<String> {
+    for number in numbers.clone() {
+        scene.say(&format!("<{number}>")).await;
+        rush(scene, number * number % joins).await;
+    }
+    numbers.map(|number| format!("<{number}>")).collect()
+}
+
+fn light(mode: TailMode) -> View {
+    View { tail: Some(mode), ..View::default() }
+}
+
+async fn first_commits(scene: &Scene, session: &mut Session) -> Vec<Commit> {
+    delivered(&catch_up(session).await, scene.stream)
+}
+
+fn reads(meter: &Meter) -> usize {
+    meter.calls(|called| matches!(called.operation(), Some(Operation::Read(_)))).len()
+}
+
+#[test]
+fn a_light_first_screen_is_the_newest_fifty_messages_and_takes_no_further_request() {
+    run(async {
+        let scene = Scene::new(Policy::SinceJoin).await;
+        scene.say("below the floor").await;
+        scene.owner.set(scene.stream, Setting::History(Policy::Full)).await.unwrap();
+        let mut said = Vec::new();
+        for numbers in [0..20, 20..60] {
+            said.extend(talk(&scene, numbers, 31).await);
+            for mode in [TailMode::Messages, TailMode::Heads] {
+                let (meter, user) = (scene.first.meter(), scene.user());
+                let mut session = user.group.join(&scene.link, &light(mode)).await.unwrap();
+                let screen = texts(&first_commits(&scene, &mut session).await);
+                assert_eq!(
+                    (&screen[..], reads(&meter)),
+                    (&said[said.len().saturating_sub(50)..], 0)
+                );
+                // What it skipped lies before the first reading, and is not owed.
+                let mut full = user.group.resume(&View::default()).await.unwrap();
+                assert_eq!(first_commits(&scene, &mut full).await, []);
+            }
+        }
+    });
+}
+
+#[test]
+fn a_first_screen_that_fits_no_page_is_completed() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        for _ in 0..6 {
+            scene.repeat(scene.stream, &"x".repeat(50_000), 10).await;
+            rush(&scene, 3).await;
+        }
+        let view = light(TailMode::Messages);
+        let mut session = scene.user().group.join(&scene.link, &view).await.unwrap();
+        assert_eq!(texts(&first_commits(&scene, &mut session).await).len(), 50);
+    });
+}
+
+#[test]
+fn a_return_brings_messages_and_purges_in_few_bytes_and_leaves_the_joins_to_a_full_session() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (user, view) = (scene.user(), light(TailMode::Messages));
+        catch_up(&mut user.group.join(&scene.link, &view).await.unwrap()).await;
+        let start = scene.say("spam").await;
+        rush(&scene, 1000).await;
+        scene.owner.set(scene.stream, Setting::Topic("new".into())).await.unwrap();
+        let said = talk(&scene, 0..5, 300).await;
+        let purge = scene.owner.retract(scene.stream, start).await.unwrap().position();
+        rush(&scene, 1000).await;
+
+        let (meter, began) = (scene.first.meter(), Instant::now());
+        let mut got = first_commits(&scene, &mut user.group.resume(&view).await.unwrap()).await;
+        assert_eq!((texts(&got), got.last().unwrap().position()), (said, purge));
+        let bytes = meter.bytes_since(began, Called::is_open);
+        assert!(reads(&meter) == 0 && (1..8000).contains(&bytes), "{bytes} bytes");
+
+        let mut full = user.group.resume(&View::default()).await.unwrap();
+        got.extend(first_commits(&scene, &mut full).await);
+        got.sort_by_key(Commit::position);
+        assert_eq!(positions(&got), span(start..=purge + 1000));
+    });
+}
+
+#[test]
+fn pages_of_messages_are_the_whole_history_less_what_can_be_skipped_also_from_the_disk() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        for (round, joins) in [(0, 700), (1, 64), (2, 1), (3, 0), (4, 127)] {
+            talk(&scene, round * 9..round * 9 + 9, 97).await;
+            rush(&scene, joins).await;
+            scene.owner.set(scene.stream, Setting::Topic(round.to_string())).await.unwrap();
+            rush(&scene, joins).await;
+        }
+        scene.owner.purge(scene.stream, vec![100..400, 900..1300]).await.unwrap();
+        let second = scene.hand_off("second").await;
+        rush(&scene, 300).await;
+        sleep(seconds(30)).await;
+        second.crash_all();
+        second.start_all().await;
+        let group = scene.device(&key_of("owner"), Options::default()).group;
+        let mut all = history(&scene.owner, scene.stream).await;
+        all.retain(|commit| !commit.is_skippable());
+        for (range, count) in [(0..u64::MAX, 4096), (0..u64::MAX, 1), (65..1921, 7), (500..600, 3)]
+        {
+            let mut expected = all.clone();
+            expected.retain(|commit| range.contains(&commit.position()));
+            for direction in [Direction::Forwards, Direction::Backwards] {
+                let pages = group.pages(scene.stream, range.clone(), direction, count);
+                let (mut pages, mut got) = (pages.of_messages(), Vec::new());
+                while let Some(page) = pages.next().await.unwrap() {
+                    got.extend(page);
+                }
+                got.sort_by_key(Commit::position);
+                assert!(got == expected, "{range:?} {count} {direction:?}");
+            }
+        }
+    });
+}
+
+#[test]
+fn one_announcement_under_a_rush_takes_one_page() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        scene.say("announcement").await;
+        rush(&scene, 6000).await;
+        let read = scene.owner.read(scene.stream, Window::newest_messages(1)).await.unwrap();
+        assert_eq!((texts(&read.page), read.page.len()), (vec!["announcement".into()], 2));
+    });
+}
+
+#[test]
+fn a_home_fills_in_screens_and_gaps_of_messages_but_not_what_is_purged() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, view) = (scene.home("home").await, light(TailMode::Messages));
+        let away = [scene.resident(&home).await, scene.resident(&home).await];
+        for user in &away {
+            catch_up(&mut user.group.join(&scene.link, &view).await.unwrap()).await;
+        }
+        sleep(seconds(5)).await;
+        let (mut said, mut sessions) = (talk(&scene, 0..140, 11).await, Vec::new());
+        let meter = scene.first.meter();
+        for round in 0..4 {
+            let user = scene.resident(&home).await;
+            let began = Instant::now();
+            let mut session = user.group.join(&scene.link, &view).await.unwrap();
+            let bytes = meter.bytes_since(began, |called| called.up().is_some());
+            assert!(if round == 0 { bytes > 12_000 } else { bytes < 5000 }, "{round}: {bytes}");
+            let screen = texts(&first_commits(&scene, &mut session).await);
+            assert_eq!(screen, said[said.len() - 50 + round..]);
+            assert!(session.is_via_home() && user.group.take_incidents().is_empty());
+            sessions.push(session);
+            let spam = scene.say("SPAM").await;
+            said.extend(talk(&scene, 140 + round as u64..141 + round as u64, 11).await);
+            sleep(ms(200)).await;
+            scene.owner.retract(scene.stream, spam).await.unwrap();
+            sleep(seconds(5)).await;
+        }
+        for user in &away {
+            let mut session = user.group.resume(&view).await.unwrap();
+            assert_eq!(texts(&first_commits(&scene, &mut session).await), said);
+        }
+        // The last came down the trunk, which is older than the meter.
+        assert_eq!(["<3>", "<120>", "<141>"].map(|it| meter.times_sent(home.key(), it)), [1, 1, 0]);
+    });
+}
