@@ -10,7 +10,7 @@
 //! | Fewer than two replicas with data of their own | `loss` |
 //! | A disk that has gone back | `watermarks` |
 //! | Durable entries and votes | `wal` |
-//! | Callers' writes and reads | `proposals`, `reads` |
+//! | Callers' writes and reads | `proposals`, `next_round`, `rounds`, `reads` |
 //! | A follower's own view of what is committed | `follower_commit`, over the call of `leader_watch` |
 //! | Driving the [`Machine`] | `applier`, `orders`, `refill` |
 //! | What these share, calls to peers, and resting | `replica` |
@@ -38,6 +38,7 @@ pub mod legacy;
 mod log;
 mod loss;
 mod machine;
+mod next_round;
 mod orders;
 mod outages;
 mod pace;
@@ -48,6 +49,7 @@ mod raft;
 mod reads;
 mod refill;
 mod replica;
+mod rounds;
 mod rtt_probe;
 mod start;
 mod status;

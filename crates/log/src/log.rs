@@ -27,7 +27,7 @@ use crate::wal::{Opened, Wal};
 use crate::wire::{Letter, Request, Unreadable};
 use crate::{
     Config, Machine, OpenError, Status, answers, election_timer, leader_watch, proposals, reads,
-    refill, rtt_probe, start, status, time, time_saver,
+    refill, rounds, rtt_probe, start, status, time, time_saver,
 };
 
 /// One replica of a log. Dropping the last clone stops it as a crash would.
@@ -85,6 +85,7 @@ impl<M: Machine> Log<M> {
             election_timer::run(replica.clone()).boxed(),
             leader_watch::run(replica.clone()).boxed(),
             proposals.clone().run(replica.clone()).boxed(),
+            rounds::run(replica.clone()).boxed(),
             reads::run(replica.clone(), reader_queue).boxed(),
             rtt_probe::run(replica.clone()).boxed(),
             proposals::record_losses(replica.clone()).boxed(),

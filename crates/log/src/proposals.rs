@@ -7,11 +7,10 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use guildhall_flow::CALL_LIMIT;
-use openraft::ReadPolicy;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
-use crate::entry::{CommandBatch, Stamped, command_weight};
+use crate::entry::{CommandBatch, command_weight};
 use crate::replica::{Replica, Route};
 use crate::timing;
 use crate::wire::{Answer, Request};
@@ -161,26 +160,13 @@ impl<Outcome> Proposals<Outcome> {
 /// Waits until a callers' batch is committed, if this replica leads. It follows any loss.
 pub async fn commit_as_leader(replica: &Replica, batch: Arc<CommandBatch>) -> Option<()> {
     record_loss(replica).await?;
-    commit_stamped(replica, batch).await
-}
-
-pub async fn commit_stamped(replica: &Replica, batch: Arc<CommandBatch>) -> Option<()> {
-    let time = replica.time.lock().stamp(replica.host.clock.wall())?;
-    let (raft, stamped) = (replica.raft()?, Stamped { time, batch });
-    let is_answered = *replica.leads.borrow();
-    if !is_answered || raft.client_write(stamped.clone()).await.is_err() {
-        // A leader that is new, has rested or hears nobody takes no write until a follower has
-        // answered it. If it can still send, each write would put off the election.
-        let _ = raft.get_read_linearizer(ReadPolicy::ReadIndex).await.ok()?;
-        raft.client_write(stamped).await.ok()?;
-    }
-    Some(())
+    replica.next_round.commit(batch).await
 }
 
 /// Commits the record of a loss that still needs one. `None` unless this replica leads.
 pub async fn record_loss(replica: &Replica) -> Option<()> {
     match replica.losses.unrecorded() {
-        Some(term) => commit_stamped(replica, Arc::new(CommandBatch::of_loss(term))).await,
+        Some(term) => replica.next_round.commit(Arc::new(CommandBatch::of_loss(term))).await,
         None => Some(()),
     }
 }

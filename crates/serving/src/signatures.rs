@@ -2,21 +2,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use guildhall_protocol::{Claim, GroupId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::Instant;
 
 /// A batch stops growing at this size: about 2 ms of work, and little is gained beyond it.
 pub const BATCH_CLAIMS: usize = 128;
-
-/// With this many requests in a window, batches are formed only once in each [`BEAT`]. Their
-/// entries then reach the log together, and share its messages, its fsyncs and one new view.
-const BUSY_JOBS: u32 = 12;
-const BUSY_WINDOW: Duration = Duration::from_millis(20);
-const BEAT: Duration = Duration::from_millis(3);
 
 struct Job {
     claims: Vec<Claim>,
@@ -29,19 +21,10 @@ struct Queue {
     jobs: BTreeMap<GroupId, VecDeque<Job>>,
     turns: VecDeque<GroupId>,
     claims: usize,
-    /// When the present window began, and the requests in it and in the one before.
-    window: Option<(Instant, u32, u32)>,
-    last_batch: Option<Instant>,
 }
 
 impl Queue {
     fn push(&mut self, group: GroupId, job: Job) {
-        let now = Instant::now();
-        self.window = Some(match self.window {
-            Some((began, count, before)) if now - began < BUSY_WINDOW => (began, count + 1, before),
-            Some((began, count, _)) if now - began < 2 * BUSY_WINDOW => (now, 1, count),
-            _ => (now, 1, 0),
-        });
         self.claims += job.claims.len();
         let jobs = self.jobs.entry(group).or_default();
         if jobs.is_empty() {
@@ -61,12 +44,6 @@ impl Queue {
         job
     }
 
-    /// When to form the next batch, unless that is at once.
-    fn due(&self) -> Option<Instant> {
-        let is_busy = self.window?.2 >= BUSY_JOBS && self.claims < BATCH_CLAIMS;
-        Some(self.last_batch? + BEAT).filter(|due| is_busy && *due > Instant::now())
-    }
-
     fn take_batch(&mut self) -> Vec<Job> {
         let (mut batch, mut claims) = (Vec::new(), 0);
         while claims < BATCH_CLAIMS
@@ -76,9 +53,6 @@ impl Queue {
                 claims += job.claims.len();
                 batch.push(job);
             }
-        }
-        if !batch.is_empty() {
-            self.last_batch = Some(Instant::now());
         }
         batch
     }
@@ -124,12 +98,8 @@ impl Signatures {
             let (queue, arrived) = &*shared;
             loop {
                 arrived.notified().await;
-                let due = queue.lock().due();
-                match due {
-                    Some(due) => tokio::time::sleep_until(due).await,
-                    // Requests that are ready to run add their claims first.
-                    None => tokio::task::yield_now().await,
-                }
+                // Requests that are ready to run add their claims first, so batches grow with the load.
+                tokio::task::yield_now().await;
                 let (batch, more) = {
                     let mut queue = queue.lock();
                     (queue.take_batch(), !queue.turns.is_empty())

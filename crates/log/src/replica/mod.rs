@@ -26,6 +26,7 @@ use crate::entry::{Ballot, Mark, count_through};
 use crate::gate::Gate;
 use crate::loss::Losses;
 use crate::orders::Order;
+use crate::next_round::NextRound;
 use crate::strangers::Strangers;
 use crate::time::{AgreedTime, SavedTime};
 use crate::wal::Wal;
@@ -44,6 +45,7 @@ pub struct Replica {
     pub losses: Losses,
     pub strangers: Mutex<Strangers>,
     pub echoes: Echoes,
+    pub next_round: NextRound,
     /// Why this replica has stopped by itself.
     pub failure: watch::Sender<Option<String>>,
     /// Whether it has ever passed the gate.
@@ -137,6 +139,7 @@ impl Replica {
             time: Mutex::new(AgreedTime::new(config.is_alone(), mark.time, time)),
             losses: Losses::new(mark.loss_term),
             strangers: Mutex::default(),
+            next_round: NextRound::default(),
             echoes: Echoes::default(),
             failure: watch::Sender::new(None),
             is_called: watch::Sender::new(config.is_alone()),

@@ -1,0 +1,69 @@
+//! The leader's side of a proposal: batches from all three replicas share a round.
+//!
+//! A round costs three syncs, ten messages and three new views, whatever it carries. So while callers
+//! compete, rounds keep to a beat. A caller who is alone never waits for it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use futures::StreamExt;
+use openraft::ReadPolicy;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use crate::entry::{CommandBatch, Stamped};
+use crate::next_round::Waiting;
+use crate::replica::Replica;
+
+const BEAT: Duration = Duration::from_millis(3);
+/// After a quiet time, so many rounds may come early.
+const BURST: u32 = 8;
+
+pub async fn run(replica: Arc<Replica>) {
+    let (mut rounds, mut due) = (FuturesUnordered::new(), Instant::now());
+    loop {
+        let mut waiting = tokio::select! {
+            biased;
+            Some(()) = rounds.next() => continue,
+            waiting = replica.next_round.take_at(due) => waiting,
+        };
+        waiting.retain(|(_, sender)| !sender.is_closed());
+        let commands: usize = waiting.iter().map(|(batch, _)| batch.commands.len()).sum();
+        if commands > 1 || !rounds.is_empty() {
+            due += due.elapsed().saturating_sub(BURST * BEAT) + BEAT;
+        }
+        rounds.push(round(&replica, waiting));
+    }
+}
+
+async fn round(replica: &Replica, waiting: Vec<Waiting>) {
+    let (batches, mut senders): (Vec<_>, Vec<_>) = waiting.into_iter().unzip();
+    let committed = tokio::select! {
+        biased;
+        _ = join_all(senders.iter_mut().map(oneshot::Sender::closed)) => None,
+        committed = commit(replica, batches) => committed,
+    };
+    if committed.is_some() {
+        senders.into_iter().for_each(|sender| _ = sender.send(()));
+    }
+}
+
+async fn commit(replica: &Replica, batches: Vec<Arc<CommandBatch>>) -> Option<()> {
+    let time = replica.time.lock().stamp(replica.host.clock.wall())?;
+    let raft = replica.raft()?;
+    let write = async || {
+        let stamped = Vec::from_iter(batches.iter().cloned().map(|batch| Stamped { time, batch }));
+        let results = raft.client_write_many(stamped, <_>::default()).await.ok()?;
+        results.all(|it| std::future::ready(matches!(it, Ok(Ok(_))))).await.then_some(())
+    };
+    let is_answered = *replica.leads.borrow();
+    if !is_answered || write().await.is_none() {
+        // A leader that is new, has rested or hears nobody takes no write until a follower has
+        // answered it. If it can still send, each write would put off the election.
+        let _ = raft.get_read_linearizer(ReadPolicy::ReadIndex).await.ok()?;
+        write().await?;
+    }
+    Some(())
+}
