@@ -1,31 +1,84 @@
 //! Which entries a stream committed lately, so that a retry lands once.
 
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{Class, Entry, EntryHashes, Hash, Slot, Tag, Time, hash};
-use imbl::OrdMap;
+use hashbrown::{DefaultHashBuilder, HashTable};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::leaves::Leaves;
-use crate::diff;
 
-/// Entries by deadline, and then by hash. A clone shares nothing that either can change. Entries
-/// that arrive together have about the same deadline, so a write copies few nodes.
+/// The deadlines that share a bucket, and are forgotten together.
+const BUCKET_S: u32 = 10;
+
+/// Entries by deadline, and then by hash. Cloning is cheap, and the clone never changes.
 ///
 /// Replicas forget expired entries at different moments, and one may hold as withheld a slot that
 /// another saw whole. [`Self::find`] gives them all one answer for a deadline that has not passed.
 #[derive(Clone, Debug, Default)]
 pub struct Retries {
-    buckets: OrdMap<Time, Bucket>,
+    /// The bucket that was last added to. Entries that arrive together have about the same deadline.
+    current: Option<Bucket>,
+    others: Arc<Vec<Bucket>>,
     count: usize,
+    /// The earliest expiry of a bucket, and the latest of one with a withheld slot.
+    first_expiry: Option<Time>,
+    withheld_until: Time,
     /// They are kept, forgotten and recalled with the entries.
     pub leaves: Leaves,
 }
 
+/// The first rows of a table. Clones share the table, so that a new view copies nothing. One that
+/// finds rows beyond its own, which another clone has added, makes its own table before it adds any.
 #[derive(Clone, Debug)]
 struct Bucket {
+    expiry: Time,
     first_position: u64,
-    /// The position, and the latest deadline that the entry can have.
-    entries: OrdMap<Key, (u64, Time)>,
+    len: usize,
+    table: Arc<Mutex<Table>>,
+}
+
+#[derive(Debug, Default)]
+struct Table {
+    rows: Vec<Retry>,
+    /// Indexes of `rows`, by key. A copy from another server may hold an entry twice.
+    places: HashTable<u32>,
+    /// Keyed, since authors can choose some bits of a hash. Nothing depends on its order.
+    hasher: DefaultHashBuilder,
+}
+
+impl Table {
+    fn push(&mut self, row: Retry) {
+        let Self { rows, places, hasher } = self;
+        let rehash = |place: &u32| hasher.hash_one(rows[*place as usize].key);
+        places.insert_unique(hasher.hash_one(row.key), rows.len() as u32, rehash);
+        rows.push(row);
+    }
+}
+
+impl Bucket {
+    fn find(&self, key: Key, deadline: Time) -> Option<u64> {
+        let table = self.table.lock();
+        let places = table.places.iter_hash(table.hasher.hash_one(key));
+        let rows = places.filter_map(|place| table.rows[..self.len].get(*place as usize));
+        rows.filter(|row| row.key == key && deadline <= row.latest).map(|row| row.position).max()
+    }
+
+    fn push(&mut self, row: Retry) {
+        let mut table = self.table.lock();
+        if table.rows.len() == self.len {
+            table.push(row);
+        } else {
+            let mut own = Table::default();
+            table.rows[..self.len].iter().chain([&row]).for_each(|row| own.push(*row));
+            drop(table);
+            self.table = Arc::new(Mutex::new(own));
+        }
+        (self.len, self.first_position) = (self.len + 1, self.first_position.min(row.position));
+    }
 }
 
 type Key = [u64; 2];
@@ -33,16 +86,17 @@ type Key = [u64; 2];
 /// One entry of the index, as a checkpoint stores it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Retry {
-    bucket: Time,
     key: Key,
     position: u64,
+    /// The latest deadline that the entry can have.
     latest: Time,
+    is_withheld: bool,
 }
 
 impl Retry {
     /// It is forgotten once this has passed.
     pub fn expiry(&self) -> Time {
-        self.bucket
+        expiry(self.latest, self.is_withheld)
     }
 }
 
@@ -58,21 +112,33 @@ fn withheld_key(entry: &Hash, author: &Hash) -> Key {
 }
 
 /// A withheld slot shows no deadline. It goes in a coarse bucket, so that two lookups find it.
-fn coarse(deadline: Time) -> Time {
-    deadline.div_ceil(DEADLINE_S_MAX).saturating_mul(DEADLINE_S_MAX)
+fn expiry(deadline: Time, is_withheld: bool) -> Time {
+    let span = if is_withheld { DEADLINE_S_MAX } else { BUCKET_S };
+    deadline.div_ceil(span).saturating_mul(span)
 }
 
 impl Retries {
+    fn buckets(&self) -> impl Iterator<Item = &Bucket> {
+        self.current.iter().chain(std::iter::once(&self.others).flat_map(|others| others.iter()))
+    }
+
+    fn bucket(&self, expiry: Time) -> Option<&Bucket> {
+        self.buckets().find(|bucket| bucket.expiry == expiry)
+    }
+
     /// The position of `entry`, which has these `hashes`. Only a message can have been withheld.
     pub fn find(&self, entry: &Entry, hashes: &EntryHashes) -> Option<u64> {
-        let (deadline, is_message) = (entry.deadline, entry.content.class() == Class::Message);
-        let whole = self.buckets.get(&deadline).and_then(|it| it.entries.get(&key(&hashes.entry)));
+        let deadline = entry.deadline;
+        let whole = self.bucket(expiry(deadline, false));
+        let whole = whole.and_then(|bucket| bucket.find(key(&hashes.entry), deadline));
+        if deadline > self.withheld_until || entry.content.class() != Class::Message {
+            return whole;
+        }
         let withheld = [deadline, deadline.saturating_add(DEADLINE_S_MAX)].map(|latest| {
-            let bucket = self.buckets.get(&coarse(latest)).filter(|_| is_message)?;
-            bucket.entries.get(&withheld_key(&hashes.entry, &hashes.author))
+            let bucket = self.bucket(expiry(latest, true))?;
+            bucket.find(withheld_key(&hashes.entry, &hashes.author), deadline)
         });
-        let found = withheld.into_iter().chain([whole]).flatten();
-        found.filter(|(_, latest)| deadline <= *latest).map(|(position, _)| *position).max()
+        withheld.into_iter().fold(whole, Option::max)
     }
 
     /// Notes a slot, and forgets the entries that had expired by its time or by `now`. `entry`
@@ -84,28 +150,27 @@ impl Retries {
         let deadline = slot.entry().map(|entry| entry.deadline);
         let latest = deadline.unwrap_or(slot.time().saturating_add(DEADLINE_S_MAX));
         if latest >= now {
-            let key = match slot {
-                Slot::Full { .. } | Slot::Stripped { .. } => key(&entry()),
-                Slot::Withheld { entry, author, .. } => withheld_key(entry, author),
+            let (key, is_withheld) = match slot {
+                Slot::Full { .. } | Slot::Stripped { .. } => (key(&entry()), false),
+                Slot::Withheld { entry, author, .. } => (withheld_key(entry, author), true),
             };
-            self.insert(Retry {
-                bucket: deadline.unwrap_or(coarse(latest)),
-                key,
-                position,
-                latest,
-            });
+            self.insert(Retry { key, position, latest, is_withheld });
         }
     }
 
-    fn insert(&mut self, Retry { bucket, key, position, latest }: Retry) {
-        let new = || Bucket { first_position: position, entries: OrdMap::new() };
-        let bucket = self.buckets.entry(bucket).or_insert_with(new);
-        bucket.first_position = bucket.first_position.min(position);
-        match bucket.entries.insert(key, (position, latest)) {
-            // A copy from another server may hold an entry twice, and stored rows come in any order.
-            Some(later) if later.0 > position => drop(bucket.entries.insert(key, later)),
-            Some(_) => {}
-            None => self.count += 1,
+    fn insert(&mut self, row: Retry) {
+        let expiry = row.expiry();
+        if self.current.as_ref().is_none_or(|current| current.expiry != expiry) {
+            let others = Arc::make_mut(&mut self.others);
+            let known = others.extract_if(.., |other| other.expiry == expiry).next();
+            others.extend(std::mem::replace(&mut self.current, known));
+        }
+        let new = || Bucket { expiry, first_position: row.position, len: 0, table: Arc::default() };
+        self.current.get_or_insert_with(new).push(row);
+        self.count += 1;
+        self.first_expiry = Some(self.first_expiry.map_or(expiry, |first| first.min(expiry)));
+        if row.is_withheld {
+            self.withheld_until = self.withheld_until.max(expiry);
         }
     }
 
@@ -114,37 +179,68 @@ impl Retries {
         rows.into_iter().filter(|row| row.expiry() >= now).for_each(|row| self.insert(row));
     }
 
-    /// The rows that are live at `now`, and that `old` lacks.
+    /// The rows that are live at `now`, less those that `old` is known to have.
     pub fn rows_since(&self, old: &Self, now: Time) -> Vec<Retry> {
-        let (empty, mut rows) = (OrdMap::new(), Vec::new());
-        for (&bucket, new) in self.buckets.range(now..) {
-            let old = old.buckets.get(&bucket).map_or(&empty, |old| &old.entries);
-            rows.extend(diff(old, &new.entries).filter_map(|(&key, _, row)| {
-                row.map(|&(position, latest)| Retry { bucket, key, position, latest })
-            }));
+        let mut rows = Vec::new();
+        for new in self.buckets().filter(|bucket| bucket.expiry >= now) {
+            let old = old.bucket(new.expiry).filter(|old| Arc::ptr_eq(&old.table, &new.table));
+            rows.extend(&new.table.lock().rows[old.map_or(0, |it| it.len.min(new.len))..new.len]);
         }
         rows
     }
 
     pub fn forget(&mut self, now: Time) {
         self.leaves.forget(now);
-        while let Some(&(expired, _)) = self.buckets.get_min().filter(|(at, _)| *at < now) {
-            self.count -= self.buckets.remove(&expired).map_or(0, |bucket| bucket.entries.len());
+        if self.first_expiry.is_some_and(|first| first < now) {
+            self.current.take_if(|bucket| bucket.expiry < now);
+            self.others = Arc::new(self.others.iter().filter(|it| it.expiry >= now).cloned().collect());
+            self.count = self.buckets().map(|bucket| bucket.len).sum();
+            self.first_expiry = self.buckets().map(|bucket| bucket.expiry).min();
         }
     }
 
     pub fn has_expired(&self, now: Time) -> bool {
-        self.buckets.get_min().is_some_and(|(deadline, _)| *deadline < now)
-            || self.leaves.first_expired(now).is_some()
+        self.first_expiry.is_some_and(|first| first < now) || self.leaves.first_expired(now).is_some()
     }
 
-    /// How many entries are remembered, and under how many deadlines.
+    /// How many entries are remembered, and in how many buckets.
     pub fn counts(&self) -> (usize, usize) {
-        (self.count + self.leaves.rows(), self.buckets.len())
+        (self.count + self.leaves.rows(), self.others.len() + usize::from(self.current.is_some()))
     }
 
     /// The first position that is remembered.
     pub fn oldest(&self) -> Option<u64> {
-        self.buckets.values().map(|bucket| bucket.first_position).chain(self.leaves.oldest()).min()
+        self.buckets().map(|bucket| bucket.first_position).chain(self.leaves.oldest()).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_clone_finds_its_own_rows_and_no_other_clones(
+            steps in vec((0..4_usize, 0..4_usize, 0..6_u64, 1..40_u32), 0..60),
+        ) {
+            let mut clones = vec![(Retries::default(), Vec::<Retry>::new()); 4];
+            for (position, (from, to, key, latest)) in (0..).zip(steps) {
+                let (mut index, mut model) = clones[from].clone();
+                model.push(Retry { key: [key; 2], position, latest, is_withheld: false });
+                index.insert(model[model.len() - 1]);
+                let added = index.rows_since(&clones[from].0, 0);
+                prop_assert!(added.iter().any(|row| row.position == position));
+                clones[to] = (index, model);
+                for (index, model) in &clones {
+                    let at = expiry(latest, false);
+                    let fits = |it: &&Retry| it.key == [key; 2] && it.expiry() == at;
+                    let expected = model.iter().filter(fits).map(|row| row.position).max();
+                    prop_assert_eq!(index.bucket(at).and_then(|it| it.find([key; 2], 0)), expected);
+                }
+            }
+        }
     }
 }
