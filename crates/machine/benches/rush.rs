@@ -1,5 +1,5 @@
-//! What the joins of `scenarios/ceiling.toml` cost one replica's machine, with no signature, log
-//! or network.
+//! What the joins of `scenarios/ceiling.toml` and the messages of `firehose.toml` cost one replica's
+//! machine, with no signature, log or network. An argument replaces the number of members.
 //!
 //! The figures are this thread's processor time. On a busy computer, run the builds to be compared
 //! at once on one core, under `taskset -c`: they then meet the same noise.
@@ -32,7 +32,11 @@ const MEMBERS: u32 = 60_000;
 const CIRCLES: usize = 250;
 const JOINS: u32 = 24_000;
 const JOINS_PER_S: u32 = 10_000;
-const JOINS_PER_VIEW: u32 = 12;
+const JOINS_PER_VIEW: u32 = 30;
+const MESSAGES: u32 = 600_000;
+const MESSAGES_PER_S: u32 = 200_000;
+const MESSAGES_PER_COMMAND: u32 = 60;
+const MESSAGES_PER_VIEW: u32 = 600;
 /// Stands for a replica's other work, which empties the core's caches between views.
 const OTHER_BYTES: usize = 2 << 20;
 
@@ -93,7 +97,7 @@ impl Crowd {
             let rank = (CIRCLES as f64 + 1.0).powf(self.random.random()) as usize;
             streams.extend(self.circles.get(rank - 1).filter(|it| !streams.contains(it)));
         }
-        let mut profile = Profile { name: format!("user {number}"), home: Some(user(number % 16)) };
+        let mut profile = Profile { name: format!("user {number}"), home: None };
         let entries = Vec::from_iter(streams.into_iter().map(|stream| {
             let profile = std::mem::take(&mut profile);
             let join = Content::Join { invite: user(0), proof: Signature::ZERO, profile };
@@ -101,6 +105,21 @@ impl Crowd {
         }));
         self.command(entries)
     }
+
+    /// Messages by any of the first `members`, each in one of their circles.
+    fn talk(&mut self, view: &View, members: u32) -> Command {
+        let entries = Vec::from_iter((0..MESSAGES_PER_COMMAND).map(|_| {
+            let author = user(self.random.random_range(1..members));
+            let circle = view.groups[&self.id].circles_of(&author)[self.random.random_range(0..2)];
+            let message = Content::Message { content_type: "text/plain".into(), body: vec![0; 80].into() };
+            (circle, self.entry(author, message))
+        }));
+        self.command(entries)
+    }
+}
+
+fn decode(bytes: &Bytes) -> Command {
+    Command::decode(bytes).expect("it was just encoded").1
 }
 
 fn apply(view: &mut View, now: Time, command: Command) {
@@ -139,7 +158,18 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let found = Command::Found { known: Known::from(chain()), key: key(TENURE) };
     view.apply(crowd.now, found, &mut Changes::default());
     (0..=CIRCLES).for_each(|number| apply(&mut view, crowd.now, crowd.create(number > 0)));
-    (1..MEMBERS).for_each(|it| apply(&mut view, crowd.now, crowd.join(it, it as usize % 2)));
+    let members = std::env::args().find_map(|it| it.parse().ok()).unwrap_or(MEMBERS);
+    for number in 1..members {
+        crowd.now += u32::from(number % 1000 == 0);
+        apply(&mut view, crowd.now, crowd.join(number, 2));
+        if number % 10_000 == 0 {
+            let streams = view.groups[&id].streams.values().filter(|it| it.size() > 10_000);
+            view.forget(&Vec::from_iter(streams.map(|it| (id, it.clone()))));
+        }
+    }
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    let resident = status.lines().find(|line| line.starts_with("VmRSS")).unwrap_or_default();
+    println!("{members} members count for {} kB. {resident}", view.groups[&id].footprint() >> 10);
 
     let (_checkpoint, mut published, began) = (view.clone(), view.clone(), crowd.now + 1000);
     let mut footprint = Footprint::default().after(&View::default(), &view);
@@ -147,10 +177,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         (vec![0_u8; OTHER_BYTES], [Duration::ZERO; 3]);
     for first in (0..JOINS).step_by(JOINS_PER_VIEW as usize) {
         crowd.now = began + first / JOINS_PER_S;
-        let joiners = MEMBERS + first..MEMBERS + first + JOINS_PER_VIEW;
+        let joiners = members + first..members + first + JOINS_PER_VIEW;
         let commands = Vec::from_iter(joiners.clone().map(|it| crowd.join(it, 2).encode()));
         black_box(&mut other).iter_mut().step_by(64).for_each(|byte| *byte ^= 1);
-        let decode = |bytes: &Bytes| Command::decode(bytes).expect("it was just encoded").1;
         timed(&mut applying, || {
             commands.iter().for_each(|bytes| apply(&mut view, crowd.now, decode(bytes)));
         });
@@ -169,5 +198,17 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             (sum * 3 / JOINS).as_secs_f64() * 1e6
         );
     }
+    let mut messaging = Duration::ZERO;
+    for first in (0..MESSAGES).step_by(MESSAGES_PER_VIEW as usize) {
+        crowd.now = began + 100 + first / MESSAGES_PER_S;
+        let commands = (0..MESSAGES_PER_VIEW / MESSAGES_PER_COMMAND).map(|_| crowd.talk(&view, members).encode());
+        let commands = Vec::from_iter(commands);
+        timed(&mut messaging, || {
+            commands.iter().for_each(|bytes| apply(&mut view, crowd.now, decode(bytes)));
+            footprint = footprint.after(&published, &view);
+            published = view.clone();
+        });
+    }
+    println!("message  {:6.1} µs on each replica", (messaging / MESSAGES).as_secs_f64() * 1e6);
     Ok(())
 }

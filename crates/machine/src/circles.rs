@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use guildhall_protocol::limits::{CIRCLES_MAX, DEADLINE_S_MAX};
 use guildhall_protocol::{Closing, Invite, PublicKey, State, StreamId, Time};
-use imbl::{HashMap, OrdSet};
+use imbl::{OrdMap, OrdSet};
 
 const LAST: StreamId = StreamId([0xff; 32]);
 
 #[derive(Clone, Debug, Default)]
 pub struct Circles {
     /// Sorted, and never empty.
-    joined: HashMap<PublicKey, Arc<[StreamId]>>,
+    joined: OrdMap<PublicKey, Arc<[StreamId]>>,
     /// Live or not.
     offers: OrdSet<(PublicKey, StreamId)>,
     /// Closed circles, by their last member and when they went.
@@ -35,22 +35,25 @@ fn set<T: Ord + Clone>(set: &mut OrdSet<T>, item: T, is_in: bool) {
 impl Circles {
     /// `circles` are in the order of their ids.
     pub fn new<'a>(circles: impl Iterator<Item = (StreamId, &'a State)>) -> Self {
-        let (mut index, mut joined) = (Self::default(), std::collections::HashMap::new());
+        let (mut index, mut joined) = (Self::default(), Vec::new());
         for (id, state) in circles {
-            for (user, _) in state.roster.iter() {
-                joined.entry(*user).or_insert_with(Vec::new).push(id);
-            }
+            joined.extend(state.roster.iter().map(|(user, _)| (*user, id)));
             index.offers.extend(offered(state).map(|user| (user, id)));
             index.note_emptiness(id, state);
         }
-        index.joined =
-            joined.into_iter().map(|(user, ids)| (user, Arc::<[_]>::from(ids))).collect();
+        joined.sort_unstable();
+        let own = |own: &[(PublicKey, StreamId)]| (own[0].0, Arc::from_iter(own.iter().map(|it| it.1)));
+        index.joined = joined.chunk_by(|one, other| one.0 == other.0).map(own).collect();
         index
     }
 
     /// Everyone who is in a circle.
     pub fn users(&self) -> impl Iterator<Item = &PublicKey> {
         self.joined.keys()
+    }
+
+    pub fn user_count(&self) -> usize {
+        self.joined.len()
     }
 
     pub fn of(&self, user: &PublicKey) -> &[StreamId] {

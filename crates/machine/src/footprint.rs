@@ -6,7 +6,7 @@ use guildhall_protocol::{Content, encode};
 use imbl::OrdMap;
 
 use crate::history::{BLOCK_SLOTS, Stream};
-use crate::row_bytes::{INDEX_BYTES, ROW_BYTES, SMALL_ROW_BYTES, STREAM_BYTES, of_slots};
+use crate::row_bytes::{INDEX_BYTES, ROW_BYTES, SMALL_ROW_BYTES, STREAM_BYTES, USER_BYTES, of_slots};
 use crate::{Group, Known, Run, TenureId, View, diff};
 
 /// An incoming copy may always have this much in requests, so no other can hold up its seals.
@@ -56,9 +56,11 @@ impl Stream {
         let (state, keys) = (self.state(), &self.state().settings.keys);
         let small_rows = keys.len() + self.owed.runs();
         let (retries, deadlines) = self.retry_counts();
-        let indexed = retries + self.covered().len() + self.pending_ranges() + state.names.rows();
+        let indexed = retries + self.covered().len() + self.pending_ranges();
+        let named = if self.tip().is_group_wide() { state.roster.len() } else { 0 };
         STREAM_BYTES
-            + (state.rows() + (deadlines + self.warrants.0.len()) as u64) * ROW_BYTES
+            + (state.rows() + (deadlines + 2 * self.warrants.0.len()) as u64) * ROW_BYTES
+            + (named + state.names.rows() as u64) * USER_BYTES
             + small_rows as u64 * SMALL_ROW_BYTES
             + (indexed as u64 + self.size() / BLOCK_SLOTS) * INDEX_BYTES
             + self.settings_bytes() as u64
@@ -79,6 +81,7 @@ impl Group {
                 .tenure
                 .incoming()
                 .map_or(0, |copy| REQUEST_BYTES + u64::from(copy.is_promised()) * REMAINDER_BYTES)
+            + self.circles.user_count() as u64 * USER_BYTES
             + of_refusals(self.tenure.refusals.rows().len())
             + self.tenure.awaited.rows() as u64 * SMALL_ROW_BYTES
     }
@@ -152,7 +155,7 @@ pub fn of_accounts(count: usize) -> u64 {
 /// About the most that an entry adds, besides its place in its stream's last block.
 pub fn of_entry(content: &Content) -> u64 {
     let beginning = if matches!(content, Content::Create { .. }) { STREAM_BYTES } else { 0 };
-    beginning + ROW_BYTES + INDEX_BYTES
+    beginning + ROW_BYTES + 2 * USER_BYTES + INDEX_BYTES
 }
 
 pub fn of_refusals(count: usize) -> u64 {

@@ -7,7 +7,7 @@ use guildhall_protocol::{
     PublicKey, SecretKey, Signed, StreamId, Succession, Tag, Time, hash,
 };
 use guildhall_store::Space;
-use imbl::{HashSet, OrdMap};
+use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
 use super::ancestry::Ancestry;
@@ -225,7 +225,7 @@ pub struct Group {
     pub homes: Homes,
     /// Those who are in a circle of an incoming copy and not in its group, as some are while one
     /// stream is ahead of another. Kept as the copy comes, so that the pause needs no search.
-    outsiders: HashSet<PublicKey>,
+    outsiders: OrdSet<PublicKey>,
     /// How many streams of an incoming copy have their seals, so that a source which asks for
     /// activation too early, again and again, causes no search.
     pub(super) sealed: usize,
@@ -239,7 +239,7 @@ impl Group {
     pub fn with_streams(tenure: Arc<TenureState>, streams: OrdMap<StreamId, Arc<Stream>>) -> Self {
         let circles = streams.iter().filter(|(_, stream)| !stream.tip().is_group_wide());
         let circles = Circles::new(circles.map(|(id, stream)| (*id, stream.state())));
-        let outsiders = HashSet::new();
+        let outsiders = OrdSet::new();
         let sealed = streams.values().filter(|it| it.tip().tenure() == tenure.id.number).count();
         let roster = streams.get(&tenure.id.group.stream()).map(|stream| &stream.state().roster);
         let homes = roster.map(Homes::new).unwrap_or_default();

@@ -27,8 +27,8 @@ impl Group {
     fn limited_join(&self, sent: &Addressed, time: Time) -> Option<LimitedJoin> {
         let Content::Join { invite: key, .. } = &sent.entry.content else { return None };
         let (state, user) = (self.streams.get(&sent.stream)?.state(), sent.entry.author);
+        let uses = state.invites.get(key)?.uses?;
         let invite = state.live_invite(key, time)?;
-        let uses = invite.uses?;
         // A key that is published again is another invite.
         let position = state.invite_position(key);
         let account = PublicKey(hash(Tag::Server, &("uses", sent.stream, key, position)).0);

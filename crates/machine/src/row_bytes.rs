@@ -4,8 +4,10 @@ use guildhall_protocol::{Slot, Slots, decode};
 
 /// A stream with no rows.
 pub const STREAM_BYTES: u64 = 7 << 10;
-/// A member, a ban, an invite, or the retries of one deadline while they are few.
-pub const ROW_BYTES: u64 = 640;
+/// A member, a ban, an invite, or a bucket of retries while they are few.
+pub const ROW_BYTES: u64 = 352;
+/// A member's name. Also a user's place in the index of circles, or a name's in that of names.
+pub const USER_BYTES: u64 = 112;
 /// A refusal, a run of withheld slots that awaits its purge, or an application key.
 pub const SMALL_ROW_BYTES: u64 = 256;
 /// A retry, a purged range, or a block in the store's index.
@@ -15,11 +17,12 @@ pub const INDEX_BYTES: u64 = 80;
 /// it purges.
 pub fn of_slots(start: u64, slots: &Slots) -> u64 {
     let others = slots.encoded().filter(|slot| Slot::message_time(slot).is_none());
-    let of_other = |slot: Slot| {
-        let ranges = slot.entry().map_or(0, |entry| entry.content.purged().len());
-        ROW_BYTES + 2 * INDEX_BYTES * ranges as u64
+    let of_other = |encoded: &[u8]| {
+        let slot = Slot::joiner(encoded).is_none().then(|| decode::<Slot>(encoded).ok()).flatten();
+        let ranges = slot.as_ref().and_then(Slot::entry).map_or(0, |it| it.content.purged().len());
+        2 * ROW_BYTES + 2 * USER_BYTES + 2 * INDEX_BYTES * ranges as u64
     };
-    let rows: u64 = others.filter_map(|slot| decode(slot).ok()).map(of_other).sum();
+    let rows: u64 = others.map(of_other).sum();
     let beginning = if start == 0 { STREAM_BYTES } else { 0 };
     beginning + rows + slots.count() * (ROW_BYTES + 2 * INDEX_BYTES) + slots.0.len() as u64
 }

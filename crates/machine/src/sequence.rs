@@ -28,19 +28,17 @@ const WARM_WRITES: usize = 32;
 /// Most of the time that an entry takes is spent waiting for memory, above all on its author's
 /// way through a roster. Here many wait together.
 fn warm(group: &Group, writes: &[Write]) {
-    let searches = |admits: bool| {
-        let addressed = writes.iter().map(|write| &write.addressed);
-        addressed.filter(move |it| it.entry.admits().is_some() == admits).filter_map(
-            |Addressed { stream, entry }| {
-                black_box(group.circles_of(&entry.author).first().copied());
-                Some((&group.streams.get(stream)?.state().roster, &entry.author))
-            },
-        )
-    };
-    MerkleMap::warm_inserts(searches(true));
-    if writes.len() > 1 {
-        black_box(MerkleMap::count_found(searches(false), |_, _| true));
+    let (mut inserts, mut searches) = (Vec::new(), Vec::new());
+    let wide = group.group_wide().map(|stream| &stream.state().roster);
+    for Addressed { stream, entry } in writes.iter().map(|write| &write.addressed) {
+        let own = group.streams.get(stream).map(|held| (&held.state().roster, &entry.author));
+        match entry.admits() {
+            Some(_) => inserts.extend(own),
+            None => searches.extend(own.into_iter().chain(wide.zip(Some(&entry.author)))),
+        }
     }
+    MerkleMap::warm_inserts(inserts.into_iter());
+    black_box(MerkleMap::count_found(searches.into_iter(), |_, _| true));
 }
 
 /// One command's work on one group.
@@ -196,9 +194,9 @@ impl Sequencer<'_> {
             self.check_circle_entry(*stream, entry)?;
             self.upgrade(*stream, entry)?;
             let (circle, removed) = (*stream, entry.removes());
-            let role = self.role_in(circle, &entry.author);
+            let needed = entry.content.role_needed(true);
             // An earlier release may have left the circle with no owner.
-            if role.is_some_and(|role| role < entry.content.role_needed(true)) {
+            if needed > Role::Member && self.role_in(circle, &entry.author).is_some_and(|role| role < needed) {
                 self.name_heir(circle);
             }
             let role = removed.and_then(|user| self.role_in(circle, &user));
@@ -301,7 +299,7 @@ impl Sequencer<'_> {
     /// is not in, and what is let through gets the same answer from an absent circle as from a
     /// hidden one.
     fn check_circle_entry(&self, stream: StreamId, entry: &Entry) -> Result<(), Refusal> {
-        let inside = self.group.circles_of(&entry.author).binary_search(&stream).is_ok();
+        let inside = self.role_in(stream, &entry.author).is_some();
         let joining =
             matches!(entry.content, Content::Join { .. } | Content::Accept | Content::Decline);
         if !inside && self.group.member(&entry.author).is_none() {

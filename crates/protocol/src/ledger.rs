@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::fold::Place;
 use crate::{
-    Authorship, Chain, Class, Entry, EntryHashes, Facts, GroupId, Header, LinkFault, Makers,
+    Authorship, Chain, Class, Entry, EntryHashes, Facts, GroupId, Header, LinkFault, Makers, MerkleMap, Slots,
     Refusal, Roots, Slot, State, StreamId, Tagged, Time, Tip,
 };
 
@@ -49,6 +49,12 @@ impl Refold<'_> {
     pub fn message(&mut self, author: Authorship) {
         self.authors.push(author);
         self.end.0 += 1;
+    }
+
+    /// Fetches at once what the joins among `slots` will read. See [`MerkleMap::warm_inserts`].
+    pub fn expect(&self, slots: &Slots) {
+        let users = Vec::from_iter(slots.encoded().filter_map(Slot::joiner));
+        MerkleMap::warm_inserts(users.iter().map(|user| (&self.ledger.state.roster, user)));
     }
 
     /// Takes any slot.

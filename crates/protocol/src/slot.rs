@@ -166,6 +166,12 @@ impl Slot {
         })
     }
 
+    /// The author of a well-formed encoded slot, if it holds a join.
+    pub fn joiner(encoded: &[u8]) -> Option<PublicKey> {
+        let author = encoded.get(AUTHOR_OFFSET..)?.first_chunk().filter(|_| holds(encoded, JOIN));
+        author.copied().map(PublicKey)
+    }
+
     /// The purge that an encoded slot names, if any. Cheaper than decoding it.
     pub fn purge_of(encoded: &[u8]) -> Option<u64> {
         let purge = encoded.last_chunk().filter(|_| matches!(encoded[0], WITHHELD | STRIPPED))?;

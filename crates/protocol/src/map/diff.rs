@@ -1,8 +1,6 @@
 //! The rows in which two maps differ.
 
-use std::sync::Arc;
-
-use super::{Leaf, Link, MapValue, MerkleMap};
+use super::{Link, MapValue, MerkleMap, Node};
 use crate::PublicKey;
 
 type Rows<'a, V> = Vec<(&'a PublicKey, Option<&'a V>)>;
@@ -18,35 +16,30 @@ impl<V: MapValue> MerkleMap<V> {
 }
 
 fn diff<'a, V: MapValue>(old: &'a Link<V>, new: &'a Link<V>, rows: &mut Rows<'a, V>) {
-    match (old, new) {
-        // What the maps share is not even read.
-        (Link::Branch(old), Link::Branch(new)) if Arc::ptr_eq(old, new) => {}
-        (Link::Leaf(old), Link::Leaf(new)) if Arc::ptr_eq(old, new) => {}
-        _ if old.hash() == new.hash() => {}
-        (Link::Branch(old), Link::Branch(new)) => {
-            old.children.iter().zip(&new.children).for_each(|(old, new)| diff(old, new, rows));
+    match (&old.node, &new.node) {
+        _ if old.hash == new.hash => {}
+        (Node::Branch(old), Node::Branch(new)) => {
+            old.iter().zip(new.iter()).for_each(|(old, new)| diff(old, new, rows));
         }
-        // One side has at most one leaf, so the nested searches are linear.
+        // One side is a short list, so the nested searches are linear.
         _ => {
-            let (old, new) = (leaves(old), leaves(new));
-            let set = new.iter().filter(|new| old.iter().all(|old| old.hash != new.hash));
-            rows.extend(set.map(|&leaf| (&leaf.key, Some(&leaf.value))));
-            let removed = old.iter().filter(|old| new.iter().all(|new| new.key != old.key));
-            rows.extend(removed.map(|&leaf| (&leaf.key, None)));
+            let old = Vec::from_iter(old.rows());
+            let mut is_kept = vec![false; old.len()];
+            let first = rows.len();
+            for row in new.rows() {
+                match old.iter().position(|old| old.hash == row.hash) {
+                    Some(at) => is_kept[at] = true,
+                    None => rows.push((&row.leaf.0, Some(&row.leaf.1))),
+                }
+            }
+            let set = first..rows.len();
+            for (old, _) in old.into_iter().zip(is_kept).filter(|(_, is_kept)| !is_kept) {
+                if rows[set.clone()].iter().all(|(key, _)| **key != old.leaf.0) {
+                    rows.push((&old.leaf.0, None));
+                }
+            }
         }
     }
-}
-
-fn leaves<V>(link: &Link<V>) -> Vec<&Leaf<V>> {
-    let (mut leaves, mut stack) = (Vec::new(), vec![link]);
-    while let Some(link) = stack.pop() {
-        match link {
-            Link::Empty => {}
-            Link::Leaf(leaf) => leaves.push(&**leaf),
-            Link::Branch(branch) => stack.extend(branch.children.iter().rev()),
-        }
-    }
-    leaves
 }
 
 #[cfg(test)]

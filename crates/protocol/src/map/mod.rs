@@ -6,37 +6,15 @@
 mod diff;
 mod proof;
 mod together;
+mod trie;
 
-use std::sync::Arc;
+use std::cell::Cell;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser::SerializeSeq};
 
 pub use self::proof::{MapProof, MapProofError, Token};
-use crate::codec::hash_pair;
+use self::trie::{Link, Node, Row, bit, sort_distinct};
 use crate::{Hash, PublicKey, Tag, hash};
-
-#[derive(Clone, Debug, Default)]
-enum Link<V> {
-    #[default]
-    Empty,
-    Leaf(Arc<Leaf<V>>),
-    Branch(Arc<Branch<V>>),
-}
-
-#[derive(Debug)]
-struct Leaf<V> {
-    hash: Hash,
-    key: PublicKey,
-    value: V,
-}
-
-#[derive(Clone, Debug)]
-struct Branch<V> {
-    hash: Hash,
-    /// The highest of its rows'. No hash covers it.
-    rank: u64,
-    children: [Link<V>; 2],
-}
 
 /// The value of a row.
 pub trait MapValue: Clone + Serialize {
@@ -61,123 +39,17 @@ thread_local! {
     pub static ROWS_WALKED: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
 }
 
-impl<V: MapValue> Branch<V> {
-    fn new(children: [Link<V>; 2]) -> Self {
-        let mut branch = Self { hash: Hash::ZERO, rank: 0, children };
-        branch.refresh();
-        branch
-    }
-
-    /// Follows a change of its children.
-    fn refresh(&mut self) {
-        let [left, right] = &self.children;
-        self.hash = hash_pair(Tag::MapBranch, &left.hash(), &right.hash());
-        self.rank = left.rank().max(right.rank()).unwrap_or(0);
-    }
-}
-
+/// An entry's author is sought about ten times in a row, so each thread remembers the last path.
 fn path_of(key: &PublicKey) -> Hash {
-    hash(Tag::MapPath, key)
+    thread_local!(static LAST: Cell<Option<(PublicKey, Hash)>> = const { Cell::new(None) });
+    let known = LAST.get().filter(|(last, _)| last == key);
+    let (_, path) = known.unwrap_or_else(|| (*key, hash(Tag::MapPath, key)));
+    LAST.set(Some((*key, path)));
+    path
 }
 
 fn leaf_hash<V: MapValue>(key: &PublicKey, value: &V) -> Hash {
     hash(Tag::MapLeaf, &(key, value.stripped().as_ref().unwrap_or(value)))
-}
-
-fn bit(path: &Hash, depth: usize) -> usize {
-    usize::from(path.0[depth / 8] >> (7 - depth % 8) & 1)
-}
-
-impl<V: MapValue> Link<V> {
-    fn hash(&self) -> Hash {
-        match self {
-            Self::Empty => Hash::ZERO,
-            Self::Leaf(leaf) => leaf.hash,
-            Self::Branch(branch) => branch.hash,
-        }
-    }
-
-    fn rank(&self) -> Option<u64> {
-        match self {
-            Self::Empty => None,
-            Self::Leaf(leaf) => Some(leaf.value.rank()),
-            Self::Branch(branch) => Some(branch.rank),
-        }
-    }
-
-    fn leaf(key: PublicKey, value: V) -> Self {
-        Self::Leaf(Arc::new(Leaf { hash: leaf_hash(&key, &value), key, value }))
-    }
-
-    /// The subtree of `leaves`, which are sorted by path and distinct.
-    fn build(leaves: &[(Hash, Self)], depth: usize) -> Self {
-        match leaves {
-            [] => Self::Empty,
-            [(_, leaf)] => leaf.clone(),
-            _ => {
-                let (left, right) =
-                    leaves.split_at(leaves.partition_point(|(path, _)| bit(path, depth) == 0));
-                let children = [left, right].map(|half| Self::build(half, depth + 1));
-                Self::Branch(Arc::new(Branch::new(children)))
-            }
-        }
-    }
-
-    /// Puts `new`, a leaf or nothing, in the place of `key`. Returns whether `key` was there.
-    fn replace(&mut self, key: &PublicKey, path: &Hash, depth: usize, new: Self) -> bool {
-        match self {
-            Self::Leaf(other) if other.key != *key => {
-                if matches!(new, Self::Leaf(_)) {
-                    let mut pair = [(path_of(&other.key), self.clone()), (*path, new)];
-                    pair.sort_by_key(|(path, _)| *path);
-                    *self = Self::build(&pair, depth);
-                }
-                false
-            }
-            Self::Empty | Self::Leaf(_) => matches!(std::mem::replace(self, new), Self::Leaf(_)),
-            Self::Branch(branch) => {
-                let branch = Arc::make_mut(branch);
-                let found = branch.children[bit(path, depth)].replace(key, path, depth + 1, new);
-                match &branch.children {
-                    [Self::Empty, only @ Self::Leaf(_)] | [only @ Self::Leaf(_), Self::Empty] => {
-                        *self = only.clone();
-                    }
-                    _ => branch.refresh(),
-                }
-                found
-            }
-        }
-    }
-
-    /// Adds the leaves of `other`, and hashes each branch that changes once. Returns how many of
-    /// them took the place of a leaf.
-    fn merge(&mut self, other: Self, depth: usize) -> u64 {
-        match (&mut *self, other) {
-            (_, Self::Empty) => 0,
-            (Self::Empty, other) => {
-                *self = other;
-                0
-            }
-            (_, Self::Leaf(leaf)) => {
-                let key = leaf.key;
-                self.replace(&key, &path_of(&key), depth, Self::Leaf(leaf)).into()
-            }
-            (Self::Leaf(leaf), other) => {
-                let mut children = [Self::Empty, Self::Empty];
-                let side = bit(&path_of(&leaf.key), depth);
-                children[side] = std::mem::replace(self, Self::Empty);
-                *self = Self::Branch(Arc::new(Branch { hash: Hash::ZERO, rank: 0, children }));
-                self.merge(other, depth)
-            }
-            (Self::Branch(branch), Self::Branch(other)) => {
-                let branch = Arc::make_mut(branch);
-                let halves = branch.children.iter_mut().zip(Arc::unwrap_or_clone(other).children);
-                let replaced = halves.map(|(half, other)| half.merge(other, depth + 1)).sum();
-                branch.refresh();
-                replaced
-            }
-        }
-    }
 }
 
 /// See the module. Cloning is cheap, and the clone never changes.
@@ -189,14 +61,14 @@ pub struct MerkleMap<V> {
 
 impl<V> Default for MerkleMap<V> {
     fn default() -> Self {
-        Self { root: Link::Empty, len: 0 }
+        Self { root: Link::default(), len: 0 }
     }
 }
 
 impl<V: MapValue> MerkleMap<V> {
     /// The root hash, which is zero for an empty map.
     pub fn root(&self) -> Hash {
-        self.root.hash()
+        self.root.hash
     }
 
     /// The number of rows.
@@ -212,33 +84,31 @@ impl<V: MapValue> MerkleMap<V> {
     /// The value of `key`.
     pub fn get(&self, key: &PublicKey) -> Option<&V> {
         // Most maps of bans and invites have one row or none, and need no path.
-        let path = if self.len > 1 { path_of(key) } else { Hash::ZERO };
-        let (mut link, mut depth) = (&self.root, 0);
-        loop {
-            match link {
-                Link::Empty => return None,
-                Link::Leaf(leaf) => return (leaf.key == *key).then_some(&leaf.value),
-                Link::Branch(branch) => link = &branch.children[bit(&path, depth)],
-            }
-            depth += 1;
+        if let Some(rows @ ([] | [_])) = self.root.node.list() {
+            return rows.iter().find(|row| row.leaf.0 == *key).map(|row| &row.leaf.1);
         }
+        let (path, mut node, mut depth) = (path_of(key), &self.root.node, 0);
+        while let Node::Branch(halves) = node {
+            (node, depth) = (&halves[bit(&path, depth)].node, depth + 1);
+        }
+        node.list()?.iter().find(|row| row.is(key, &path)).map(|row| &row.leaf.1)
     }
 
     /// The last of the rows with the highest [rank](MapValue::rank). It costs as much as a lookup.
     pub fn highest(&self) -> Option<(&PublicKey, &V)> {
-        let mut link = &self.root;
-        loop {
-            match link {
-                Link::Empty => return None,
-                Link::Leaf(leaf) => return Some((&leaf.key, &leaf.value)),
-                Link::Branch(branch) => link = branch.children.iter().max_by_key(|it| it.rank())?,
-            }
+        let mut node = &self.root.node;
+        while let Node::Branch(halves) = node {
+            let halves = halves.iter().filter(|half| !matches!(half.node, Node::Empty));
+            node = &halves.max_by_key(|half| half.rank)?.node;
         }
+        node.list()?.iter().map(Row::pair).max_by_key(|(_, value)| value.rank())
     }
 
     /// Sets the value of `key`.
     pub fn insert(&mut self, key: PublicKey, value: V) {
-        self.len += u64::from(!self.root.replace(&key, &path_of(&key), 0, Link::leaf(key, value)));
+        let path = path_of(&key);
+        let row = Row::new(key, &path, value);
+        self.len += u64::from(!self.root.replace(&key, &path, 0, Some(row)));
     }
 
     /// Sets every row of `other`. Maps of different ranges of hashed keys merge at once.
@@ -256,25 +126,20 @@ impl<V: MapValue> MerkleMap<V> {
 
     /// Removes `key`, if it is there.
     pub fn remove(&mut self, key: &PublicKey) {
-        self.len -= u64::from(self.root.replace(key, &path_of(key), 0, Link::Empty));
+        self.len -= u64::from(self.root.replace(key, &path_of(key), 0, None));
     }
 
     /// Every row, in the order of the keys' hashes.
     pub fn iter(&self) -> impl Iterator<Item = (&PublicKey, &V)> {
-        let mut stack = vec![&self.root];
-        std::iter::from_fn(move || {
-            loop {
-                match stack.pop()? {
-                    Link::Empty => {}
-                    Link::Leaf(leaf) => {
-                        #[cfg(feature = "planted")]
-                        ROWS_WALKED.set(ROWS_WALKED.get() + 1);
-                        return Some((&leaf.key, &leaf.value));
-                    }
-                    Link::Branch(branch) => stack.extend(branch.children.iter().rev()),
-                }
-            }
+        self.root.rows().map(|row| {
+            #[cfg(feature = "planted")]
+            ROWS_WALKED.set(ROWS_WALKED.get() + 1);
+            row.pair()
         })
+    }
+
+    fn rows(pairs: impl IntoIterator<Item = (PublicKey, V)>) -> Vec<Row<V>> {
+        pairs.into_iter().map(|(key, value)| Row::new(key, &path_of(&key), value)).collect()
     }
 }
 
@@ -282,10 +147,8 @@ impl<V: MapValue> MerkleMap<V> {
 /// key, the first is kept.
 impl<V: MapValue> FromIterator<(PublicKey, V)> for MerkleMap<V> {
     fn from_iter<I: IntoIterator<Item = (PublicKey, V)>>(rows: I) -> Self {
-        let leaf = |(key, value)| (path_of(&key), Link::leaf(key, value));
-        let mut leaves: Vec<_> = rows.into_iter().map(leaf).collect();
-        leaves.sort_by_key(|(path, _)| *path);
-        leaves.dedup_by_key(|(path, _)| *path);
+        let mut leaves = Self::rows(rows);
+        sort_distinct(&mut leaves);
         Self { root: Link::build(&leaves, 0), len: leaves.len() as u64 }
     }
 }
@@ -300,10 +163,8 @@ impl<V: MapValue> Serialize for MerkleMap<V> {
 
 impl<'de, V: MapValue + Deserialize<'de>> Deserialize<'de> for MerkleMap<V> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let rows = Vec::<(PublicKey, V)>::deserialize(deserializer)?.into_iter();
-        let leaves: Vec<_> =
-            rows.map(|(key, value)| (path_of(&key), Link::leaf(key, value))).collect();
-        if !leaves.is_sorted_by(|left, right| left.0 < right.0) {
+        let leaves = Self::rows(Vec::<(PublicKey, V)>::deserialize(deserializer)?);
+        if !leaves.is_sorted_by(|left, right| left.order(right).is_lt()) {
             return Err(de::Error::custom("map rows are out of order"));
         }
         Ok(Self { root: Link::build(&leaves, 0), len: leaves.len() as u64 })

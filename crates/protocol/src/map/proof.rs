@@ -4,7 +4,8 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Link, MapValue, MerkleMap, leaf_hash, path_of};
+use super::trie::{hash_of, split};
+use super::{Link, MapValue, MerkleMap, Node, Row, leaf_hash, path_of};
 use crate::codec::hash_pair;
 use crate::limits::PROOF_TOKENS_MAX;
 use crate::{Hash, PublicKey, Tag, bounded};
@@ -48,40 +49,53 @@ impl<V: MapValue> MerkleMap<V> {
         self.prove_paths(from..=LAST_PATH, rows)
     }
 
-    fn prove_paths(&self, mut paths: RangeInclusive<Hash>, mut rows: u32) -> (MapProof<V>, Hash) {
-        let mut tokens = Vec::with_capacity(48);
-        self.root.prove(Region::ALL, &mut paths, &mut rows, &mut tokens);
-        (MapProof(tokens), *paths.end())
+    fn prove_paths(&self, paths: RangeInclusive<Hash>, rows: u32) -> (MapProof<V>, Hash) {
+        let mut prover = Prover { paths, rows, tokens: Vec::with_capacity(48) };
+        prover.link(&self.root, Region::ALL);
+        (MapProof(prover.tokens), *prover.paths.end())
     }
 }
 
-impl<V: MapValue> Link<V> {
-    /// Reveals the paths from `paths.start()`, and lowers `paths.end()` once `rows` run out.
-    fn prove(
-        &self,
-        region: Region,
-        paths: &mut RangeInclusive<Hash>,
-        rows: &mut u32,
-        tokens: &mut Vec<Token<V>>,
-    ) {
-        match self {
-            Self::Empty => tokens.push(Token::Empty),
-            _ if !region.meets(paths) => tokens.push(Token::Pruned(self.hash())),
-            Self::Leaf(leaf) => {
-                tokens.push(Token::Leaf(leaf.key, leaf.value.clone()));
-                let path = path_of(&leaf.key);
-                if paths.contains(&path) {
-                    *rows = rows.saturating_sub(1);
-                    if *rows == 0 {
-                        *paths = *paths.start()..=path;
+/// Reveals the paths from `paths.start()`, and lowers `paths.end()` once `rows` run out.
+struct Prover<V> {
+    paths: RangeInclusive<Hash>,
+    rows: u32,
+    tokens: Vec<Token<V>>,
+}
+
+impl<V: MapValue> Prover<V> {
+    fn link(&mut self, link: &Link<V>, region: Region) {
+        match &link.node {
+            Node::Empty => self.tokens.push(Token::Empty),
+            _ if !region.meets(&self.paths) => self.tokens.push(Token::Pruned(link.hash)),
+            Node::List(rows) => self.list(rows, region),
+            Node::Branch(halves) => {
+                self.tokens.push(Token::Branch);
+                halves.iter().zip(region.halves()).for_each(|(it, half)| self.link(it, half));
+            }
+        }
+    }
+
+    fn list(&mut self, rows: &[Row<V>], region: Region) {
+        match rows {
+            [] => self.tokens.push(Token::Empty),
+            _ if !region.meets(&self.paths) => {
+                self.tokens.push(Token::Pruned(hash_of(rows, region.depth)));
+            }
+            [row] => {
+                self.tokens.push(Token::Leaf(row.leaf.0, row.leaf.1.clone()));
+                let path = row.path();
+                if self.paths.contains(&path) {
+                    self.rows = self.rows.saturating_sub(1);
+                    if self.rows == 0 {
+                        self.paths = *self.paths.start()..=path;
                     }
                 }
             }
-            Self::Branch(branch) => {
-                tokens.push(Token::Branch);
-                for (child, half) in branch.children.iter().zip(region.halves()) {
-                    child.prove(half, paths, rows, tokens);
-                }
+            _ => {
+                self.tokens.push(Token::Branch);
+                let halves = split(rows, region.depth).into_iter().zip(region.halves());
+                halves.for_each(|(rows, half)| self.list(rows, half));
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::hint::black_box;
 use std::sync::Arc;
 
-use super::{Link, MapValue, MerkleMap, bit, path_of};
+use super::{MapValue, MerkleMap, Node, bit, path_of};
 use crate::PublicKey;
 
 impl<V: MapValue> MerkleMap<V> {
@@ -26,50 +26,50 @@ impl<V: MapValue> MerkleMap<V> {
         V: 'a,
     {
         let mut sum = 0;
-        Self::descend(inserts, |_, _| true, |beside| sum ^= beside.touch());
+        Self::descend(inserts, |_, _| true, |node| sum ^= node.touch_children());
         black_box(sum);
     }
 
     fn descend<'a>(
         searches: impl Iterator<Item = (&'a Self, &'a PublicKey)>,
         fits: impl Fn(usize, &V) -> bool,
-        mut beside: impl FnMut(&Link<V>),
+        mut copied: impl FnMut(&Node<V>),
     ) -> usize
     where
         V: 'a,
     {
         let mut searches: Vec<_> =
             searches.zip(0..).map(|((map, key), at)| (&map.root, path_of(key), key, at)).collect();
-        let (mut depth, mut found) = (0, 0);
+        let (mut depth, mut ends) = (0, Vec::new());
         while !searches.is_empty() {
             searches.retain_mut(|(link, path, key, at)| {
-                match link {
-                    Link::Empty => {}
-                    Link::Leaf(leaf) => {
-                        found += usize::from(leaf.key == **key && fits(*at, &leaf.value))
-                    }
-                    Link::Branch(branch) => {
-                        let side = bit(path, depth);
-                        beside(&branch.children[1 - side]);
-                        *link = &branch.children[side];
-                        return true;
-                    }
+                copied(&link.node);
+                if let Node::Branch(halves) = &link.node {
+                    *link = &halves[bit(path, depth)];
+                    return true;
                 }
+                let rows = link.node.list().into_iter().flatten();
+                ends.extend(rows.filter(|row| row.may_be_at(path)).map(|row| (row.pair(), *key, *at)));
                 false
             });
             depth += 1;
         }
-        found
+        ends.into_iter().filter(|((held, value), key, at)| held == key && fits(*at, value)).count()
     }
 }
 
-impl<V> Link<V> {
-    /// Reads the node's count of references and its hash.
-    fn touch(&self) -> usize {
+impl<V> Node<V> {
+    /// Reads the counts of references that a copy of it raises.
+    fn touch_children(&self) -> usize {
+        let count = |node: &Self| match node {
+            Self::Empty => 0,
+            Self::List(rows) => Arc::strong_count(rows),
+            Self::Branch(halves) => Arc::strong_count(halves),
+        };
         match self {
             Self::Empty => 0,
-            Self::Leaf(leaf) => Arc::strong_count(leaf) ^ usize::from(leaf.hash.0[31]),
-            Self::Branch(branch) => Arc::strong_count(branch) ^ usize::from(branch.hash.0[31]),
+            Self::List(rows) => rows.iter().map(|row| Arc::strong_count(&row.leaf)).sum(),
+            Self::Branch(halves) => halves.iter().map(|half| count(&half.node)).sum(),
         }
     }
 }

@@ -32,6 +32,15 @@ fn the_footprint_covers_circles() {
 #[test]
 fn the_footprint_covers_rows() {
     assert_counted("members", |rig| rig.admit(10..10_000));
+    assert_counted("members with names and two circles", |rig| {
+        rig.admit(10..10_000);
+        let names = (10..10_000).map(|at| (user(at), Content::SetName("x".repeat(64))));
+        rig.write(rig.group_wide(), names);
+        for circle in [(); 2].map(|()| rig.circle(owner())) {
+            rig.write(circle, (10..10_000).map(|at| (owner(), Content::Offer { user: user(at) })));
+            rig.write(circle, (10..10_000).map(|at| (user(at), Content::Accept)));
+        }
+    });
     let terms = InviteTerms { expires: Time::MAX, uses: None };
     assert_counted("invites", |rig| {
         let invites = (10..10_000).map(|at| (owner(), Content::Invite { key: user(at), terms }));

@@ -28,9 +28,8 @@ use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
 use crate::shard_state::ShardState;
 use crate::{Admission, Load};
 
-/// A copy is refused once all groups together take this part of the memory. A checkpoint keeps an
-/// older version of them and encodes another, and the groups that are served need room to grow.
-const COPIES_DIVISOR: u64 = 4;
+/// Twice what a busy replica needs for its caches, logs and unsaved blocks, however little it holds.
+const WORKING_BYTES: u64 = 512 << 20;
 /// The requests that carry copies may take this part, and each is held in about three forms.
 const REQUESTS_DIVISOR: u64 = 32;
 
@@ -94,9 +93,11 @@ impl Memory {
         self.replica_bytes.iter().map(|bytes| bytes.load(Ordering::Relaxed)).min().unwrap_or(0)
     }
 
-    /// The footprint of all groups at which copies are refused.
+    /// The footprint of all groups at which copies are refused. Where there is room to work, it is as
+    /// much as one group [can grow to](groups), so a group fits any server as large as its own.
     pub fn limit_bytes(&self) -> u64 {
-        self.least_bytes() / COPIES_DIVISOR
+        let memory = self.least_bytes();
+        (memory.saturating_sub(WORKING_BYTES) / 2).clamp(memory / 4, memory / 4 + memory / 8)
     }
 
     /// The footprint of all groups, copies included.

@@ -86,6 +86,7 @@ impl Stream {
         let is_old = end.time().saturating_add(DEADLINE_S_MAX) < now;
         let due = self.shared_warrants();
         let mut refold = self.ledger.refold(chain);
+        refold.expect(&block.slots);
         let mut awaits_purge = self.owed.awaits(block.start()..end.size());
         for (position, encoded) in (block.start()..).zip(block.slots.encoded()) {
             if let Some(author) = Slot::message_author(encoded)
