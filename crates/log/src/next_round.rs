@@ -38,4 +38,3 @@ impl NextRound {
         std::mem::take(&mut self.waiting.lock())
     }
 }
-

@@ -6,9 +6,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use futures::StreamExt;
 use openraft::ReadPolicy;
 use tokio::sync::oneshot;
 use tokio::time::Instant;

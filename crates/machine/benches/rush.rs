@@ -111,7 +111,8 @@ impl Crowd {
         let entries = Vec::from_iter((0..MESSAGES_PER_COMMAND).map(|_| {
             let author = user(self.random.random_range(1..members));
             let circle = view.groups[&self.id].circles_of(&author)[self.random.random_range(0..2)];
-            let message = Content::Message { content_type: "text/plain".into(), body: vec![0; 80].into() };
+            let message =
+                Content::Message { content_type: "text/plain".into(), body: vec![0; 80].into() };
             (circle, self.entry(author, message))
         }));
         self.command(entries)
@@ -201,7 +202,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut messaging = Duration::ZERO;
     for first in (0..MESSAGES).step_by(MESSAGES_PER_VIEW as usize) {
         crowd.now = began + 100 + first / MESSAGES_PER_S;
-        let commands = (0..MESSAGES_PER_VIEW / MESSAGES_PER_COMMAND).map(|_| crowd.talk(&view, members).encode());
+        let commands = (0..MESSAGES_PER_VIEW / MESSAGES_PER_COMMAND)
+            .map(|_| crowd.talk(&view, members).encode());
         let commands = Vec::from_iter(commands);
         timed(&mut messaging, || {
             commands.iter().for_each(|bytes| apply(&mut view, crowd.now, decode(bytes)));

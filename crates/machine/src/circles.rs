@@ -42,7 +42,8 @@ impl Circles {
             index.note_emptiness(id, state);
         }
         joined.sort_unstable();
-        let own = |own: &[(PublicKey, StreamId)]| (own[0].0, Arc::from_iter(own.iter().map(|it| it.1)));
+        let own =
+            |own: &[(PublicKey, StreamId)]| (own[0].0, Arc::from_iter(own.iter().map(|it| it.1)));
         index.joined = joined.chunk_by(|one, other| one.0 == other.0).map(own).collect();
         index
     }

@@ -6,7 +6,9 @@ use guildhall_protocol::{Content, encode};
 use imbl::OrdMap;
 
 use crate::history::{BLOCK_SLOTS, Stream};
-use crate::row_bytes::{INDEX_BYTES, ROW_BYTES, SMALL_ROW_BYTES, STREAM_BYTES, USER_BYTES, of_slots};
+use crate::row_bytes::{
+    INDEX_BYTES, ROW_BYTES, SMALL_ROW_BYTES, STREAM_BYTES, USER_BYTES, of_slots,
+};
 use crate::{Group, Known, Run, TenureId, View, diff};
 
 /// An incoming copy may always have this much in requests, so no other can hold up its seals.

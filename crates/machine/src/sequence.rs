@@ -196,7 +196,9 @@ impl Sequencer<'_> {
             let (circle, removed) = (*stream, entry.removes());
             let needed = entry.content.role_needed(true);
             // An earlier release may have left the circle with no owner.
-            if needed > Role::Member && self.role_in(circle, &entry.author).is_some_and(|role| role < needed) {
+            if needed > Role::Member
+                && self.role_in(circle, &entry.author).is_some_and(|role| role < needed)
+            {
                 self.name_heir(circle);
             }
             let role = removed.and_then(|user| self.role_in(circle, &user));

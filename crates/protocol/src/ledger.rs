@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use crate::fold::Place;
 use crate::{
-    Authorship, Chain, Class, Entry, EntryHashes, Facts, GroupId, Header, LinkFault, Makers, MerkleMap, Slots,
-    Refusal, Roots, Slot, State, StreamId, Tagged, Time, Tip,
+    Authorship, Chain, Class, Entry, EntryHashes, Facts, GroupId, Header, LinkFault, Makers,
+    MerkleMap, Refusal, Roots, Slot, Slots, State, StreamId, Tagged, Time, Tip,
 };
 
 /// A recorded slot is not what the fold makes of its entry.

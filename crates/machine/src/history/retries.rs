@@ -193,14 +193,16 @@ impl Retries {
         self.leaves.forget(now);
         if self.first_expiry.is_some_and(|first| first < now) {
             self.current.take_if(|bucket| bucket.expiry < now);
-            self.others = Arc::new(self.others.iter().filter(|it| it.expiry >= now).cloned().collect());
+            self.others =
+                Arc::new(self.others.iter().filter(|it| it.expiry >= now).cloned().collect());
             self.count = self.buckets().map(|bucket| bucket.len).sum();
             self.first_expiry = self.buckets().map(|bucket| bucket.expiry).min();
         }
     }
 
     pub fn has_expired(&self, now: Time) -> bool {
-        self.first_expiry.is_some_and(|first| first < now) || self.leaves.first_expired(now).is_some()
+        self.first_expiry.is_some_and(|first| first < now)
+            || self.leaves.first_expired(now).is_some()
     }
 
     /// How many entries are remembered, and in how many buckets.

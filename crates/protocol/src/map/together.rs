@@ -49,7 +49,9 @@ impl<V: MapValue> MerkleMap<V> {
                     return true;
                 }
                 let rows = link.node.list().into_iter().flatten();
-                ends.extend(rows.filter(|row| row.may_be_at(path)).map(|row| (row.pair(), *key, *at)));
+                ends.extend(
+                    rows.filter(|row| row.may_be_at(path)).map(|row| (row.pair(), *key, *at)),
+                );
                 false
             });
             depth += 1;

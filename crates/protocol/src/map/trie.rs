@@ -48,7 +48,11 @@ pub fn bit(path: &Hash, depth: usize) -> usize {
 
 impl<V: MapValue> Row<V> {
     pub fn new(key: PublicKey, path: &Hash, value: V) -> Self {
-        Self { prefix: prefix_of(path), hash: leaf_hash(&key, &value), leaf: Arc::new((key, value)) }
+        Self {
+            prefix: prefix_of(path),
+            hash: leaf_hash(&key, &value),
+            leaf: Arc::new((key, value)),
+        }
     }
 
     pub fn pair(&self) -> (&PublicKey, &V) {
@@ -128,7 +132,11 @@ impl<V: MapValue> Link<V> {
             0 => Self::default(),
             1..=LIST_ROWS_MAX => {
                 let rank = rank.or_else(|| rows.iter().map(|row| row.leaf.1.rank()).max());
-                Self { hash: hash_of(&rows, depth), rank: rank.unwrap_or(0), node: Node::List(rows) }
+                Self {
+                    hash: hash_of(&rows, depth),
+                    rank: rank.unwrap_or(0),
+                    node: Node::List(rows),
+                }
             }
             _ => Self::build(&rows, depth),
         }
@@ -155,7 +163,13 @@ impl<V: MapValue> Link<V> {
     }
 
     /// Puts `new` in the place of `key`. Returns whether `key` was there.
-    pub fn replace(&mut self, key: &PublicKey, path: &Hash, depth: usize, new: Option<Row<V>>) -> bool {
+    pub fn replace(
+        &mut self,
+        key: &PublicKey,
+        path: &Hash,
+        depth: usize,
+        new: Option<Row<V>>,
+    ) -> bool {
         let Node::Branch(halves) = &mut self.node else {
             let rows = self.node.list().unwrap_or_default();
             let found = rows.iter().position(|row| row.is(key, path));
@@ -168,7 +182,8 @@ impl<V: MapValue> Link<V> {
                 (None, None) => return false,
             };
             let (before, after) = (rows[..gap.start].iter(), rows[gap.end..].iter());
-            *self = Self::of(before.cloned().chain(new).chain(after.cloned()).collect(), rank, depth);
+            *self =
+                Self::of(before.cloned().chain(new).chain(after.cloned()).collect(), rank, depth);
             return found.is_some();
         };
         let (halves, removes) = (Arc::make_mut(halves), new.is_none());
@@ -210,7 +225,9 @@ impl<V: MapValue> Link<V> {
     fn into_halves(self, depth: usize) -> [Self; 2] {
         match self.node {
             Node::Branch(halves) => Arc::unwrap_or_clone(halves),
-            node => split(node.list().unwrap_or_default(), depth).map(|it| Self::build(it, depth + 1)),
+            node => {
+                split(node.list().unwrap_or_default(), depth).map(|it| Self::build(it, depth + 1))
+            }
         }
     }
 }
