@@ -36,5 +36,15 @@ In return a join's slot grows by a third, for good. A first screen in a rush has
 | One signature over the run | The same, and each message nearly doubles. It is the only one that saves time, which matters for TypeScript. |
 | Sealed signatures | A home cannot pass the request on to a later tenure, so a handoff costs that run a round trip. It takes 43 µs more for a run. |
 
-**Chosen: sealed signatures**, which are still to be built. A home learns a later entry's signature only from the stream, when the earlier ones have been judged. The entries are today's, so a retry, a handoff's copy and
+**Chosen: sealed signatures** (`protocol/src/ordered.rs`). A home learns a later entry's signature only from the stream, when the earlier ones have been judged. The entries are today's, so a retry, a handoff's copy and
 every reader stay as they are, and only `Submit` changes. If a predecessor is wanted after all, `Annex` takes another field.
+
+| Tried on paper while building it | Why not |
+|---|---|
+| Mask each signature with a key stream | A home flips a bit of the second, the third lands, and it then sends the original. All must open together or not at all. |
+| Encrypt the later entries whole | A home could no longer count them against its user's shares, and the authority would admit a request before it knew its size. |
+| Have a later tenure refuse the request | Every home would need a rule for that answer. It takes the first entry instead, whose verdict also brings the chain. |
+
+The signatures travel in the parcel that handoffs already had. Both clients lost their rule of one entry at a time, and their question of whether a route is relayed.
+
+**Gain, by itself.** Fifty writes through a home, 80 ms away in simulated time, took 5.65 s. They now pass the 160 ms bound that direct ones have. In TypeScript, on real processes, 50 requests became one. Across a handoff it is two.

@@ -197,7 +197,15 @@ async function replays({ root, keep, den, dice, note }: Stage): Promise<void> {
       const operation = request.kind === "Ask" ? request.ask.value.operation : null;
       const entries =
         request.kind === "Submit" ? request.value.entries : operation?.kind === "Open" ? operation.joins : [];
-      const value = { group: founder.id, tenure, record: null, nonce: "00".repeat(16), entries, home: null };
+      const value = {
+        group: founder.id,
+        tenure,
+        record: null,
+        nonce: "00".repeat(16),
+        entries,
+        home: null,
+        sealed: null,
+      };
       if (entries.length > 0) answers.push(await spy.send(versioned(Request, { kind: "Submit", value })));
     }
     const outcome = answers.includes("") ? "unanswered" : `${(await size()) - before} more commits`;

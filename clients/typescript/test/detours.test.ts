@@ -97,11 +97,11 @@ test("a silent tail is given up once a small request has been answered", limit, 
   assert.match(String(user.only("Reconnecting")[0]?.cause), /fell silent/);
 });
 
-test("fifty messages at once land in order, by one request each", limit, async ({ signal }) => {
+test("fifty messages at once land in order, by one request", limit, async ({ signal }) => {
   const user = await resident(cluster, "Burst", signal);
   await Promise.all(FIFTY.map((text) => user.group.sendText(user.group.id, text)));
   await user.until(() => user.texts.length >= 50);
-  assert.deepEqual([user.texts, user.count("home Submit")], [FIFTY, 50]);
+  assert.deepEqual([user.texts, user.count("home Submit")], [FIFTY, 1]);
 });
 
 for (const [name, processes] of [

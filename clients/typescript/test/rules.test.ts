@@ -9,6 +9,7 @@ import { hash } from "../src/rules/hashes.js";
 import { SecretKey, signatureHolds } from "../src/rules/keys.js";
 import { formatLink, parseHint, parseLink } from "../src/rules/link.js";
 import { LAST_PATH, provenRows } from "../src/rules/map.js";
+import { Sealer } from "../src/rules/ordered.js";
 import { Numbering, positionIn } from "../src/rules/positions.js";
 import { settingsAfter } from "../src/rules/settings.js";
 import { settingsHash } from "../src/rules/text.js";
@@ -21,7 +22,7 @@ import { type Codec, encode, list, u64 } from "../src/wire/bcs.js";
 import { Content, Entry, Header, Slot } from "../src/wire/entries.js";
 import { ClockFault, Frame, Statement, Verdict } from "../src/wire/frames.js";
 import { Card, ChainRecord } from "../src/wire/records.js";
-import { Ask, Request } from "../src/wire/requests.js";
+import { Ask, Request, Submit } from "../src/wire/requests.js";
 import { Invite, Member, Roots, Settings, signed, type Token, token, ZERO } from "../src/wire/state.js";
 import { failureOf, type Json, read, shown, vectors } from "./vectors.js";
 
@@ -264,4 +265,10 @@ test("a count of messages stays at the top of its range", () => {
   });
   const { header } = append(tip, { kind: "Withheld", time: 0, author: ZERO, entry: ZERO, purge: 1n });
   assert.equal(header.messages, top);
+});
+
+test("signatures are sealed to a tenure", () => {
+  const [{ submit, to, from_seed, sealed }] = vectors("signatures").sealing;
+  assert.deepEqual(new Sealer(to, new SecretKey(from_seed)).seal(read(Submit, submit)), read(Submit, sealed));
+  assert.equal(new Sealer(ZERO).seal(read(Submit, submit)).entries.length, 1);
 });

@@ -22,6 +22,7 @@ impl LocalTenure {
         let turn = self.turn_to_check(&submit.entries, home).await?;
         let admission = &self.replica().admission;
         let cut = self.recent().await?;
+        let submit = submit.opened(&cut.group.tenure.key);
         self.check_room(&cut, submit.entries.iter())?;
         drop(cut);
         let _ticket = admission.admit(vec![Load::Replica; submit.entries.len()])?;

@@ -142,10 +142,6 @@ impl Dispatcher {
         state.inboxes.get(&to).map(|inbox| inbox.unbounded_send(decision));
     }
 
-    pub fn is_at_home(&self, group: Id) -> bool {
-        self.state.lock().router.is_at_home(group)
-    }
-
     /// Notes that `group` calls its authority by `link`, and no longer by any other.
     pub fn go_direct(&self, group: Id, link: &Arc<Link>) {
         let state = &mut *self.state.lock();

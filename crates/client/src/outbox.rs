@@ -29,7 +29,7 @@ pub(crate) type Verdict = Result<Receipt, Error>;
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Order {
     Any,
-    /// A relay could have them committed in any, so it gets only the first, and only that gets a verdict.
+    /// A relay gets them [sealed](guildhall_protocol::Submit::sealed), so perhaps only the first gets a verdict.
     Kept,
 }
 
@@ -44,7 +44,6 @@ pub(crate) enum Signer {
 
 /// In an ordered outbox each request first repeats the earlier entries that have no verdict yet.
 /// An entry commits only once, so whichever request arrives first, they commit in order.
-/// A home could take such a request apart, so it is given each entry only once the one before has ended.
 pub(crate) struct Outbox {
     pub order: Order,
     /// Both by the order of the calls.
@@ -71,6 +70,8 @@ struct Queued {
     request: u64,
     /// Other requests have carried it too.
     is_repeated: bool,
+    /// It may have failed for the sake of others.
+    goes_alone: bool,
     /// Dropped with it.
     watchers: Vec<oneshot::Sender<()>>,
 }
@@ -113,8 +114,8 @@ impl Outbox {
     pub fn reserve(&mut self, signer: Signer) -> (u64, oneshot::Receiver<Verdict>) {
         let (verdict, receiver) = oneshot::channel();
         self.last_place += 1;
-        let (entry, request, is_repeated, watchers) = Default::default();
-        let queued = Queued { entry, signer, verdict, request, is_repeated, watchers };
+        let (entry, request, is_repeated, goes_alone, watchers) = Default::default();
+        let queued = Queued { entry, signer, verdict, request, is_repeated, goes_alone, watchers };
         self.unsent.insert(self.last_place, queued);
         (self.last_place, receiver)
     }
@@ -151,25 +152,18 @@ impl Outbox {
     }
 
     /// `renew` sees each of the library's entries just before it first leaves.
-    pub fn take(
-        &mut self,
-        is_relayed: bool,
-        renew: impl Fn(&mut Addressed),
-    ) -> Option<(Batch, Vec<Addressed>)> {
+    pub fn take(&mut self, renew: impl Fn(&mut Addressed)) -> Option<(Batch, Vec<Addressed>)> {
         let (&first, _) = self.unsent.first_key_value().filter(|_| self.may_send())?;
         let is_ordered = self.order == Order::Kept;
-        let most =
-            if is_ordered && is_relayed { usize::from(self.sent.is_empty()) } else { ENTRIES_MAX };
         let repeated = self.sent.range(..if is_ordered { first } else { 0 });
         let room = (self.window - self.bytes_under_way)
             .min(Route::Client.request_bytes_max() - 16 * OVERHEAD_BYTES);
         let (mut places, mut bytes) = (Vec::new(), 0);
         let overtaken = self.sent.range(first..).next().filter(|_| is_ordered);
         let fresh = self.unsent.range(..overtaken.map_or(u64::MAX, |(place, _)| *place));
-        for (&place, queued) in repeated.chain(fresh).take(most) {
-            // One that is back here may have failed for the sake of others, so it goes alone.
-            let is_back = |place| self.unsent.get(place).is_some_and(|it| it.is_repeated);
-            let waits = places.first().is_some_and(|first| is_back(first) || is_back(&place));
+        for (&place, queued) in repeated.chain(fresh).take(ENTRIES_MAX) {
+            let goes_alone = |place| self.unsent.get(place).is_some_and(|it| it.goes_alone);
+            let waits = places.first().is_some_and(|first| goes_alone(first) || goes_alone(&place));
             let entry = queued.entry.as_ref().filter(|_| !waits);
             let Some(entry) = entry.filter(|it| bytes + size_bytes(it) <= room) else { break };
             bytes += size_bytes(entry);
@@ -207,7 +201,7 @@ impl Outbox {
                 let _ = queued.verdict.send(result.map_err(|refusal| refused(entry, refusal)));
             }
         }
-        self.own_places(batch).into_iter().for_each(|place| self.take_back(place));
+        self.own_places(batch).into_iter().for_each(|place| self.take_back(place, false));
         self.bytes_answered += batch.bytes as u64;
         let (took, bytes) = (batch.began.0.elapsed(), self.bytes_answered - batch.began.1);
         let carried = (u128::from(bytes) * WINDOW_TIME.as_micros() / took.as_micros().max(1))
@@ -229,7 +223,7 @@ impl Outbox {
             && self.order == Order::Kept;
         for place in self.own_places(batch) {
             match is_for_others {
-                true => self.take_back(place),
+                true => self.take_back(place, true),
                 false => self.fail(place, cause.clone(), may_have_arrived),
             }
         }
@@ -250,9 +244,9 @@ impl Outbox {
     }
 
     /// Has an entry that was sent wait for another request.
-    fn take_back(&mut self, place: u64) {
+    fn take_back(&mut self, place: u64, goes_alone: bool) {
         if let Some(queued) = self.sent.remove(&place) {
-            self.unsent.insert(place, Queued { is_repeated: true, ..queued });
+            self.unsent.insert(place, Queued { is_repeated: true, goes_alone, ..queued });
         }
     }
 

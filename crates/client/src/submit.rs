@@ -13,7 +13,7 @@ use crate::outbox::Order;
 use crate::question::{Question, Routing, Setback};
 use crate::{Error, Group};
 
-/// Every copy that is sent holds the same entries, or the first of them.
+/// Every copy that is sent holds the same entries.
 struct Submission(Submit, Order);
 
 impl Question for Submission {
@@ -32,11 +32,11 @@ impl Question for Submission {
     ) -> Result<(Request, Submit), Error> {
         let record = group.knowledge().directory.record_of(tenure).filter(|_| via.is_none());
         let home = group.client().home_to_bring(&self.0.entries, via);
-        let mut submit = Submit { tenure, record, home, ..self.0.clone() };
-        if self.1 == Order::Kept && via.is_some_and(|home| group.is_relay(home)) {
-            submit.entries.truncate(1);
-        }
+        let submit = Submit { tenure, record, home, ..self.0.clone() };
         let request = match via {
+            Some(home) if self.1 == Order::Kept => {
+                group.via_home(home, Relayed::Submit(group.keep_in_order(submit.clone(), home)))
+            }
             Some(home) => group.via_home(home, Relayed::Submit(submit.clone())),
             None => Request::Submit(submit.clone()),
         };
@@ -47,10 +47,13 @@ impl Question for Submission {
         &mut self,
         group: &Group,
         verifier: Verifier<'_>,
-        submit: Submit,
+        mut submit: Submit,
         frame: Frame,
     ) -> Result<VerifiedVerdicts, Setback> {
         let Frame::Verdicts(signed) = frame else { return Err(Setback::Fault(unexpected(&frame))) };
+        if self.1 == Order::Kept && signed.value.verdicts.len() == 1 {
+            submit.entries.truncate(1);
+        }
         let verdicts = verifier.verdicts(&submit, &signed)?;
         let (statement, knowledge) = (Arc::new(signed), &mut *group.knowledge());
         knowledge.set_time(verdicts.time());
@@ -75,9 +78,14 @@ impl Group {
         self.submit_keeping(entries, Order::Any).await.map(|(verdicts, _)| verdicts)
     }
 
-    /// Whether `home` only passes requests on. The authority chooses the order in any case.
-    pub(crate) fn is_relay(&self, home: PublicKey) -> bool {
-        self.chain().is_none_or(|chain| chain.current().server != home)
+    /// What `home` may see of `submit`. The authority chooses the order in any case.
+    fn keep_in_order(&self, mut submit: Submit, home: PublicKey) -> Submit {
+        match self.chain().map(|chain| *chain.current()) {
+            Some(tenure) if tenure.server == home => {}
+            Some(tenure) => return submit.sealed(tenure.key, self.client().random().bytes()),
+            None => submit.entries.truncate(1),
+        }
+        submit
     }
 
     /// As [`Group::submit`], and hands the entries back.
@@ -94,7 +102,15 @@ impl Group {
         }
         let nonce = self.client().random().bytes();
         let mut submission = Submission(
-            Submit { group: self.id(), tenure: 0, record: None, nonce, entries, home: None },
+            Submit {
+                group: self.id(),
+                tenure: 0,
+                record: None,
+                nonce,
+                entries,
+                home: None,
+                sealed: None,
+            },
             order,
         );
         let exchange = Exchange::new(self);

@@ -111,13 +111,11 @@ impl Writer {
     }
 
     async fn carry(self) {
-        let (client, now) = (self.group.client(), self.group.guess_time());
-        let is_relayed = client.dispatcher().is_at_home(self.group.route())
-            && client.home().is_some_and(|home| self.group.is_relay(home.server()));
+        let now = self.group.guess_time();
         let (taken, order) = {
             let outbox = &mut *self.outbox.lock();
             outbox.is_scheduled = false;
-            (outbox.take(is_relayed, |unsent| self.group.renew(unsent, now)), outbox.order)
+            (outbox.take(|unsent| self.group.renew(unsent, now)), outbox.order)
         };
         let Some((mut batch, entries)) = taken else { return };
         self.change(|_| {});

@@ -36,6 +36,7 @@ mod map;
 mod message;
 mod meters;
 mod names;
+mod ordered;
 mod owed;
 mod parcel;
 mod past;
@@ -101,6 +102,7 @@ pub use message::{
 };
 pub use meters::{Meter, MeterRows, Meters};
 pub use names::Names;
+pub use ordered::SealedSignatures;
 pub use owed::Owed;
 pub use parcel::{Delivery, Parcel};
 pub use past::Past;

@@ -10,9 +10,7 @@ use crate::limits::*;
 use crate::message::decode_request;
 use crate::{
     Addressed, Attestation, Certificate, ChainPart, Charter, Content, DecodeError, Delivery,
-    Endorsement, Entry, GroupId, Hash, Hint, LossOrder, Mandate, Order, PublicKey, Refusal,
-    SecretKey, Signed, Statement, StreamId, Tag, Tick, Time, Wanted, Window, encode_versioned,
-    hash,
+    Endorsement, Entry, GroupId, Hash, Hint, LossOrder, Mandate, Order, PublicKey, Refusal, SecretKey, Signed, Statement, StreamId, Tag, Tick, Time, Wanted, Window, encode_versioned, hash, Positions, SealedSignatures,
 };
 
 /// Random bytes that tie an answer to one request.
@@ -138,6 +136,8 @@ pub struct Submit {
     pub entries: Vec<Addressed>,
     /// As [`Open::home`].
     pub home: Option<Hint>,
+    /// See [`Submit::sealed`].
+    pub sealed: Option<Box<SealedSignatures>>,
 }
 
 /// A request that is good for one tenure, one route and a short time.

@@ -76,8 +76,7 @@ export class Group {
     this.writes = new Writes(
       {
         makeRoom: (stream, signal, since) => this.parts.reader.makeRoomForReceipt(stream, signal, since),
-        send: (entries, signal, limitMs, relayed) => requester.submit(entries, { signal, limitMs }, relayed),
-        isRelayed: () => router.isRelayed,
+        send: (entries, signal, limitMs) => requester.submit(entries, { signal, limitMs }, true),
       },
       user.timeLimitMs,
     );

@@ -6,6 +6,7 @@ import { namedHome } from "../rules/entry.js";
 import { hash } from "../rules/hashes.js";
 import { randomHex } from "../rules/keys.js";
 import { LIMITS } from "../rules/limits.js";
+import { firstAlone, Sealer } from "../rules/ordered.js";
 import { positionIn } from "../rules/positions.js";
 import type { Chain } from "../verify/chain.js";
 import { holdsOffers } from "../verify/offers.js";
@@ -13,7 +14,7 @@ import { type Answer, verifyHeads, verifyReceipts, verifyVerdict } from "../veri
 import type { Addressed } from "../wire/entries.js";
 import { type Frame, type Refusal, refusalOf, toldNumber, toldTurn } from "../wire/frames.js";
 import type { Hint } from "../wire/records.js";
-import type { Ask, Operation, Relayed } from "../wire/requests.js";
+import type { Ask, Operation, Relayed, Submit } from "../wire/requests.js";
 import type { Key } from "../wire/state.js";
 import type { Directory, User } from "./directory.js";
 import { Behind, Refused } from "./errors.js";
@@ -48,6 +49,7 @@ export function isAboutTime(refusal: Refusal | null): boolean {
 }
 
 export class Requester {
+  private sealer: Sealer | undefined;
   readonly ledger = new Ledger();
   readonly losses = new Losses();
   readonly time = new AuthorityTime();
@@ -138,23 +140,32 @@ export class Requester {
     }
   }
 
-  /** A relay could have entries committed in any order, so it gets only the first `relayed`, and only those get results. */
-  async submit(all: readonly Addressed[], terms: Terms, relayed = all.length) {
-    return (await this.verdictsOn(all, terms, relayed)).results;
+  /** If they must land `inOrder`, a relay gets them sealed, and perhaps only the first gets a result. */
+  async submit(all: readonly Addressed[], terms: Terms, inOrder = false) {
+    return (await this.verdictsOn(all, terms, inOrder)).results;
   }
 
   /** The user's turn, as the refusal of `question` tells it. Null if that is refused at any turn. */
   async turnFor(question: Addressed, terms: Terms): Promise<number | null> {
-    return toldTurn((await this.verdictsOn([question], terms, 1)).statement.value.verdicts[0]);
+    return toldTurn((await this.verdictsOn([question], terms, false)).statement.value.verdicts[0]);
   }
 
-  private async verdictsOn(all: readonly Addressed[], terms: Terms, relayed: number) {
+  private seal(submit: Submit): Submit {
+    const to = this.directory.chain?.current.key;
+    if (!to || submit.entries.length < 2) return firstAlone(submit);
+    if (this.sealer?.to !== to) this.sealer = new Sealer(to);
+    return this.sealer.seal(submit);
+  }
+
+  private async verdictsOn(all: readonly Addressed[], terms: Terms, inOrder: boolean) {
     const { value, hangUp } = await this.exchange("live", terms, (via) => {
-      const entries = this.directory.isRelay(via) ? all.slice(0, relayed) : all;
-      const submit = { ...this.address(via), nonce: randomHex(16), entries, home: this.homeToBring(entries, via) };
+      const home = this.homeToBring(all, via);
+      const submit = { ...this.address(via), nonce: randomHex(16), entries: all, home, sealed: null };
+      const isFirstAlone = (frame: Frame) =>
+        inOrder && frame.kind === "Verdicts" && frame.value.value.verdicts.length === 1;
       return {
-        request: { kind: "Submit", value: submit },
-        verify: (chain, frame) => verifyReceipts(chain, submit, frame),
+        request: { kind: "Submit", value: inOrder && this.directory.isRelay(via) ? this.seal(submit) : submit },
+        verify: (chain, frame) => verifyReceipts(chain, isFirstAlone(frame) ? firstAlone(submit) : submit, frame),
       };
     });
     hangUp();

@@ -1,8 +1,7 @@
 // One user's writes to a group, which commit in the order of their calls.
 //
 // A request repeats the unanswered entries first, and those commit only once, so whichever request the authority takes
-// first puts them in order. A home could take such a request apart, so it is given each call's entries only once those
-// before have ended.
+// first puts them in order.
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
@@ -25,9 +24,8 @@ export type Result = Receipt | Refusal;
 export interface Carrier {
   /** Checks receipts until `stream` has room for more, and says whether that took any. The time limit began `since`. */
   makeRoom(stream: Hash, signal: AbortSignal, since: number): Promise<boolean>;
-  /** Gives the results of all, or only of the first `relayed` if a relay carried it. */
-  send(entries: readonly Addressed[], signal: AbortSignal, limitMs: number, relayed: number): Promise<Result[]>;
-  isRelayed(): boolean;
+  /** Gives the results of all, or only of the first. */
+  send(entries: readonly Addressed[], signal: AbortSignal, limitMs: number): Promise<Result[]>;
 }
 
 /** Sees an entry just before it first leaves, and gives what is to leave in its place. */
@@ -35,8 +33,6 @@ export type Leaving = (entry: Addressed) => Addressed;
 
 interface Write {
   readonly name: string;
-  /** Stands for the call that first brought it. */
-  readonly call: object;
   entry: Addressed;
   /** Null once it has left. */
   leaving: Leaving | null;
@@ -90,7 +86,6 @@ export class Writes {
       const name = bytesToHex(sha256(encoded));
       const write = this.unanswered.get(name) ?? {
         name,
-        call,
         entry,
         leaving,
         bytes: encoded.length,
@@ -110,12 +105,10 @@ export class Writes {
     while (this.calls[0]?.enter) this.calls.shift()?.enter?.(now);
     if (this.requests.size >= REQUESTS_MAX) return;
     const roomBytes = [...this.requests].reduce((room, { bytes }) => room - bytes, this.windowBytes);
-    const isRelayed = this.carrier.isRelayed();
     const writes: Write[] = [];
     let bytes = 0;
     for (const write of this.unanswered.values()) {
       const isAlone = writes.length === 0 && this.requests.size === 0;
-      if (isRelayed && write.call !== (writes[0] ?? write).call) break;
       if (writes[0]?.metFull) break;
       if (writes.length === LIMITS.entries || (bytes + write.bytes > roomBytes && !isAlone)) break;
       writes.push(write);
@@ -155,7 +148,6 @@ export class Writes {
         writes.map(({ entry }) => entry),
         cancel.signal,
         since + this.timeLimitMs - began + 1,
-        writes.filter(({ call }) => call === writes[0]?.call).length,
       );
       for (const [index, write] of writes.slice(0, results.length).entries())
         for (const { resolve } of this.take(write)) resolve(results[index] as Result);

@@ -63,6 +63,7 @@ export const hash = {
   flatStatement: tagged(23, Statement),
   ask: tagged(24, Ask),
   submit: tagged(25, Submit),
+  parcelKey: tagged(31, struct({ use: string, shared: Hash, receiver: Key, salt: Salt })),
   lookup: tagged(26, Lookup),
   registration: tagged(27, Registration),
   link: tagged(28, bytes),

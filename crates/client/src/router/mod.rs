@@ -58,12 +58,6 @@ impl Router {
         (step.decisions, step.wake)
     }
 
-    /// Whether the requests of `group` go through the home now.
-    pub fn is_at_home(&self, group: Id) -> bool {
-        let detour = self.routes.get(&group).and_then(|route| route.detour);
-        self.has_home && self.away.or(detour).is_none()
-    }
-
     fn is_away(&self, route: &Route) -> bool {
         self.away.or(route.detour).is_some()
     }

@@ -24,8 +24,8 @@ async fn send_fifty(group: &Group, gap: Duration) {
 }
 
 #[test]
-fn fifty_messages_at_once_land_in_order_in_the_time_of_one_or_through_a_home_one_by_one() {
-    for (via_home, waits) in [(true, 49), (false, 0)] {
+fn fifty_messages_at_once_land_in_order_in_the_time_of_one() {
+    for via_home in [true, false] {
         run(async {
             let world = Federation::new(Policy::Full).await;
             let (user, session) = world.member(via_home).await;
@@ -39,13 +39,30 @@ fn fifty_messages_at_once_land_in_order_in_the_time_of_one_or_through_a_home_one
                 let (began, gap) = (Instant::now(), Duration::from_millis(gap_ms));
                 send_fifty(session.group(), gap).await;
                 let took = began.elapsed() - gap * 49;
-                assert!(
-                    took < Duration::from_millis(160 * round_trips + 120 * waits),
-                    "{gap_ms}: {took:?}"
-                );
+                assert!(took < Duration::from_millis(160 * round_trips), "{gap_ms}: {took:?}");
             }
         });
     }
+}
+
+#[test]
+fn fifty_messages_that_were_sealed_to_a_former_tenure_take_one_more_request() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (user, session) = world.member(true).await;
+        let group = session.group().clone();
+        drop(session);
+        world.owner.hand_off(&world.second).await.unwrap();
+        let before = user.net.sent_to(&world.home).len();
+        send_fifty(&group, Duration::ZERO).await;
+        let submits = user
+            .net
+            .sent_to(&world.home)
+            .into_iter()
+            .skip(before)
+            .filter(|it| it.submit().is_some());
+        assert_eq!(submits.count(), 2);
+    });
 }
 
 #[test]

@@ -184,6 +184,7 @@ impl Observer<'_> {
                     nonce: rand::random(),
                     entries,
                     home: None,
+                    sealed: None,
                 });
             }
         })

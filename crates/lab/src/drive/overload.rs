@@ -89,7 +89,15 @@ async fn submit(
     let (entries, writes): (Vec<_>, Vec<_>) =
         batch.into_iter().map(|one| (one.entry, one.write)).unzip();
     let (group, tenure) = (chain.group(), chain.current().number);
-    let submit = Submit { group, tenure, record: None, nonce: rand::random(), entries, home: None };
+    let submit = Submit {
+        group,
+        tenure,
+        record: None,
+        nonce: rand::random(),
+        entries,
+        home: None,
+        sealed: None,
+    };
     let request = match world.plan.scenario.clients.route {
         RouteChoice::Direct => Request::Submit(submit.clone()),
         RouteChoice::Home => {

@@ -12,6 +12,7 @@ mod links;
 mod messages;
 mod model;
 mod mutations;
+mod ordered;
 mod proofs;
 mod reader;
 mod rules;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use guildhall_host::{Handler, Incoming, Response};
 use guildhall_protocol::{Frame, Policy, Relayed, Request, Status};
@@ -17,19 +18,29 @@ async fn resident() -> (Scene, Site, User) {
     (scene, home, user)
 }
 
-/// Has the last entry of each request committed first.
+/// Before each request, submits its last entry alone, and then all of them backwards. It tries both
+/// with the sealed signatures and without.
 struct Reordering(Arc<Server>);
+
+fn reordered(body: &[u8], (is_alone, is_sealed): (bool, bool)) -> Option<Bytes> {
+    let mut request = Request::from_bytes(body).ok()?;
+    let Request::ViaHome { request: Relayed::Submit(submit), .. } = &mut request else {
+        return None;
+    };
+    submit.entries.reverse();
+    submit.entries.truncate(if is_alone { 1 } else { usize::MAX });
+    submit.sealed.take_if(|_| !is_sealed);
+    Some(request.to_bytes())
+}
 
 impl Handler for Reordering {
     fn handle(self: Arc<Self>, request: Incoming) -> Response {
-        let mut early = Request::from_bytes(&request.body);
-        let Ok(Request::ViaHome { request: Relayed::Submit(submit), .. }) = &mut early else {
-            return self.0.clone().handle(request);
-        };
-        submit.entries = submit.entries.split_off(submit.entries.len() - 1);
-        let body = early.unwrap().to_bytes();
-        let early = Incoming { caller: request.caller, route: request.route, body };
-        let done = self.0.clone().handle(early).count();
+        let ways = [(true, true), (true, false), (false, true), (false, false)];
+        let early =
+            Vec::from_iter(ways.into_iter().filter_map(|way| reordered(&request.body, way)));
+        let (home, caller, route) = (self.0.clone(), request.caller, request.route);
+        let send = move |body| home.clone().handle(Incoming { caller, route, body });
+        let done = stream::iter(early).flat_map(send).count();
         stream::once(done)
             .map(move |_| self.0.clone().handle(Incoming { body: request.body.clone(), ..request }))
             .flatten()

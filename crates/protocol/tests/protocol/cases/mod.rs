@@ -190,6 +190,7 @@ impl Authority {
             nonce: [2; 16],
             entries,
             home: None,
+            sealed: None,
         };
         let judge = |Addressed { entry, .. }: &Addressed| {
             self.commit(stream, entry.clone()).map_or_else(Verdict::Refused, Verdict::Committed)

@@ -64,6 +64,7 @@ fn signatures() -> Value {
     json!({
         "signing": [{ "seed": ada, "key": ada.public(), "digest": digest, "signature": signature }],
         "checks": checks.collect::<Value>(),
+        "sealing": crate::ordered::vector(),
     })
 }
 

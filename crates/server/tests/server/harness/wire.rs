@@ -103,6 +103,7 @@ impl Wire {
 
     pub fn submit(&self, entries: Vec<Addressed>) -> Request {
         let submit = Submit {
+            sealed: None,
             group: self.group,
             tenure: self.tenure,
             record: None,
