@@ -1,12 +1,15 @@
 // A client and mock servers that hold a real chain's keys, in virtual time.
 
 import type { TestContext } from "node:test";
+import { chacha20poly1305 } from "@noble/ciphers/chacha.js";
+import { ed25519, x25519 } from "@noble/curves/ed25519.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { Client, hash, type Options, SecretKey, type Transport } from "../src/index.js";
 import { authorHash, entryHash, signEntry } from "../src/rules/entry.js";
 import { bytes, decodeMessage, encode, pair, u8 } from "../src/wire/bcs.js";
 import { Frame, type Verdict } from "../src/wire/frames.js";
 import type { ChainPart, ChainRecord } from "../src/wire/records.js";
-import { Request } from "../src/wire/requests.js";
+import { Request, type Submit } from "../src/wire/requests.js";
 import { ZERO } from "../src/wire/state.js";
 import { STAPLES_ADDITION, Staples } from "../src/wire/vouches.js";
 
@@ -46,8 +49,9 @@ export function signedAnswer(request: Request, tenure: 0 | 1 = 0): Frame {
   let [digest, verdicts]: [string, Verdict[]] = ["", [{ kind: "Refused", value: "DeadlinePassed" }]];
   if (inner.kind === "Ask") digest = hash.ask(("ask" in inner ? inner.ask : inner.value).value);
   if (inner.kind === "Submit") {
-    digest = hash.submit(inner.value);
-    verdicts = inner.value.entries.map((sent) => {
+    const submit = opened(inner.value, tenureKeys[tenure]);
+    digest = hash.submit(submit);
+    verdicts = submit.entries.map((sent) => {
       // Each test entry's body is its position.
       const position = BigInt((sent.entry.content.kind === "Message" && sent.entry.content.body[0]) || 0);
       const hashes = {
@@ -65,6 +69,20 @@ export function signedAnswer(request: Request, tenure: 0 | 1 = 0): Frame {
   }
   const statement = { group: id, tenure, time: 0, request: digest, heads: [], verdicts };
   return { kind: "Verdicts", value: tenureKeys[tenure].signed(hash.statement, statement) };
+}
+
+/** `submit` with the signatures that were sealed to `key`. */
+function opened({ sealed, ...submit }: Submit, key: SecretKey): Submit {
+  if (!sealed) return { ...submit, sealed };
+  const own = ed25519.utils.toMontgomerySecret(hexToBytes(key.exportSeed()));
+  const shared = bytesToHex(x25519.getSharedSecret(own, ed25519.utils.toMontgomery(hexToBytes(sealed.from))));
+  const secret = hash.parcelKey({ use: "parcel", shared, receiver: key.public, salt: sealed.parcel.salt });
+  const content = chacha20poly1305(hexToBytes(secret), new Uint8Array(12)).decrypt(sealed.parcel.bytes);
+  const signature = (at: number) => bytesToHex(content.subarray(64 * (at - submit.entries.length)).subarray(0, 64));
+  const entries = submit.entries.map((it, at) =>
+    at ? { ...it, entry: { ...it.entry, signature: signature(at) } } : it,
+  );
+  return { ...submit, entries, sealed: null };
 }
 
 /** Stops the clocks, and makes every random draw a half. Gives the way to let time pass until a promise has settled. */

@@ -89,19 +89,29 @@ test("a submit that has failed sends no more of its entries, so a repeat keeps t
   assert.deepEqual([...saved], numbers);
 });
 
-test("a home is given each write only once the one before is answered", async (context) => {
+/** Those of `held` whose signatures a home can read, and could therefore submit in any order. */
+function exposed({ request }: { request: Request }): unknown[] {
+  const entries = request.kind === "ViaHome" && request.request.kind === "Submit" ? request.request.value.entries : [];
+  return held({ request }).filter((_, at) => /[^0]/.test(entries[at]?.entry.signature ?? ""));
+}
+
+test("a home is given writes at once, and a signature only once the write before is answered", async (context) => {
   const { write, settled, asked, times } = await scene(context, (_, request) => [80, signedAnswer(request)], { home });
   await settled(Promise.all([write(1), write(2), sleep(30).then(() => write(3))]));
   assert.deepEqual(
-    [asked.map(held), times("h1")],
+    [asked.map(held), asked.map(exposed), times("h1")],
     [
-      [[1], [2], [3]],
-      [0, 80, 160],
+      [
+        [1, 2],
+        [1, 2, 3],
+      ],
+      [[1], [1]],
+      [0, 30],
     ],
   );
 });
 
-test("so are writes that first went direct, and together", async (context) => {
+test("so it is with writes that first went direct, and together", async (context) => {
   let isHomeUp = false;
   const { write, settled, asked } = await scene(
     context,
@@ -111,14 +121,10 @@ test("so are writes that first went direct, and together", async (context) => {
   await settled(write(1).then(() => sleep(3000)));
   [isHomeUp, asked.length] = [true, 0];
   const results = (await settled(Promise.all([write(2), write(3)]))) as { position: bigint }[][];
-  const at = (server: string) => asked.filter((it) => it.address.startsWith(server) && held(it).length > 0).map(held);
+  const at = (server: string) => asked.filter((it) => it.address.startsWith(server) && held(it).length > 0);
   assert.deepEqual(
-    [at("a")[0], at("h"), results.flat().map((it) => it.position)],
-    [
-      [2, 3],
-      [[2], [3]],
-      [2n, 3n],
-    ],
+    [at("a").map(held)[0], at("h").map(exposed), results.flat().map((it) => it.position)],
+    [[2, 3], [[2]], [2n, 3n]],
   );
 });
 
