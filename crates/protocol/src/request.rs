@@ -10,9 +10,9 @@ use crate::limits::*;
 use crate::message::decode_request;
 use crate::{
     Addressed, Attestation, Certificate, ChainPart, Charter, Content, DecodeError, Delivery,
-    Endorsement, Entry, GroupId, Hash, Hint, LossOrder, Mandate, Order, Positions, PublicKey,
-    Refusal, SealedSignatures, SecretKey, Signed, Statement, StreamId, Tag, Tick, Time, Wanted,
-    Window, encode_versioned, hash,
+    Endorsement, Entry, GroupId, Hash, Hint, LossOrder, Mandate, Order, PublicKey, Refusal,
+    SealedSignatures, SecretKey, Signed, Statement, StreamId, Tag, Tick, Time, Wanted, Window,
+    encode_versioned, hash,
 };
 
 /// Random bytes that tie an answer to one request.
