@@ -1,6 +1,6 @@
 // The formats of what a client sends.
 
-import { choice, type Infer, list, option, string, struct, UNUSED, u32, u64, variants, bytes } from "./bcs.js";
+import { bytes, choice, type Infer, list, option, string, struct, UNUSED, u32, u64, variants } from "./bcs.js";
 import { Addressed } from "./entries.js";
 import { Attestation, Statement } from "./frames.js";
 import { Certificate, Deposit, Recall, Unregistration } from "./keys.js";
