@@ -1,6 +1,7 @@
 //! Flow control that clients and servers share. Nothing here does I/O or reads a clock.
 
 mod backoff;
+mod bulk_window;
 mod periods;
 mod quotas;
 mod rota;
@@ -9,6 +10,7 @@ mod turns;
 mod window;
 
 pub use backoff::{backoff, backoff_limit};
+pub use bulk_window::{BulkWindow, FRAGMENT_BYTES_MIN};
 pub use periods::{CALL_LIMIT, RETRY_MAX, SWEEP_PERIOD, UPKEEP_PERIOD, WAIT_LIMIT};
 pub use quotas::{Quota, Quotas};
 pub use rtt::{Rtt, TIMEOUT_MIN};

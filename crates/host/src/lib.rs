@@ -11,6 +11,7 @@ mod locked;
 mod memory;
 mod net;
 mod open_files;
+mod pacer;
 mod read_only;
 mod system;
 mod threads;
@@ -27,6 +28,7 @@ pub use net::{
     Stage,
 };
 pub use open_files::OpenFiles;
+pub use pacer::{Pacer, RoundTrip};
 pub use read_only::ReadOnlyDisk;
 pub use system::{Clock, Random, SystemClock, SystemRandom};
 pub use threads::{InlineThreads, Task, Threads};

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
-use guildhall_host::{Handler, Incoming, OpenFiles, Response, Route, ServerKey};
+use guildhall_host::{Handler, Incoming, Lane, OpenFiles, Response, Route, ServerKey};
 use http::request::Parts;
 use http::{Method, StatusCode, header};
 use parking_lot::Mutex;
@@ -123,6 +123,7 @@ pub(crate) struct Gate {
 #[derive(Clone)]
 pub(crate) struct Peer {
     pub(crate) key: Option<ServerKey>,
+    pub(crate) lane: Lane,
     seat: Seat,
     calls: Arc<Semaphore>,
     /// Of this connection alone.
@@ -151,13 +152,13 @@ impl Gate {
     }
 
     /// The peer at the other end of a new connection.
-    pub(crate) fn peer(&self, key: Option<ServerKey>, seat: Seat) -> Peer {
+    pub(crate) fn peer(&self, key: Option<ServerKey>, lane: Lane, seat: Seat) -> Peer {
         let calls = Arc::new(Semaphore::new(self.limits.key_calls_max));
         let account = match self.is_replica(key) {
             true => Account::default(),
             false => seat.open_account(self.limits.unsent_bytes_max),
         };
-        let Some(proved) = key else { return Peer { key, seat, calls, account } };
+        let Some(proved) = key else { return Peer { key, lane, seat, calls, account } };
         let (keys, tidy_at) = &mut *self.keys.lock();
         if keys.len() > *tidy_at {
             keys.retain(|_, calls| calls.strong_count() > 0);
@@ -165,7 +166,7 @@ impl Gate {
         }
         let calls = keys.get(&proved).and_then(Weak::upgrade).unwrap_or(calls);
         keys.insert(proved, Arc::downgrade(&calls));
-        Peer { key, seat, calls, account }
+        Peer { key, lane, seat, calls, account }
     }
 
     pub(crate) fn places(&self, peer: &Peer) -> Result<Places, StatusCode> {
@@ -186,9 +187,23 @@ impl Gate {
         head: Parts,
         body: impl Stream<Item = Result<Bytes, E>>,
     ) -> Result<Admitted, StatusCode> {
-        let caller = peer.key;
-        let route = self.route(caller, &head)?;
+        let route = self.route(peer.key, &head)?;
+        // A browser has one connection for both lanes.
+        let is_page =
+            head.headers.get(header::ACCEPT).is_some_and(|it| it == "application/x-history");
+        let lane = if is_page { Lane::History } else { peer.lane };
         drop(head);
+        self.begin(peer, (route, lane), body).await
+    }
+
+    /// Reads the body of a request that is allowed, and starts its response.
+    pub(crate) async fn begin<E>(
+        &self,
+        peer: &Peer,
+        (route, lane): (Route, Lane),
+        body: impl Stream<Item = Result<Bytes, E>>,
+    ) -> Result<Admitted, StatusCode> {
+        let caller = peer.key;
         let trusted = self.is_replica(caller);
         let in_use = (!trusted).then(|| peer.seat.begin_call());
         let (places, time_limit) = if trusted {
@@ -198,8 +213,9 @@ impl Gate {
         };
         let body = self.read(route, (trusted, time_limit), body).await?;
         let response = self.handler.clone().handle(Incoming { caller, route, body });
-        let account = peer.account.clone();
+        let (account, socket) = (peer.account.clone(), peer.account.socket());
         let response = response.map(move |chunk| account.hold(chunk)).boxed();
+        let response = peer.seat.pacer().pace(lane, response, move || socket?.round_trip());
         Ok(Admitted { response, _places: places, _in_use: in_use })
     }
 

@@ -12,7 +12,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use guildhall_host::{Handler, ServerKey};
+use guildhall_host::{Handler, Pacer, ServerKey};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -28,9 +28,9 @@ const KEPT_PER_SERVER_MAX: usize = 3 * 3 * 2 * CONNECTIONS_MAX;
 /// A listener says at most this often that it refuses connections.
 const WARN_PAUSE: Duration = Duration::from_secs(60);
 
-/// The open connections. Listeners that are given clones of it share one limit.
+/// The open connections. Listeners that are given clones of it share one limit, and one window for pages.
 #[derive(Clone, Debug, Default)]
-pub struct Connections(Arc<Mutex<Table>>, Arc<Unsent>);
+pub struct Connections(Arc<Mutex<Table>>, Arc<Unsent>, Pacer);
 
 #[derive(Debug, Default)]
 struct Table {
@@ -145,6 +145,10 @@ impl Connections {
 impl Seat {
     fn table(&self) -> parking_lot::MutexGuard<'_, Table> {
         self.0.0.lock()
+    }
+
+    pub fn pacer(&self) -> &Pacer {
+        &self.0.2
     }
 
     pub fn prove(&self, standing: Standing) {

@@ -127,7 +127,7 @@ impl Server {
         let (gate, limit) = (self.gate.clone(), self.gate.limits.handshake_timeout);
         let mut read = Vec::new();
         let (hello, mut socket) = timeout(limit, hello(socket, &mut read)).await??;
-        let (called, claim, is_history) =
+        let (called, claim, lane) =
             read_name(hello.client_hello().server_name().unwrap_or_default());
         if called.zip(self.replica).is_some_and(|(called, own)| called != own) {
             return Err(io::Error::other("the caller wants another replica"));
@@ -172,9 +172,9 @@ impl Server {
         if !gate.is_replica(caller) {
             seat.hold_backlog(&socket)?;
         }
-        let peer = gate.peer(caller, seat);
+        let peer = gate.peer(caller, lane, seat);
         let is_log = claim == Claim::Log && gate.is_replica(caller);
-        if !is_history && !is_log {
+        if lane != Lane::History && !is_log {
             return Ok(Box::pin(converse(gate, peer, attach(session, socket))));
         }
         // The socket moves too, or live threads would still handle its readiness.
@@ -190,9 +190,8 @@ impl Server {
     }
 }
 
-/// Which replica the server name of a handshake wants, what it claims, and whether it asks for the
-/// history lane.
-fn read_name(name: &str) -> (Option<usize>, Claim, bool) {
+/// Which replica the server name of a handshake wants, what it claims, and its lane.
+fn read_name(name: &str) -> (Option<usize>, Claim, Lane) {
     let numbered = name.strip_prefix(REPLICA_PREFIX).and_then(|rest| rest.split_once('.'));
     let (replica, name) = numbered.map_or((None, name), |(it, rest)| (it.parse().ok(), rest));
     let (claim, lane) = match name.strip_prefix(SERVER_PREFIX) {
@@ -200,7 +199,9 @@ fn read_name(name: &str) -> (Option<usize>, Claim, bool) {
         Some(lane) if lane.ends_with(".invalid") => (Claim::Server, lane),
         _ => (Claim::User, name),
     };
-    (replica, claim, lane == lane_name(Lane::History))
+    let named =
+        [Lane::History, Lane::Copy, Lane::Log].into_iter().find(|it| lane_name(*it) == lane);
+    (replica, claim, named.unwrap_or(Lane::Live))
 }
 
 fn attach(session: Session, socket: TcpStream) -> SharedSession {

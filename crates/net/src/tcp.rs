@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use guildhall_host::RoundTrip;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 
@@ -71,6 +72,15 @@ mod linux {
             self.info().is_some_and(|info| info.tcpi_total_retrans > 0)
         }
 
+        pub fn round_trip(&self) -> Option<RoundTrip> {
+            let (info, micros) = (self.info()?, |it: u32| Duration::from_micros(it.into()));
+            let smoothed = micros(info.tcpi_rtt);
+            // A new or idle connection has not met the queue that there is now.
+            let is_measured = info.tcpi_delivered > FIRST_WINDOW && info.tcpi_last_ack_recv < 1000;
+            let queued = is_measured.then(|| smoothed.saturating_sub(micros(info.tcpi_min_rtt)));
+            Some(RoundTrip { smoothed, queued })
+        }
+
         pub fn sending(&self) -> Option<Sending> {
             let info = self.info()?;
             let bytes = |packets: u32| i64::from(packets) * i64::from(info.tcpi_snd_mss);
@@ -124,6 +134,10 @@ mod elsewhere {
 
         pub fn has_resent(&self) -> bool {
             false
+        }
+
+        pub fn round_trip(&self) -> Option<RoundTrip> {
+            None
         }
 
         pub fn sending(&self) -> Option<Sending> {

@@ -77,6 +77,10 @@ impl Account {
         Self(Some(Arc::new(Book { all, limit, socket, sums: Mutex::default() })))
     }
 
+    pub fn socket(&self) -> Option<Descriptor> {
+        self.0.as_ref()?.socket
+    }
+
     /// A charge of nothing yet.
     pub fn open(&self) -> Charge {
         let since = self.0.as_ref().map_or(0, |book| book.all.handed_bytes.load(Relaxed).into());

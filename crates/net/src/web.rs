@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
-use guildhall_host::{Handler, Route};
+use guildhall_host::{Handler, Lane, Route};
 use http::{HeaderValue, Method, Request, StatusCode, header};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Frame, Incoming};
@@ -171,7 +171,7 @@ impl Site {
         let (hangup, mut hung_up) = watch::channel(());
         let (started, mut starts) = watch::channel(());
         seat.prove(Standing::User { calls: 0 });
-        let peer = self.gate.peer(None, seat);
+        let peer = self.gate.peer(None, Lane::Live, seat);
         let service = hyper::service::service_fn(|request| {
             started.send_replace(());
             self.clone().respond(peer.clone(), request, hangup.clone())

@@ -98,9 +98,14 @@ impl Process {
         let listener = self.node.world.existing(&call.address).and_then(|node| {
             let running = node.running.lock();
             let running = running.as_ref()?;
-            Some((running.key, running.handler.clone()?, running.alive.subscribe()))
+            Some((
+                running.key,
+                running.handler.clone()?,
+                running.alive.subscribe(),
+                node.pacer.clone(),
+            ))
         });
-        let (key, handler, callee_alive) =
+        let (key, handler, callee_alive, pacer) =
             listener.ok_or_else(|| NetError::Unreachable("connection refused".into()))?;
         if key != Some(call.server) {
             return Err(NetError::WrongKey);
@@ -114,7 +119,12 @@ impl Process {
             return Err(NetError::Broken("the request was refused".into()));
         }
         let incoming = Incoming { caller: self.key, route: call.route, body: call.body };
-        let response = handler.handle(incoming);
+        let mut response = handler.handle(incoming);
+        if self.key != key {
+            let (node, callee) = (self.node.clone(), call.address.clone());
+            let path = move || node.world.queued_round_trip(&callee, node.address());
+            response = pacer.pace(call.lane, response, path);
+        }
         let (sender, receiver) = mpsc::channel(WINDOW_CHUNKS);
         tokio::spawn(self.clone().carry((call.address, by), callee_alive, response, sender));
         Ok(receiver)

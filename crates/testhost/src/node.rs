@@ -24,6 +24,7 @@ pub struct Node {
 pub(crate) struct NodeState {
     pub address: Arc<str>,
     pub running: Mutex<Option<Running>>,
+    pub pacer: guildhall_host::Pacer,
     random: SeededRandom,
     disk: MemoryDisk,
     clock_offset_seconds: AtomicI64,
@@ -53,6 +54,7 @@ impl NodeState {
         Self {
             address,
             running: Mutex::default(),
+            pacer: Default::default(),
             disk: MemoryDisk::new(random.below(u64::MAX)),
             random,
             clock_offset_seconds: AtomicI64::new(0),

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
+use guildhall_host::RoundTrip;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -45,6 +46,8 @@ pub(crate) struct Hop {
     uplink: Uplink,
     busy_until: Arc<Mutex<Instant>>,
     bytes: Progress,
+    /// Of the pieces that are crossing it.
+    crossing_bytes: Progress,
 }
 
 /// For each address in a site, the ways out and in.
@@ -69,8 +72,12 @@ impl Socket {
 impl World {
     /// Puts these nodes in one site, behind `uplink`. Traffic among them does not cross it.
     pub fn set_uplink(&self, site: &[impl AsRef<str>], uplink: Uplink) {
-        let hop =
-            || Hop { uplink, busy_until: Arc::new(Instant::now().into()), bytes: <_>::default() };
+        let hop = || Hop {
+            uplink,
+            busy_until: Arc::new(Instant::now().into()),
+            bytes: <_>::default(),
+            crossing_bytes: <_>::default(),
+        };
         let (hops, sites) = (Arc::new([hop(), hop()]), &mut *self.0.sites.lock());
         sites.extend(site.iter().map(|address| (address.as_ref().into(), hops.clone())));
     }
@@ -94,6 +101,16 @@ impl World {
 
     pub(crate) fn uplink_delay(&self, from: &str, to: &str) -> Duration {
         self.hops(from, to).iter().map(|hop| hop.uplink.delay).sum()
+    }
+
+    /// What TCP would measure, if an uplink limits the rate.
+    pub(crate) fn queued_round_trip(&self, from: &str, to: &str) -> Option<RoundTrip> {
+        let wait = |hop: &Hop| {
+            let bytes = hop.crossing_bytes.load(Ordering::Relaxed) as usize + PIECE_BYTES;
+            Some(time_for(bytes, hop.uplink.bits_per_s?))
+        };
+        let queued = self.hops(from, to).iter().filter_map(wait).max()?;
+        Some(RoundTrip { smoothed: self.round_trip(from, to) + queued, queued: Some(queued) })
     }
 
     /// `chunks` as they arrive, in pieces. What the socket has taken is sent even if this is dropped.
@@ -136,9 +153,11 @@ impl World {
     }
 
     async fn send_packets(&self, hops: &[Hop], ends: [&str; 2], bytes: usize, progress: &Progress) {
+        let crossing = || hops.iter().map(|hop| &hop.crossing_bytes);
+        crossing().for_each(|it| _ = it.fetch_add(bytes as u64, Ordering::Relaxed));
         for start in (0..bytes.max(1)).step_by(PACKET_BYTES) {
             let size = PACKET_BYTES.min(bytes - start);
-            for Hop { uplink, busy_until, bytes } in hops {
+            for Hop { uplink, busy_until, bytes, .. } in hops {
                 bytes.fetch_add(size as u64, Ordering::Relaxed);
                 let time = uplink.bits_per_s.map_or(Duration::ZERO, |rate| time_for(size, rate));
                 let start = book(&mut busy_until.lock(), time);
@@ -149,6 +168,7 @@ impl World {
             }
             self.note_progress(ends, progress);
         }
+        crossing().for_each(|it| _ = it.fetch_sub(bytes as u64, Ordering::Relaxed));
     }
 }
 

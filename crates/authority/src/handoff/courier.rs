@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use guildhall_flow::{CALL_LIMIT, RETRY_MAX, Rtt};
+use guildhall_flow::{BulkWindow, CALL_LIMIT, FRAGMENT_BYTES_MIN, RETRY_MAX, Rtt};
 use guildhall_host::{Call, Expected, Frames, Lane, Route};
 use guildhall_machine::TenureId;
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
@@ -23,7 +23,6 @@ use tokio::sync::{Mutex, OwnedMutexGuard, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::patience::Patience;
-use super::window::{FRAGMENT_BYTES_MIN, Window};
 
 /// The pause between pings of one replica, while any request is under way.
 const PING_PAUSE: Duration = Duration::from_millis(50);
@@ -69,7 +68,7 @@ pub struct Courier {
     names: (TenureId, u64),
     pub patience: Patience,
     health: watch::Sender<Vec<Health>>,
-    window: watch::Sender<Window>,
+    window: watch::Sender<BulkWindow>,
     turns: Arc<Mutex<()>>,
     dealt: parking_lot::Mutex<usize>,
     /// The next number for a request in fragments. Each of the source's replicas has its own range.
@@ -85,7 +84,7 @@ impl Courier {
             number: ((replica.config.replica as u64) << 56 | replica.host.random.below(1 << 55))
                 .into(),
             health: watch::Sender::new(vec![Health::default(); addresses.len()]),
-            window: watch::Sender::new(Window::new(Instant::now())),
+            window: watch::Sender::new(BulkWindow::new(Instant::now())),
             patience: Patience::default(),
             turns: Arc::default(),
             requests_under_way: watch::Sender::new(0),
@@ -288,7 +287,7 @@ impl Courier {
         if lane != Lane::Copy {
             return None;
         }
-        let _ = self.window.subscribe().wait_for(Window::has_room).await;
+        let _ = self.window.subscribe().wait_for(BulkWindow::has_room).await;
         self.window.send_modify(|window| window.sent(bytes));
         Some(Flight { window: &self.window, bytes, began: Instant::now(), has_landed: false })
     }
@@ -322,7 +321,7 @@ impl Courier {
 
 /// A fragment's place in the window.
 struct Flight<'a> {
-    window: &'a watch::Sender<Window>,
+    window: &'a watch::Sender<BulkWindow>,
     bytes: usize,
     began: Instant,
     has_landed: bool,

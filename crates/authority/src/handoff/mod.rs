@@ -20,7 +20,6 @@ mod source;
 mod stand_in;
 mod superseded;
 mod target;
-mod window;
 mod witnesses;
 
 use std::collections::BTreeMap;

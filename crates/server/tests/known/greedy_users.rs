@@ -1,8 +1,7 @@
 //! What one user does in their group must not be paid for by other groups.
 
 use futures::future::join_all;
-use guildhall_protocol::{Content, Operation, Policy, Profile};
-use guildhall_testhost::Uplink;
+use guildhall_protocol::{Content, Policy, Profile};
 
 use crate::harness::*;
 use crate::stage::*;
@@ -32,39 +31,6 @@ fn a_ban_and_a_purge_give_back_the_room_that_a_members_names_took() {
         assert!(
             after > before - before / 8,
             "K57: the room that names took has not come back: {after} of {before}"
-        );
-    });
-}
-
-#[test]
-#[should_panic(expected = "K53: pages on a full link made a join over twice as slow")]
-fn pages_give_way_to_a_join_on_a_full_link() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let (pager, wire) = (scene.member().await, scene.wire(None));
-        scene.repeat(scene.stream, &"x".repeat(1000), 2000).await;
-        let link = Uplink { bits_per_s: Some(10_000_000), ..Uplink::default() };
-        scene.world.set_uplink(&scene.first.config.replicas, link);
-        let time_a_join = async || {
-            let began = Instant::now();
-            scene.join(&scene.user()).await;
-            began.elapsed()
-        };
-        let calm = time_a_join().await;
-        let page = wire.ask(&pager.key, Operation::Read(whole(scene.stream)));
-        let paging = join_all((0..16).map(async |_| {
-            let wire = scene.wire(None);
-            loop {
-                wire.call((&scene.first, 0), &page).await;
-            }
-        }));
-        let beside_pages = tokio::select! {
-            _ = paging => unreachable!(),
-            took = async { (sleep(seconds(2)).await, time_a_join().await).1 } => took,
-        };
-        assert!(
-            beside_pages < 2 * calm,
-            "K53: pages on a full link made a join over twice as slow: {beside_pages:?} for {calm:?}"
         );
     });
 }

@@ -119,3 +119,36 @@ fn a_page_with_a_slot_dropped_repeated_or_moved_is_rejected() {
         }
     });
 }
+
+#[test]
+fn pages_give_way_to_a_join_on_a_full_link() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (pager, wire) = (scene.member().await, scene.wire(None));
+        scene.repeat(scene.stream, &"x".repeat(1000), 2000).await;
+        let link =
+            guildhall_testhost::Uplink { bits_per_s: Some(10_000_000), ..Default::default() };
+        scene.world.set_uplink(&scene.first.config.replicas, link);
+        let time_a_join = async || {
+            let began = Instant::now();
+            scene.join(&scene.user()).await;
+            began.elapsed()
+        };
+        let calm = time_a_join().await;
+        let page = wire.ask(&pager.key, guildhall_protocol::Operation::Read(whole(scene.stream)));
+        let paging = futures::future::join_all((0..16).map(async |_| {
+            let wire = scene.wire(None);
+            loop {
+                wire.call((&scene.first, 0), &page).await;
+            }
+        }));
+        let beside_pages = tokio::select! {
+            _ = paging => unreachable!(),
+            took = async { (sleep(seconds(2)).await, time_a_join().await).1 } => took,
+        };
+        assert!(
+            beside_pages < 2 * calm,
+            "pages on a full link made a join over twice as slow: {beside_pages:?} for {calm:?}"
+        );
+    });
+}

@@ -1,4 +1,4 @@
-//! How many bytes of a copy may be on the wire. No I/O and no clock.
+//! How many bytes of a copy, or of pages, may be on the wire. No I/O and no clock.
 //!
 //! It grows from what was acknowledged, and shrinks on two signs that it has filled the link. Pings,
 //! which wait in the same queues as joins, come late while a larger window brings no higher rate. Or
@@ -30,7 +30,9 @@ const KNEE_SHARE: f64 = 0.65;
 const LATE: Duration = Duration::from_millis(250);
 const LATE_ROUND_TRIPS: u32 = 5;
 
-pub struct Window {
+/// See the module.
+#[derive(Debug)]
+pub struct BulkWindow {
     bytes: usize,
     in_flight_bytes: usize,
     /// The quickest ping of all.
@@ -46,7 +48,8 @@ pub struct Window {
     rounds_since_full: usize,
 }
 
-impl Window {
+impl BulkWindow {
+    /// The smallest window.
     pub fn new(now: Instant) -> Self {
         Self {
             bytes: BYTES_MIN,
@@ -61,27 +64,42 @@ impl Window {
         }
     }
 
+    /// For many paths. It is told only the time spent in queues, in place of each round trip.
+    pub fn for_delays(now: Instant) -> Self {
+        Self { round_trip: Some(Duration::ZERO), ..Self::new(now) }
+    }
+
     /// Of the empty link, as far as it has been seen.
     pub fn round_trip(&self) -> Duration {
         self.round_trip.unwrap_or_default()
     }
 
+    /// Its size.
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
+    /// What was acknowledged in the last round.
     pub fn bytes_per_s(&self) -> u64 {
         self.bytes_per_s
     }
 
+    /// How much to send at a time.
     pub fn fragment_bytes(&self) -> usize {
         (self.bytes / FRAGMENTS).max(FRAGMENT_BYTES_MIN)
     }
 
+    /// How many bytes it lacks to be full.
+    pub fn room(&self) -> usize {
+        self.bytes.saturating_sub(self.in_flight_bytes)
+    }
+
+    /// Whether another fragment may go.
     pub fn has_room(&self) -> bool {
         self.in_flight_bytes < self.bytes
     }
 
+    /// A fragment is on the wire.
     pub fn sent(&mut self, bytes: usize) {
         self.in_flight_bytes += bytes;
     }
@@ -107,9 +125,13 @@ impl Window {
     pub fn pinged(&mut self, sent: Instant, now: Instant) {
         let took = now - sent;
         self.round_trip = Some(self.round_trip.map_or(took, |least| least.min(took)));
-        if sent < self.round_began {
-            return;
+        if sent >= self.round_began {
+            self.end_round(now, took);
         }
+    }
+
+    /// Judges the time since the last round, in which a round trip `took` so long.
+    pub fn end_round(&mut self, now: Instant, took: Duration) {
         let length = now - std::mem::replace(&mut self.round_began, now);
         let rate = std::mem::take(&mut self.acknowledged_bytes) as f64 / length.as_secs_f64();
         self.bytes_per_s = rate as u64;
@@ -144,7 +166,8 @@ mod tests {
     /// caused, both in the second half.
     fn play(bytes_per_s: f64, others_ms: impl Fn(u32) -> u64, rounds: u32) -> (f64, Duration) {
         let mut now = Instant::now();
-        let (mut window, mut carried, mut span, mut worst) = (Window::new(now), 0, 0.0, ROUND_TRIP);
+        let (mut window, mut carried, mut span, mut worst) =
+            (BulkWindow::new(now), 0, 0.0, ROUND_TRIP);
         for round in 0..rounds {
             let (size, mut count) = (window.fragment_bytes(), 0);
             while window.has_room() {
