@@ -1,6 +1,8 @@
 //! Measures the transport on loopback, against a server in a process of its own. Linux only.
 //!
 //! `cargo run --release -p guildhall-net --example transport_costs [threads for each side]`
+//!
+//! With `HTTP2=1`, users leave out the thin framing.
 
 use std::io::{self, BufRead, BufReader};
 use std::net::SocketAddr;
@@ -205,7 +207,8 @@ impl Dial for Distant {
 }
 
 fn user() -> HttpNet {
-    HttpNet::new(NetOptions::user())
+    let thin_framing = std::env::var_os("HTTP2").is_none();
+    HttpNet::new(NetOptions { thin_framing, ..NetOptions::user() })
 }
 
 fn home_options() -> NetOptions {
@@ -216,12 +219,12 @@ async fn measure_tails(target: &Target) {
     let home = HttpNet::new(home_options());
     let tails = stream::iter(0..5000).then(async |_| target.tail(&user()).await).collect();
     let users = target.measure("open tail, own connection", 5000, tails).await;
-    let tails = stream::iter(0..20_000).then(|_| target.tail(&home)).collect();
-    let shared: Vec<_> = target.measure("open tail, shared connection", 20_000, tails).await;
+    let tails = stream::iter(0..1000).then(|_| target.tail(&home)).collect();
+    let shared: Vec<_> = target.measure("open tail, shared connection", 1000, tails).await;
     drop(shared);
     target.fan_out("frame to 5,000 connections", users).await;
-    let tails = join_all((0..5000).map(|_| target.tail(&home))).await;
-    target.fan_out("frame to 5,000 tails on one connection", tails).await;
+    let tails = join_all((0..1000).map(|_| target.tail(&home))).await;
+    target.fan_out("frame to 1,000 tails on one connection", tails).await;
 }
 
 async fn measure_requests(target: &Target) {

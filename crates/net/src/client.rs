@@ -18,7 +18,7 @@ use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
 
 use crate::connect::{Dial, Target};
-use crate::connection::{Body, Unsent, broken};
+use crate::connection::{Body, Sender, Unsent, broken, refused};
 use crate::gather::{EarlyStripes, Gathering};
 use crate::link::{Dialler, Kind, Link};
 use crate::path::Path;
@@ -56,6 +56,8 @@ pub struct NetOptions {
     pub threads: Option<Arc<dyn Threads>>,
     /// The local address that connections come from, if the system should not choose.
     pub source_ip: Option<IpAddr>,
+    /// Whether a user offers the thin framing. Turn it off only to test or measure HTTP/2.
+    pub thin_framing: bool,
     /// Replaces plain TCP, and `source_ip` with it.
     pub dial: Option<Arc<dyn Dial>>,
 }
@@ -76,6 +78,7 @@ impl NetOptions {
             resolver: Arc::new(Resolver::system()),
             threads: None,
             source_ip: None,
+            thin_framing: true,
             dial: None,
         }
     }
@@ -207,7 +210,17 @@ impl Links {
             let link = Arc::downgrade(&{ link });
             let name = early.as_ref().map_or(HeaderValue::from_static("0"), |it| it.name.clone());
             let pieces = is_pooled.then_some((PIECES, name));
-            let unsent = match open.send(path(route), pieces, body.clone()).await {
+            let sent = match open.sender().await {
+                Ok(Sender::Thin(_)) if route != Route::Client => {
+                    return Err(refused(StatusCode::FORBIDDEN));
+                }
+                Ok(Sender::Thin(mux)) => match mux.call(body.clone()) {
+                    Some(channel) => return open.reply(channel).await,
+                    None => Err(Unsent::Closing(broken("the connection has ended"))),
+                },
+                _ => open.send(path(route), pieces, body.clone()).await,
+            };
+            let unsent = match sent {
                 Ok(response) => match watch {
                     None => break (Either::Right(response), open, link, was_queued, early),
                     Some((signs, patience)) => tokio::select! {
@@ -234,7 +247,7 @@ impl Links {
         let early = OptionFuture::from(early.map(EarlyStripes::send)).await;
         let (mut head, stream) = response.await.map_err(broken)?.into_parts();
         if head.status != StatusCode::OK {
-            return Err(broken(format!("the server refused the call: {}", head.status)));
+            return Err(refused(head.status));
         }
         let reply = Body::new(stream, open).boxed();
         if route == Route::Client || lane == Lane::Log {

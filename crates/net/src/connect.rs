@@ -16,10 +16,13 @@ use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::{Duration, Instant, sleep, timeout};
 
-use crate::drive::{FRAME_BYTES_MAX, HEADER_BYTES_MAX, SERVER_CALLS_MAX, STREAM_ERRORS_MAX};
+use crate::drive::{
+    FRAME_BYTES_MAX, HEADER_BYTES_MAX, SERVER_CALLS_MAX, STREAM_ERRORS_MAX, reply_window_bytes,
+};
 use crate::gauge::Gauge;
 use crate::handshakes::ANSWER_PREFIX;
 use crate::listen::socket_for;
+use crate::mux::Driver;
 use crate::path::{Path, TIMEOUTS};
 use crate::session::{ByteStream, Session, SharedSession};
 use crate::tcp::{self, Descriptor};
@@ -76,6 +79,12 @@ pub(crate) struct Target {
     pub(crate) is_brief: bool,
 }
 
+/// What the two ends have agreed on.
+pub(crate) enum Framing {
+    Http(SendRequest<Bytes>, Box<Connection<SharedSession>>),
+    Thin(Driver),
+}
+
 /// A socket's place in [`NetOptions::sockets`]. Those to fellow replicas need none.
 type Place = Option<OwnedSemaphorePermit>;
 
@@ -92,7 +101,7 @@ pub(crate) async fn connect(
     (target, path): (&Target, &Path),
     (gauge, stage): (Arc<Gauge>, &watch::Sender<Stage>),
     options: &NetOptions,
-) -> Result<(SendRequest<Bytes>, Connection<SharedSession>, SharedSession, Place), NetError> {
+) -> Result<(Framing, SharedSession, Place), NetError> {
     path.until_welcome().await;
     let (is_replica, least) = (target.is_replica, options.connect_timeout);
     let name = target.address.split_once('#').map_or(&*target.address, |(name, _)| name);
@@ -113,7 +122,7 @@ pub(crate) async fn connect(
     let replica = replica.map(|number| format!("{REPLICA_PREFIX}{number}.")).unwrap_or_default();
     let name = [&replica, prefix, lane_name(target.lane)].concat();
     let name = ServerName::try_from(name).map_err(unreachable)?;
-    let config = Identity::calling(options.identity.as_ref());
+    let config = Identity::calling(options.identity.as_ref(), options.thin_framing);
     let tls = ClientConnection::new(config, name).map_err(unreachable)?;
     let (began, limit) = (Instant::now(), path.limit(least.max(opened_in * TIMEOUTS)));
     let session = shake_hands(tls, socket.as_mut(), (path, stage), limit).await?;
@@ -125,7 +134,11 @@ pub(crate) async fn connect(
     if session.peer_key() != Some(target.server) {
         return Err(NetError::WrongKey);
     }
+    let is_thin = session.is_thin();
     let link = SharedSession::new(session, (socket, descriptor), gauge);
+    if is_thin {
+        return Ok((Framing::Thin(Driver::new(link.clone(), target.lane, false)), link, place));
+    }
     let is_users_live = options.identity.is_none() && target.lane == Lane::Live;
     let (sender, connection) = h2::client::Builder::new()
         .enable_push(false)
@@ -139,7 +152,7 @@ pub(crate) async fn connect(
         .handshake(link.clone())
         .await
         .map_err(unreachable)?;
-    Ok((sender, connection, link, place))
+    Ok((Framing::Http(sender, Box::new(connection)), link, place))
 }
 
 /// Waits in the server's line for as long as it says to, and otherwise for `limit`.
@@ -173,14 +186,6 @@ async fn shake_hands(
         return Err(unreachable("the server has too many callers"));
     }
     session.map_err(unreachable)
-}
-
-/// The most that an unread reply holds, and that a reply moves in one round trip.
-const fn reply_window_bytes(lane: Lane) -> u32 {
-    match lane {
-        Lane::Live => 1 << 20,
-        Lane::History | Lane::Copy | Lane::Log => 16 << 20,
-    }
 }
 
 async fn dial_any(

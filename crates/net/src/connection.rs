@@ -1,5 +1,6 @@
 //! One outgoing connection, and the calls on it.
 
+use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,8 +10,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::Shared;
-use futures::{FutureExt, Stream};
-use guildhall_host::{Lane, NetError, Stage, Task};
+use futures::{FutureExt, Stream, StreamExt, stream};
+use guildhall_host::{Lane, NetError, Reply, Stage, Task};
 use h2::RecvStream;
 use h2::client::{ResponseFuture, SendRequest};
 use http::uri::{Authority, PathAndQuery, Scheme};
@@ -19,16 +20,23 @@ use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot, watch};
 use tokio::time::sleep;
 
-use crate::connect::connect;
+use crate::connect::{Framing, connect};
 use crate::drive::{Endpoint, drive};
 use crate::gauge::Gauge;
 use crate::lane_name;
 use crate::link::{Dialler, Link};
+use crate::mux::{Channel, Mux, Reset};
 use crate::pieces::LINGER;
-use crate::session::SharedSession;
-use crate::watch::{Patience, Usage};
+use crate::watch::{Patience, Pings, Usage};
 
-type Opened = Result<SendRequest<Bytes>, NetError>;
+/// Begins calls on an open connection.
+#[derive(Clone)]
+pub(crate) enum Sender {
+    Http(SendRequest<Bytes>),
+    Thin(Mux),
+}
+
+type Opened = Result<Sender, NetError>;
 
 /// Held by its link and by each open call. The last to let go closes it.
 pub(crate) struct Connection {
@@ -141,7 +149,7 @@ fn run(
     async move {
         let options = &dialler.options;
         let leave = || link.upgrade().inspect(|link| link.remove(&gauge));
-        let (sender, mut http, session, _socket_place) = match Box::pin(connect(
+        let (mut framing, session, _socket_place) = match Box::pin(connect(
             (&target, &path),
             (gauge.clone(), &counts.stage),
             options,
@@ -150,6 +158,12 @@ fn run(
         {
             Ok(parts) => parts,
             Err(error) => return drop((leave(), opened.send(Err(error)))),
+        };
+        let (sender, pings) = match &mut framing {
+            Framing::Http(sender, http) => {
+                (Sender::Http(sender.clone()), http.ping_pong().map(Pings::Http))
+            }
+            Framing::Thin(it) => (Sender::Thin(it.mux.clone()), Some(Pings::Thin(it.mux.clone()))),
         };
         drop(opened.send(Ok(sender)));
         counts.stage.send_replace(Stage::Open);
@@ -166,22 +180,24 @@ fn run(
             },
             path,
         };
-        let pings = http.ping_pong();
-        let calling = &mut Calling { http: &mut http, counts: &counts, lane: target.lane };
+        let calling = &mut Calling { framing: &mut framing, counts: &counts, lane: target.lane };
         drive(calling, session, pings, patience).await;
         leave();
     }
 }
 
 struct Calling<'a> {
-    http: &'a mut h2::client::Connection<SharedSession>,
+    framing: &'a mut Framing,
     counts: &'a Counts,
     lane: Lane,
 }
 
 impl Endpoint for Calling<'_> {
     fn poll_work(&mut self, context: &mut Context) -> Poll<()> {
-        self.http.poll_unpin(context).map(drop)
+        match self.framing {
+            Framing::Http(_, http) => http.poll_unpin(context).map(drop),
+            Framing::Thin(driver) => driver.poll_calls(context).map(drop),
+        }
     }
 
     fn usage(&self) -> Usage {
@@ -213,16 +229,44 @@ impl Open {
         Self { connection, is_awaiting: true }
     }
 
-    /// Sends a request once the connection is open.
+    /// Waits until the connection is open.
+    pub async fn sender(&self) -> Opened {
+        self.connection.opened.clone().await.map_err(broken).flatten()
+    }
+
+    /// The reply to a call in the thin framing, once it has begun.
+    pub async fn reply(mut self, channel: Channel) -> Result<Reply, NetError> {
+        let failure = |Reset(status)| match http::StatusCode::from_u16(status) {
+            Ok(status) => refused(status),
+            Err(_) => broken("the call was cut off"),
+        };
+        let first = poll_fn(|context| channel.poll_read(context)).await;
+        let mut first = first.transpose().map_err(failure)?;
+        self.begin_reply();
+        // In this order, so that a reset is ahead of the call that takes its place.
+        let mut call = Some((channel, self));
+        let next = move |context: &mut Context| {
+            let next = match (first.take(), &call) {
+                (None, Some((channel, _))) => ready!(channel.poll_read(context)),
+                (first, _) => first.map(Ok),
+            };
+            call.take_if(|_| !matches!(next, Some(Ok(_))));
+            Poll::Ready(next.map(|next| next.map_err(failure)))
+        };
+        Ok(stream::poll_fn(next).boxed())
+    }
+
+    /// Sends an HTTP request once the connection is open.
     pub async fn send(
         &mut self,
         path: &'static str,
         headers: impl IntoIterator<Item = (HeaderName, HeaderValue)>,
         body: Bytes,
     ) -> Result<ResponseFuture, Unsent> {
-        let Connection { opened, lane, gauge, .. } = &*self.connection;
-        let opened = opened.clone().await.map_err(broken).flatten();
-        let mut sender = opened.map_err(Unsent::Unopened)?;
+        let Connection { lane, gauge, .. } = &*self.connection;
+        let Sender::Http(mut sender) = self.sender().await.map_err(Unsent::Unopened)? else {
+            unreachable!("a call looks at the framing first, and no server offers the thin one")
+        };
         let mut request = Uri::builder()
             .scheme(Scheme::HTTPS)
             .authority(Authority::from_static(lane_name(*lane)))
@@ -239,6 +283,11 @@ impl Open {
             let _ = stream.send_data(body, true);
         }
         Ok(response)
+    }
+
+    fn begin_reply(&mut self) {
+        self.stop_awaiting();
+        self.connection.counts.changed.notify_waiters();
     }
 
     fn stop_awaiting(&mut self) {
@@ -261,8 +310,7 @@ pub(crate) struct Body(Option<(RecvStream, Open)>);
 
 impl Body {
     pub fn new(stream: RecvStream, mut call: Open) -> Self {
-        call.stop_awaiting();
-        call.connection.counts.changed.notify_waiters();
+        call.begin_reply();
         Self(Some((stream, call)))
     }
 }
@@ -287,6 +335,10 @@ impl Stream for Body {
         }
         Poll::Ready(None)
     }
+}
+
+pub(crate) fn refused(status: http::StatusCode) -> NetError {
+    broken(format!("the server refused the call: {status}"))
 }
 
 pub(crate) fn broken(error: impl ToString) -> NetError {

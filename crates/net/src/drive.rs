@@ -1,14 +1,14 @@
-//! Runs either end of an HTTP/2 connection, and ends it when it is dead or idle.
+//! Runs either end of a connection, and ends it when it is dead or idle.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::task::{Context, Poll, Wake, Waker};
 
 use futures::task::AtomicWaker;
-use h2::PingPong;
+use guildhall_host::Lane;
 
 use crate::session::{Backlog, SharedSession};
-use crate::watch::{Patience, Usage, Watch};
+use crate::watch::{Patience, Pings, Usage, Watch};
 
 /// A connection that keeps finding work lets other tasks run after this many rounds.
 const ROUNDS_MAX: usize = 4;
@@ -24,6 +24,14 @@ pub(crate) const PEER_CALLS_MAX: u32 = 1 << 13;
 /// crosses a cancellation can count as one, so its default of 1,024 is too few between servers.
 pub(crate) const STREAM_ERRORS_MAX: usize = 1 << 20;
 
+/// The most that an unread reply holds, and that a reply moves in one round trip.
+pub(crate) const fn reply_window_bytes(lane: Lane) -> u32 {
+    match lane {
+        Lane::Live => 1 << 20,
+        Lane::History | Lane::Copy | Lane::Log => 16 << 20,
+    }
+}
+
 /// One end of a connection.
 pub(crate) trait Endpoint {
     /// Does what can be done now. Ready when the connection has ended.
@@ -37,7 +45,7 @@ pub(crate) trait Endpoint {
 pub(crate) async fn drive(
     endpoint: &mut impl Endpoint,
     link: SharedSession,
-    pings: Option<PingPong>,
+    pings: Option<Pings>,
     patience: Patience,
 ) {
     let mut watch = Watch::new(pings, patience, link.gauge().clone());

@@ -41,7 +41,7 @@ pub struct Limits {
     pub replica_connections: usize,
     /// Further calls get 503.
     pub calls_max: usize,
-    /// Open calls on one connection whose caller proved no key. At least 100.
+    /// Open calls on one HTTP connection whose caller proved no key. At least 100.
     pub anonymous_calls_max: u32,
     /// Open calls of one server key, on all its connections. Further ones get 503.
     pub key_calls_max: usize,

@@ -36,7 +36,12 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     })
 });
 
-static ANONYMOUS: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| client_config(None));
+/// The thin framing's name in a handshake.
+pub(crate) const THIN_ALPN: &[u8] = b"guildhall/1";
+
+/// A user's, without and with the offer of that.
+static ANONYMOUS: LazyLock<[Arc<ClientConfig>; 2]> =
+    LazyLock::new(|| [false, true].map(|is_thin| client_config(None, is_thin)));
 
 /// A server's key, in a self-signed certificate. Cheap to clone.
 #[derive(Clone)]
@@ -60,7 +65,7 @@ impl Identity {
         let certified = Arc::new(SingleCertAndKey::from(certified.expect(VALID)));
         Self {
             key,
-            calling: client_config(Some(certified.clone())),
+            calling: client_config(Some(certified.clone()), false),
             serving: server_config(certified),
         }
     }
@@ -74,8 +79,8 @@ impl Identity {
         self.serving.clone()
     }
 
-    pub(crate) fn calling(identity: Option<&Self>) -> Arc<ClientConfig> {
-        identity.map_or_else(|| ANONYMOUS.clone(), |identity| identity.calling.clone())
+    pub(crate) fn calling(identity: Option<&Self>, is_thin: bool) -> Arc<ClientConfig> {
+        identity.map_or_else(|| &ANONYMOUS[usize::from(is_thin)], |it| &it.calling).clone()
     }
 }
 
@@ -89,7 +94,7 @@ impl TimeProvider for NoDates {
     }
 }
 
-fn client_config(certified: Option<Arc<SingleCertAndKey>>) -> Arc<ClientConfig> {
+fn client_config(certified: Option<Arc<SingleCertAndKey>>, is_thin: bool) -> Arc<ClientConfig> {
     let builder = ClientConfig::builder_with_details(PROVIDER.clone(), Arc::new(NoDates))
         .with_protocol_versions(&[&TLS13])
         .expect("the provider has TLS 1.3 suites")
@@ -99,7 +104,8 @@ fn client_config(certified: Option<Arc<SingleCertAndKey>>) -> Arc<ClientConfig> 
         Some(certified) => builder.with_client_cert_resolver(certified),
         None => builder.with_no_client_auth(),
     };
-    config.alpn_protocols = vec![b"h2".to_vec()];
+    config.alpn_protocols =
+        is_thin.then(|| THIN_ALPN.into()).into_iter().chain([b"h2".into()]).collect();
     config.resumption = Resumption::disabled();
     Arc::new(config)
 }
@@ -110,7 +116,7 @@ fn server_config(certified: Arc<SingleCertAndKey>) -> Arc<ServerConfig> {
         .expect("the provider has TLS 1.3 suites")
         .with_client_cert_verifier(Arc::new(ProvesKey))
         .with_cert_resolver(certified);
-    config.alpn_protocols = vec![b"h2".to_vec()];
+    config.alpn_protocols = vec![THIN_ALPN.into(), b"h2".into()];
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
     config.ignore_client_order = true;
@@ -200,7 +206,7 @@ mod tests {
 
     #[test]
     fn a_handshake_does_not_read_the_machines_clock() {
-        let time = Identity::calling(None).time_provider.current_time();
+        let time = Identity::calling(None, true).time_provider.current_time();
         assert_eq!(time.map(|time| time.as_secs()), Some(0));
     }
 }

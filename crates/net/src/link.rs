@@ -20,12 +20,11 @@ use crate::connection::{Connection, Open};
 use crate::demand::{Demand, MEMORY, warm_sizes};
 use crate::gauge::Gauge;
 use crate::growth::{Backlog, Growth, crowded_below};
+use crate::mux::CALLS_MAX as USER_CALLS_MAX;
 use crate::path::Path;
 use crate::pieces::CONNECTIONS_MAX;
 
-/// What servers allow a user on one connection.
-const USER_CALLS_MAX: usize = 256;
-/// The rest of those are left to calls that end soon.
+/// The rest of a user's calls on one connection are left to calls that end soon.
 const USER_REPLIES_MAX: usize = 192;
 
 /// What all links of a process share.

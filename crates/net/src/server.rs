@@ -18,12 +18,13 @@ use crate::gate::{Gate, Limits, Peer};
 use crate::gauge::Gauge;
 use crate::handshakes::{ANSWER_PREFIX, Claim, Handshakes, hello, turn_away};
 use crate::listen::accept_all;
+use crate::mux::{self, Driver};
 use crate::path::Path;
 use crate::seats::{Connections, Refusals, Seat, Standing};
 use crate::session::{Backlog, Session, SharedSession};
 use crate::tcp::Descriptor;
 use crate::unsent::{Charge, STREAM_BYTES};
-use crate::watch::{Patience, Usage};
+use crate::watch::{Patience, Pings, Usage};
 use crate::{Identity, REPLICA_PREFIX, SERVER_PREFIX, lane_name};
 
 /// Longer than servers keep their own idle connections, so that the caller is the one to close.
@@ -160,6 +161,9 @@ impl Server {
         if claim != Claim::User && caller.is_none() {
             return Err(io::Error::other("a caller who sent a server's name proved no key"));
         }
+        if session.is_thin() && caller.is_some() {
+            return Err(io::Error::other("the thin framing is for users"));
+        }
         seat.prove(match caller {
             None => Standing::User { calls: 0 },
             Some(key) if gate.is_replica(caller) => Standing::Kept(key),
@@ -175,13 +179,13 @@ impl Server {
         let peer = gate.peer(caller, lane, seat);
         let is_log = claim == Claim::Log && gate.is_replica(caller);
         if lane != Lane::History && !is_log {
-            return Ok(Box::pin(converse(gate, peer, attach(session, socket))));
+            return Ok(converse(gate, peer, session, socket));
         }
         // The socket moves too, or live threads would still handle its readiness.
         let (socket, session) = (socket.into_std()?, Box::new(session));
         let moved = Box::pin(async move {
             if let Ok(socket) = TcpStream::from_std(socket) {
-                converse(gate, peer, attach(*session, socket)).await;
+                converse(gate, peer, *session, socket).await;
             }
         });
         let spawn = if is_log { Threads::spawn_log } else { Threads::spawn_history };
@@ -204,31 +208,40 @@ fn read_name(name: &str) -> (Option<usize>, Claim, Lane) {
     (replica, claim, named.unwrap_or(Lane::Live))
 }
 
-fn attach(session: Session, socket: TcpStream) -> SharedSession {
-    let descriptor = Some(Descriptor::of(&socket));
-    SharedSession::new(session, (Box::new(socket), descriptor), Arc::default())
-}
-
-async fn converse(gate: Arc<Gate>, peer: Peer, link: SharedSession) {
-    let (limits, caller) = (gate.limits, peer.key);
-    let mut answering = {
-        let start = settings(caller, &gate).handshake(link.clone());
-        let Ok(Ok(http)) = Box::pin(timeout(limits.handshake_timeout, start)).await else { return };
-        let peer = (peer, link.gauge().clone());
-        Box::new(Answering { http, peer, gate, calls: FuturesUnordered::new(), backlog: None })
-    };
-    let factor = if caller.is_some() { SERVER_IDLE_FACTOR } else { 1 };
-    let silence = limits.silence_timeout;
-    let (half, idle_after) = (silence / 2, silence * factor);
+fn converse(
+    gate: Arc<Gate>,
+    peer: Peer,
+    session: Session,
+    socket: TcpStream,
+) -> BoxFuture<'static, ()> {
+    let (is_thin, descriptor) = (session.is_thin(), Some(Descriptor::of(&socket)));
+    let link = SharedSession::new(session, (Box::new(socket), descriptor), Arc::default());
+    let factor = if peer.key.is_some() { SERVER_IDLE_FACTOR } else { 1 };
+    let silence = gate.limits.silence_timeout;
     let patience = Patience {
-        dead_after: half,
+        dead_after: silence / 2,
         is_low_priority: false,
-        quiet_after: half,
-        idle_after,
+        quiet_after: silence / 2,
+        idle_after: silence * factor,
         path: Path::default(),
     };
-    let pings = answering.http.ping_pong();
-    drive(&mut *answering, link, pings, patience).await;
+    if is_thin {
+        let driver = Driver::new(link.clone(), peer.lane, true);
+        let pings = Some(Pings::Thin(driver.mux.clone()));
+        let mut answering = mux::Answering::new(driver, gate, peer);
+        return Box::pin(async move { drive(&mut answering, link, pings, patience).await });
+    }
+    Box::pin(async move {
+        let mut answering = {
+            let (start, limit) =
+                (settings(peer.key, &gate).handshake(link.clone()), gate.limits.handshake_timeout);
+            let Ok(Ok(http)) = Box::pin(timeout(limit, start)).await else { return };
+            let peer = (peer, link.gauge().clone());
+            Box::new(Answering { http, peer, gate, calls: FuturesUnordered::new(), backlog: None })
+        };
+        let pings = answering.http.ping_pong().map(Pings::Http);
+        drive(&mut *answering, link, pings, patience).await;
+    })
 }
 
 /// How many calls one connection may have open. Further ones wait at the caller.

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::gauge::Gauge;
-use crate::identity::certificate_key;
+use crate::identity::{THIN_ALPN, certificate_key};
 use crate::tcp::Descriptor;
 
 const READ_BYTES: usize = 64 << 10;
@@ -92,6 +92,11 @@ impl Session {
         certificate_key(self.tls.peer_certificates()?.first()?).ok()
     }
 
+    /// Whether both ends have chosen the thin framing.
+    pub(crate) fn is_thin(&self) -> bool {
+        self.tls.alpn_protocol() == Some(THIN_ALPN)
+    }
+
     /// Gives rustls more ciphertext, and returns how much.
     fn poll_receive(
         &mut self,
@@ -128,8 +133,10 @@ impl Session {
     /// Encrypts what was gathered, followed by `more`.
     fn seal(&mut self, more: &[IoSlice]) -> io::Result<()> {
         let gathered = mem::take(&mut self.gathered);
-        let parts = [&[IoSlice::new(&gathered)], more].concat();
-        self.unsent_bytes += self.tls.writer().write_vectored(&parts)?;
+        self.unsent_bytes += match more {
+            [] => self.tls.writer().write(&gathered)?,
+            _ => self.tls.writer().write_vectored(&[&[IoSlice::new(&gathered)], more].concat())?,
+        };
         Ok(())
     }
 
@@ -174,7 +181,12 @@ impl Write for Polled<'_, '_> {
     }
 
     fn write_vectored(&mut self, parts: &[IoSlice]) -> io::Result<usize> {
-        match Pin::new(&mut *self.socket).poll_write_vectored(self.context, parts) {
+        let socket = Pin::new(&mut *self.socket);
+        let written = match parts {
+            [one] => socket.poll_write(self.context, one),
+            _ => socket.poll_write_vectored(self.context, parts),
+        };
+        match written {
             Poll::Ready(result) => result,
             Poll::Pending => Err(ErrorKind::WouldBlock.into()),
         }
@@ -185,7 +197,7 @@ impl Write for Polled<'_, '_> {
     }
 }
 
-/// A session on its socket, shared by the HTTP/2 connection and its driver. Both run in one
+/// A session on its socket, shared by the framing and its driver. Both run in one
 /// task, so the lock is never contended.
 #[derive(Clone)]
 pub(crate) struct SharedSession(Arc<Attached>);
@@ -235,21 +247,19 @@ impl SharedSession {
     pub(crate) fn take_activity(&self) -> bool {
         mem::take(&mut self.0.parts.lock().0.peer_was_active)
     }
-}
 
-impl AsyncRead for SharedSession {
-    fn poll_read(
-        self: Pin<&mut Self>,
+    /// Shows `take` the next plaintext, which is empty at the end. It says how much it has used.
+    fn poll_plaintext(
+        &self,
         context: &mut Context,
-        buffer: &mut ReadBuf,
+        take: impl FnOnce(&[u8]) -> usize,
     ) -> Poll<io::Result<()>> {
         let (session, socket) = &mut *self.0.parts.lock();
         loop {
             let mut reader = session.tls.reader();
             match reader.fill_buf() {
                 Ok(plaintext) => {
-                    let count = plaintext.len().min(buffer.remaining());
-                    buffer.put_slice(&plaintext[..count]);
+                    let count = take(plaintext);
                     reader.consume(count);
                     session.read_bytes = session.read_bytes.saturating_add(count);
                     return Poll::Ready(Ok(()));
@@ -259,6 +269,54 @@ impl AsyncRead for SharedSession {
             }
             ready!(session.poll_receive(socket.as_mut(), context))?;
         }
+    }
+
+    /// Hands `take` all of the next record. The session's end is an error.
+    pub(crate) fn poll_take<T>(
+        &self,
+        context: &mut Context,
+        take: impl FnOnce(&[u8]) -> T,
+    ) -> Poll<io::Result<T>> {
+        let mut taken = None;
+        ready!(self.poll_plaintext(context, |bytes| {
+            taken = (!bytes.is_empty()).then(|| take(bytes));
+            bytes.len()
+        }))?;
+        Poll::Ready(taken.ok_or_else(|| ErrorKind::UnexpectedEof.into()))
+    }
+
+    /// Takes all of `parts`, once there is room for any.
+    pub(crate) fn poll_gather(
+        &self,
+        context: &mut Context,
+        parts: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        let (session, socket) = &mut *self.0.parts.lock();
+        if session.blocked || session.unsent_bytes >= UNSENT_BYTES_MAX {
+            ready!(session.poll_send(socket.as_mut(), context))?;
+        }
+        let count = parts.iter().map(|part| part.len()).sum();
+        if session.gathered.len() + count >= RECORD_BYTES {
+            session.seal(parts)?;
+        } else {
+            session.gathered.reserve(count);
+            parts.iter().for_each(|part| session.gathered.extend_from_slice(part));
+        }
+        Poll::Ready(Ok(count))
+    }
+}
+
+impl AsyncRead for SharedSession {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        self.poll_plaintext(context, |plaintext| {
+            let count = plaintext.len().min(buffer.remaining());
+            buffer.put_slice(&plaintext[..count]);
+            count
+        })
     }
 }
 
@@ -276,18 +334,7 @@ impl AsyncWrite for SharedSession {
         context: &mut Context,
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        let (session, socket) = &mut *self.0.parts.lock();
-        if session.blocked || session.unsent_bytes >= UNSENT_BYTES_MAX {
-            ready!(session.poll_send(socket.as_mut(), context))?;
-        }
-        let count = parts.iter().map(|part| part.len()).sum();
-        if session.gathered.len() + count >= RECORD_BYTES {
-            session.seal(parts)?;
-        } else {
-            session.gathered.reserve(count);
-            parts.iter().for_each(|part| session.gathered.extend_from_slice(part));
-        }
-        Poll::Ready(Ok(count))
+        self.poll_gather(context, parts)
     }
 
     fn is_write_vectored(&self) -> bool {

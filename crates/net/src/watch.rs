@@ -9,6 +9,7 @@ use h2::{Ping, PingPong};
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::gauge::Gauge;
+use crate::mux::Mux;
 use crate::path::Path;
 
 /// Silence is counted in checks, not by the clock, so a pause of this process blames no peer.
@@ -40,9 +41,33 @@ pub(crate) struct Patience {
     pub(crate) path: Path,
 }
 
+/// Either framing's way to ask for a sign of life.
+pub(crate) enum Pings {
+    Http(PingPong),
+    Thin(Mux),
+}
+
+impl Pings {
+    fn send(&mut self, context: &mut Context) -> bool {
+        match self {
+            Self::Http(pings) => return pings.send_ping(Ping::opaque()).is_ok(),
+            Self::Thin(mux) => mux.ping(),
+        }
+        context.waker().wake_by_ref();
+        true
+    }
+
+    fn has_pong(&mut self, context: &mut Context) -> bool {
+        match self {
+            Self::Http(pings) => pings.poll_pong(context).is_ready(),
+            Self::Thin(mux) => mux.take_pong(),
+        }
+    }
+}
+
 pub(crate) struct Watch {
     patience: Patience,
-    pings: Option<PingPong>,
+    pings: Option<Pings>,
     gauge: Arc<Gauge>,
     /// As of the last check.
     acknowledged: u64,
@@ -65,7 +90,7 @@ impl Patience {
 }
 
 impl Watch {
-    pub(crate) fn new(pings: Option<PingPong>, patience: Patience, gauge: Arc<Gauge>) -> Self {
+    pub(crate) fn new(pings: Option<Pings>, patience: Patience, gauge: Arc<Gauge>) -> Self {
         let timer = Box::pin(sleep(patience.period()));
         let (acknowledged, path_progress, pinged_at, silent_checks, resting, is_owed) =
             Default::default();
@@ -119,7 +144,7 @@ impl Watch {
                 (true, _) => self.silent_checks = 0,
                 (false, Usage::Awaiting) => {
                     self.silent_checks += 1;
-                    self.ping();
+                    self.ping(context);
                 }
                 (false, usage) => {
                     let Patience { quiet_after, idle_after, .. } = self.patience;
@@ -154,15 +179,15 @@ impl Watch {
         now > std::mem::replace(&mut self.acknowledged, now)
     }
 
-    fn ping(&mut self) {
+    fn ping(&mut self, context: &mut Context) {
         if let (Some(pings), None) = (&mut self.pings, self.pinged_at) {
-            self.pinged_at = pings.send_ping(Ping::opaque()).is_ok().then(Instant::now);
+            self.pinged_at = pings.send(context).then(Instant::now);
         }
     }
 
     fn take_pong(&mut self, context: &mut Context) {
         if let (Some(pings), Some(sent)) = (&mut self.pings, self.pinged_at)
-            && pings.poll_pong(context).is_ready()
+            && pings.has_pong(context)
         {
             self.patience.path.sample(sent.elapsed());
             self.pinged_at = None;

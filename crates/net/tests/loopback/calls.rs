@@ -20,7 +20,7 @@ fn an_identity_is_the_seeds_ed25519_key() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn bytes_arrive_whole_on_every_lane() {
     let server = Server::start(Limits::default());
-    for net in [user(), HttpNet::new(peer([2; 32]))] {
+    for net in [user(), http_user(), HttpNet::new(peer([2; 32]))] {
         for lane in [Lane::Live, Lane::History, Lane::Log] {
             for size in [0, 1, 16_384, 65_536, Route::Client.request_bytes_max()] {
                 let body: Vec<u8> = (0..size).map(|at| (at % 251) as u8).collect();
@@ -35,7 +35,7 @@ async fn bytes_arrive_whole_on_every_lane() {
 
 #[tokio::test]
 async fn a_user_is_handed_a_live_reply_16_kib_at_a_time() {
-    let (server, net) = (Server::start(Limits::default()), user());
+    let (server, net) = (Server::start(Limits::default()), http_user());
     let reply = guildhall_host::Net::call(&net, server.call(vec![0; 60_000])).await.unwrap();
     let sizes: Vec<_> = reply.map(|chunk| chunk.unwrap().len()).collect().await;
     assert_eq!(sizes.iter().sum::<usize>(), 60_000);

@@ -133,6 +133,11 @@ pub fn user() -> HttpNet {
     HttpNet::new(NetOptions::user())
 }
 
+/// A user who speaks only HTTP/2, as the TypeScript client does.
+pub fn http_user() -> HttpNet {
+    HttpNet::new(NetOptions { thin_framing: false, ..NetOptions::user() })
+}
+
 /// Options for a server that may call loopback, and that a busy machine does not alarm.
 pub fn peer(seed: [u8; 32]) -> NetOptions {
     NetOptions { identity: Some(Identity::new(&seed)), ..NetOptions::user() }

@@ -258,7 +258,7 @@ async fn a_users_call_does_not_wait_for_calls_that_nobody_polls() {
 #[tokio::test]
 async fn a_users_further_calls_wait_for_a_place() {
     let server = Server::start(Limits { anonymous_calls_max: 100, ..Limits::default() });
-    let net = user();
+    let net = http_user();
     let mut replies = futures::future::join_all((0..100).map(|_| hold(&net, &server))).await;
     let mut extra = tokio::spawn(net.call(server.call("extra")));
     assert!(fetch(&user(), server.call("someone else")).await.is_ok());
