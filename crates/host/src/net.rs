@@ -186,6 +186,11 @@ pub trait Handler: Send + Sync + 'static {
     /// Starts the response to a request. The work happens as the response is polled.
     fn handle(self: Arc<Self>, request: Incoming) -> Response;
 
+    /// Whether a user asks for a page, which gives way to live traffic on whichever lane it comes.
+    fn is_read(&self, _request: &Incoming) -> bool {
+        false
+    }
+
     /// Whether `server` has standing here, which a key that anyone can make does not. Asked when
     /// connections run short, and those of a known server are then kept.
     fn knows(&self, _server: ServerKey) -> bool {

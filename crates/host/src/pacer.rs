@@ -15,7 +15,10 @@ use guildhall_flow::{BulkWindow, FRAGMENT_BYTES_MIN, RETRY_MAX};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use crate::{Lane, Response};
+use crate::Response;
+
+/// So little never waits.
+const STATUS_BYTES_MAX: usize = 1 << 10;
 
 /// What a connection's acknowledgements show.
 #[derive(Clone, Copy, Debug)]
@@ -107,13 +110,13 @@ impl State {
 }
 
 impl Pacer {
-    /// `response`, as fast as its lane may send it. Nothing is held back if its `path` is unknown.
-    pub fn pace<P>(&self, lane: Lane, response: Response, path: P) -> Response
+    /// `response`, as fast as it may go. Nothing is held back if its `path` is unknown.
+    pub fn pace<P>(&self, response: Response, is_read: bool, path: P) -> Response
     where
         P: Fn() -> Option<RoundTrip> + Clone + Send + Sync + 'static,
     {
         let pacer = self.clone();
-        if lane != Lane::History {
+        if !is_read {
             let count = move |chunk: &Bytes| {
                 if chunk.len() >= FRAGMENT_BYTES_MIN {
                     pacer.0.state.lock().send_live(chunk.len(), &path);
@@ -123,7 +126,9 @@ impl Pacer {
         }
         let next = async |(mut rest, pacer, path): (Bytes, Self, P)| {
             let bytes = Some(rest.len()).filter(|bytes| *bytes > 0)?;
-            Some((rest.split_to(pacer.admit(bytes, &path).await), (rest, pacer, path)))
+            let bytes =
+                if bytes < STATUS_BYTES_MAX { bytes } else { pacer.admit(bytes, &path).await };
+            Some((rest.split_to(bytes), (rest, pacer, path)))
         };
         response.flat_map(move |it| stream::unfold((it, pacer.clone(), path.clone()), next)).boxed()
     }

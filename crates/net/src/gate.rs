@@ -188,19 +188,15 @@ impl Gate {
         body: impl Stream<Item = Result<Bytes, E>>,
     ) -> Result<Admitted, StatusCode> {
         let route = self.route(peer.key, &head)?;
-        // A browser has one connection for both lanes.
-        let is_page =
-            head.headers.get(header::ACCEPT).is_some_and(|it| it == "application/x-history");
-        let lane = if is_page { Lane::History } else { peer.lane };
         drop(head);
-        self.begin(peer, (route, lane), body).await
+        self.begin(peer, route, body).await
     }
 
     /// Reads the body of a request that is allowed, and starts its response.
     pub(crate) async fn begin<E>(
         &self,
         peer: &Peer,
-        (route, lane): (Route, Lane),
+        route: Route,
         body: impl Stream<Item = Result<Bytes, E>>,
     ) -> Result<Admitted, StatusCode> {
         let caller = peer.key;
@@ -212,10 +208,12 @@ impl Gate {
             (self.places(peer)?, self.limits.request_timeout)
         };
         let body = self.read(route, (trusted, time_limit), body).await?;
-        let response = self.handler.clone().handle(Incoming { caller, route, body });
+        let request = Incoming { caller, route, body };
+        let is_read = peer.lane == Lane::History || self.handler.is_read(&request);
+        let response = self.handler.clone().handle(request);
         let (account, socket) = (peer.account.clone(), peer.account.socket());
         let response = response.map(move |chunk| account.hold(chunk)).boxed();
-        let response = peer.seat.pacer().pace(lane, response, move || socket?.round_trip());
+        let response = peer.seat.pacer().pace(response, is_read, move || socket?.round_trip());
         Ok(Admitted { response, _places: places, _in_use: in_use })
     }
 

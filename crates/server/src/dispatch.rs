@@ -22,6 +22,10 @@ impl Handler for Server {
         self.has_standing(PublicKey(server))
     }
 
+    fn is_read(&self, request: &Incoming) -> bool {
+        crate::users::is_read(request)
+    }
+
     fn handle(self: Arc<Self>, request: Incoming) -> Response {
         let checked = self.replica.versions.check_call(&request);
         let Incoming { caller, route, body } = request;

@@ -11,7 +11,7 @@ use futures::{FutureExt, StreamExt, stream};
 use guildhall_home::Home;
 use guildhall_host::Response;
 use guildhall_protocol::limits::{FIRST_STATUS, STATUS_PERIOD};
-use guildhall_protocol::{Frame, GroupId, Problem, Request, Status, Wanted};
+use guildhall_protocol::{Frame, GroupId, Operation, Problem, Request, Status, Wanted};
 use guildhall_replica::{Answer, Reply, Serving, one, respond};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -35,6 +35,18 @@ pub(crate) trait ServesUsers: Send + Sync + 'static {
         &self,
         group: GroupId,
     ) -> impl Future<Output = Result<Status, Problem>> + Send;
+}
+
+/// See [`guildhall_host::Handler::is_read`].
+pub(crate) fn is_read(call: &guildhall_host::Incoming) -> bool {
+    /// No read is as long, and a large write is not decoded twice.
+    const READ_BYTES_MAX: usize = 8 << 10;
+    let may_be = call.route == guildhall_host::Route::Client && call.body.len() < READ_BYTES_MAX;
+    let request = may_be.then(|| Request::from_bytes(&call.body).ok()).flatten();
+    let ask = request.as_ref().and_then(Request::ask);
+    ask.is_some_and(|ask| {
+        matches!(ask.value.operation, Operation::Read { .. } | Operation::List { .. })
+    })
 }
 
 /// Keeps `guard` for as long as the request waits for its answer.

@@ -119,11 +119,12 @@ impl Process {
             return Err(NetError::Broken("the request was refused".into()));
         }
         let incoming = Incoming { caller: self.key, route: call.route, body: call.body };
+        let is_read = call.lane == Lane::History || handler.is_read(&incoming);
         let mut response = handler.handle(incoming);
         if self.key != key {
             let (node, callee) = (self.node.clone(), call.address.clone());
             let path = move || node.world.queued_round_trip(&callee, node.address());
-            response = pacer.pace(call.lane, response, path);
+            response = pacer.pace(response, is_read, path);
         }
         let (sender, receiver) = mpsc::channel(WINDOW_CHUNKS);
         tokio::spawn(self.clone().carry((call.address, by), callee_alive, response, sender));

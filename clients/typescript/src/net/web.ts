@@ -6,13 +6,11 @@ export class WebTransport implements Transport {
     return web && isPrivateChannel(web) ? [web.replace(/\/+$/, "")] : [];
   }
 
-  async *call({ address, lane, body, signal }: Call): AsyncIterable<Uint8Array> {
+  async *call({ address, body, signal }: Call): AsyncIterable<Uint8Array> {
     // A redirect would take a signed request to a server that nobody vouched for.
     const options = {
       method: "POST",
       body,
-      // Names the lane in a header that needs no preflight.
-      headers: { accept: lane === "history" ? "application/x-history" : "*/*" },
       signal,
       redirect: "error",
       // With "omit", a browser would not reuse the connection that brought the page. Other origins still get none.

@@ -15,9 +15,9 @@ use tokio::time::timeout;
 use super::{Channel, Driver, Reset};
 use crate::chunks::{Chunks, Gone};
 use crate::drive::Endpoint;
-use crate::unsent::Charge;
 use crate::gate::{Gate, Peer};
 use crate::session::Backlog;
+use crate::unsent::Charge;
 use crate::watch::Usage;
 
 pub(crate) struct Answering {
@@ -89,7 +89,7 @@ async fn answer(caller: Arc<(Arc<Gate>, Peer)>, channel: Channel) -> Result<(), 
     let ((gate, peer), Channel { mux, number }) = (&*caller, &channel);
     let request = stream::poll_fn(|context| channel.poll_read(context));
     // Boxed, so that a response that stays open for days does not keep room for reading.
-    let admitted = Box::pin(gate.begin(peer, (Route::Client, peer.lane), request)).await;
+    let admitted = Box::pin(gate.begin(peer, Route::Client, request)).await;
     let mut admitted = admitted.map_err(|status| {
         mux.change(|state| state.leave(*number, Reset(status.as_u16())));
         Gone

@@ -148,6 +148,10 @@ impl Front {
 }
 
 impl Handler for Front {
+    fn is_read(&self, request: &Incoming) -> bool {
+        crate::users::is_read(request)
+    }
+
     fn handle(self: Arc<Self>, request: Incoming) -> Response {
         match self.uplink.serving.versions.check_call(&request) {
             Err(mismatch) => one(Reply::from(DecodeError::Wire(mismatch)).0),
