@@ -38,6 +38,8 @@ pub struct BulkWindow {
     /// The quickest ping of all.
     round_trip: Option<Duration>,
     is_crowded: bool,
+    /// Delay alone shows a full link.
+    trusts_delay: bool,
     /// A ping that left before this belongs to a round that has been judged.
     round_began: Instant,
     acknowledged_bytes: usize,
@@ -56,6 +58,7 @@ impl BulkWindow {
             in_flight_bytes: 0,
             round_trip: None,
             is_crowded: false,
+            trusts_delay: false,
             round_began: now,
             acknowledged_bytes: 0,
             bytes_per_s: 0,
@@ -64,9 +67,10 @@ impl BulkWindow {
         }
     }
 
-    /// For many paths. It is told only the time spent in queues, in place of each round trip.
+    /// For many paths. It is told only the time spent in queues, in place of each round trip. The
+    /// kernel measures that, so a busy machine adds none, and the window yields to any.
     pub fn for_delays(now: Instant) -> Self {
-        Self { round_trip: Some(Duration::ZERO), ..Self::new(now) }
+        Self { round_trip: Some(Duration::ZERO), trusts_delay: true, ..Self::new(now) }
     }
 
     /// Of the empty link, as far as it has been seen.
@@ -113,7 +117,8 @@ impl BulkWindow {
         let late = LATE + LATE_ROUND_TRIPS * self.round_trip();
         if took > late {
             self.bytes = self.bytes.saturating_sub(bytes / 2).max(BYTES_MIN);
-        } else if was_used && self.rounds_since_full > 0 {
+        } else if was_used && self.rounds_since_full > 0 && !(self.is_crowded && self.trusts_delay)
+        {
             // It doubles with each round trip only while neither sign is near.
             let is_far =
                 !self.is_crowded && self.rounds_since_full >= GENTLE_ROUNDS && took < late / 2;
@@ -145,7 +150,10 @@ impl BulkWindow {
         // Less than one more fragment could not have raised the rate.
         let tried_bytes = (self.knee.1 as f64 * TRIAL_GROWTH) as usize;
         let tried_bytes = tried_bytes.max(self.knee.1 + 3 * FRAGMENT_BYTES_MIN / 2).min(BYTES_MAX);
-        if rate > self.knee.0 * TRIAL_GAIN {
+        if self.is_crowded && self.trusts_delay {
+            self.bytes = ((self.bytes as f64 * KNEE_SHARE) as usize).max(BYTES_MIN);
+            self.rounds_since_full = 0;
+        } else if rate > self.knee.0 * TRIAL_GAIN {
             self.knee = (rate, self.bytes);
         } else if self.is_crowded && self.bytes >= tried_bytes {
             let unqueued = self.bytes as f64 * base.div_duration_f64(took);
