@@ -93,11 +93,6 @@ impl BulkWindow {
         (self.bytes / FRAGMENTS).max(FRAGMENT_BYTES_MIN)
     }
 
-    /// How many bytes it lacks to be full.
-    pub fn room(&self) -> usize {
-        self.bytes.saturating_sub(self.in_flight_bytes)
-    }
-
     /// Whether another fragment may go.
     pub fn has_room(&self) -> bool {
         self.in_flight_bytes < self.bytes
@@ -151,7 +146,7 @@ impl BulkWindow {
         let tried_bytes = (self.knee.1 as f64 * TRIAL_GROWTH) as usize;
         let tried_bytes = tried_bytes.max(self.knee.1 + 3 * FRAGMENT_BYTES_MIN / 2).min(BYTES_MAX);
         if self.is_crowded && self.trusts_delay {
-            self.bytes = ((self.bytes as f64 * KNEE_SHARE) as usize).max(BYTES_MIN);
+            self.bytes = ((self.bytes as f64 * KNEE_SHARE) as usize).max(2 * FRAGMENT_BYTES_MIN);
             self.rounds_since_full = 0;
         } else if rate > self.knee.0 * TRIAL_GAIN {
             self.knee = (rate, self.bytes);

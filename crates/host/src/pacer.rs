@@ -11,12 +11,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
-use guildhall_flow::{BulkWindow, FRAGMENT_BYTES_MIN, RETRY_MAX};
+use guildhall_flow::{BulkWindow, FRAGMENT_BYTES_MIN, RETRY_MAX, Turns};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use crate::Response;
 
+/// Enough for a turn of each magnitude of queue.
+const ROUND_FRAGMENTS_MIN: u32 = 6;
 /// So little never waits.
 const STATUS_BYTES_MAX: usize = 1 << 10;
 
@@ -30,17 +32,29 @@ pub struct RoundTrip {
 }
 
 /// See the module. Clones share the window.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone)]
 pub struct Pacer(Arc<Shared>);
 
-#[derive(Debug, Default)]
 struct Shared {
     state: Mutex<State>,
-    /// Held by the page whose turn it is.
-    turn: tokio::sync::Mutex<()>,
+    /// Pages take turns by the magnitude of the queues that they meet. So a crowd on slow links of
+    /// their own cannot hide the one reader who shows that the shared link is free.
+    turns: Turns<Option<u32>>,
 }
 
-#[derive(Debug)]
+impl Default for Pacer {
+    fn default() -> Self {
+        let turns = Turns::new(1, usize::MAX, usize::MAX);
+        Self(Arc::new(Shared { state: Mutex::default(), turns }))
+    }
+}
+
+impl std::fmt::Debug for Pacer {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.state.lock().window.fmt(formatter)
+    }
+}
+
 struct State {
     window: BulkWindow,
     /// When bytes will have been acknowledged, and how many.
@@ -48,6 +62,7 @@ struct State {
     /// When the last bytes of a page will have.
     pages_end: Instant,
     round_end: Instant,
+    round_fragments: u32,
     /// The shortest queue that any connection has met in this round, and in the last. A longer one
     /// is its reader's own.
     queued: (Option<Duration>, Duration),
@@ -61,6 +76,7 @@ impl Default for State {
             flights,
             pages_end: now,
             round_end: now,
+            round_fragments: 0,
             queued,
         }
     }
@@ -80,7 +96,10 @@ impl State {
         self.window.sent(bytes);
         self.flights.push(Reverse((end, bytes)));
         self.queued.0 = self.queued.0.into_iter().chain(path.queued).min();
-        if let Some(queued) = self.queued.0.take_if(|_| now > self.round_end) {
+        self.round_fragments = self.round_fragments.saturating_add(1);
+        let is_over = now > self.round_end && self.round_fragments >= ROUND_FRAGMENTS_MIN;
+        if let Some(queued) = self.queued.0.take_if(|_| is_over) {
+            self.round_fragments = 0;
             self.window.end_round(now, queued);
             (self.round_end, self.queued.1) = (end, queued);
         }
@@ -94,7 +113,7 @@ impl State {
         if let Some(first) = self.flights.peek().filter(|_| !self.window.has_room()) {
             return Err(first.0.0);
         }
-        let bytes = bytes.min(self.window.room().max(self.window.fragment_bytes()));
+        let bytes = bytes.min((self.window.bytes() / 16).max(FRAGMENT_BYTES_MIN));
         self.pages_end = self.pages_end.max(self.send(now, bytes, path));
         Ok(bytes)
     }
@@ -138,23 +157,24 @@ impl Pacer {
     where
         P: Fn() -> Option<RoundTrip> + Clone + Send + 'static,
     {
+        let Some(first) = path() else { return bytes };
         let (shared, path) = (self.0.clone(), path.clone());
-        let send =
-            move |to: &Shared| path().map_or(Ok(bytes), |it| to.state.lock().send_page(bytes, it));
-        if let Ok(Ok(bytes)) = shared.turn.try_lock().map(|_| send(&shared)) {
-            return bytes;
-        }
-        // A task of its own, since a response whose reader has stalled is not polled.
-        let (task, admitted) = async move {
-            let _turn = shared.turn.lock().await;
+        let mut wait = Box::pin(async move {
+            let _turn =
+                shared.turns.take(first.queued.and_then(|it| it.as_millis().checked_ilog(8))).await;
             loop {
-                match send(&shared) {
+                let sent = shared.state.lock().send_page(bytes, path().unwrap_or(first));
+                match sent {
                     Ok(bytes) => return bytes,
                     Err(later) => sleep_until(later).await,
                 }
             }
+        });
+        if let Some(bytes) = (&mut wait).now_or_never() {
+            return bytes;
         }
-        .remote_handle();
+        // A task of its own, since a response whose reader has stalled is not polled.
+        let (task, admitted) = wait.remote_handle();
         tokio::spawn(task);
         admitted.await
     }

@@ -46,7 +46,7 @@ pub(crate) struct Hop {
     uplink: Uplink,
     busy_until: Arc<Mutex<Instant>>,
     bytes: Progress,
-    /// Of the pieces that are crossing it.
+    /// Of the pieces that are crossing it, and no slower one.
     crossing_bytes: Progress,
 }
 
@@ -153,7 +153,8 @@ impl World {
     }
 
     async fn send_packets(&self, hops: &[Hop], ends: [&str; 2], bytes: usize, progress: &Progress) {
-        let crossing = || hops.iter().map(|hop| &hop.crossing_bytes);
+        let slowest = hops.iter().min_by_key(|hop| hop.uplink.bits_per_s.unwrap_or(u64::MAX));
+        let crossing = || slowest.into_iter().map(|hop| &hop.crossing_bytes);
         crossing().for_each(|it| _ = it.fetch_add(bytes as u64, Ordering::Relaxed));
         for start in (0..bytes.max(1)).step_by(PACKET_BYTES) {
             let size = PACKET_BYTES.min(bytes - start);
