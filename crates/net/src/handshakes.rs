@@ -120,9 +120,9 @@ mod tests {
             (caller, wait)
         };
         let (mut first, mut second) = (enter(Claim::User).await, enter(Claim::User).await);
-        let (gone, mut extra) = (enter(Claim::User).await, enter(Claim::User).await);
+        let (gone, mut extra) = (enter(Claim::User).await, pair().await);
         let mut heard = Vec::new();
-        extra.1.await.unwrap_err();
+        line.wait_aloud(Claim::User, &{ extra.1 }).await.unwrap_err();
         extra.0.read_to_end(&mut heard).await.unwrap();
         assert_eq!(heard, ANSWER_PREFIX);
         drop(gone.0);
