@@ -6,7 +6,7 @@ use guildhall_protocol::limits::PAGE_SLOTS_MAX;
 use guildhall_protocol::verify::Receipt;
 use guildhall_protocol::{Addressed, Chain, Content, NO_TURN, Positions, Refusal, StreamId, Time};
 
-use crate::losses::{Losses, Own};
+use crate::losses::{Losses, Own, Place};
 use crate::{Direction, Error, Group};
 
 /// One of the user's own commits that a declared loss has taken.
@@ -73,19 +73,25 @@ impl Group {
         {
             Ok(receipt) => Some(receipt),
             Err(refusal @ (Refusal::NotMember | Refusal::Unsettled)) => Err(refusal)?,
-            Err(Refusal::DeadlinePassed) if self.has_landed(&lost).await? => None,
+            Err(Refusal::DeadlinePassed) if let Some(own) = self.landing(&lost).await? => {
+                self.knowledge().losses.note_own(own);
+                None
+            }
             // A circle is named after its creation, so this would be another, beside one that may be there.
             Err(refusal) if matches!(lost.addressed.entry.content, Content::Create { .. }) => {
                 Err(refusal)?
             }
             Err(_) => self.sign_anew(&lost).await?,
         };
-        self.dismiss(&lost);
+        // A receipt has taken its place, even at the same position if a later backup has brought it back.
+        if receipt.is_none() {
+            self.dismiss(&lost);
+        }
         Ok(receipt)
     }
 
-    /// Whether the entry's own bytes are in the stream, after the loss.
-    async fn has_landed(&self, Lost { position, addressed, .. }: &Lost) -> Result<bool, Error> {
+    /// Where the entry's own bytes are in the stream after the loss, if they are.
+    async fn landing(&self, Lost { position, addressed, .. }: &Lost) -> Result<Option<Own>, Error> {
         let Addressed { stream, entry } = &**addressed;
         let hash = entry.hashes(self.id(), *stream).entry;
         let mut pages =
@@ -93,12 +99,14 @@ impl Group {
         loop {
             let page = match pages.next().await {
                 Ok(Some(page)) => page,
-                Ok(None) | Err(Error::Refused(Refusal::NoAccess)) => return Ok(false),
+                Ok(None) | Err(Error::Refused(Refusal::NoAccess)) => return Ok(None),
                 Err(error) => return Err(error),
             };
             let mut headers = page.iter().map(|commit| commit.header());
             if let Some(end) = headers.find(|it| it.entry == hash || it.time > entry.deadline) {
-                return Ok(end.entry == hash);
+                let place = self.chain().and_then(|it| Place::of(&it, end.tenure, end.position));
+                let own = |place| Own::new(place, end.time, Addressed::clone(addressed));
+                return Ok(place.filter(|_| end.entry == hash).map(own));
             }
         }
     }

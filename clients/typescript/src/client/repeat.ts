@@ -1,6 +1,7 @@
 // Committing a lost entry again, at most once.
 
 import { entryHash, NO_TURN } from "../rules/entry.js";
+import { positionIn } from "../rules/positions.js";
 import type { Receipt } from "../verify/statement.js";
 import type { Content } from "../wire/entries.js";
 import { errorForEntry, Refused } from "./errors.js";
@@ -17,22 +18,28 @@ export async function repeat(group: Calls, losses: Losses, listed: Lost): Promis
   const [result = "Misplaced"] = await group.submit([lost.addressed]);
   if (result === "NotMember" || result === "Unsettled") throw errorForEntry(lost.addressed, result);
   let receipt = typeof result === "string" ? null : result;
-  if (typeof result === "string" && !(result === "DeadlinePassed" && (await hasLanded(group, lost)))) {
+  if (typeof result === "string" && !(result === "DeadlinePassed" && (await hasLanded(group, losses, lost)))) {
     // A circle is named after its creation, so this would be another, beside one that may be there.
     if (lost.addressed.entry.content.kind === "Create") throw errorForEntry(lost.addressed, result);
     receipt = await signAnew(group, losses, lost);
   }
-  losses.dismiss(lost);
+  // A receipt has taken its place, even at the same position if a later backup has brought it back.
+  if (!receipt) losses.dismiss(lost);
   return receipt;
 }
 
-/** Whether the entry's own bytes are in the stream, after the loss. */
-async function hasLanded(group: Calls, { position, addressed }: Lost): Promise<boolean> {
+/** Whether the entry's own bytes are in the stream, after the loss. That commit is then kept in its place. */
+async function hasLanded(group: Calls, losses: Losses, { position, addressed }: Lost): Promise<boolean> {
   const own = entryHash(group.id, addressed);
   try {
     for await (const page of group.pages(addressed.stream, position)) {
       const end = page.find(({ header }) => header.entry === own || header.time > addressed.entry.deadline);
-      if (end) return end.header.entry === own;
+      if (!end) continue;
+      const { header } = end;
+      const tenure = group.chain?.tenures[header.tenure];
+      if (!tenure || header.entry !== own) return false;
+      losses.noteOwn(tenure.record, positionIn(tenure, header.position), header.time, addressed);
+      return true;
     }
   } catch (error) {
     if (!(error instanceof Refused && error.refusal === "NoAccess")) throw error;

@@ -226,6 +226,27 @@ fn a_purge_covers_only_the_surviving_commits_in_its_range() {
 }
 
 #[test]
+fn a_lost_entry_that_another_has_landed_again_is_told_of_when_it_is_lost_again() {
+    run(async {
+        let (scene, _home, member) = witnessed().await;
+        let backup = back_up(&scene.first).await;
+        let entry = scene.owner.sign(scene.stream, text("twice lost")).await.unwrap();
+        scene.owner.commit(entry.clone()).await.unwrap();
+        let lose = async |number| {
+            scene.first.restore(&backup).await;
+            reopen_by(&scene.first, number).await;
+            scene.owner.snapshot().await.unwrap();
+            scene.owner.lost().pop().expect("it is listed")
+        };
+        let lost = lose(1).await;
+        let position = member.group.commit(entry).await.unwrap().position();
+        sleep(seconds(150)).await;
+        assert!(scene.owner.repeat(&lost).await.unwrap().is_none() && scene.owner.lost().is_empty());
+        assert_eq!(lose(2).await.position, position);
+    });
+}
+
+#[test]
 fn a_lost_join_and_a_lost_circle_are_told_and_repeated() {
     run(async {
         let (scene, home, member) = witnessed().await;
