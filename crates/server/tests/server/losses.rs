@@ -241,7 +241,9 @@ fn a_lost_entry_that_another_has_landed_again_is_told_of_when_it_is_lost_again()
         let lost = lose(1).await;
         let position = member.group.commit(entry).await.unwrap().position();
         sleep(seconds(150)).await;
-        assert!(scene.owner.repeat(&lost).await.unwrap().is_none() && scene.owner.lost().is_empty());
+        assert!(
+            scene.owner.repeat(&lost).await.unwrap().is_none() && scene.owner.lost().is_empty()
+        );
         assert_eq!(lose(2).await.position, position);
     });
 }
