@@ -23,6 +23,13 @@ impl Place {
     pub(crate) fn is_front(&self) -> bool {
         self.replica >= self.replicas.len()
     }
+
+    /// The replica whose trunks carry `group` while all is well. It follows from keys, so nobody need
+    /// agree on it. A handoff does not change it, so what that replica keeps and knows of the
+    /// group's traffic is still in the right place.
+    pub(crate) fn owner_of(&self, group: GroupId) -> u8 {
+        (self.hint.server.0[0] ^ group.0[1]) % self.replicas.len() as u8
+    }
 }
 
 /// See the module.

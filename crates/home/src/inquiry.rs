@@ -16,7 +16,7 @@ use guildhall_serving::{Answer, Load};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::home::Asking;
-use crate::way::ends_of_trunk;
+use crate::way::first_replica;
 use crate::{Home, Inquiry, SiblingRequest};
 
 /// How long a lookup waits for a hint that is silent, and how long an answer stands for others.
@@ -38,7 +38,7 @@ impl Home {
     /// the first may have lost its link. `Busy` if the turn of `user` to call out does not come.
     pub(crate) async fn inquire(self: &Arc<Self>, user: PublicKey, inquiry: Inquiry) -> Answer<()> {
         let own = &self.base.place;
-        let (owner, _) = ends_of_trunk(own, &inquiry.hint);
+        let owner = own.owner_of(inquiry.group).into();
         for asker in (0..own.replicas.len()).cycle().skip(owner).take(own.replicas.len().min(2)) {
             let sibling = Some(asker).filter(|asker| *asker != own.replica);
             let shared = self.asking.lock().get(&inquiry.question(sibling)).cloned();
@@ -90,7 +90,7 @@ impl Home {
                     let chain = self.base.directory.known(group).map(|known| known.chain.clone());
                     let known = chain.as_ref().map_or(0, |chain| chain.records().len() as u32);
                     let request = Request::Chain { group, known, last: chain.map(|it| it.last()) };
-                    let (_, first) = ends_of_trunk(own, &inquiry.hint);
+                    let first = first_replica(own, &inquiry.hint);
                     (inquiry.hint, first, Route::Client, request.to_bytes())
                 }
             };

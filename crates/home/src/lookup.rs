@@ -67,8 +67,9 @@ impl Home {
         }
         let stored = self.base.directory.known(group).and_then(|known| known.hint().cloned());
         // An authority that is down is already being probed, by its trunk.
-        let is_probed =
-            |hint: &Hint| Some(hint) == stored.as_ref() && self.outage(hint.server).is_some();
+        let is_probed = |hint: &Hint| {
+            Some(hint) == stored.as_ref() && self.outage(group, hint.server).is_some()
+        };
         let hints = hints.iter().chain(&stored).filter(|hint| !is_probed(hint));
         let mut answers =
             FuturesUnordered::from_iter(hints.map(|hint| {
@@ -151,7 +152,7 @@ impl Home {
     pub async fn lookup(self: &Arc<Self>, lookup: Signed<Lookup>) -> Answer<Frame> {
         let Lookup { group, known: had, tenure, last, .. } = lookup.value;
         if let Some(found) = self.find(&lookup, tenure).await?
-            && self.outage(found.chain.current().server).is_some()
+            && self.outage(group, found.chain.current().server).is_some()
         {
             self.find(&lookup, found.tenure().number + 1).await?;
         }

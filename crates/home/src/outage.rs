@@ -1,13 +1,14 @@
 //! Finds out why an authority is out of reach: it is down, its group has moved, or only this home
 //! is cut off, which a few users can tell.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use guildhall_machine::TenureId;
 use guildhall_protocol::limits::STATUS_PERIOD;
-use guildhall_protocol::{Attestation, Frame, Hint, Lookup, PublicKey, Signed, Status};
+use guildhall_protocol::{Attestation, Frame, GroupId, Hint, Lookup, PublicKey, Signed, Status};
 use guildhall_serving::{Answer, Load};
 use guildhall_trunk::Event;
 use tokio::time::sleep;
@@ -16,13 +17,13 @@ use crate::Home;
 use crate::upstream::Upstream;
 
 impl Home {
-    /// What to tell all who wait for `authority`, if it is out of reach.
-    pub fn outage(&self, authority: PublicKey) -> Option<Status> {
-        self.upstreams.get(authority)?.outage_for_all()
+    /// What to tell all who wait for the `authority` of `group`, if it is out of reach.
+    pub fn outage(&self, group: GroupId, authority: PublicKey) -> Option<Status> {
+        self.upstreams.get((authority, self.base.place.owner_of(group)))?.outage_for_all()
     }
 
     /// The authorities that this replica's users need and that are out of reach.
-    pub fn unreached(&self) -> Vec<Hint> {
+    pub fn unreached(&self) -> BTreeSet<Hint> {
         let down = self.upstreams.all().into_iter().filter(|it| it.outage().is_some());
         down.map(|upstream| upstream.card().value.hint).collect()
     }
@@ -31,7 +32,9 @@ impl Home {
     pub fn reached(&self, signed: &Signed<Attestation>) -> Answer<Frame> {
         let Attestation { server, nonce } = signed.value;
         let is_asked = |it: &Upstream| it.outage() == Some(Status::Check(signed.value));
-        if let Some(upstream) = self.upstreams.get(server).filter(|it| is_asked(it)) {
+        let owners = 0..self.base.place.replicas.len() as u8;
+        let mut trunks = owners.filter_map(|owner| self.upstreams.get((server, owner)));
+        if let Some(upstream) = trunks.find(|it| is_asked(it)) {
             let _ticket = self.base.serving.admission.admit(vec![Load::Replica])?;
             if signed.claim(server).holds() {
                 upstream.report(Event::Reached(nonce));

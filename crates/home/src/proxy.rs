@@ -113,8 +113,10 @@ impl Home {
                 };
                 let _held = self.hold_write(&lookup, &request).await?;
                 let upstream = match is_own {
-                    true => self.upstreams.to(&self.base.directory.card()),
-                    false => self.upstreams.to(known.card.as_ref().ok_or(Problem::UnknownGroup)?),
+                    true => self.upstreams.for_group(group, &self.base.directory.card()),
+                    false => self
+                        .upstreams
+                        .for_group(group, known.card.as_ref().ok_or(Problem::UnknownGroup)?),
                 };
                 let (tenure, passed) =
                     ((id, known.chain.current().record), request.passed(&wanted));
@@ -189,7 +191,7 @@ impl Home {
             ));
         };
         self.check_signature(group, &ask).await?;
-        let upstream = self.upstreams.to(&self.base.directory.card());
+        let upstream = self.upstreams.for_group(group, &self.base.directory.card());
         let passed = Arc::new(Passed { request: Request::Ask(ask), wanted });
         self.forward((TenureId { group, number }, record), &upstream, (user, None), passed).await
     }

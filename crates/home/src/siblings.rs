@@ -47,10 +47,11 @@ impl Home {
     }
 
     async fn share_trunk(self: Arc<Self>, via: ViaReplica) -> Answer {
-        let (ViaReplica { authority: key, card, class, up }, trunks) =
+        let (ViaReplica { authority: key, owner, card, class, up }, trunks) =
             (via, &self.upstreams.sibling_trunks);
-        let upstream =
-            card.map(|card| self.upstreams.to(&card)).or_else(|| self.upstreams.get(key));
+        let upstream = card
+            .map(|card| self.upstreams.to(&card, owner))
+            .or_else(|| self.upstreams.get((key, owner)));
         let upstream = upstream.ok_or(Problem::Unavailable)?;
         let done = match up {
             // The sibling asks again every few seconds, and must not find that this is forgotten.

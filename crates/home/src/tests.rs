@@ -175,7 +175,7 @@ fn a_followed_group_takes_a_new_card_even_if_its_notice_was_missed() {
             cache.learn(group, &chain().part(0, Some(authority(serial))));
             told.iter().for_each(|group| _ = cache.notices.send(Notice::Chain(*group)));
             sleep(Duration::from_millis(1)).await;
-            let upstream = home.upstreams.get(chain().current().server).unwrap();
+            let upstream = home.upstreams.get((chain().current().server, 0)).unwrap();
             assert_eq!(upstream.card().value.serial, serial);
         }
     });

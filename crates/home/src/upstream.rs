@@ -23,6 +23,8 @@ pub(crate) type Place = Turn<PublicKey>;
 
 /// See the module. The trunk stays open for as long as anyone holds this, and a little longer.
 pub struct Upstream {
+    /// The replica that has its trunk while all is well.
+    pub(crate) owner: u8,
     net: Arc<dyn Net>,
     admission: Admission,
     commands: UnboundedSender<Command>,
@@ -89,9 +91,14 @@ pub(crate) fn unless_busy(answer: Bytes) -> Result<Bytes, Problem> {
 }
 
 impl Upstream {
-    pub(crate) fn new(serving: &Serving, card: Signed<Card>) -> (Self, UnboundedReceiver<Command>) {
+    pub(crate) fn new(
+        serving: &Serving,
+        card: Signed<Card>,
+        owner: u8,
+    ) -> (Self, UnboundedReceiver<Command>) {
         let (commands, received) = mpsc::unbounded();
         let upstream = Self {
+            owner,
             net: serving.host.net.clone(),
             admission: serving.admission.clone(),
             commands,

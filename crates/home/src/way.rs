@@ -16,9 +16,12 @@ use tokio::time::Instant;
 use crate::base::Base;
 use crate::{Place, SiblingRequest};
 
+/// An authority, and the [owner](Place::owner_of) of the groups that cross this trunk to it.
+pub(crate) type TrunkName = (PublicKey, u8);
+
 /// The peers of one trunk, best first.
 ///
-/// A home's replicas are ranked. Each goes through those ranked before it if it
+/// A home's replicas are ranked, from the trunk's owner on. Each goes through those ranked before it if it
 /// can, so that one of them has the trunk and none goes in a circle. A front is ranked after them
 /// all, and calls no other server. Its own server's replicas it calls as the authority that they are.
 pub(crate) struct Ways {
@@ -27,6 +30,7 @@ pub(crate) struct Ways {
     card: Arc<Signed<Card>>,
     addresses: Vec<Arc<str>>,
     siblings: usize,
+    owner: u8,
     /// The least time that one of the trunk's own calls to the authority has taken.
     quickest: Arc<Mutex<Option<Duration>>>,
 }
@@ -35,18 +39,19 @@ pub(crate) struct Ways {
 pub(crate) struct Way {
     server: ServerKey,
     address: Arc<str>,
-    /// For a sibling: the authority that it passes the call on to, and its card if need be.
-    beyond: Option<(PublicKey, Option<Arc<Signed<Card>>>)>,
+    /// For a sibling: the trunk that it passes the call up, and the authority's card if need be.
+    beyond: Option<(TrunkName, Option<Arc<Signed<Card>>>)>,
     opening: Option<u64>,
     /// It leads to the authority's replica that has this home's card from the trunk's opening.
     has_card: bool,
 }
 
 impl Ways {
-    pub fn new(base: &Base, card: Signed<Card>) -> Self {
+    pub fn new(base: &Base, card: Signed<Card>, owner: u8) -> Self {
         let (own, hint) = (&base.place, &card.value.hint);
-        let (owner, first) = ends_of_trunk(own, hint);
-        let ranked = rotated(&own.replicas, owner).take_while(|(index, _)| *index != own.replica);
+        let first = first_replica(own, hint);
+        let ranked =
+            rotated(&own.replicas, owner.into()).take_while(|(index, _)| *index != own.replica);
         let (ways, first) = match (own.is_front(), hint.server == base.server()) {
             (false, _) => (hint.ways(), first),
             (true, false) => (Vec::new(), 0),
@@ -62,12 +67,17 @@ impl Ways {
             card: Arc::new(card),
             addresses,
             siblings,
+            owner,
             quickest: Arc::default(),
         }
     }
 
     pub fn authority(&self) -> PublicKey {
         self.card.value.hint.server
+    }
+
+    pub fn name(&self) -> TrunkName {
+        (self.authority(), self.owner)
     }
 
     /// How many are siblings, and how many the authority's replicas.
@@ -92,7 +102,7 @@ impl Ways {
     pub fn to(&self, peer: usize, has_trunk: bool) -> Way {
         let (server, beyond) = match self.is_direct(peer) {
             true => (self.authority(), None),
-            false => (self.home, Some((self.authority(), (!has_trunk).then(|| self.card.clone())))),
+            false => (self.home, Some((self.name(), (!has_trunk).then(|| self.card.clone())))),
         };
         let has_card = has_trunk && self.is_direct(peer);
         Way { server: server.0, address: self.address(peer), beyond, opening: None, has_card }
@@ -159,8 +169,8 @@ impl Way {
         };
         let (route, body) = match self.beyond {
             None => (Route::Trunk, encode_versioned(&up)),
-            Some((authority, card)) => {
-                let via = ViaReplica { authority, card, class, up };
+            Some(((authority, owner), card)) => {
+                let via = ViaReplica { authority, owner, card, class, up };
                 (Route::Sibling, SiblingRequest::Trunk(via).to_bytes())
             }
         };
@@ -179,13 +189,9 @@ impl Way {
     }
 }
 
-/// Which replica of this home has the trunk to `authority` while all is well, and to which of its
-/// replicas. Both follow from keys, so nobody need agree on them. The first is the same for every
-/// authority, so what that replica keeps of a group is still in the right place after a handoff.
-pub(crate) fn ends_of_trunk(own: &Place, authority: &Hint) -> (usize, usize) {
-    let (ours, theirs) = (own.hint.server.0, authority.server.0);
-    let pick = |byte: u8, count: usize| usize::from(byte) % count.max(1);
-    (pick(ours[0], own.replicas.len()), pick(ours[2] ^ theirs[3], authority.addresses.len()))
+/// Which of its replicas `authority` is called at first, so that homes spread over them.
+pub(crate) fn first_replica(own: &Place, authority: &Hint) -> usize {
+    usize::from(own.hint.server.0[2] ^ authority.server.0[3]) % authority.addresses.len().max(1)
 }
 
 /// Each item with its index, in turn from the one at `first`.

@@ -134,7 +134,7 @@ impl ServesUsers for Server {
         }
         let authority = self.replica.known(group).map(|known| known.chain.current().server);
         let elsewhere = authority.filter(|server| *server != self.replica.config.key.public());
-        let status = match elsewhere.map(|server| self.home.outage(server)) {
+        let status = match elsewhere.map(|server| self.home.outage(group, server)) {
             Some(None) => return Ok(Status::Waiting),
             outage => outage.flatten().unwrap_or(Status::Waiting),
         };

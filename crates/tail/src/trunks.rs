@@ -17,9 +17,9 @@ use crate::listener::Waker;
 use crate::trunk_end::{Changes, Flush, Tenure, TrunkEnd};
 use crate::{Fanout, Hub, Wakes};
 
-/// Trunks between one pair of servers at one replica: one for each of the home's replicas, and one
-/// that is being replaced. A further one closes the oldest.
-const TRUNKS_PER_PEER_MAX: usize = 4;
+/// Trunks between one pair of servers at one replica: a home's three from each of its replicas, and
+/// three that are being replaced. A further one closes the oldest.
+const TRUNKS_PER_PEER_MAX: usize = 12;
 
 /// A tenure's hub, or `None` if it is to be looked up again: its log is down, or it is about to begin.
 pub type Found = Result<Option<Arc<Hub>>, Ending>;

@@ -107,6 +107,8 @@ impl Class {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ViaReplica {
     pub authority: PublicKey,
+    /// The replica that has this trunk while all is well.
+    pub owner: u8,
     /// Left out once the two have a trunk for that authority.
     pub card: Option<Arc<Signed<Card>>>,
     pub class: Class,

@@ -10,7 +10,7 @@ use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use guildhall_host::{Frames, Task};
-use guildhall_protocol::{Card, Hint, PublicKey, Signed, Status};
+use guildhall_protocol::{Card, Hint, Signed, Status};
 use guildhall_trunk::{Action, Down, Event, HomeEnd, RequestId, Up};
 use tokio::time::{Instant, sleep_until};
 
@@ -71,7 +71,7 @@ impl Connection {
         commands: UnboundedReceiver<Command>,
     ) -> Self {
         let base = &upstreams.base;
-        let ways = Ways::new(base, upstream.card());
+        let ways = Ways::new(base, upstream.card(), upstream.owner);
         let (seed, now) = (base.serving.host.random.bytes(), Instant::now().into_std());
         let machine = HomeEnd::new(ways.authority(), ways.counts(), seed, now);
         let (upstream, lingering) = (Arc::downgrade(&upstream), Some(upstream));
@@ -90,8 +90,8 @@ impl Connection {
         }
     }
 
-    /// Runs until nobody holds its [`Upstream`]. Returns the authority's key.
-    pub async fn run(mut self) -> PublicKey {
+    /// Runs until nobody holds its [`Upstream`].
+    pub async fn run(mut self) {
         let mut input = Some(Input::Due);
         while let Some((taken, upstream)) = input.zip(self.upstream.upgrade()) {
             self.take(taken, &upstream);
@@ -106,7 +106,6 @@ impl Connection {
             drop(upstream);
             input = self.next_input().await;
         }
-        self.ways.authority()
     }
 
     async fn next_input(&mut self) -> Option<Input> {
@@ -224,7 +223,7 @@ impl Connection {
             return;
         }
         if card.value.hint != ours.value.hint {
-            self.ways = Ways::new(&self.upstreams.base, card.clone());
+            self.ways = Ways::new(&self.upstreams.base, card.clone(), upstream.owner);
             self.probes.clear();
             let (siblings, replicas) = self.ways.counts();
             self.handle(Event::Moved { siblings, replicas });

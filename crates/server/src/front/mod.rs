@@ -179,7 +179,7 @@ impl ServesUsers for Front {
     async fn request_status(&self, group: GroupId) -> Result<Status, Problem> {
         self.uplink.standing.borrow().is_connected.then_some(()).ok_or(Problem::Unavailable)?;
         let authority = self.uplink.known(group).map(|known| known.chain.current().server);
-        match authority.and_then(|server| self.home.outage(server)) {
+        match authority.and_then(|server| self.home.outage(group, server)) {
             // As its replicas would say, who have no quorum.
             Some(_) if authority == Some(self.uplink.config.hint.server) => {
                 Err(Problem::Unavailable)

@@ -117,8 +117,13 @@ fn a_sibling_that_lags_shows_neither_a_former_authority_nor_a_rival_what_the_hom
                 opening: None,
                 card: None,
             };
-            let via =
-                ViaReplica { authority: site.key(), card: None, class: Class::Join(user.id), up };
+            let via = ViaReplica {
+                authority: site.key(),
+                owner: 0,
+                card: None,
+                class: Class::Join(user.id),
+                up,
+            };
             wire.raw((&home, 0), Route::Sibling, SiblingRequest::Trunk(via).to_bytes()).await;
             named.extend(meter.calls(Called::is_open).iter().map(|called| match called.up() {
                 Some(Up::Pass { held: Some(held), .. }) => held.streams.len(),
