@@ -1,30 +1,32 @@
 //! Passes an open or a read up its trunk, and fills in what the authority leaves out of the answer.
 //!
-//! The replica that has the trunk does this, also for its siblings' users: it follows every stream
-//! that any of them does, and it has each batch first.
+//! The replica that has the trunk does this for its siblings' users too, since it follows every stream
+//! that any of them does. A sibling keeps what those whole answers show. Once it holds all that an
+//! ask needs, it fills the answer in itself, and the replica only passes bytes on.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use guildhall_link::decode_frame;
 use guildhall_protocol::limits::SNAPSHOT_STREAMS_MAX;
 use guildhall_protocol::{
-    Ask, Frame, Head, Open, Operation, Problem, Request, Signed, Staples, Statement, StreamId,
-    StreamSnapshot, Want, Wanted, Window,
+    Ask, Frame, GroupId, Head, Open, Operation, Problem, Request, Signed, Staples, Statement,
+    StreamId, StreamSnapshot, Want, Wanted, Window,
 };
 use guildhall_tail::{FeedGuard, Hub};
 use guildhall_trunk::{Class, Down, Held, Kept, Thin, Up};
 use metrics::counter;
 use tokio::time::Instant;
 
-use super::Upstreams;
+use super::{Upstreams, pages};
 use crate::upstream::{Place, Upstream};
 
 /// How long the batches that follow an answer are taken in for a tail that has not begun.
 const TAIL_EXPECTED_FOR: Duration = Duration::from_secs(1);
 
-type Snapshot = (Signed<Statement>, Vec<StreamSnapshot>);
+pub(super) type Snapshot = (Signed<Statement>, Vec<StreamSnapshot>);
 type Guards = BTreeMap<StreamId, FeedGuard>;
 
 /// A whole answer.
@@ -78,10 +80,13 @@ impl Upstreams {
         up: &Up,
     ) -> Result<Answered, Problem> {
         let as_it_is = async || upstream.call(class, up).await.map(Answered::from);
-        let Up::Pass { tenure, ref request, .. } = *up else { return as_it_is().await };
+        let Up::Pass { tenure, ref request, ref held, .. } = *up else { return as_it_is().await };
         let Request::Ask(Signed { value: ask, .. }) = &request.request else {
             return as_it_is().await;
         };
+        if held.as_ref().is_some_and(|held| suffices(held, ask)) {
+            return as_it_is().await;
+        }
         let (began, wanted) = (Instant::now(), &request.wanted);
         let mut passing =
             Passing { upstream, class, up, ask, wanted, tenure, began, is_repeated: false };
@@ -158,11 +163,7 @@ impl Upstreams {
             let is_fed = |hub: &&Arc<Hub>| open.tail.is_some() || hub.feed(stream).is_some();
             Some(hub.as_ref().filter(is_fed)?.guard(stream))
         };
-        // A stream that is joined brings its settings, even if nothing is wanted of it.
-        let joined = open.joins.iter().map(|join| join.stream).chain([group.stream()]);
-        let bare = joined.map(|stream| Want { stream, known: None, window: Window::NONE });
-        let wants = bare.chain(open.wants.iter().copied());
-        let wants = BTreeMap::from_iter(wants.map(|want| (want.stream, want)));
+        let wants = wants_of(group, open);
         // Guarded first, so that no batch which the authority counts on can be dropped.
         let mut guards = Guards::from_iter(wants.keys().filter_map(|it| Some((*it, guard(*it)?))));
         let kept = wants.iter().map(|(stream, want)| (*stream, self.kept_for(passing, want)));
@@ -179,14 +180,17 @@ impl Upstreams {
             staples: staples.as_deref().map(Staples::digest),
         };
         let answer = passing.send(turn, held).await?;
-        let Some((Down::Thin(thin), additions)) = Down::with_additions(&answer) else {
-            // A sibling has made it whole, or it is no snapshot.
-            let heads = open.tail.and_then(|_| Frame::snapshot_heads(&answer));
-            return Ok(Some(Answered { frame: answer, heads }));
-        };
-        count_answer(open, u64::from(!passing.is_repeated), answer.len() as u64);
-        let Some((statement, streams)) = fill(*thin, tenure, kept, &guards).await else {
-            return Ok(None);
+        let ((statement, streams), staples) = match Down::with_additions(&answer) {
+            Some((Down::Thin(thin), additions)) => {
+                count_answer(open, u64::from(!passing.is_repeated), answer.len() as u64);
+                let Some(whole) = fill(*thin, tenure, kept, &guards).await else { return Ok(None) };
+                (whole, Some(self.staples.complete(vouched, Staples::among(additions), staples)))
+            }
+            _ => match decode_frame(&answer) {
+                // A sibling has made it whole.
+                Ok(Frame::Snapshot { statement, streams }) => ((statement, streams), None),
+                _ => return Ok(Some(answer.into())),
+            },
         };
 
         let (mut unfollowed, is_past) = (Vec::new(), self.is_past(passing));
@@ -206,9 +210,33 @@ impl Upstreams {
             self.hold(unfollowed, TAIL_EXPECTED_FOR);
         }
         let heads = open.tail.map(|_| statement.value.heads.clone());
-        let staples = self.staples.complete(vouched, Staples::among(additions), staples);
-        let frame = staples.added_to(Frame::Snapshot { statement, streams }.to_bytes());
+        let snapshot = Frame::Snapshot { statement, streams };
+        let frame = staples.map_or(answer, |staples| staples.added_to(snapshot.to_bytes()));
         Ok(Some(Answered { frame, heads: heads.filter(|it| it.len() <= SNAPSHOT_STREAMS_MAX) }))
+    }
+}
+
+/// A stream that is joined brings its settings, even if nothing is wanted of it.
+fn wants_of(group: GroupId, open: &Open) -> BTreeMap<StreamId, Want> {
+    let joined = open.joins.iter().map(|join| join.stream).chain([group.stream()]);
+    let bare = joined.map(|stream| Want { stream, known: None, window: Window::NONE });
+    bare.chain(open.wants.iter().copied()).map(|want| (want.stream, want)).collect()
+}
+
+/// Whether what a sibling has `held` spares the answer to `ask` as much as this replica could. That is
+/// never so for a screen of every commit, since only the trunk's end knows which are on their way.
+fn suffices(held: &Held, ask: &Ask) -> bool {
+    let has_screen = |want: &Want| {
+        held.streams.get(&want.stream).is_some_and(|held| held.settings.is_some())
+            && (want.window.skips() || want.window.count() == 0)
+    };
+    match &ask.operation {
+        Operation::Open(open) => wants_of(ask.group, open).values().all(has_screen),
+        Operation::Read(want) if want.window.skips() => has_screen(want),
+        Operation::Read(want) => {
+            held.streams.get(&want.stream).is_some_and(|held| pages::has_all(want, &held.runs))
+        }
+        _ => false,
     }
 }
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use guildhall_link::decode_frame;
 use guildhall_machine::TenureId;
 use guildhall_machine::history::{BLOCK_SLOTS, block_positions, blocks_of};
 use guildhall_protocol::tree::SIZE_MAX;
@@ -17,7 +18,7 @@ use guildhall_trunk::{Down, Held, Kept, Thin};
 use metrics::counter;
 
 use super::Upstreams;
-use super::answers::Passing;
+use super::answers::{Passing, Snapshot};
 use super::cache::blocks_wanted;
 use super::coming::{Claim, Origin};
 
@@ -37,6 +38,16 @@ fn lacking(want: &Want, kept: &Kept) -> Vec<u64> {
         kept.runs.iter().all(|(run, _)| run.end <= start || end <= run.start)
     };
     blocks_wanted(want).filter(is_lacking).collect()
+}
+
+/// The blocks that lie wholly within `positions`. No others are kept.
+fn whole_blocks(Positions { start, end }: Positions) -> Positions {
+    start.div_ceil(BLOCK_SLOTS)..end / BLOCK_SLOTS
+}
+
+/// Whether `runs` have each block of `want` that can be kept.
+pub(super) fn has_all(want: &Want, runs: &[Positions]) -> bool {
+    whole_blocks(want.window.within(0..SIZE_MAX)).all(|it| runs.contains(&block_positions(it)))
 }
 
 impl Passing<'_> {
@@ -89,8 +100,7 @@ impl Upstreams {
         let turn = passing.upstream.turn(passing.class).await?;
         let mut kept = self.kept_for(passing, &want);
         let counts_on_others = needed.is_none() && !passing.is_repeated;
-        let Positions { start, end } = needed.unwrap_or(want.window.within(0..SIZE_MAX));
-        let whole = start.div_ceil(BLOCK_SLOTS)..end / BLOCK_SLOTS;
+        let whole = whole_blocks(needed.unwrap_or(want.window.within(0..SIZE_MAX)));
         let (claim, mut awaited) =
             self.coming.claim(passing.origin(&want), lacking(&want, &kept), whole);
         if !counts_on_others || self.is_past(passing) {
@@ -103,6 +113,14 @@ impl Upstreams {
             Held { trunk: None, streams: BTreeMap::from([(want.stream, held)]), ..Held::default() };
         let answer = passing.send(turn, held).await?;
         let Some((Down::Thin(thin), additions)) = Down::with_additions(&answer) else {
+            // A sibling has made it whole, or it is no page.
+            let (keep, whole) = (self.keeper(passing, want, claim), answer.clone());
+            let take = async move {
+                if let Ok(Frame::Snapshot { statement, streams }) = decode_frame(&whole) {
+                    keep(&(statement, streams));
+                }
+            };
+            self.base.serving.host.threads.history(take).await;
             return Ok(Outcome::Whole(answer));
         };
         let gaps = Vec::from_iter(thin.gaps().flat_map(|(_, gaps)| gaps.to_vec()));
@@ -121,20 +139,15 @@ impl Upstreams {
         Ok(whole.map_or(Outcome::Misfit, |it| Outcome::Whole(additions.added_to(it))))
     }
 
-    /// Makes the answer whole, and keeps its blocks before it gives up the `claim` on them.
-    async fn fill_page(
+    /// What keeps a whole page's blocks, and then gives up the `claim` on them.
+    fn keeper(
         self: &Arc<Self>,
-        passing: &Passing<'_>,
-        (want, kept): (Want, Kept),
-        thin: Thin,
+        passing: &Passing,
+        want: Want,
         claim: Claim,
-    ) -> Option<Bytes> {
+    ) -> impl FnOnce(&Snapshot) + use<> {
         let (this, ask, is_past) = (self.clone(), passing.ask.clone(), self.is_past(passing));
-        let fill = async move {
-            let gaps = thin.gaps().flat_map(|(_, gaps)| gaps);
-            let hits = gaps.fold(0, |sum: u64, it| sum.wrapping_add(it.end.wrapping_sub(it.start)));
-            let (statement, streams) = thin.fill([(want.stream, kept)].into())?;
-            counter!("guildhall_cached_slots_served_total").increment(hits);
+        move |(statement, streams)| {
             if want.window.skips() {
                 let feed = this.hubs.get(&ask.group).and_then(|hub| hub.feed(want.stream));
                 if let Some(feed) = feed.filter(|_| !is_past)
@@ -144,9 +157,28 @@ impl Upstreams {
                     this.screens.take_messages(ask.group, &feed, head, page);
                 }
             } else if let Some(known) = this.base.directory.known(ask.group) {
-                this.cache.keep(&known.chain, (&ask, want.stream), &statement, &streams);
+                this.cache.keep(&known.chain, (&ask, want.stream), statement, streams);
             }
             drop(claim);
+        }
+    }
+
+    /// Makes the answer whole, and keeps it.
+    async fn fill_page(
+        self: &Arc<Self>,
+        passing: &Passing<'_>,
+        (want, kept): (Want, Kept),
+        thin: Thin,
+        claim: Claim,
+    ) -> Option<Bytes> {
+        let keep = self.keeper(passing, want, claim);
+        let fill = async move {
+            let gaps = thin.gaps().flat_map(|(_, gaps)| gaps);
+            let hits = gaps.fold(0, |sum: u64, it| sum.wrapping_add(it.end.wrapping_sub(it.start)));
+            let whole = thin.fill([(want.stream, kept)].into())?;
+            counter!("guildhall_cached_slots_served_total").increment(hits);
+            keep(&whole);
+            let (statement, streams) = whole;
             Some(Frame::Snapshot { statement, streams }.to_bytes())
         };
         self.base.serving.host.threads.history(fill).await

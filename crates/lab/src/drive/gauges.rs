@@ -40,7 +40,7 @@ pub async fn read_counters(world: Arc<World>, cluster: Arc<Cluster>) {
             world.recorder.part().requests.extend((count > 0).then_some(requests));
         })
     });
-    let opens = cluster.ids.iter().filter(|id| id.server == 0 && id.front().is_none()).map(|&id| {
+    let opens = cluster.ids.iter().filter(|id| id.server == 0).map(|&id| {
         let names = [
             "guildhall_trunk_open_answers_total",
             "guildhall_trunk_open_answer_bytes_total",

@@ -1,8 +1,8 @@
 //! Fronts: processes with no disk that hold a server's users.
 
 use futures::future::join_all;
-use guildhall_client::{Options, Session};
-use guildhall_protocol::{Content, Hint, Policy};
+use guildhall_client::{Options, Session, View};
+use guildhall_protocol::{Content, Hint, Policy, TailMode};
 use guildhall_server::{Config, Front, FrontConfig, FrontRefusal};
 use guildhall_testhost::Uplink;
 
@@ -57,6 +57,32 @@ fn a_stream_crosses_once_to_a_home_with_many_fronts_and_follows_a_handoff() {
         crossed.for_each(|(now, before)| assert!((100_000..150_000).contains(&(now - before))));
         let _second = scene.hand_off("second").await;
         assert_eq!(assert_no_gap(&scene, &mut sessions, start).await, 0);
+    });
+}
+
+#[test]
+fn a_front_fills_in_the_screens_and_pages_that_it_has_had_and_obeys_a_purge() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        scene.world.set_uplink(&home.config.replicas, Uplink::default());
+        let fronts = Fronts::new(&scene, &home, 1).await;
+        let last = scene.repeat(scene.stream, &"x".repeat(1000), 638).await;
+        let light = View { tail: Some(TailMode::Messages), ..View::default() };
+        let crossed = || scene.world.uplink_bytes("home:0").into_iter().sum::<u64>();
+        let visit = async || {
+            let (user, before) = (fronts.resident(&scene).await, crossed());
+            let mut session = user.group.join(&scene.link, &light).await.unwrap();
+            let screen = texts(&delivered(&catch_up(&mut session).await, scene.stream)).len();
+            let pages = texts(&history(&user.group, scene.stream).await).len();
+            (session, (screen, pages), crossed() - before)
+        };
+        let (_stays, seen, bytes) = visit().await;
+        assert!(seen == (50, 638) && bytes > 1_300_000, "{seen:?} {bytes}");
+        let (_, seen, bytes) = visit().await;
+        assert!(seen == (50, 638) && bytes < 40_000, "{seen:?} {bytes}");
+        scene.owner.purge(scene.stream, vec![100..101, last..last + 1]).await.unwrap();
+        assert_eq!(visit().await.1, (49, 636));
     });
 }
 
