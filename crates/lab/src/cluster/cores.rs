@@ -33,19 +33,19 @@ impl Cores {
         let mut shared = allowed()?;
         let count = shared.len();
         shared.rotate_left(turn % count);
-        let named = here
-            .iter()
-            .filter(|id| plan.federation.servers[id.server].named && id.front().is_none());
-        let replicas = Vec::from_iter(named.map(|id| (id.server, id.replica)));
-        let each = plan.scenario.federation.replica_cores.unwrap_or(0);
-        let wanted = replicas.len() * each;
+        let spec = &plan.scenario.federation;
+        let own_cores = |id: &ReplicaId| match id.front() {
+            Some(_) => spec.front_cores,
+            None => spec.replica_cores.filter(|_| plan.federation.servers[id.server].named),
+        };
+        let replicas = here.iter().filter_map(|id| Some(((id.server, id.replica), own_cores(id)?)));
+        let wanted: usize = replicas.clone().map(|(_, cores)| cores).sum();
         let (mut pinned, mut shortage) = (HashMap::new(), None);
         if wanted > 0 && wanted + SHARED_CORES_MIN > count {
             shortage =
                 Some(format!("replicas were not pinned: they want {wanted} of {count} cores"));
         } else if wanted > 0 {
-            let mut take = || shared.split_off(shared.len() - each);
-            pinned.extend(replicas.into_iter().map(|replica| (replica, take())));
+            pinned.extend(replicas.map(|(id, cores)| (id, shared.split_off(shared.len() - cores))));
         }
         let busy_pagers = plan.scenario.pagers.iter().map(|block| {
             let page_s = f64::from(block.page_commits) * PAGED_SLOT_S;

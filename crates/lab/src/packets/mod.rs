@@ -99,7 +99,9 @@ pub fn run(arguments: &PacketsArguments) -> anyhow::Result<u8> {
     let mut shares = Vec::new();
     for index in 0..count {
         // Hosts that pin replicas would all choose the same cores.
-        let is_apart = scenario.federation.replica_cores.is_some() && cores.len() >= count;
+        let is_apart =
+            scenario.federation.replica_cores.or(scenario.federation.front_cores).is_some()
+                && cores.len() >= count;
         let own = Vec::from_iter(cores.iter().copied().skip(index).step_by(count));
         let mut share = tethered(&std::env::current_exe()?, if is_apart { &own } else { &cores })?;
         share.arg("share").arg(path).arg("--hosts").arg(out.join("hosts"));

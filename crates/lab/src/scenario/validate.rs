@@ -180,6 +180,7 @@ fn federation_and_clients(place: &Place, clients_place: &Place) -> Checked {
     place.within("users", federation.users, 1..=100_000_000)?;
     place.within("server_size_zipf", federation.server_size_zipf, ZIPF)?;
     place.within("replica_cores", federation.replica_cores, 1..=1_024)?;
+    place.within("front_cores", federation.front_cores, 1..=1_024)?;
     federation.fronts.iter().try_for_each(|fronts| place.within("fronts", *fronts, 0..=1_000))?;
     place.within("fronts", federation.fronts.iter().sum::<u32>(), 0..=10_000)?;
     place.server("fronts", federation.fronts.len().saturating_sub(1))?;

@@ -16,6 +16,8 @@ pub struct Federation {
     /// For each server, from the largest on.
     #[serde(default)]
     pub fronts: Vec<u32>,
+    /// Pins each front to so many cores of its own.
+    pub front_cores: Option<usize>,
 }
 
 /// `[network]`.
