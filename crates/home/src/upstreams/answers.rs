@@ -234,7 +234,7 @@ fn suffices(held: &Held, ask: &Ask) -> bool {
         Operation::Open(open) => wants_of(ask.group, open).values().all(has_screen),
         Operation::Read(want) if want.window.skips() => has_screen(want),
         Operation::Read(want) => {
-            held.streams.get(&want.stream).is_some_and(|held| pages::has_all(want, &held.runs))
+            held.streams.get(&want.stream).is_some_and(|held| pages::has_all(want, held))
         }
         _ => false,
     }

@@ -14,7 +14,7 @@ use guildhall_machine::TenureId;
 use guildhall_machine::history::{BLOCK_SLOTS, block_positions, blocks_of};
 use guildhall_protocol::tree::SIZE_MAX;
 use guildhall_protocol::{Frame, Positions, Problem, Want};
-use guildhall_trunk::{Down, Held, Kept, Thin};
+use guildhall_trunk::{Down, Held, HeldStream, Kept, Thin};
 use metrics::counter;
 
 use super::Upstreams;
@@ -45,9 +45,11 @@ fn whole_blocks(Positions { start, end }: Positions) -> Positions {
     start.div_ceil(BLOCK_SLOTS)..end / BLOCK_SLOTS
 }
 
-/// Whether `runs` have each block of `want` that can be kept.
-pub(super) fn has_all(want: &Want, runs: &[Positions]) -> bool {
-    whole_blocks(want.window.within(0..SIZE_MAX)).all(|it| runs.contains(&block_positions(it)))
+/// Whether each block of `want` that can be kept is `held`, up to the end of the stream's screen.
+pub(super) fn has_all(want: &Want, held: &HeldStream) -> bool {
+    let screen = held.runs.last().filter(|_| held.settings.is_some());
+    let mut blocks = whole_blocks(want.window.within(0..screen.map_or(SIZE_MAX, |it| it.end)));
+    blocks.all(|block| held.runs.iter().any(|run| run.contains(&(block * BLOCK_SLOTS))))
 }
 
 impl Passing<'_> {

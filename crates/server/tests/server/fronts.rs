@@ -65,11 +65,10 @@ fn a_front_fills_in_the_screens_and_pages_that_it_has_had_and_obeys_a_purge() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let home = scene.home("home").await;
-        scene.world.set_uplink(&home.config.replicas, Uplink::default());
         let fronts = Fronts::new(&scene, &home, 1).await;
         let last = scene.repeat(scene.stream, &"x".repeat(1000), 638).await;
         let light = View { tail: Some(TailMode::Messages), ..View::default() };
-        let crossed = || scene.world.uplink_bytes("home:0").into_iter().sum::<u64>();
+        let crossed = || fronts.taps[0].received_bytes();
         let visit = async || {
             let (user, before) = (fronts.resident(&scene).await, crossed());
             let mut session = user.group.join(&scene.link, &light).await.unwrap();
@@ -78,7 +77,7 @@ fn a_front_fills_in_the_screens_and_pages_that_it_has_had_and_obeys_a_purge() {
             (session, (screen, pages), crossed() - before)
         };
         let (_stays, seen, bytes) = visit().await;
-        assert!(seen == (50, 638) && bytes > 1_300_000, "{seen:?} {bytes}");
+        assert!(seen == (50, 638) && bytes > 638_000, "{seen:?} {bytes}");
         let (_, seen, bytes) = visit().await;
         assert!(seen == (50, 638) && bytes < 40_000, "{seen:?} {bytes}");
         scene.owner.purge(scene.stream, vec![100..101, last..last + 1]).await.unwrap();

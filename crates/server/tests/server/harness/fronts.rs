@@ -3,15 +3,18 @@
 use std::sync::Arc;
 
 use guildhall_client::Options;
+use guildhall_host::Host;
 use guildhall_protocol::Hint;
 use guildhall_server::{Front, FrontConfig};
 
-use super::{Scene, Site, User, seconds, within};
+use super::{Scene, Site, Tap, User, seconds, within};
 
 pub struct Fronts {
     /// What their users call.
     pub hint: Hint,
     pub all: Vec<Arc<Front>>,
+    /// Between each and the replicas.
+    pub taps: Vec<Arc<Tap>>,
 }
 
 impl Fronts {
@@ -23,13 +26,15 @@ impl Fronts {
             let (node, replicas) = (scene.world.node(address), site.config.replicas.clone());
             let config =
                 FrontConfig { hint: site.hint(), replicas, front, address: address.clone() };
-            let front = Front::start(node.start(Some(site.key().0)), config);
+            let host = node.start(Some(site.key().0));
+            let tap = Arc::new(Tap::new(host.net.clone()));
+            let front = Front::start(Host { net: tap.clone(), ..host }, config);
             node.serve(front.clone());
-            front
+            (front, tap)
         };
-        let all = Vec::from_iter(addresses.iter().enumerate().map(start));
+        let (all, taps): (Vec<_>, _) = addresses.iter().enumerate().map(start).unzip();
         within(seconds(10), "the fronts serve", || all.iter().all(|it| it.status().serving)).await;
-        Self { hint: Hint { server: site.key(), addresses }, all }
+        Self { hint: Hint { server: site.key(), addresses }, all, taps }
     }
 
     /// Someone who has registered through the fronts, and can reach nothing but them.

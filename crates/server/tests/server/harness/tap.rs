@@ -33,6 +33,10 @@ impl Tap {
         contains(&self.received.lock(), marker.as_bytes())
     }
 
+    pub fn received_bytes(&self) -> usize {
+        self.received.lock().len()
+    }
+
     pub fn requests(&self) -> Vec<Request> {
         self.requests.lock().clone()
     }
