@@ -17,7 +17,7 @@ use guildhall_trunk::Up;
 use crate::harness::*;
 
 #[test]
-fn a_home_has_four_trunks_and_a_fifth_closes_the_oldest() {
+fn a_home_has_twelve_trunks_and_a_further_one_closes_the_oldest() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let (wire, at) = (scene.wire(Some(key_of("fresh").public())), (&scene.first, 0));
@@ -26,8 +26,8 @@ fn a_home_has_four_trunks_and_a_fifth_closes_the_oldest() {
             trunks.push(wire.trunk(at, trunk, []).await);
         }
         let ended = join_all(trunks.iter_mut().map(|trunk| drain(trunk, ms(100)))).await;
-        assert_eq!(ended.iter().position(|(_, has_ended)| !has_ended), Some(16));
-        assert_eq!(scene.first.status(0).open_trunks, 4);
+        assert_eq!(ended.iter().position(|(_, has_ended)| !has_ended), Some(8));
+        assert_eq!(scene.first.status(0).open_trunks, 12);
     });
 }
 
