@@ -90,6 +90,8 @@ export function virtualTime(context: TestContext) {
   context.mock.timers.enable({ apis: ["setTimeout", "Date"] });
   context.mock.method(performance, "now", () => Date.now());
   context.mock.method(Math, "random", () => 0.5);
+  // Other threads take real time, so signatures are checked on this one.
+  context.mock.method(crypto.subtle, "importKey", () => Promise.reject());
   return async (promise: Promise<unknown>): Promise<unknown> => {
     const outcomes: unknown[] = [];
     promise.catch((error) => error).then((outcome) => outcomes.push(outcome));

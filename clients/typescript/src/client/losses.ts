@@ -82,8 +82,9 @@ export class Losses {
   /** Messages make way first, since losing anything else can let someone in. */
   private keep(own: Own): void {
     const { stream, entry } = own.addressed;
-    this.drop((old) => old.addressed.entry.signature === entry.signature && nameOfOwn(old) !== nameOfOwn(own));
-    this.own = this.own.filter((old) => nameOfOwn(old) !== nameOfOwn(own));
+    const isOther = (old: Own) => old.place.position !== own.place.position || old.addressed.stream !== stream;
+    this.drop((old) => old.addressed.entry.signature === entry.signature && isOther(old));
+    this.own = this.own.filter(isOther);
     this.forgetPurged(stream, entry.content);
     this.own.push(own);
     let bytes = this.own.reduce((sum, it) => sum + it.bytes, 0);

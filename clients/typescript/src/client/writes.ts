@@ -71,7 +71,7 @@ export class Writes {
       const ready = (enter: (now: number) => void) => {
         call.enter = enter;
         // Calls that were made together get here together, and share a request.
-        queueMicrotask(() => this.flush());
+        queueMicrotask(() => this.calls[0]?.enter && this.flush());
       };
       prepared.then(
         (entries) => ready((now) => resolve(Promise.all(entries.map((entry) => this.add(entry, call, leaving, now))))),
@@ -102,7 +102,8 @@ export class Writes {
   /** Sends the oldest unanswered writes that fit the window, if one of them is not under way. */
   private flush(): void {
     const now = performance.now();
-    while (this.calls[0]?.enter) this.calls.shift()?.enter?.(now);
+    const signing = this.calls.findIndex(({ enter }) => !enter);
+    for (const { enter } of this.calls.splice(0, signing < 0 ? Infinity : signing)) enter?.(now);
     if (this.requests.size >= REQUESTS_MAX) return;
     const roomBytes = [...this.requests].reduce((room, { bytes }) => room - bytes, this.windowBytes);
     const writes: Write[] = [];

@@ -75,7 +75,7 @@ export function signatureHolds(key: Key, digest: Hash, signature: Hex): boolean 
 
 export type Claim = Readonly<Parameters<typeof signatureHolds>>;
 
-/** As `signatureHolds` of each. A browser's own Ed25519 is ten times faster, but only its yes counts. */
+/** As `signatureHolds` of each. The platform's own Ed25519 runs on other threads, but only its yes counts. */
 export async function allHold(claims: readonly Claim[]): Promise<boolean> {
   const keys = new Map<Key, Promise<CryptoKey>>();
   const isVouchedFor = async ([key, digest, signature]: Claim) => {
@@ -85,7 +85,7 @@ export async function allHold(claims: readonly Claim[]): Promise<boolean> {
     return !isSmall(key) && subtle.verify("Ed25519", imported, hexToBytes(signature), message(digest));
   };
   // An older browser, or a page without TLS, has no such verifier.
-  const vouched = native ? [] : await Promise.all(claims.map((claim) => isVouchedFor(claim).catch(() => false)));
+  const vouched = await Promise.all(claims.map((claim) => isVouchedFor(claim).catch(() => false)));
   return claims.every((claim, index) => vouched[index] || signatureHolds(...claim));
 }
 
