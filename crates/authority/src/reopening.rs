@@ -134,16 +134,15 @@ impl Authority {
         let outdone = view.groups.get(&ours.tenure()).filter(|it| it.tenure.governs());
         let outdone = outdone.filter(|it| it.tenure.chain.contest(&known.chain).is_better());
         if let Some(copy) = view.stopped(group).or(outdone) {
-            let due = known.chain.loss_order_for(own, &copy.tenure.chain);
-            let branch =
-                if due.overrules.is_some() { &copy.tenure.chain } else { &known.chain }.clone();
-            if order.value != due {
+            let due = known.chain.overruling(own, &copy.tenure.chain);
+            let branch = if due.is_some() { &copy.tenure.chain } else { &known.chain }.clone();
+            if order.value.alone() != branch.loss_order(own) || order.value.overruling() != due.as_ref() {
                 return Ok(Frame::Chain(replica.chain_part(&Known::new(branch, known.card), 0)));
             }
-            let owner = known.chain.provisions().owner_key;
+            let claims = order.claims(branch.provisions().owner_key);
             if !copy.may_declare_loss(&branch, own, true)
-                || branch.provisions().owner_key != owner
-                || !replica.signatures.holds(group, order.claim(owner)).await
+                || branch.owner() != known.chain.owner()
+                || replica.signatures.check(group, claims).await.contains(&false)
             {
                 return Err(Problem::NotAllowed.into());
             }

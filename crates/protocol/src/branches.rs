@@ -104,13 +104,12 @@ impl Chain {
     /// Whether the owner of `rival` has left it for this branch, and signed nothing there since. Two
     /// branches cannot overrule each other, since each order would hold the other's hash.
     fn overrules(&self, rival: &Self, fork: usize) -> bool {
-        let (left, owner) = (Some(rival.last_strong()), rival.provisions().owner_key);
-        let at = self.records()[fork..].iter().rposition(|record| {
+        let left = (rival.last_strong(), rival.provisions().owner_key);
+        self.records()[fork..].iter().any(|record| {
             let Record::Loss(loss) = record else { return false };
-            loss.value.order.as_ref().is_some_and(|order| order.value.overrules == left)
-        });
-        let before = at.and_then(|at| self.up_to(fork + at).ok());
-        before.is_some_and(|before| before.provisions().owner_key == owner)
+            let overruling = loss.value.order.as_ref().and_then(|order| order.value.overruling());
+            overruling.is_some_and(|it| (it.record, it.owner_key) == left)
+        })
     }
 
     /// The branch that `part` is the end of, if it verifies and is a rival of this one.

@@ -320,7 +320,10 @@ impl Chain {
                     && self.admits(value) =>
             {
                 claims.push(signed.claim(value.server));
-                claims.extend(value.order.iter().map(|order| order.claim(owner_key)));
+                claims.extend(value.order.iter().flat_map(|order| order.claims(owner_key)));
+                if let Some(left) = value.order.as_ref().and_then(|it| it.value.overruling()) {
+                    self.provisions.keep(left, self.owner);
+                }
                 claims.extend(value.entrustment.map(|it| self.entrustment(value.server, it)));
                 (loss, copied, self.provisions.standby) = (value.number, Some(value.copied), None);
                 (value.version, Some((value.server, value.key)))

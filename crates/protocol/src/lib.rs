@@ -90,7 +90,7 @@ pub use invite::{Hint, InviteLink, LinkError};
 pub use keyring::{KeyError, Keyring};
 pub use keys::{Claim, SecretKey, Signed};
 pub use ledger::{Ledger, Refold, ReplayError};
-pub use loss::{LOSS_STEP_MAX, Loss, LossOrder, NewOwner};
+pub use loss::{LOSS_STEP_MAX, Loss, LossOrder, NewOwner, Overruling};
 pub use makers::Makers;
 pub use mandate::{Mandate, Terms};
 #[cfg(feature = "planted")]

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::tagged;
 use crate::{
-    Chain, Claim, Content, GroupId, Hash, PublicKey, RECORD_VERSION, SecretKey, Signature, Signed,
-    Tag, Tenure, Time, hash,
+    Chain, Claim, Content, GroupId, Hash, Provisions, PublicKey, RECORD_VERSION, SecretKey, Signature, Signed,
+    Tag, Tagged, Tenure, Time, hash,
 };
 
 /// How far a loss number may be above its chain's last. With the limit on records, this keeps every
@@ -24,8 +24,51 @@ pub struct LossOrder {
     /// The last record that an owner has signed.
     pub after: Hash,
     pub server: PublicKey,
-    /// The same of a rival branch, which its owner thereby leaves for this one.
-    pub overrules: Option<Hash>,
+    pub overrules: Option<Box<Signed<Overruling>>>,
+}
+
+/// An owner's word that she leaves a branch for that of an order. It has a signature of its own, since
+/// the two branches may know her by different keys.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Overruling {
+    /// The hash of that order, [alone](LossOrder::alone).
+    pub order: Hash,
+    /// The last record that an owner has signed on the branch that she leaves.
+    pub record: Hash,
+    /// What signs for her there, and so signs this.
+    pub owner_key: PublicKey,
+    /// Whether the standing order is given there.
+    pub has_standing_order: bool,
+}
+
+impl LossOrder {
+    /// The same order, overruling nothing.
+    pub fn alone(&self) -> Self {
+        Self { overrules: None, ..*self }
+    }
+
+    /// What it overrules, without the signature.
+    pub fn overruling(&self) -> Option<&Overruling> {
+        self.overrules.as_ref().map(|signed| &signed.value)
+    }
+}
+
+impl Signed<LossOrder> {
+    /// Its signatures, on a branch with this `owner_key`.
+    pub fn claims(&self, owner_key: PublicKey) -> Vec<Claim> {
+        let overruling = self.value.overrules.iter().map(|it| it.claim(it.value.owner_key));
+        overruling.chain([self.claim(owner_key)]).collect()
+    }
+}
+
+impl Provisions {
+    /// Leaving a branch gives nobody back a power that `owner` took away there.
+    pub(crate) fn keep(&mut self, left: &Overruling, owner: PublicKey) {
+        self.has_standing_order &= left.has_standing_order;
+        if self.owner_key == owner {
+            self.owner_key = left.owner_key;
+        }
+    }
 }
 
 /// A server's declaration that it begins `tenure` from its copy. It follows the record `previous`.
@@ -57,7 +100,7 @@ pub struct NewOwner {
     pub is_admitted: bool,
 }
 
-tagged!(LossOrder => LossOrder, Loss => Loss);
+tagged!(LossOrder => LossOrder, Overruling => Overruling, Loss => Loss);
 
 impl Chain {
     /// The order that would let `server` declare a loss.
@@ -66,18 +109,17 @@ impl Chain {
         LossOrder { version, group, after: self.last_strong(), server, overrules: None }
     }
 
-    /// The order that would let `server` go on from a copy whose chain is `copy`. One with commits of
+    /// What an order needs to let `server` go on from a copy whose chain is `copy`. One with commits of
     /// a rival branch can only go on along that branch, so its order overrules this one.
-    pub fn loss_order_for(&self, server: PublicKey, copy: &Self) -> LossOrder {
-        match self.fork(copy) {
-            None => self.loss_order(server),
-            Some(_) => LossOrder { overrules: Some(self.last_strong()), ..copy.loss_order(server) },
-        }
+    pub fn overruling(&self, server: PublicKey, copy: &Self) -> Option<Overruling> {
+        let Provisions { owner_key, has_standing_order, .. } = *self.provisions();
+        let (order, record) = (copy.loss_order(server).digest(), self.last_strong());
+        self.fork(copy).map(|_| Overruling { order, record, owner_key, has_standing_order })
     }
 
     /// Whether the owner has signed no record here since `order`.
     pub fn awaits(&self, order: &LossOrder) -> bool {
-        order.overrules.unwrap_or(order.after) == self.last_strong()
+        order.overruling().map_or(order.after, |it| it.record) == self.last_strong()
     }
 
     /// The hash of the last record that an owner has signed.
@@ -155,9 +197,12 @@ impl Chain {
     /// Whether `loss` may be the next record, if it follows the last and its signatures hold.
     pub(crate) fn admits(&self, loss: &Loss) -> bool {
         let last = self.current().loss;
-        let due = |overrules| LossOrder { overrules, ..self.loss_order(loss.server) };
+        let is_due = |order: &LossOrder| {
+            let due = self.loss_order(loss.server);
+            order.alone() == due && order.overruling().is_none_or(|it| it.order == due.digest())
+        };
         (last + 1..=last + LOSS_STEP_MAX).contains(&loss.number)
-            && loss.order.as_ref().is_none_or(|it| it.value == due(it.value.overrules))
+            && loss.order.as_ref().is_none_or(|it| is_due(&it.value))
             && (self.may_declare_loss(loss.server, loss.order.is_some())
                 || loss.order.is_some() && loss.entrustment.is_some())
     }

@@ -139,9 +139,11 @@ export class Chain {
 
   /** Whether the owner of `rival` has left it for this branch, and signed nothing there since. */
   private overrules(rival: Chain, fork: number): boolean {
-    const named = this.records.map((it) => (it.kind === "Loss" ? it.value.order?.value.overrules : null));
-    const at = named.lastIndexOf(rival.lastStrong);
-    return at >= fork && this.upTo(at).provisions.owner_key === rival.provisions.owner_key;
+    const { lastStrong, provisions } = rival;
+    return this.records.slice(fork).some((record) => {
+      const left = record.kind === "Loss" ? record.value.order?.value.overrules?.value : null;
+      return left?.record === lastStrong && left.owner_key === provisions.owner_key;
+    });
   }
 
   /** The index of the first record in which `part` differs from this chain. */

@@ -63,13 +63,15 @@ function handoff({ provisions, tenures, current }: Chain, { succession, release 
   return { named: order.value, holds, begins, provisions: { ...provisions, standby } };
 }
 
-function loss({ group, last, lastStrong, provisions, tenures, current }: Chain, record: Of<"Loss">): Step {
+function loss({ group, last, lastStrong, owner, provisions, tenures, current }: Chain, record: Of<"Loss">): Step {
   const { tenure, server, key, number, copied, order, entrustment } = record.value;
+  const left = order?.value.overrules;
   check(tenure === tenures.length && number > current.loss && number <= current.loss + LOSS_STEP_MAX, "Chain.Link");
   if (order) {
-    const due = { version: RECORD_VERSION, group, after: lastStrong, server, overrules: order.value.overrules };
+    const due = hash.lossOrder({ version: RECORD_VERSION, group, after: lastStrong, server, overrules: null });
     const hasCopy = entrustment !== null || provisions.standby === server || tenures.some((it) => it.server === server);
-    check(hasCopy && hash.lossOrder(order.value) === hash.lossOrder(due), "Chain.Link");
+    check(hasCopy && hash.lossOrder({ ...order.value, overrules: null }) === due, "Chain.Link");
+    check(!left || left.value.order === due, "Chain.Link");
   } else {
     check(provisions.has_standing_order && !provisions.standby && current.server === server, "Chain.Link");
   }
@@ -77,9 +79,13 @@ function loss({ group, last, lastStrong, provisions, tenures, current }: Chain, 
   const holds = () =>
     signedBy(server, hash.loss, record) &&
     (!order || signedBy(provisions.owner_key, hash.lossOrder, order)) &&
+    (!left || signedBy(left.value.owner_key, hash.overruling, left)) &&
     (entrustment === null || signatureHolds(current.key, hash.entrustment(handoff), entrustment));
   const begins = { server, key, loss: number, copied };
-  return { named: record.value, holds, begins, provisions: { ...provisions, standby: null } };
+  // Leaving a branch gives nobody back a power that the owner took away there.
+  const owner_key = left && provisions.owner_key === owner ? left.value.owner_key : provisions.owner_key;
+  const has_standing_order = provisions.has_standing_order && (left?.value.has_standing_order ?? true);
+  return { named: record.value, holds, begins, provisions: { owner_key, has_standing_order, standby: null } };
 }
 
 function amended({ provisions, current }: Chain, { amendment, consent, witness }: Of<"Amendment">): Step {

@@ -192,6 +192,7 @@ pub fn chains() -> Vec<(&'static str, Vec<Record>, Option<&'static str>)> {
         })
     };
     let (link, signature) = (Some("Chain.Link"), Some("Chain.Signature"));
+    let [left, kept] = protected();
     vec![
         ("a weak reopening", after(&new, &[], weak), None),
         ("a weak reopening with no standing order", after(&old, &[], weak), link),
@@ -229,6 +230,11 @@ pub fn chains() -> Vec<(&'static str, Vec<Record>, Option<&'static str>)> {
         ("a recovery key's handoff", after(&new, &[Step::RecoveryKey], Step::Handoff("b")), None),
         ("the first key after it", after(&new, &[Step::RecoveryKey], ordered), signature),
         ("a new owner after it", after(&new, &[Step::RecoveryKey], Step::PassToAda), None),
+        ("an overruling", overruling(&left, "recovery", |_| {}), None),
+        ("a forged overruling", overruling(&left, "olga", |_| {}), signature),
+        ("another order's overruling", overruling(&left, "recovery", |it| it.order = Hash::ZERO), link),
+        ("the first key after an overruling", after(&kept, &[], ordered), signature),
+        ("no order after an overruling", after(&kept, &[], weak), link),
     ]
 }
 
@@ -239,7 +245,7 @@ pub fn contests() -> Value {
     let branches: [&[Step]; _] =
         [&[], &[weak], &[weak, weak, weak], &[higher], &[ordered], &[weak, Step::Handoff("b")]];
     let chains = branches.map(|steps| then(&founded(STANDING_CHARTER_VERSION), steps));
-    let chains = [&chains[..], &overrulings()].concat();
+    let chains = [&chains[..], &overrulings(), &protected()].concat();
     let row = |ours: &Chain| {
         let others = chains.iter().map(|other| ours.contest(other));
         let records = hex::encode(encode(ours.records()));
@@ -248,18 +254,45 @@ pub fn contests() -> Value {
     chains.iter().map(row).collect()
 }
 
+/// A weak loss, and then Olga's order with a word against `rival` that is changed, and signed by `signer`.
+fn overruling(rival: &Chain, signer: &str, change: impl Fn(&mut Overruling)) -> Vec<Record> {
+    let copy = then(&founded(STANDING_CHARTER_VERSION), &[Step::Loss("a", 0, None)]);
+    let mut word = rival.overruling(id("a"), &copy).unwrap();
+    change(&mut word);
+    let overrules = Some(key(signer).sign(word).into());
+    let order = key("olga").sign(LossOrder { overrules, ..copy.loss_order(id("a")) });
+    let loss = copy.loss((id("a"), id("tenure")), 0, 60, Some(order));
+    [copy.records(), &[Record::Loss(key("a").sign(loss))]].concat()
+}
+
+fn overruled(rival: &Chain, signer: &str, change: impl Fn(&mut Overruling)) -> Chain {
+    Chain::verify(rival.group(), &overruling(rival, signer, change)).unwrap()
+}
+
+/// A branch with Olga's recovery key and no standing order, and the one by which she overrules it.
+fn protected() -> [Chain; 2] {
+    let steps = [Step::RecoveryKey, Step::StandingOrder(false)];
+    let left = then(&founded(STANDING_CHARTER_VERSION), &steps);
+    [left.clone(), overruled(&left, "recovery", |_| {})]
+}
+
+#[test]
+fn a_branch_with_a_recovery_key_is_left_only_by_that_key_and_its_provisions_stay() {
+    let [left, kept] = protected();
+    assert_eq!([left.contest(&kept), kept.contest(&left)], [Contest::Wins, Contest::Loses]);
+    assert_eq!(kept.provisions(), left.provisions());
+    let stolen = overruled(&left, "olga", |it| it.owner_key = id("olga"));
+    assert_eq!(left.contest(&stolen), Contest::Undecided);
+}
+
 /// A handoff; the same with a later record of Olga's; with Ada as its owner; and the branches by
 /// which Olga overrules the first and the third.
 fn overrulings() -> [Chain; 5] {
     let start = founded(STANDING_CHARTER_VERSION);
     let moved = then(&start, &[Step::Handoff("b")]);
     let [later, passed] = [Step::Handoff("c"), Step::PassToAda].map(|step| then(&moved, &[step]));
-    let [of_moved, of_passed] = [&moved, &passed].map(|rival| {
-        let copy = then(&start, &[Step::Loss("a", 0, None)]);
-        let order = key("olga").sign(rival.loss_order_for(id("a"), &copy));
-        let loss = copy.loss((id("a"), id("tenure")), 0, 60, Some(order));
-        copy.appended(&[Record::Loss(key("a").sign(loss))]).unwrap()
-    });
+    let [of_moved, of_passed] =
+        [&moved, &passed].map(|rival| overruled(rival, "olga", |it| it.owner_key = id("olga")));
     [moved, later, passed, of_moved, of_passed]
 }
 
