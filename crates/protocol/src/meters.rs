@@ -18,7 +18,7 @@ pub enum Meter {
     Joins(PublicKey),
     /// The positions in a moderator's purges that reach back past [`crate::limits::RECENT_S`].
     OldPurges(PublicKey),
-    /// As [`Self::Posts`], for their changes of name, home or application keys.
+    /// As [`Self::Posts`], for their changes of name or application keys.
     Changes(PublicKey, u32),
 }
 

@@ -12,8 +12,8 @@ use crate::{Content, Entry, Facts, PublicKey, Refusal, Role, Setting, State, Tim
 pub struct Rules {
     /// Only moderators post.
     pub read_only: bool,
-    /// A plain member waits so long between two messages, and between two changes of their name,
-    /// their home or an application key. 0 is off.
+    /// A plain member waits so long between two messages, and between two changes of their name
+    /// or an application key. 0 is off.
     pub slow_s: u32,
     /// Only the group's moderators make circles. Group-wide stream only.
     pub no_circles: bool,
@@ -118,12 +118,13 @@ impl Rules {
     }
 }
 
-/// What slow mode counts `content` as. It never holds up a leave or a retraction.
+/// What slow mode counts `content` as. It never holds up a leave or a retraction, nor a change of
+/// home, since the earlier home reads for the member until then.
 fn slowed(content: &Content) -> Option<fn(PublicKey, u32) -> Meter> {
     match content {
         Content::Message { .. } => Some(Meter::Posts),
-        Content::Set(_) => Some(Meter::Changes),
-        _ => content.changes_profile().then_some(Meter::Changes),
+        Content::Set(_) | Content::SetName(_) | Content::SetProfile(_) => Some(Meter::Changes),
+        _ => None,
     }
 }
 
@@ -150,7 +151,8 @@ impl State {
                 self.meters.spend(Meter::Joins(invite), 1, most, time).map_err(Refusal::InviteBusy)
             }
             Content::Purge { .. } if guarded && self.role(&author) == Some(Role::Moderator) => {
-                if time < cited.ok_or(Refusal::NoSuchTarget)?.time.saturating_add(RECENT_S) {
+                // Nothing is cited for one who was still the owner when their purge arrived.
+                if cited.is_some_and(|first| time < first.time.saturating_add(RECENT_S)) {
                     return Ok(());
                 }
                 let (meter, count) = (Meter::OldPurges(author), entry.content.purged_count());

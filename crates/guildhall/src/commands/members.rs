@@ -99,7 +99,7 @@ impl MemberCommand {
             Self::Leave { place, retract: true } => {
                 let visit = account.visit(&place).await?;
                 let left = visit.group.retract_and_leave(visit.stream).await;
-                let (count, receipt) = left.map_err(super::repeatable)?;
+                let (count, receipt) = left.map_err(|error| super::repeatable(error, None))?;
                 super::messages::counted(account.output, "Retracted", count);
                 saved(account.output, "Left", receipt);
                 Ok(())

@@ -66,7 +66,7 @@ impl MessageCommand {
             }
             Self::Retract { place, position: None, .. } => {
                 let visit = account.visit(&place).await?;
-                let count = visit.group.retract_all(visit.stream).await.map_err(repeatable)?;
+                let count = visit.group.retract_all(visit.stream).await.map_err(|it| repeatable(it, None))?;
                 counted(account.output, "Retracted", count);
                 return Ok(());
             }
@@ -111,13 +111,13 @@ async fn purge_authors(
     if visit.state().member().role == Role::Member {
         return Err(Error::Refused(Refusal::NotAllowed).into());
     }
-    let since = since.map_or(Ok(0), |since| since.at(visit.snapshot.time()))?;
+    let since = since.map(|it| it.at(visit.snapshot.time(), account.output)).transpose()?;
     for user in named {
         authors.insert(visit.find_author(user).await?.key);
     }
-    visit.warn_of_floor(account.output, since);
-    let count = visit.group.purge_authors(visit.stream, &authors, since).await;
-    counted(account.output, "Purged", count.map_err(repeatable)?);
+    visit.warn_of_floor(account.output, since.unwrap_or(0));
+    let count = visit.group.purge_authors(visit.stream, &authors, since.unwrap_or(0)).await;
+    counted(account.output, "Purged", count.map_err(|it| repeatable(it, since))?);
     Ok(())
 }
 

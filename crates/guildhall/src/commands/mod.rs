@@ -232,12 +232,14 @@ impl UserCommand {
     }
 }
 
-/// The failure of a command of many writes, which does what is left when it is repeated.
-fn repeatable(error: guildhall_client::Error) -> Failure {
+/// The failure of a command of many writes, which does what is left when it is repeated. One
+/// that went back to the time `since` must go back to that very time again.
+fn repeatable(error: guildhall_client::Error, since: Option<guildhall_protocol::Time>) -> Failure {
     let failure = Failure::from(error);
+    let with = since.map(|it| format!(" with --since {}", crate::output::timestamp(it)));
     match failure.kind {
         Kind::Unreachable | Kind::OutcomeUnknown => {
-            failure.next("a part may be done: repeat this command, which does the rest")
+            failure.next(format!("a part may be done: repeat this command{}, which does the rest", with.unwrap_or_default()))
         }
         _ => failure,
     }

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use guildhall_client::{Cleared, Raid};
+use guildhall_client::{Cleared, Error, Raid};
+use guildhall_protocol::Refusal;
 use serde_json::json;
 
 use super::invites::named_invites;
@@ -33,7 +34,7 @@ pub struct ClearRaid {
 impl ClearRaid {
     pub async fn run(self, account: &mut Account) -> Outcome {
         let (visit, output) = (account.visit(&self.place).await?, account.output);
-        let (stream, since) = (visit.stream, self.since.at(visit.snapshot.time())?);
+        let (stream, since) = (visit.stream, self.since.at(visit.snapshot.time(), output)?);
         let invites = named_invites(&visit, &self.invite).await?;
         let &(_, invite) = invites.iter().find(|it| it.0 == stream).ok_or_else(|| {
             Failure::usage("that link holds no invite to this stream")
@@ -52,8 +53,20 @@ impl ClearRaid {
                 output.emit(value, format_args!("{user} {}{note}", quoted(&raider.name)))
             });
         }
+        let failure = |error| super::repeatable(error, Some(since));
         let Cleared { banned, purged, unmoderated } =
-            visit.group.clear_raid(&raid).await.map_err(super::repeatable)?;
+            visit.group.clear_raid(&raid).await.map_err(failure)?;
+        // The rest of a leaked link would let any member into its circles.
+        for &(other, key) in invites.iter().filter(|it| it.0 != stream) {
+            match visit.group.pause_invite(other, key, true).await {
+                Ok(_) | Err(Error::Refused(Refusal::NoSuchTarget)) => {}
+                Err(Error::Refused(Refusal::NotAllowed | Refusal::NoAccess)) => output.warn(format_args!(
+                    "the link may still admit people to {}, which you do not moderate: have a moderator there pause it",
+                    short(other)
+                )),
+                Err(error) => return Err(failure(error).after_change()),
+            }
+        }
         if !unmoderated.is_empty() {
             let circles = Vec::from_iter(unmoderated.iter().map(short)).join(", ");
             output.warn(format_args!(

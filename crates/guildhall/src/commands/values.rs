@@ -6,7 +6,7 @@ use guildhall_protocol::limits::LABEL_BYTES_MAX;
 use guildhall_protocol::{Policy, Positions, Time};
 
 use crate::failure::{Failure, Outcome};
-use crate::output::timestamp;
+use crate::output::{Output, timestamp};
 
 /// What a new member may read.
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -49,10 +49,15 @@ pub enum Since {
 }
 
 impl Since {
-    /// `now` is the authority's time.
-    pub fn at(self, now: Time) -> Outcome<Time> {
+    /// `now` is the authority's time. The same words mean a later moment when the command is repeated,
+    /// so it says which they mean now.
+    pub fn at(self, now: Time, output: Output) -> Outcome<Time> {
         match self {
-            Self::AgoS(seconds) => Ok(now.saturating_sub(seconds)),
+            Self::AgoS(seconds) => {
+                let time = now.saturating_sub(seconds);
+                output.note(format_args!("To repeat this, give --since {}", timestamp(time)));
+                Ok(time)
+            }
             Self::At(time) if time <= now => Ok(time),
             Self::At(_) => Err(Failure::usage(format_args!(
                 "that time is still to come: it is {}",

@@ -40,6 +40,10 @@ fn rules_refuse_in_clear_words_and_outlast_a_crash_and_a_handoff() {
         moe.fails("settings Guild --guarded false", Kind::Refused, "your role");
     };
     all_hold();
+    bob.ok("name Guild bobby");
+    bob.fails("name Guild bob", Kind::Refused, "slow mode is on");
+    bob.ok(&format!("home change {} --handle bob", frost.hint));
+    bob.ok("home clear");
     stop_all(&mut ember, Signal::KILL);
     start(&mut ember);
     all_hold();
@@ -133,6 +137,8 @@ fn clear_a_raid_of(raiders: usize) {
     assert_eq!(counts(&moe.json(&clear)[0]), json!([raiders, 21 * raiders + (raiders + 1) / 3]));
     println!("cleared {raiders} raiders among {honest} honest messages in {:?}", began.elapsed());
     assert_eq!(counts(&moe.json(&clear)[0]), json!([0, 0]));
+    assert!(moe.run(&clear, b"").2.contains("give --since 20"));
+    assert_eq!(moe.column("invite list Guild/Lobby", "paused"), [true]);
 
     assert_eq!(bob.messages("Guild"), vec!["honest"; honest]);
     assert!(!(bob.ok("history Guild") + &bob.ok("history Guild/Lobby")).contains("RAIDER"));

@@ -46,7 +46,7 @@ impl State<'_> {
                 false
             }
             Message if rules.read_only && role == Some(Role::Member) => false,
-            Message | SetName(..) | SetProfile(..) | SetHome(..) | Set(_)
+            Message | SetName(..) | SetProfile(..) | Set(_)
                 if rules.slow_s > 0 && role == Some(Role::Member) =>
             {
                 let last = author.and_then(|it| {

@@ -224,7 +224,6 @@ impl Model {
             Content::Message { .. }
             | Content::SetName(_)
             | Content::SetProfile(_)
-            | Content::SetHome(_)
             | Content::Set(_)
                 if old.roster[&author].role == Role::Member =>
             {

@@ -159,3 +159,18 @@ fn warrants_come_in_every_way_of_reading_and_outlast_restarts_and_a_handoff() {
         });
     }
 }
+
+#[test]
+fn a_purge_that_arrives_with_its_author_s_step_down_is_a_moderator_s() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let heir = scene.member().await;
+        let circle = scene.circle(&[&heir]).await;
+        let spam = heir.group.send_text(circle, "spam").await.unwrap().position();
+        let (passed, purged) = tokio::join!(
+            scene.owner.pass_ownership(circle, heir.id),
+            scene.owner.purge(circle, Vec::from_iter(Some(spam..spam + 1)))
+        );
+        assert_eq!(passed.unwrap().position() + 1, purged.unwrap().position());
+    });
+}
