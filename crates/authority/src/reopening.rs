@@ -136,7 +136,9 @@ impl Authority {
         if let Some(copy) = view.stopped(group).or(outdone) {
             let due = known.chain.overruling(own, &copy.tenure.chain);
             let branch = if due.is_some() { &copy.tenure.chain } else { &known.chain }.clone();
-            if order.value.alone() != branch.loss_order(own) || order.value.overruling() != due.as_ref() {
+            if order.value.alone() != branch.loss_order(own)
+                || order.value.overruling() != due.as_ref()
+            {
                 return Ok(Frame::Chain(replica.chain_part(&Known::new(branch, known.card), 0)));
             }
             let claims = order.claims(branch.provisions().owner_key);

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use guildhall_protocol::verify::Lie;
-use guildhall_protocol::{ChainPart, Frame, Hint, LossOrder, Problem, Provision, Refusal, Request, Tenure};
+use guildhall_protocol::{
+    ChainPart, Frame, Hint, LossOrder, Problem, Provision, Refusal, Request, Tenure,
+};
 
 use crate::{Error, Group, Incident, Link};
 

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::tagged;
 use crate::{
-    Chain, Claim, Content, GroupId, Hash, Provisions, PublicKey, RECORD_VERSION, SecretKey, Signature, Signed,
-    Tag, Tagged, Tenure, Time, hash,
+    Chain, Claim, Content, GroupId, Hash, Provisions, PublicKey, RECORD_VERSION, SecretKey,
+    Signature, Signed, Tag, Tagged, Tenure, Time, hash,
 };
 
 /// How far a loss number may be above its chain's last. With the limit on records, this keeps every

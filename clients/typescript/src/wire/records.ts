@@ -8,7 +8,13 @@ export const Order = struct({ version: u8, group: Hash, previous: Hash, tenure: 
 export const Succession = struct({ order: signed(Order), key: Key });
 export const OwnerChange = struct({ version: u8, group: Hash, previous: Hash, owner: Key });
 export const Overruling = struct({ order: Hash, record: Hash, owner_key: Key, has_standing_order: bool });
-export const LossOrder = struct({ version: u8, group: Hash, after: Hash, server: Key, overrules: option(signed(Overruling)) });
+export const LossOrder = struct({
+  version: u8,
+  group: Hash,
+  after: Hash,
+  server: Key,
+  overrules: option(signed(Overruling)),
+});
 export const Loss = struct({
   version: u8,
   group: Hash,

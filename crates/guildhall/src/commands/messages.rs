@@ -66,7 +66,11 @@ impl MessageCommand {
             }
             Self::Retract { place, position: None, .. } => {
                 let visit = account.visit(&place).await?;
-                let count = visit.group.retract_all(visit.stream).await.map_err(|it| repeatable(it, None))?;
+                let count = visit
+                    .group
+                    .retract_all(visit.stream)
+                    .await
+                    .map_err(|it| repeatable(it, None))?;
                 counted(account.output, "Retracted", count);
                 return Ok(());
             }

@@ -238,9 +238,10 @@ fn repeatable(error: guildhall_client::Error, since: Option<guildhall_protocol::
     let failure = Failure::from(error);
     let with = since.map(|it| format!(" with --since {}", crate::output::timestamp(it)));
     match failure.kind {
-        Kind::Unreachable | Kind::OutcomeUnknown => {
-            failure.next(format!("a part may be done: repeat this command{}, which does the rest", with.unwrap_or_default()))
-        }
+        Kind::Unreachable | Kind::OutcomeUnknown => failure.next(format!(
+            "a part may be done: repeat this command{}, which does the rest",
+            with.unwrap_or_default()
+        )),
         _ => failure,
     }
 }

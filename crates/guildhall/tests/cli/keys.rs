@@ -90,6 +90,30 @@ fn an_owner_whose_phone_is_stolen_shuts_it_out_from_a_new_device() {
 }
 
 #[test]
+fn an_owner_who_saved_her_phrase_after_the_backup_keeps_the_reopened_group() {
+    let world = World::new();
+    let mut ember = world.server("ember", 3);
+    let ((ada, link), config) = (world.guild(&ember), config(&ember));
+    let [bob, cyd] = ["bob", "cyd"].map(|name| world.member(name, &link));
+    ada.ok(&format!("backup kept {config}"));
+    let phrase = ada.save_phrase();
+    bob.ok("group show Guild");
+    destroy(&mut ember);
+    ada.ok(&format!("restore kept {config} --replica 0"));
+    start(&mut ember);
+    ada.ok(&format!("server reopen {config} --anyway"));
+    cyd.ok("send Guild meanwhile");
+    // With no witness, her order waits for the operator.
+    let order = format!("--phrase --timeout 5s group reopen Guild --server {}", ember.hint);
+    ada.with(&phrase, &order, Kind::PartlyDone as i32);
+    ada.ok(&format!("server reopen {config} --anyway"));
+    for user in [&ada, &bob, &cyd] {
+        assert_eq!(user.messages("Guild"), ["meanwhile"]);
+    }
+    ada.fails("handoff Guild --renew", Kind::Usage, "--phrase");
+}
+
+#[test]
 fn a_home_submits_the_certificate_again_after_a_loss() {
     let world = World::new();
     let (mut ember, hearth) = (world.server("ember", 3), world.server("hearth", 1));

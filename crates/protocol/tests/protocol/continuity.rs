@@ -232,7 +232,11 @@ pub fn chains() -> Vec<(&'static str, Vec<Record>, Option<&'static str>)> {
         ("a new owner after it", after(&new, &[Step::RecoveryKey], Step::PassToAda), None),
         ("an overruling", overruling(&left, "recovery", |_| {}), None),
         ("a forged overruling", overruling(&left, "olga", |_| {}), signature),
-        ("another order's overruling", overruling(&left, "recovery", |it| it.order = Hash::ZERO), link),
+        (
+            "another order's overruling",
+            overruling(&left, "recovery", |it| it.order = Hash::ZERO),
+            link,
+        ),
         ("the first key after an overruling", after(&kept, &[], ordered), signature),
         ("no order after an overruling", after(&kept, &[], weak), link),
     ]

@@ -9,6 +9,7 @@
 mod harness;
 
 mod floods;
+mod governance;
 mod greedy_users;
 mod leaving;
 mod slow_phones;

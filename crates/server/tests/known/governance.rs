@@ -1,0 +1,55 @@
+//! What a change of owner, a kick and a purge leave behind.
+
+use guildhall_client::View;
+use guildhall_protocol::{Content, Policy, Role};
+
+use crate::harness::*;
+
+#[test]
+#[should_panic(expected = "K441: the new owner is shut out")]
+fn one_who_became_the_owner_after_the_backup_keeps_the_reopened_group() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (heir, member) = (scene.member().await, scene.member().await);
+        scene.first.settle().await;
+        let backup = vec![scene.first.back_up().remove(2); 3];
+        scene.owner.pass_ownership(scene.stream, heir.id).await.unwrap();
+        assert_eq!(heir.group.locate().await.unwrap().owner(), heir.id);
+        scene.first.restore(&backup).await;
+        scene.first.server(1).reopen(true).await.unwrap();
+        member.group.send_text(scene.stream, "meanwhile").await.unwrap();
+        let reopened = heir.group.reopen(Some(&scene.first.hint())).await;
+        assert!(reopened.is_ok(), "K441: the new owner is shut out: {reopened:?}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "K442: the circle is gone")]
+fn a_guarded_group_s_moderator_cannot_destroy_a_circle_that_they_are_not_in() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (thief, member) = (scene.member().await, scene.member().await);
+        scene.owner.set_role(scene.stream, thief.id, Role::Moderator).await.unwrap();
+        let circle = member.group.create_circle("notes", Policy::Full).await.unwrap();
+        thief.group.write(scene.stream, Content::Kick { user: member.id }).await.unwrap();
+        member.group.join(&scene.link, &View::default()).await.unwrap();
+        let sent = member.group.send_text(circle, "back").await;
+        assert!(sent.is_ok(), "K442: the circle is gone: {sent:?}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "K443: purges fill the first screen")]
+fn a_first_screen_still_has_messages_after_many_purges() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let spam = scene.say("spam").await;
+        scene.say("honest").await;
+        for _ in 0..50 {
+            scene.owner.purge(scene.stream, Vec::from_iter(Some(spam..spam + 1))).await.unwrap();
+        }
+        let session = scene.user().group.join(&scene.link, &View::default()).await.unwrap();
+        let shown = texts(session.first_screen(scene.stream));
+        assert_eq!(shown, ["honest"], "K443: purges fill the first screen");
+    });
+}
