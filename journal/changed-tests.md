@@ -336,3 +336,22 @@ Another model, which wrote none of these, read them. It ran nothing.
 | A tick's `began` ([K341](K341-old-machines-stopped-their-successor.md)) | Right while clocks are, and **looser in one corner**. The disks go back to before their line's first tick, and the clocks go back too, to between the lost line's first tick and its last. The new line then begins later, so the lost ticks pass for those of replaced machines. They used to hold the server. With true clocks that rollback was missed already. Left, with no test. |
 | `Ancestry::misses` ([K355](K355-an-old-group-hides-a-rollback-from-its-backup.md)) | Right, and stricter: it refuses all that it did. An honest run that was dropped began before all that are kept, except across a handoff, as K355 says. |
 | `paused` (`998d8456`) | Right, and as strict. It takes the lock that every save takes, and keeps it until the process has stopped. No assertion changed. |
+
+## Vouches, sealed writes, skips and reopenings
+
+Another model, which wrote none of these, read each against its commit.
+
+| Change | Verdict |
+|---|---|
+| `with_the_planted_fault_it_is_a_retry_to_some` (`43b6cb02`) | As strict. Two replicas must still differ in the same way. The test without the fault is stricter, with three. |
+| `no_receipt_of_a_former_authority_is_taken…` (`be65277c`) | As strict. Only the kill moved, so each case now plays what its assertion says. |
+| K350 and K351 in `stranded.rs` (`f49cf8a5`) | Stricter: the exact tenure, three devices, nothing lost, and an audit. Both branches had one owner key, which hid [K440](K440-a-saved-phrase-stopped-a-reopened-group.md) and [K441](K441-a-new-owner-cannot-overrule.md). |
+| `fifty_messages_at_once…`, `detours.test.ts` (`7919d86f`) | Stricter: a home has no allowance of 5.9 s, and the count of requests is still exact. |
+| `Reordering` (`7919d86f`) | Stricter. The old attack is one of its four. |
+| `writes.test.ts` (`0a82b052`) | As strict for what was promised: a home sees no signature but the first. It would not notice a parcel that a home can open, which `Parcel`'s own test covers. |
+| `a_later_change_of_policy_is_no_warrant_for_a_floor` (`960ec270`) | Stricter, since it names the lie. The real entry is all that an authority can have. The case with no warrant is now only a vector, and has left this file. |
+| `losses::read_to` (`61d9c908`) | **Looser than its reason, and mended.** It took any commit among the notices as delivered, even a message, which no application would show. It now refuses that. |
+| K68 in `parcels.rs` (`c0962aef`) | As strict: each asserts exactly what its expected failure did. `docs/promises.md` argues both. |
+| K68 in `stranded.rs`, now in `lost_sources.rs` (`c0962aef`) | Stricter: the same story, under writes. |
+| K69 in `trust.test.ts`; `true_words`, `warrants::governed` (`536c2395`) | As strict. Each checks the same words or bytes, and `governed` a longer warrant. |
+| The simulation's `Set` (`536c2395`) | No checker is looser. Half of the old settings gave way to rules, and a rule now refuses some posts, purges and retentions, so a seed plays fewer of those. That was not counted. |

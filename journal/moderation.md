@@ -21,7 +21,7 @@ Between replicas it is not harmless. A refilled one would take a post that its f
 
 A new invite has no rate. The rush that the product is built for is 2,000 joins a second, and a rate that admits it stops no raid.
 
-Slow mode never holds up a leave or a retraction. So a member can still add commits with no text by retracting one message again and again, or with a name by leaving and joining, up to the invite's rate. A ban ends both.
+Slow mode never holds up a leave, a retraction or [a change of home](K444-what-a-raid-s-clearing-left.md). So a member can still add commits with no text by repeating either of the last two, or with a name by leaving and joining, up to the invite's rate. A ban ends both.
 
 ## What a large purge is
 

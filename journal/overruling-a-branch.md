@@ -10,10 +10,10 @@ that release would stop the group for all, and if the backup had followed the re
 | Cut the copy back to where the branches part | It refolds every stream, and throws away real commits for a branch that has none. |
 | Have her sign any record on the weak branch | Both are then strong, so nobody who saw the release moves, homes included. |
 | Keep the target's copy until an owner's record passes it | No purge reaches that copy meanwhile, and the weak branch's commits are still lost. |
-| **Let her order name the branch that she leaves** | Built. `LossOrder.overrules` is that branch's last strong record. |
+| **Let her order name the branch that she leaves** | Built. `LossOrder.overrules` has that branch's last strong record. |
 
 The choice is then in the chain, so `Chain::contest` stays a pure function, and clients, homes and a target that did begin all move by the rule that they already have. No message is new, and no commit of the copy is lost.
 
-It counts only if the key that signed it is the rival's present owner key, so a former owner moves nobody. It lapses with her next record there. Two branches cannot overrule each other, since each order would hold the other's hash.
+It counts only if the rival's present owner key has signed it, so a former owner moves nobody. That is [a signature of its own](K440-a-saved-phrase-stopped-a-reopened-group.md). It lapses with her next record there. Two branches cannot overrule each other, since each order would hold the other's hash.
 
 **Left.** A reader who holds only the start of the overruled branch, past the fork, sees two strong branches and stays. This rule has tests and vectors, and was not model-checked with the others.

@@ -47,6 +47,7 @@ async fn read_to(session: &mut Session, stream: StreamId, last: u64) -> (Vec<u64
                 Ok(Some(Event::Commits { stream: of, mut commits, notices, .. }))
                     if of == stream =>
                 {
+                    assert!(texts(&notices).is_empty(), "a message is no notice");
                     for notice in notices {
                         commits.insert(
                             commits.partition_point(|it| it.position() < notice.position()),
