@@ -16,6 +16,7 @@ interface Home {
   readonly name: string;
 }
 
+const VIEW = { mode: "Messages" } as const;
 const checks = new Checks();
 
 async function fetchHome(): Promise<Home> {
@@ -49,7 +50,7 @@ async function enter(key: Keyring, home: Home, name: string, id: string, link: I
     await register();
     checks.showChain(await group.locate(link ?? undefined), group);
     checks.set("snapshot", "running", link ? "Joining" : "Resuming");
-    return link ? group.join(link) : group.resume();
+    return link ? group.join(link, VIEW) : group.resume(VIEW);
   };
   try {
     const session = await outlast(open, (error) =>

@@ -29,7 +29,7 @@ import type { KeptGroup } from "./storage.js";
 import { StreamButton } from "./stream-button.js";
 import { Timeline } from "./timeline.js";
 
-const OLDER_SLOTS = 100;
+const OLDER_MESSAGES = 100;
 
 interface Stream {
   readonly timeline: Timeline;
@@ -42,7 +42,7 @@ interface Stream {
 
 export class Hall {
   private readonly streams = new Map<Hash, Stream>();
-  private readonly people = new People();
+  private readonly people: People;
   private readonly notices = new Notices();
   private readonly group: Group;
   private readonly context: RowContext;
@@ -62,6 +62,7 @@ export class Hall {
   ) {
     const { group } = kept;
     this.group = group;
+    this.people = new People(group);
     this.selected = group.id;
     this.context = { me, checks, people: this.people, retract: (commit) => this.retract(commit) };
     this.composer = new Composer(group.id, (stream, text) => this.send(stream, text));
@@ -117,7 +118,7 @@ export class Hall {
           this.notices.show(circle, "A circle is left out: a former server showed you another history of it.");
         break;
       case "Commits":
-        this.add(event.stream, event.commits, event.state);
+        this.add(event);
         this.draw(event.stream);
         break;
       case "CaughtUp":
@@ -147,20 +148,20 @@ export class Hall {
   }
 
   private open({ state, member: row, numbering }: StreamView): void {
-    const [id, head] = [state.head.stream, numbering.position(state.head.position)];
+    const id = state.head.stream;
     const member = { ...row, floor: numbering.position(row.floor), joined: numbering.position(row.joined) };
     const known = this.streams.get(id);
     const isRenumbered = known !== undefined && known.numbering.parting(numbering) !== null;
-    if (id === this.group.id && isRenumbered) this.people.doubtNames();
-    if (id === this.group.id) this.people.setName(this.context.me, member.profile.name, head);
+    if (id === this.group.id) {
+      this.people.holdTo(state.edits);
+      if (isRenumbered) this.people.refresh();
+      this.people.setName(this.context.me, member.profile.name);
+    }
     if (known?.timeline.member.joined === member.joined) {
-      known.state = state;
-      if (!isRenumbered) return;
-      // A loss has taken the newest rows, and perhaps members with them.
-      known.timeline.keepOnly((position) => numbering.has(position));
-      const roster = new Roster(this.group, id, this.people, () => this.drawMembers());
-      this.streams.set(id, { ...known, roster, numbering });
-      if (id === this.group.id || id === this.selected) void roster.load(head);
+      this.setState(known, state);
+      // A loss has taken the newest rows.
+      if (isRenumbered) known.timeline.keepOnly(numbering);
+      this.streams.set(id, { ...known, numbering });
       return;
     }
     // New, or joined anew with another floor.
@@ -168,9 +169,9 @@ export class Hall {
     this.notices.drop(id);
     if (id === this.selected) clearProblem();
     const timeline = new Timeline(member, this.context, async (end) => {
-      const { page } = await this.group.read(id, { kind: "Before", end, count: OLDER_SLOTS });
-      this.noteVerified(id, page);
-      return page;
+      const { page } = await this.group.read(id, { kind: "MessagesBefore", start: 0n, end, count: OLDER_MESSAGES });
+      this.noteVerified(page);
+      return page.filter((commit, index) => index === 0 || !commit.isSkippable);
     });
     timeline.root.hidden = id !== this.selected;
     byId("timelines").append(timeline.root);
@@ -178,8 +179,7 @@ export class Hall {
     const button = known?.button ?? new StreamButton(id === this.group.id ? "wide" : "circle", () => this.select(id));
     if (!known) byId("streams").append(button.root);
     this.streams.set(id, { timeline, roster, button, numbering, state, unread: 0 });
-    // The group's roster has everyone's name.
-    if (id === this.group.id || id === this.selected) void roster.load(head);
+    if (id === this.selected) void roster.load(state);
     this.drawMembers();
   }
 
@@ -193,20 +193,31 @@ export class Hall {
     this.drawMembers();
   }
 
-  private add(id: Hash, commits: readonly Commit[], state: StreamState): void {
+  private setState(stream: Stream, state: StreamState): void {
+    const isRecounted = stream.state.members !== state.members;
+    stream.state = state;
+    if (isRecounted && state.head.stream === this.selected) this.drawMembers();
+    // The group's roster has the names.
+    if ([this.group.id, this.selected].includes(state.head.stream)) stream.roster.follow(state);
+  }
+
+  private add({ stream: id, state, end, ...event }: Extract<Event, { kind: "Commits" }>): void {
     const stream = this.streams.get(id);
     if (!stream) return;
-    stream.state = state;
-    this.noteVerified(id, commits);
-    stream.roster.learn(commits);
+    const commits = [...event.commits, ...event.notices].sort((one, other) => Number(one.index - other.index));
+    this.setState(stream, state);
+    this.noteVerified(commits);
+    if (id === this.group.id) {
+      this.people.holdTo(state.edits);
+      this.people.notePurges(commits);
+    }
     this.outbox.saw(commits);
-    stream.timeline.append(commits);
+    stream.timeline.append(commits, end);
     if (this.caughtUp && id !== this.selected)
       stream.unread += commits.filter(({ header }) => header.class === "Message").length;
   }
 
-  private noteVerified(id: Hash, commits: readonly Commit[]): void {
-    if (id === this.group.id) this.people.learn(commits);
+  private noteVerified(commits: readonly Commit[]): void {
     this.verifiedCommits += commits.length;
     this.checks.set("history", "passed", `${count(this.verifiedCommits, "commit")} and their authors`);
   }
@@ -218,7 +229,7 @@ export class Hall {
     const stream = this.streams.get(id);
     if (stream) stream.unread = 0;
     stream?.timeline.scrollToEnd();
-    void stream?.roster.load(stream.numbering.position(stream.state.head.position));
+    void stream?.roster.load(stream.state);
     this.drawMembers();
     for (const each of this.streams.keys()) this.draw(each);
   }

@@ -1,15 +1,30 @@
 // What the group's members call themselves.
 
-import type { Commit, Key } from "guildhall";
-import { element, quoted, short } from "./dom.js";
+import { type Commit, type Group, type Key, Refused } from "guildhall";
+import { element, nextTask, quoted, short } from "./dom.js";
+import { showProblem } from "./problems.js";
+import { outlast } from "./retry.js";
 
 export class People {
-  /** Each name with the position from which it is known, so that an older page cannot undo a newer name. */
-  private readonly names = new Map<Key, { name: string; since: bigint }>();
+  private readonly names = new Map<Key, string>();
+  /** Those whose names are known or asked for, since any row can last have changed. */
+  private readonly current = new Set<Key>();
+  /** Those whom the next request is for. */
+  private readonly wanted = new Set<Key>();
+  private isAsking = false;
+  private edits: bigint | null = null;
   private isDrawn = true;
+
+  constructor(private readonly group: Group) {}
 
   /** A name is only a label, so the key always goes with it. */
   label(key: Key): HTMLElement {
+    this.want(key);
+    return this.knownLabel(key);
+  }
+
+  /** The same with whatever name is at hand. */
+  knownLabel(key: Key): HTMLElement {
     const label = element("span", "who", quoted(this.nameOf(key)), " ", short(key));
     label.dataset.key = key;
     return label;
@@ -23,27 +38,55 @@ export class People {
     return avatar;
   }
 
-  /** Takes commits of the group-wide stream, old or new. */
-  learn(commits: readonly Commit[]): void {
-    for (const { entry, position } of commits) {
-      const content = entry?.content;
-      const profile =
-        content?.kind === "SetProfile" ? content.value : content && "profile" in content && content.profile;
-      if (entry && profile) this.setName(entry.author, profile.name, position);
-      if (entry && content?.kind === "SetName") this.setName(entry.author, content.value, position);
-    }
-    this.draw();
+  /** Takes the group-wide stream's `edits`. After a change, each name is kept until it is next shown. Joins make none. */
+  holdTo(edits: bigint): void {
+    if (this.edits !== edits) this.current.clear();
+    this.edits = edits;
   }
 
-  /** Has any name that is learned next replace the known one, which may be of a lost commit. */
-  doubtNames(): void {
-    for (const known of this.names.values()) known.since = 0n;
+  /** Takes new commits of the group-wide stream. A name that is purged must not stay on screen. */
+  notePurges(commits: readonly Commit[]): void {
+    if (commits.some(({ header, changesRoster }) => header.class === "Purge" && changesRoster)) this.refresh();
   }
 
-  setName(key: Key, name: string, since: bigint): void {
-    if (since < (this.names.get(key)?.since ?? 0n)) return;
-    this.names.set(key, { name, since });
+  /** Asks for every name on screen again. */
+  refresh(): void {
+    this.current.clear();
+    for (const { dataset } of document.querySelectorAll<HTMLElement>("[data-key]")) this.want(dataset.key ?? "");
+  }
+
+  setName(key: Key, name: string): void {
+    this.current.add(key);
+    this.names.set(key, name);
     this.isDrawn = false;
+  }
+
+  /** Has the name looked up, unless it is current. */
+  want(key: Key): void {
+    if (this.current.has(key)) return;
+    this.current.add(key);
+    this.wanted.add(key);
+    if (!this.isAsking) void this.ask();
+  }
+
+  /** One request at a time, for all who have come on screen since the last. */
+  private async ask(): Promise<void> {
+    this.isAsking = true;
+    await nextTask();
+    while (this.wanted.size > 0) {
+      const users = [...this.wanted];
+      this.wanted.clear();
+      try {
+        const rows = await outlast(() => this.group.members(this.group.id, users));
+        for (const user of users) this.names.set(user, rows.get(user)?.profile.name ?? "");
+        this.isDrawn = false;
+        this.draw();
+      } catch (error) {
+        // The tail tells of a removal.
+        if (!(error instanceof Refused)) showProblem(error);
+      }
+    }
+    this.isAsking = false;
   }
 
   /** Brings the names on screen up to date. */
@@ -59,7 +102,7 @@ export class People {
   }
 
   private nameOf(key: Key): string {
-    return this.names.get(key)?.name || "someone";
+    return this.names.get(key) || "someone";
   }
 
   private initialOf(key: Key): string {

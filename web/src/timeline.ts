@@ -1,6 +1,6 @@
 // One stream's commits on screen, from the floor or the oldest that was loaded.
 
-import { type Commit, indexOf, type Member, withholds } from "guildhall";
+import { type Commit, indexOf, type Member, type Numbering, withholds } from "guildhall";
 import { button, count, element } from "./dom.js";
 import { showProblem } from "./problems.js";
 import { commitRow, type RowContext, withheldRow } from "./rows.js";
@@ -20,6 +20,8 @@ export class Timeline {
   private readonly list = element("ol", "");
   readonly root = element("div", "timeline", this.top, this.list);
   private rows: Row[] = [];
+  /** The position after the last that was shown or skipped. */
+  private end: bigint;
   /** Where the list stood when it was last at its end. Only scrolling up from there stops it following. */
   private endPx = 0;
   /** Kept for a page that was read just before a purge, and arrives after it. */
@@ -30,6 +32,7 @@ export class Timeline {
     private readonly context: RowContext,
     private readonly readBefore: (end: bigint) => Promise<readonly Commit[]>,
   ) {
+    this.end = member.floor;
     this.root.addEventListener("scroll", () => this.isAtEnd && this.noteEnd());
     // A tall draft or an offer takes room from the list.
     new ResizeObserver(() => this.isFollowing && this.scrollToEnd()).observe(this.root);
@@ -51,10 +54,11 @@ export class Timeline {
   /** From the floor up to and without the next position that the tail will bring, in the membership that began at `joined`. */
   get covered(): { floor: bigint; joined: bigint; end: bigint } {
     const { floor, joined } = this.member;
-    return { floor, joined, end: (this.rows.at(-1)?.commit.position ?? floor - 1n) + 1n };
+    return { floor, joined, end: this.end };
   }
 
-  append(commits: readonly Commit[]): void {
+  append(commits: readonly Commit[], end: bigint): void {
+    this.end = end;
     const following = this.isFollowing;
     const rows = this.rowsOf(commits);
     this.list.append(...rows.map(({ shown }) => shown));
@@ -70,7 +74,9 @@ export class Timeline {
     else this.endPx = Number.POSITIVE_INFINITY;
   }
 
-  keepOnly(survives: (position: bigint) => boolean): void {
+  keepOnly(numbering: Numbering): void {
+    const survives = (position: bigint) => numbering.has(position);
+    this.end = numbering.keptBefore(this.end);
     for (const { commit, shown } of this.rows) if (!survives(commit.position)) shown.remove();
     this.rows = this.rows.filter(({ commit }) => survives(commit.position));
     this.drawTop();

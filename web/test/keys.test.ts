@@ -45,8 +45,11 @@ test("a phrase that was saved brings its user to another browser, which shuts th
   await enterPhrase(laptop, phrase, "Replace my key");
   await sees(phone, "#problem", "has been replaced");
   await laptop.locator("#keys").waitFor({ state: "hidden" });
-  await sees(laptop, "#timelines", "replaced their key");
+  await sees(laptop, "#check-tail.passed");
   await say(laptop, "under a new key");
+  assert.ok(
+    (await cluster.lines("owner", "history", "Kept")).some(({ kind, number }) => kind === "certify" && number > 0),
+  );
   assert.equal(await phone.getByText("under a new key").count(), 0);
 
   await restore(phone, phrase, "Kept");

@@ -31,10 +31,13 @@ test("the demo's address joins, verifies, and pages back to the floor", async (c
   await sees(page, ".floor", "Your floor is #0");
   await sees(page, ".withheld");
   const stamps = await page.locator(".stamp:visible").allTextContents();
+  const history = await cluster.lines("owner", "history", "Lanterns/Plans");
+  // The last is the page's own join.
+  const shown = history.filter((commit) => !["join", "invite"].includes(commit.kind) || commit === history.at(-1));
   assert.ok(stamps.length > 50);
   assert.deepEqual(
     stamps.map((stamp) => Number(stamp.split("#")[1])),
-    [...stamps.keys()],
+    shown.map(({ position }) => position),
   );
 
   const digits = cluster.web.split("guildhall:")[1] ?? "";

@@ -89,9 +89,11 @@ class Exchange {
     return {
       time: statement.value.time,
       refusals,
-      streams: streams.map(({ state, member, seal, page }) => ({
+      streams: streams.map(({ state, member, rows, seal, page }) => ({
         ...stateShown(state),
         member,
+        rows,
+        edits: state.edits,
         seal: seal?.position ?? null,
         page: page.map(commitShown),
       })),

@@ -198,6 +198,17 @@ impl Grant {
         Ok((StreamSnapshot { page, warrants, ..part }, blanks.unwrap_or_default()))
     }
 
+    /// The answer to a read that also asks for the rows of `users`.
+    pub fn members(
+        &self,
+        archive: &Archive,
+        (want, users): (Want, &[PublicKey]),
+        page_bytes: usize,
+    ) -> Result<StreamSnapshot, ReadError> {
+        let membership = self.stream.state().roster.prove_each(users.iter().chain([&self.user]));
+        Ok(StreamSnapshot { membership, ..self.page(archive, want, page_bytes, &[])?.0 })
+    }
+
     /// The entry that ended `tenure`. Its commit, with the state of that time, may be below the floor.
     pub fn seal(&self, archive: &Archive, tenure: u32) -> Result<Option<Entry>, ReadError> {
         let reader = Reader::new(&self.stream, archive, Reach::Bulk);

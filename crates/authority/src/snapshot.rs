@@ -218,6 +218,12 @@ impl LocalTenure {
                 let statement = sign(&grant, Verdict::on_pages(std::slice::from_ref(&part)));
                 frame(statement, (vec![part], &[grant.settings_digest()]), held.as_ref(), &blanks)
             }
+            Operation::Members { want, ref users } => {
+                let (grant, archive) = (grant(want.stream)?, &self.shard().state.archive);
+                let streams = vec![grant.members(archive, (want, users), page_bytes)?];
+                let statement = sign(&grant, Verdict::on_pages(&streams));
+                Frame::Snapshot { statement, streams }.to_bytes()
+            }
             Operation::List { stream, map, from, rows } => {
                 let (grant, rows) = (grant(stream)?, rows.clamp(1, LISTING_ROWS_MAX));
                 grant.listing(sign(&grant, None), map, from, rows).to_bytes()

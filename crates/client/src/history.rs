@@ -1,13 +1,14 @@
 //! Pages of history.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::Stream;
-use guildhall_protocol::limits::{MESSAGE_BYTES_MAX, PAGE_SLOTS_MAX, READS_MAX};
+use guildhall_protocol::limits::{MESSAGE_BYTES_MAX, NAMED_USERS_MAX, PAGE_SLOTS_MAX, READS_MAX};
 use guildhall_protocol::verify::{AuthorCheck, Commit, Lie, VerifiedStream, Verifier};
 use guildhall_protocol::{
-    Ask, Frame, Numbering, Operation, Positions, PublicKey, Refusal, Request, StreamId, Want,
-    Window,
+    Ask, Frame, Member, Numbering, Operation, Positions, PublicKey, Refusal, Request, StreamId,
+    Want, Window,
 };
 use tokio::time::Instant;
 
@@ -109,6 +110,8 @@ impl Pages {
 struct Read<'a> {
     stream: StreamId,
     window: Window,
+    /// Whose rows are wanted too.
+    users: &'a [PublicKey],
     authors: &'a dyn AuthorCheck,
     /// See [`Group::read_under`].
     under: Option<SignedHead>,
@@ -139,7 +142,11 @@ impl Question for Read<'_> {
         let anchors = self.under.clone().map_or_else(held, Anchors::at);
         let known = anchors.proven.first().map(|anchor| anchor.head.position);
         let want = Want { stream: self.stream, known, window: self.window };
-        let (request, ask) = self.asker.sign(group, tenure, via, Operation::Read(want));
+        let operation = match self.users {
+            [] => Operation::Read(want),
+            users => Operation::Members { want, users: users.to_vec() },
+        };
+        let (request, ask) = self.asker.sign(group, tenure, via, operation);
         Ok((request, (ask, anchors)))
     }
 
@@ -249,8 +256,26 @@ impl Group {
         window: Window,
         authors: &dyn AuthorCheck,
     ) -> Result<Reading, Error> {
-        let (under, breaks, asker) = Default::default();
-        self.read_in_time(Read { stream, window, authors, under, breaks, asker }).await
+        let (users, under, breaks, asker) = Default::default();
+        self.read_in_time(Read { stream, window, users, authors, under, breaks, asker }).await
+    }
+
+    /// The rows of those `users` who are in `stream`. The others are proven not to be. Names are in
+    /// the group-wide stream's. It takes one request for each 1,024.
+    pub async fn members(
+        &self,
+        stream: StreamId,
+        users: &[PublicKey],
+    ) -> Result<BTreeMap<PublicKey, Member>, Error> {
+        let (mut rows, authors) = (BTreeMap::new(), &*self.client().options().authors);
+        for users in users.chunks(NAMED_USERS_MAX) {
+            let (window, (under, breaks, asker)) = (Window::NONE, Default::default());
+            let read = Read { stream, window, users, authors, under, breaks, asker };
+            let shown = self.read_in_time(read).await?.stream;
+            self.check_receipts(&shown).await?;
+            rows.extend(shown.rows().iter().cloned());
+        }
+        Ok(rows)
     }
 
     /// A page of the history that ends in `head`, or one that starts above it. The answer's own
@@ -262,7 +287,7 @@ impl Group {
     ) -> Result<Vec<Commit>, Error> {
         let (stream, authors) = (head.head.stream, &*self.client().options().authors);
         let (breaks, asker) = (self.knowledge().breaks, Asker::default());
-        let read = Read { stream, window, authors, under: Some(head), breaks, asker };
+        let read = Read { stream, window, users: &[], authors, under: Some(head), breaks, asker };
         Ok(self.read_in_time(read).await?.page)
     }
 

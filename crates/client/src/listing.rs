@@ -9,7 +9,7 @@ use guildhall_protocol::limits::{LISTING_ROWS_MAX, PAGE_SLOTS_MAX, READS_MAX};
 use guildhall_protocol::verify::{Commit, Lie, Rows, VerifiedListing, Verifier};
 use guildhall_protocol::{
     Ask, Content, Frame, Hash, Head, MapName, Member, MerkleMap, Operation, Profile, PublicKey,
-    Request, Role, Settings, StreamId, Tag, Window, hash,
+    Request, Role, Settings, StreamId, Window,
 };
 
 use crate::ask::Asker;
@@ -111,12 +111,7 @@ impl Group {
 
     /// One member's row at a current head, or `None` if they are proven not to be in the stream.
     pub async fn member(&self, stream: StreamId, user: PublicKey) -> Result<Option<Member>, Error> {
-        let from = Some(hash(Tag::MapPath, &user));
-        let page = Listings { from, ..self.list(stream, MapName::Roster, 1) }.next().await?;
-        let Some(Rows::Roster(rows)) = page.as_ref().map(VerifiedListing::rows) else {
-            return Ok(None);
-        };
-        Ok(rows.iter().find(|(key, _)| *key == user).map(|(_, member)| member.clone()))
+        Ok(self.members(stream, &[user]).await?.remove(&user))
     }
 
     /// A stream's whole roster at one head, even while people come and go.

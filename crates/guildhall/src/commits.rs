@@ -1,7 +1,7 @@
 //! How a verified commit is shown: as JSON for programs, and as a line for people.
 
 use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{Content, Policy, Profile, PublicKey, Role, Rule, Setting, Slot};
+use guildhall_protocol::{Class, Content, Policy, Profile, PublicKey, Role, Rule, Setting, Slot};
 use serde_json::{Value, json};
 
 use crate::names::short;
@@ -171,8 +171,11 @@ pub fn mentioned(commit: &Commit) -> impl Iterator<Item = PublicKey> {
 }
 
 impl Names {
-    /// Takes the name that `commit` gives its author, if any.
+    /// Takes the name that `commit` gives its author, if any. A purge that changes state may take one away.
     pub fn note(&mut self, commit: &Commit) {
+        if commit.header().class == Class::Purge && !commit.slot().changes().is_empty() {
+            self.doubt();
+        }
         if let Some(entry) = commit.entry()
             && let Content::Create { profile: Profile { name, .. }, .. }
             | Content::Join { profile: Profile { name, .. }, .. }

@@ -2,17 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{StreamExt, stream};
-use guildhall_client::{Error, Group, Listings};
-use guildhall_protocol::limits::{LISTING_ROWS_MAX, READS_MAX};
-use guildhall_protocol::verify::{Commit, Rows};
-use guildhall_protocol::{Hash, MapName, PublicKey, StreamId};
+use guildhall_client::{Error, Group};
+use guildhall_protocol::verify::Commit;
+use guildhall_protocol::{PublicKey, StreamId, Tip};
 
 use crate::names::short;
 use crate::output::quoted;
-
-/// For more people than this, reading the rest of the roster is quicker than asking for each.
-const LOOKUPS_MAX: usize = 256;
 
 /// The names that have been looked up or seen. A name is always shown with the start of its key,
 /// since anyone can take any name.
@@ -20,11 +15,10 @@ pub struct Names {
     group: Group,
     /// `None` for someone who was not a member.
     known: BTreeMap<PublicKey, Option<String>>,
-    /// The roster's pages that have not been read.
-    pages: Listings,
-    has_begun: bool,
+    /// Those whose names are looked up again when they are next needed.
+    doubted: BTreeSet<PublicKey>,
     /// See [`Self::hold_to`].
-    roster: Option<Hash>,
+    edits: u64,
     /// Those whom the next lookup finds too.
     expected: BTreeSet<PublicKey>,
 }
@@ -38,15 +32,8 @@ impl Names {
 
     /// Knows nobody yet.
     pub fn new(group: &Group) -> Self {
-        let pages = group.list(group.id().stream(), MapName::Roster, LISTING_ROWS_MAX);
-        Self {
-            group: group.clone(),
-            known: BTreeMap::new(),
-            pages,
-            has_begun: false,
-            roster: None,
-            expected: BTreeSet::new(),
-        }
+        let (known, doubted, edits, expected) = Default::default();
+        Self { group: group.clone(), known, doubted, edits, expected }
     }
 
     /// Has the next lookup find `users` too.
@@ -54,38 +41,30 @@ impl Names {
         self.expected.extend(users);
     }
 
-    /// Finds the names of those `users` who are not known. In most groups one page has them all.
+    /// Finds the names of those `users` who are not known.
     pub async fn look_up(&mut self, users: impl Iterator<Item = PublicKey>) -> Result<(), Error> {
-        let mut missing = BTreeSet::from_iter(users);
-        missing.append(&mut self.expected);
-        loop {
-            missing.retain(|user| !self.known.contains_key(user));
-            if missing.is_empty() || self.has_begun && missing.len() <= LOOKUPS_MAX {
-                break;
-            }
-            let Some(page) = self.pages.next().await? else { break };
-            self.has_begun = true;
-            let Rows::Roster(rows) = page.rows() else { continue };
-            for (user, member) in rows {
-                self.known.entry(*user).or_insert_with(|| Some(member.profile.name.clone()));
-            }
-        }
-        let group = &self.group;
-        let lookups = stream::iter(missing)
-            .map(|user| async move { (user, group.member(group.id().stream(), user).await) });
-        let mut lookups = lookups.buffer_unordered(READS_MAX / 2);
-        while let Some((user, member)) = lookups.next().await {
-            self.known.insert(user, member?.map(|member| member.profile.name));
+        self.expected.extend(users);
+        let mut missing = Vec::from_iter(std::mem::take(&mut self.expected));
+        missing.retain(|user| !self.known.contains_key(user) || self.doubted.contains(user));
+        let mut rows = self.group.members(self.group.id().stream(), &missing).await?;
+        for user in missing {
+            self.doubted.remove(&user);
+            self.known.insert(user, rows.remove(&user).map(|member| member.profile.name));
         }
         Ok(())
     }
 
-    /// For a reader who is not shown changes of name: forgets them all if the roster's root is new.
-    pub fn hold_to(&mut self, roster: Hash) {
-        if self.roster.replace(roster) != Some(roster) {
-            self.known.clear();
-            self.pages = Self::new(&self.group).pages;
+    /// For a reader who skips changes of name, and has followed the group-wide stream to `tip`.
+    /// Joins cast no doubt.
+    pub fn hold_to(&mut self, tip: &Tip) {
+        if std::mem::replace(&mut self.edits, tip.edits()) != tip.edits() {
+            self.doubt();
         }
+    }
+
+    /// Any name may have changed. Each is kept until its next lookup has succeeded.
+    pub fn doubt(&mut self) {
+        self.doubted = self.known.keys().copied().collect();
     }
 
     /// Whether profiles in `stream` have names. Those in a circle are empty.

@@ -257,6 +257,7 @@ impl Home {
             Operation::Heads | Operation::Homes => pass(Class::Live(user)).await.map(respond),
             Operation::HandOff { .. } => pass(Class::Control).await.map(respond),
             Operation::Read(_)
+            | Operation::Members { .. }
             | Operation::List { .. }
             | Operation::Offers { .. }
             | Operation::Own { .. }

@@ -12,8 +12,7 @@ use serde::de::value::{MapAccessDeserializer, SeqAccessDeserializer};
 use serde::de::{Error, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 
-use crate::MapProof;
-use crate::limits::{KEY_PROOF_TOKENS_MAX, KEYS_MAX};
+use crate::limits::KEYS_MAX;
 
 struct Bounded<T>(usize, PhantomData<T>);
 
@@ -60,10 +59,4 @@ pub(crate) fn keys<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<BTreeMap<String, Bytes>, D::Error> {
     deserializer.deserialize_map(Bounded(KEYS_MAX, PhantomData))
-}
-
-pub(crate) fn key_proof<'de, D: Deserializer<'de>, V: Deserialize<'de>>(
-    deserializer: D,
-) -> Result<MapProof<V>, D::Error> {
-    list::<KEY_PROOF_TOKENS_MAX, _, _>(deserializer).map(MapProof)
 }

@@ -445,8 +445,7 @@ pub struct StreamSnapshot {
     pub head: Option<HeadProof>,
     /// Open the settings root.
     pub settings: Arc<Settings>,
-    /// The reader's row, with their floor.
-    #[serde(deserialize_with = "bounded::key_proof")]
+    /// The reader's row, with their floor, and those that [were asked for](crate::Operation::Members).
     pub membership: MapProof<Member>,
     /// The seal that the settings name, where [`crate::Want::needs_seal`] and the request is an open.
     pub seal: Option<Span>,

@@ -91,10 +91,10 @@ pub const PAGE_SLOTS_MAX: u32 = 4096;
 pub const PAGE_OTHERS_MAX: usize = 64;
 /// Pages and listings that one reader may have under way at a replica. It refuses more.
 pub const READS_MAX: usize = 16;
+/// Users whose rows one request asks for.
+pub const NAMED_USERS_MAX: usize = 1024;
 /// Rows in a page of a roster, of bans or of invites.
 pub const LISTING_ROWS_MAX: u32 = 4096;
-/// Tokens in the proof of one key: a branch and a sibling for each bit, and the leaf.
-pub const KEY_PROOF_TOKENS_MAX: usize = 2 * 256 + 1;
 /// Tokens in the proof of a page of rows. Random keys need about three for each row.
 pub const PROOF_TOKENS_MAX: usize = 128 * LISTING_ROWS_MAX as usize;
 /// Steps in a tail frame.

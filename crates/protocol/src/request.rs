@@ -194,6 +194,8 @@ pub enum Operation {
     /// The user's own [texts](crate::Entry::is_authors_text) among the [`crate::limits::OWN_SLOTS`] slots
     /// from the index `from`, also below their floor. Served in the history lane.
     Own { stream: StreamId, from: u64 },
+    /// A [read](Self::Read) that also proves the rows of `users`, or that they have none.
+    Members { want: Want, users: Vec<PublicKey> },
 }
 
 /// See [`Operation::Open`].
@@ -273,6 +275,7 @@ impl Ask {
         let open = match &self.operation {
             Operation::Open(open) => open,
             Operation::HandOff { target, .. } => return broken_hint(std::slice::from_ref(target)),
+            Operation::Members { users, .. } => return over(users.len(), NAMED_USERS_MAX, "users"),
             _ => return None,
         };
         let own_join = |Addressed { entry, .. }: &Addressed| {

@@ -267,6 +267,12 @@ impl Tip {
         self.messages
     }
 
+    /// Rises with each commit but a message, a purge or an admission. While it stays the same, only
+    /// a purge has changed a row, so a reader who skips can keep the names that it has.
+    pub fn edits(&self) -> u64 {
+        self.size().saturating_sub(self.messages).saturating_sub(self.roots.members)
+    }
+
     /// The tenure that the next commit belongs to.
     pub fn tenure(&self) -> u32 {
         self.tenure

@@ -18,7 +18,7 @@ import { Addressed, Content, NO_ANNEX } from "../wire/entries.js";
 import { type Offer, type Refusal, toldTurn } from "../wire/frames.js";
 import { type Card, Hint } from "../wire/records.js";
 import type { MapName, Window } from "../wire/requests.js";
-import { Hash, type Signed } from "../wire/state.js";
+import { Hash, Key, type Member, type Signed } from "../wire/state.js";
 import { servedAfter, takeChain } from "./branches.js";
 import { GroupCursors } from "./cursors.js";
 import { Directory, type User } from "./directory.js";
@@ -200,6 +200,15 @@ export class Group {
       const kept = page.filter(({ isSkippable }) => !isSkippable);
       if (kept.length > 0) yield kept;
     }
+  }
+
+  /**
+   * The rows of those `users` who are in `stream`. The others are proven not to be. Names are in the group-wide
+   * stream's. It takes one request for each 1,024.
+   */
+  async members(stream: Hash, users: readonly Key[]): Promise<Map<Key, Member>> {
+    for (const user of users) encode(Key, user);
+    return this.parts.reader.members(stream, users, never());
   }
 
   /** Every row of a map. Each page of it is proven complete under the head of its moment. */

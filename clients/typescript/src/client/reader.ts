@@ -10,12 +10,12 @@ import { type Listing, type MapValues, verifyListing } from "../verify/listing.j
 import { type Offers, verifyOffers } from "../verify/offers.js";
 import { verifySeal } from "../verify/seal.js";
 import type { Commit } from "../verify/slots.js";
-import { type Snapshot, type StreamView, setAside, verifySnapshot } from "../verify/snapshot.js";
+import { type Snapshot, type StreamView, setAside, verifySnapshot, wantOf } from "../verify/snapshot.js";
 import type { VerifiedStatement } from "../verify/statement.js";
 import type { Head } from "../wire/entries.js";
 import { type Frame, type Offer, SNAPSHOT_STREAMS_MAX } from "../wire/frames.js";
 import type { Ask, MapName, Operation, Window } from "../wire/requests.js";
-import { type Hash, ZERO } from "../wire/state.js";
+import { type Hash, type Key, type Member, ZERO } from "../wire/state.js";
 import { admitterTo } from "./admissions.js";
 import { GroupCursors } from "./cursors.js";
 import { CallFailed, Forked, Refused, Unreachable } from "./errors.js";
@@ -340,6 +340,20 @@ export class GroupReader {
     }
   }
 
+  async members(stream: Hash, all: readonly Key[], signal: AbortSignal): Promise<Map<Key, Member>> {
+    const rows = new Map<Key, Member>();
+    for (let start = 0; start < all.length; start += LIMITS.namedUsers) {
+      const users = all.slice(start, start + LIMITS.namedUsers);
+      const ask = (): Operation => ({ kind: "Members", want: this.want(stream, NO_SLOTS), users });
+      const { value, hangUp } = await this.snapshot(ask, { signal });
+      hangUp();
+      const view = value.answer.streams[0] as StreamView;
+      await this.checkReceipts(view, signal);
+      for (const [user, row] of view.rows) rows.set(user, row);
+    }
+    return rows;
+  }
+
   async *list<Name extends MapName>(
     stream: Hash,
     map: Name,
@@ -497,7 +511,7 @@ export class GroupReader {
 
   private snapshot(make: () => Operation, terms: Terms): Promise<Won<Reply<Snapshot>>> {
     const operation = make();
-    const asked = operation.kind === "Read" ? operation.value.stream : undefined;
+    const asked = wantOf(operation)?.stream;
     return this.continuation(make, terms).catch((error) => this.yieldToSeals(error, terms.signal, asked));
   }
 
@@ -534,7 +548,8 @@ export class GroupReader {
     const answer = operation.kind === "Open" ? this.withoutDisputed(won.value.answer) : won.value.answer;
     const { statement } = answer;
     try {
-      if (operation.kind === "Read") this.checkUndisputed(operation.value.stream);
+      const read = wantOf(operation);
+      if (read) this.checkUndisputed(read.stream);
       const commits = answer.streams.flatMap(({ page }) => page);
       ledger.record(chain, statement, commits);
       // Only now, since another history may well have an entry in another place.

@@ -24,6 +24,8 @@ export const LIMITS = {
   /** Once a snapshot's pages weigh this much, the rest may be left out. */
   /** A window of messages ends early once its other commits outnumber its count by so many. */
   pageOthers: 64,
+  /** Users whose rows one request asks for. */
+  namedUsers: 1024,
   pagesWeight: 2 << 20,
   slots: 4096,
   /** That one request searches for its user's own texts. */

@@ -29,6 +29,8 @@ export type Linked = {
   readonly settingsRoot: Hash;
   /** It is no message, purge or change of settings. A page of messages has such a commit only at an end. */
   readonly isSkippable: boolean;
+  /** For a purge, that means that it has taken a name. */
+  readonly changesRoster: boolean;
 } & ({ readonly entry: Entry; readonly purge: bigint | null } | { readonly entry: null; readonly purge: bigint });
 
 /**
@@ -98,8 +100,18 @@ export class Linker {
       tip = appended.tip;
       check(reached && tenure, "Tenure");
       const [{ stream, position: index }, id, settingsRoot] = [header, tip.previous, tip.roots.settings];
+      const changesRoster = slot.kind !== "Withheld" && slot.changes.some(({ kind }) => kind === "Roster");
       const isSkippable = header.class !== "Message" && header.class !== "Purge" && !changesSettings(slot);
-      const linked = { stream, position: positionIn(tenure, index), index, id, header, settingsRoot, isSkippable };
+      const linked = {
+        stream,
+        position: positionIn(tenure, index),
+        index,
+        id,
+        header,
+        settingsRoot,
+        isSkippable,
+        changesRoster,
+      };
       if (slot.kind === "Withheld") return { ...linked, entry: null, purge: positionIn(tenure, 0n) + slot.purge };
       const { content } = slot.entry;
       if (content.kind === "Loss") {

@@ -1,7 +1,7 @@
 import { check } from "../lie.js";
 import { hash } from "../rules/hashes.js";
 import { LIMITS } from "../rules/limits.js";
-import { provenRows } from "../rules/map.js";
+import { provenRows, type Row } from "../rules/map.js";
 import { indexOf, Numbering, positionIn } from "../rules/positions.js";
 import { isWhole, settingsHash, strippedRow } from "../rules/text.js";
 import { headNamedBy, headOf, nextTenure, sameHead, type Tip, tipAfter } from "../rules/tip.js";
@@ -16,7 +16,7 @@ import {
   SNAPSHOT_STREAMS_MAX,
   type StreamSnapshot,
 } from "../wire/frames.js";
-import type { Ask, Window } from "../wire/requests.js";
+import type { Ask, Operation, Want, Window } from "../wire/requests.js";
 import { type Hash, type Key, Member, type Settings } from "../wire/state.js";
 import type { Chain } from "./chain.js";
 import { Hindsight } from "./hindsight.js";
@@ -29,6 +29,11 @@ export type StreamState = Verified<{
   readonly head: Head;
   readonly settings: Settings;
   readonly members: bigint;
+  /**
+   * Rises with each commit but a message, a purge or an admission. While it stays the same, only a purge has changed a
+   * row, so a reader who skips can keep the names that it has.
+   */
+  readonly edits: bigint;
   /** What the next commit must link to. */
   readonly tip: Tip;
 }>;
@@ -37,6 +42,8 @@ export type StreamView = Verified<{
   readonly state: StreamState;
   /** The reader's own row, with their role and floor. */
   readonly member: Member;
+  /** The rows of those who were asked for, and are members. */
+  readonly rows: readonly Row<Member>[];
   /** Where their first stay began, or their floor if that is later. Only an open tells of an earlier stay. */
   readonly firstJoined: bigint;
   /** The position of each index that the head, the settings or a row names. */
@@ -62,10 +69,17 @@ export type Snapshot = Verified<
 >;
 
 export function streamState(tip: Tip, settings: Settings): StreamState {
-  return verified({ head: headOf(tip), settings, members: tip.roots.members, tip });
+  const { members } = tip.roots;
+  const edits = tip.tree.size - tip.messages - members;
+  return verified({ head: headOf(tip), settings, members, edits: edits < 0n ? 0n : edits, tip });
 }
 
-/** Checks the answer to an `Open` or a `Read`. `held` has the reader's heads as they were when it asked. */
+/** What an operation wants, if it is a read of one stream. */
+export function wantOf(operation: Operation): Want | null {
+  return operation.kind === "Read" ? operation.value : operation.kind === "Members" ? operation.want : null;
+}
+
+/** Checks the answer to an open or a read. `held` has the reader's heads as they were when it asked. */
 export async function verifySnapshot(
   chain: Chain,
   ask: Ask,
@@ -73,7 +87,8 @@ export async function verifySnapshot(
   frame: Frame,
 ): Promise<Snapshot> {
   const { operation } = ask;
-  check(frame.kind === "Snapshot" && (operation.kind === "Open" || operation.kind === "Read"), "Shape");
+  const read = wantOf(operation);
+  check(frame.kind === "Snapshot" && (operation.kind === "Open" || read), "Shape");
   const statement = verifyAnswers(chain, hash.ask(ask), frame.statement);
   const { heads } = statement.value;
   const last = statement.value.verdicts.at(-1);
@@ -83,7 +98,7 @@ export async function verifySnapshot(
   const returns = new Map(told?.kind === "Returns" ? told.value : []);
   if (told?.kind === "Returns") verdicts.pop();
   const isOpen = operation.kind === "Open";
-  const wants = new Map((isOpen ? operation.wants : [operation.value]).map((want) => [want.stream, want]));
+  const wants = new Map((isOpen ? operation.wants : read ? [read] : []).map((want) => [want.stream, want]));
 
   check(verdicts.length === (isOpen ? operation.joins.length : 0), "Shape");
   const refusals = verdicts.map((verdict) => {
@@ -95,7 +110,7 @@ export async function verifySnapshot(
     "Shape",
   );
   if (isOpen) check((heads[0]?.stream ?? chain.group) === chain.group, "Shape");
-  else check(heads.length === 1 && heads[0]?.stream === operation.value.stream, "Shape");
+  else check(heads.length === 1 && heads[0]?.stream === read?.stream, "Shape");
 
   const linker = new Linker(chain);
   let weight = 0;
@@ -106,6 +121,12 @@ export async function verifySnapshot(
     const numbering = new Numbering(claimed.settings.losses, positionIn(chain.current, 0n));
     check(numbering.fits(tip.tree.size), "Settings");
     const member = checkMembership(ask.user, tip, claimed);
+    const paths = operation.kind === "Members" ? operation.users.map((user) => hash.mapPath(user)) : null;
+    const rows = paths ? provenRows(Member, claimed.membership, tip.roots.roster, paths, strippedRow) : [];
+    check(
+      rows?.every(([, row]) => isWhole(row.naming)),
+      "Rows",
+    );
     const first = returns.get(tip.stream);
     check(first === undefined || (member.floor <= first && first < member.joined), "Membership");
     const needsSeal = isOpen && (tip.stream === chain.group || (want?.known ?? null) !== null);
@@ -122,14 +143,15 @@ export async function verifySnapshot(
       checkWindow(page, want?.window ?? newest(0), member.floor, tip.tree.size);
     linker.warrant(tip.stream, member, [...page, ...purges], claimed.warrants);
     if (claimed.page) weight += weightOf(claimed.page);
-    return { tip, settings: claimed.settings, member, numbering, seal, page };
+    return { tip, settings: claimed.settings, member, rows: rows ?? [], numbering, seal, page };
   });
   check(hashOfPages(checked.map(({ page }) => page)) === signedPages, "Pages");
   const pass = await linker.finish();
-  const streams = checked.map(({ tip, settings, member, numbering, seal, page }) =>
+  const streams = checked.map(({ tip, settings, member, rows, numbering, seal, page }) =>
     verified({
       state: streamState(tip, settings),
       member,
+      rows,
       numbering,
       firstJoined: returns.get(tip.stream) ?? member.joined,
       seal: seal && pass(seal),

@@ -144,11 +144,12 @@ export const Page = struct({ span: Span, skips: bytes, purges: list(Span) });
 export type Page = Infer<typeof Page>;
 
 export const SNAPSHOT_STREAMS_MAX = 2048;
+const TOKENS_MAX = 524_288;
 
 export const StreamSnapshot = struct({
   head: option(struct({ header: Header, peaks: list(Hash), roots: Roots })),
   settings: Settings,
-  membership: list(token(Member), 513),
+  membership: list(token(Member), TOKENS_MAX),
   seal: option(Span),
   known: option(struct({ header: Header, peaks: list(Hash), closing: list(Hash) })),
   page: option(Page),
@@ -156,7 +157,6 @@ export const StreamSnapshot = struct({
 });
 export type StreamSnapshot = Infer<typeof StreamSnapshot>;
 
-const TOKENS_MAX = 524_288;
 const Listing = variants({
   Roster: { value: list(token(Member), TOKENS_MAX) },
   Bans: { value: list(token(u64), TOKENS_MAX) },

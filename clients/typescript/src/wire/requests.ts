@@ -59,6 +59,7 @@ export const Operation = variants({
   Homes: {},
   Seal: { stream: Hash, tenure: u32 },
   Own: { stream: Hash, from: u64 },
+  Members: { want: Want, users: list(Key) },
 });
 export type Operation = Infer<typeof Operation>;
 

@@ -53,7 +53,11 @@ impl Join {
         // In a group that has been read before, the link's streams go on where they stopped, and
         // the others are left to `tail --resume`.
         let invited = || link.invites.iter().map(|(stream, _)| *stream).collect();
-        let selection = Selection { only: group.has_been_read().then(invited), ..<_>::default() };
+        let selection = Selection {
+            only: group.has_been_read().then(invited),
+            skips_movements: true,
+            ..<_>::default()
+        };
         account.joins().begin(&link);
         let view = View { tail: None, ..View::default() };
         let joining = group.select(Some(&link), &view, selection.clone()).await;

@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::{FutureExt, TryStreamExt};
-use guildhall_client::{Error, Event, Group, Selection, Session, View};
+use guildhall_client::{Direction, Error, Event, Group, Selection, Session, View};
 use guildhall_protocol::verify::Commit;
 use guildhall_protocol::{Refusal, StreamId, TailMode, Tenure};
 use serde_json::json;
@@ -79,7 +79,7 @@ impl Screen {
         while let Some(outcome) = next.take() {
             let taken = outcome.map(|event| event.map(|event| Taken::new(event, session)));
             if let Some(wide) = session.follower(self.group.id().stream()) {
-                self.names.hold_to(wide.tip().roots().roster);
+                self.names.hold_to(wide.tip());
             }
             if let Ok(Some(Taken(Event::Commits { stream, commits, .. }, _))) = &taken {
                 if self.selection.has(*stream) {
@@ -133,7 +133,9 @@ impl Screen {
             Event::Reachable(false) => note("the authority is out of reach; waiting"),
             Event::Offers => note("there is news of your offers; see the command `offers`"),
             Event::Commits { commits, .. } if output.json => json_lines(&commits),
-            Event::Commits { stream, commits, .. } => {
+            Event::Commits { stream, mut commits, notices, .. } => {
+                commits.extend(notices);
+                commits.sort_by_key(Commit::position);
                 let is_new = !commits.is_empty() && self.current.replace(stream) != Some(stream);
                 let title = is_new.then(|| format!("-- {}", self.label(stream)));
                 output.text((), title) + &self.lines(&commits).await?
@@ -201,7 +203,7 @@ fn json_lines(commits: &[Commit]) -> String {
 pub struct Tail {
     /// GROUP for all your streams in it, or GROUP/CIRCLE for one
     place: Place,
-    /// How many of each stream's newest commits to start with
+    /// How many of each stream's newest commits to start with. With --light, how many messages
     #[arg(long, short = 'n', value_name = "N", default_value_t = 20)]
     #[arg(value_parser = clap::value_parser!(u32).range(0..=4096))]
     last: u32,
@@ -225,8 +227,7 @@ impl Tail {
             skips_movements: self.light,
         };
         let mode = if self.light { TailMode::Messages } else { TailMode::Full };
-        // Only a tail has a mode.
-        let tail = (self.light || !self.no_follow).then_some(mode);
+        let tail = (!self.no_follow).then_some(mode);
         let streams = Some(visit.snapshot.streams().iter().map(|stream| stream.id()).collect());
         let view = View { first_screen: self.last, streams, tail };
         let mut session = visit.group.select(None, &view, selection.clone()).await?;
@@ -375,6 +376,9 @@ pub struct History {
     /// Print lines for people instead
     #[arg(long)]
     text: bool,
+    /// Only messages, purges and changes of settings, with proof that no message is skipped
+    #[arg(long)]
+    light: bool,
 }
 
 impl History {
@@ -387,7 +391,19 @@ impl History {
         let start = self.from.unwrap_or(0).max(readable.start);
         let end = self.to.map_or(u64::MAX, |to| to.saturating_add(1)).min(readable.end);
         let (group, tasks) = (&visit.group, process::cores()?.max(2));
-        if account.output.json || !self.text {
+        let mut screen = Screen::new(account.output, group, Selection::default());
+        let is_json = account.output.json || !self.text;
+        if self.light {
+            let pages = group.pages(visit.stream, start..end, Direction::Forwards, u32::MAX);
+            let mut pages = pages.of_messages();
+            while let Some(commits) = pages.next().await? {
+                let text =
+                    if is_json { json_lines(&commits) } else { screen.lines(&commits).await? };
+                output::print(text.as_bytes())?;
+            }
+            return Ok(());
+        }
+        if is_json {
             let convert = |commits: Vec<Commit>| json_lines(&commits);
             let mut parts = pin!(group.export(visit.stream, start..end, tasks, convert).await?);
             while let Some(lines) = parts.try_next().await? {
@@ -395,7 +411,6 @@ impl History {
             }
             return Ok(());
         }
-        let mut screen = Screen::new(account.output, group, Selection::default());
         let mut parts = pin!(group.export(visit.stream, start..end, tasks, identity).await?);
         while let Some(commits) = parts.try_next().await? {
             output::print(screen.lines(&commits).await?.as_bytes())?;

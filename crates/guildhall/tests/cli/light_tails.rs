@@ -1,4 +1,4 @@
-//! A light tail asks for names whenever the roster has changed, and still keeps up.
+//! Reading that skips comings and goings, and the names that it asks for.
 
 use std::io::{BufRead, BufReader};
 use std::sync::Arc;
@@ -87,4 +87,28 @@ fn messages_that_wait_share_a_lookup_of_names() {
     }
     let lookups = asked.load(Relaxed) / REQUEST_BYTES;
     assert!(shown.len() == MESSAGES && lookups < MESSAGES / 2, "about {lookups} lookups");
+}
+
+#[test]
+fn join_and_light_reads_show_messages_with_their_names_and_not_the_joins_between() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, link) = world.guild(&server);
+    ada.ok("settings Guild --history full");
+    ada.ok("send Guild announcement");
+    Runtime::new().unwrap().block_on(async {
+        let environment = Environment::from(&system_host(NetOptions::user()));
+        for seed in 0..60 {
+            let key = SecretKey::from_seed([seed; 32]);
+            let stranger = Client::new(key, environment.clone(), Options::default());
+            stranger.join(&link.parse().unwrap(), &<_>::default()).await.unwrap();
+        }
+    });
+    let bob = world.user("bob");
+    let join = format!("join {link}");
+    for command in [&join, "tail Guild --light -n 1 --no-follow", "history Guild --light --text"] {
+        let shown = String::from_utf8(bob.command(command).output().unwrap().stdout).unwrap();
+        let has_message = shown.contains("\"ada\": announcement");
+        assert!(has_message && shown.matches(" joined").count() <= 1, "{command}: {shown}");
+    }
 }

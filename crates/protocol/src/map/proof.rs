@@ -1,5 +1,6 @@
 //! Proofs of the rows in a range of hashed keys: how they are made, and how they are checked.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
@@ -30,10 +31,6 @@ impl Region {
         halves[1].first.0[self.depth / 8] |= mask;
         halves
     }
-
-    fn meets(&self, paths: &RangeInclusive<Hash>) -> bool {
-        self.first <= *paths.end() && *paths.start() <= self.last
-    }
 }
 
 impl<V: MapValue> MerkleMap<V> {
@@ -43,6 +40,13 @@ impl<V: MapValue> MerkleMap<V> {
         self.prove_paths(path..=path, 1).0
     }
 
+    /// The same for each of `keys`.
+    pub fn prove_each<'a>(&self, keys: impl IntoIterator<Item = &'a PublicKey>) -> MapProof<V> {
+        let mut prover = Prover { paths: paths_of(keys), tokens: Vec::new() };
+        prover.link(&self.root, Region::ALL);
+        MapProof(prover.tokens)
+    }
+
     /// Proves up to `rows` rows whose hashed keys start at `from`. Also returns the last hashed
     /// key that the proof covers.
     pub fn prove_from(&self, from: Hash, rows: u32) -> (MapProof<V>, Hash) {
@@ -50,24 +54,60 @@ impl<V: MapValue> MerkleMap<V> {
     }
 
     fn prove_paths(&self, paths: RangeInclusive<Hash>, rows: u32) -> (MapProof<V>, Hash) {
-        let mut prover = Prover { paths, rows, tokens: Vec::with_capacity(48) };
+        let mut prover = Prover { paths: Run { paths, rows }, tokens: Vec::with_capacity(48) };
         prover.link(&self.root, Region::ALL);
-        (MapProof(prover.tokens), *prover.paths.end())
+        (MapProof(prover.tokens), *prover.paths.paths.end())
     }
 }
 
-/// Reveals the paths from `paths.start()`, and lowers `paths.end()` once `rows` run out.
-struct Prover<V> {
+/// The hashed keys that a proof reveals.
+trait Paths {
+    fn meet(&self, first: Hash, last: Hash) -> bool;
+    /// Comes after each row that is revealed.
+    fn found(&mut self, _: Hash) {}
+}
+
+/// A range, which ends early once `rows` run out.
+struct Run {
     paths: RangeInclusive<Hash>,
     rows: u32,
+}
+
+impl Paths for Run {
+    fn meet(&self, first: Hash, last: Hash) -> bool {
+        first <= *self.paths.end() && *self.paths.start() <= last
+    }
+
+    fn found(&mut self, path: Hash) {
+        self.rows = self.rows.saturating_sub(1);
+        if self.rows == 0 {
+            self.paths = *self.paths.start()..=path;
+        }
+    }
+}
+
+impl Paths for BTreeSet<Hash> {
+    fn meet(&self, first: Hash, last: Hash) -> bool {
+        self.range(first..=last).next().is_some()
+    }
+}
+
+fn paths_of<'a>(keys: impl IntoIterator<Item = &'a PublicKey>) -> BTreeSet<Hash> {
+    keys.into_iter().map(path_of).collect()
+}
+
+struct Prover<V, P> {
+    paths: P,
     tokens: Vec<Token<V>>,
 }
 
-impl<V: MapValue> Prover<V> {
+impl<V: MapValue, P: Paths> Prover<V, P> {
     fn link(&mut self, link: &Link<V>, region: Region) {
         match &link.node {
             Node::Empty => self.tokens.push(Token::Empty),
-            _ if !region.meets(&self.paths) => self.tokens.push(Token::Pruned(link.hash)),
+            _ if !self.paths.meet(region.first, region.last) => {
+                self.tokens.push(Token::Pruned(link.hash))
+            }
             Node::List(rows) => self.list(rows, region),
             Node::Branch(halves) => {
                 self.tokens.push(Token::Branch);
@@ -79,17 +119,14 @@ impl<V: MapValue> Prover<V> {
     fn list(&mut self, rows: &[Row<V>], region: Region) {
         match rows {
             [] => self.tokens.push(Token::Empty),
-            _ if !region.meets(&self.paths) => {
+            _ if !self.paths.meet(region.first, region.last) => {
                 self.tokens.push(Token::Pruned(hash_of(rows, region.depth)));
             }
             [row] => {
                 self.tokens.push(Token::Leaf(row.leaf.0, row.leaf.1.clone()));
                 let path = row.path();
-                if self.paths.contains(&path) {
-                    self.rows = self.rows.saturating_sub(1);
-                    if self.rows == 0 {
-                        self.paths = *self.paths.start()..=path;
-                    }
+                if self.paths.meet(path, path) {
+                    self.paths.found(path);
                 }
             }
             _ => {
@@ -139,26 +176,43 @@ impl<V: MapValue> MapProof<V> {
         root: Hash,
         paths: RangeInclusive<Hash>,
     ) -> Result<Vec<(PublicKey, V)>, MapProofError> {
+        self.revealed(root, &Run { paths, rows: u32::MAX })
+    }
+
+    /// The rows of those `keys` that have one.
+    pub fn rows_of<'a>(
+        &self,
+        root: Hash,
+        keys: impl IntoIterator<Item = &'a PublicKey>,
+    ) -> Result<Vec<(PublicKey, V)>, MapProofError> {
+        self.revealed(root, &paths_of(keys))
+    }
+
+    fn revealed(
+        &self,
+        root: Hash,
+        paths: &impl Paths,
+    ) -> Result<Vec<(PublicKey, V)>, MapProofError> {
         let (mut tokens, mut rows) = (self.0.iter(), Vec::new());
-        let found = Self::rebuild(&mut tokens, Region::ALL, &paths, &mut rows);
+        let found = Self::rebuild(&mut tokens, Region::ALL, paths, &mut rows);
         (found == Some(root) && tokens.next().is_none()).then_some(rows).ok_or(MapProofError)
     }
 
     fn rebuild(
         tokens: &mut std::slice::Iter<'_, Token<V>>,
         region: Region,
-        paths: &RangeInclusive<Hash>,
+        paths: &impl Paths,
         rows: &mut Vec<(PublicKey, V)>,
     ) -> Option<Hash> {
         match tokens.next()? {
             Token::Empty => Some(Hash::ZERO),
-            Token::Pruned(hash) => (!region.meets(paths)).then_some(*hash),
+            Token::Pruned(hash) => (!paths.meet(region.first, region.last)).then_some(*hash),
             Token::Leaf(key, value) => {
                 let path = path_of(key);
-                if paths.contains(&path) {
+                if paths.meet(path, path) {
                     rows.push((*key, value.clone()));
                 }
-                region.meets(&(path..=path)).then(|| leaf_hash(key, value))
+                (region.first..=region.last).contains(&path).then(|| leaf_hash(key, value))
             }
             Token::Branch if region.depth == 256 => None,
             Token::Branch => {

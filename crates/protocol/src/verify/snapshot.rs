@@ -9,8 +9,8 @@ use crate::limits::{SNAPSHOT_PAGES_WEIGHT, SNAPSHOT_STREAMS_MAX};
 use crate::tree::Frontier;
 use crate::{
     Ask, Claim, Class, Content, Due, Head, HeadProof, Header, Inclusion, LinkFault, Member,
-    Numbering, Operation, Policy, Positions, Refusal, Setting, Settings, Signed, Statement,
-    StreamId, StreamSnapshot, Tagged, Time, Tip, Verdict, Want, Window,
+    Numbering, Operation, Policy, Positions, PublicKey, Refusal, Setting, Settings, Signed,
+    Statement, StreamId, StreamSnapshot, Tagged, Time, Tip, Verdict, Want, Window,
 };
 
 /// One stream's state at a signed head, as one member may see it.
@@ -21,6 +21,7 @@ pub struct VerifiedStream {
     settings: Arc<Settings>,
     numbering: Numbering,
     member: Member,
+    rows: Vec<(PublicKey, Member)>,
     first_joined: u64,
     seal: Option<Commit>,
     page: Vec<Commit>,
@@ -61,6 +62,11 @@ impl VerifiedStream {
     /// The reader's own row.
     pub fn member(&self) -> &Member {
         &self.member
+    }
+
+    /// The rows of those who [were asked for](Operation::Members), and are members.
+    pub fn rows(&self) -> &[(PublicKey, Member)] {
+        &self.rows
     }
 
     /// The position of each index that the head, the settings or a row names.
@@ -170,7 +176,7 @@ impl Verifier<'_> {
         let Statement { heads, verdicts, .. } = self.answer(ask.digest(), &statement)?;
         let (wants, joins, first) = match &ask.operation {
             Operation::Open(open) => (&open.wants[..], open.joins.len(), ask.group.stream()),
-            Operation::Read(want) if heads.len() == 1 => {
+            Operation::Read(want) | Operation::Members { want, .. } if heads.len() == 1 => {
                 (std::slice::from_ref(want), 0, want.stream)
             }
             _ => return Err(Lie::Shape),
@@ -288,7 +294,12 @@ impl Verifier<'_> {
             floor <= joined && joined <= head.position && run.is_none_or(|start| floor == start)
         };
         let member = member.filter(|it| placed(it) && !it.is_stripped()).ok_or(Lie::Membership)?;
-        let settings = part.settings.clone();
+        let rows = match &ask.operation {
+            Operation::Members { users, .. } => part.membership.rows_of(tip.roots().roster, users),
+            _ => Ok(Vec::new()),
+        };
+        let (rows, settings) = (rows.or(Err(Lie::Rows))?, part.settings.clone());
+        ensure(rows.iter().all(|(_, row)| !row.is_stripped()), Lie::Rows)?;
         Ok(VerifiedStream {
             header,
             tip,
@@ -296,6 +307,7 @@ impl Verifier<'_> {
             numbering,
             first_joined: member.joined,
             member,
+            rows,
             seal: None,
             page,
         })

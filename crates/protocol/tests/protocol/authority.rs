@@ -394,6 +394,12 @@ impl Authority {
                 )],
                 0,
             ),
+            Operation::Members { want, users } => {
+                let stream = &self.streams[&want.stream];
+                let membership = stream.state().roster.prove_each(users.iter().chain([&ask.user]));
+                let part = stream.part(&self.chain, &ask.user, Some(want), false);
+                (vec![(want.stream, StreamSnapshot { membership, ..part })], 0)
+            }
             &Operation::List { stream, map, from, rows } => {
                 let (header, state) =
                     (self.streams[&stream].header(), self.streams[&stream].state());

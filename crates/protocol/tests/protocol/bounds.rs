@@ -32,7 +32,7 @@ fn lists_of_small_items_are_limited_as_they_decode() {
     let part = group.wide().part(&group.chain, &id("ada"), None, false);
     let snapshot = |streams| decodes(Frame::Snapshot { statement: statement(1, 0), streams });
     limit(SNAPSHOT_STREAMS_MAX, |count| snapshot(vec![part.clone(); count]));
-    limit(KEY_PROOF_TOKENS_MAX, |count| {
+    limit(PROOF_TOKENS_MAX, |count| {
         let membership = MapProof(vec![Token::Empty; count]);
         snapshot(vec![StreamSnapshot { membership, ..part.clone() }])
     });
@@ -59,7 +59,7 @@ fn all_the_lists_of_a_message_together_are_limited_as_they_decode() {
         decodes(Frame::Snapshot { statement: statement.clone(), streams })
     };
     // Keys whose paths share 100 bits take 201 tokens, and nobody can find those.
-    assert!(snapshot(201) && !snapshot(KEY_PROOF_TOKENS_MAX));
+    assert!(snapshot(201) && !snapshot(2 * 256 + 1));
     let rows = Listing::Roster(MapProof(vec![Token::Empty; PROOF_TOKENS_MAX]));
     assert!(decode_message::<Listing>(&encode(&rows)).is_ok());
 

@@ -113,6 +113,8 @@ fn stream(stream: &VerifiedStream) -> Value {
         "members": stream.tip().roots().members,
         "settings": plain(stream.settings()),
         "member": plain(stream.member()),
+        "rows": plain(&stream.rows()),
+        "edits": stream.tip().edits(),
         "seal": stream.seal().map(Commit::position),
         "page": commits(stream.page()),
     })

@@ -159,6 +159,30 @@ fn one_announcement_under_a_rush_takes_one_page() {
 }
 
 #[test]
+fn the_names_of_a_pages_authors_take_one_request_and_outlast_a_rush() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, id) = (scene.home("home").await, scene.stream);
+        let (reader, author, gone) =
+            (scene.resident(&home).await, scene.member().await, scene.member().await);
+        scene.join(&reader).await;
+        let edits = async || scene.owner.read(id, Window::NONE).await.unwrap().stream.tip().edits();
+        let first = edits().await;
+        gone.group.leave(id).await.unwrap();
+        let second = edits().await;
+        author.group.set_name("Wren").await.unwrap();
+        let third = edits().await;
+        talk(&scene, 0..9, 50).await;
+        assert!(first < second && second < third && third == edits().await);
+
+        let meter = home.meter();
+        let rows = reader.group.members(id, &[author.id, gone.id, reader.id]).await.unwrap();
+        assert_eq!((rows.len(), &rows[&author.id].profile.name[..]), (2, "Wren"));
+        assert_eq!(meter.calls(|called| called.operation().is_some()).len(), 1);
+    });
+}
+
+#[test]
 fn a_home_fills_in_screens_and_gaps_of_messages_but_not_what_is_purged() {
     run(async {
         let scene = Scene::new(Policy::Full).await;

@@ -31,6 +31,40 @@ impl Exchange {
 }
 
 pub(super) fn add(cases: &mut Cases) {
+    pages(cases);
+    authors(cases);
+}
+
+fn authors(cases: &mut Cases) {
+    let group = rushed();
+    let want = Want { stream: group.main(), known: None, window: Window::NONE };
+    let ask = |users: &[&str]| {
+        group.exchange(
+            "ada",
+            Operation::Members { want, users: users.iter().map(|it| id(it)).collect() },
+        )
+    };
+    let base = ask(&["olga", "user 30", "cy", "ada", "nobody", "olga"]);
+    cases.honest("members: present, gone and unknown", base.clone());
+    cases.relay("Rows", "members: one left out", &base, |it| {
+        it.part().membership = ask(&["olga", "cy", "nobody"]).part().membership.clone();
+    });
+    let mut changed = |lie, name, change: &dyn Fn(&mut Member)| {
+        cases.relay(lie, name, &base, |it| {
+            for token in &mut it.part().membership.0 {
+                if let Token::Leaf(user, row) = token
+                    && *user == id("olga")
+                {
+                    change(row);
+                }
+            }
+        });
+    };
+    changed("Membership", "members: another name", &|row| row.profile.name = "mallory".into());
+    changed("Rows", "members: a name left out", &|row| *row = row.stripped().unwrap());
+}
+
+fn pages(cases: &mut Cases) {
     let (group, all) = (rushed(), Window::newest_messages(50));
     let wants = vec![Want { stream: group.main(), known: None, window: all.with_count(2) }];
     let open = Operation::Open(Open { wants, ..Open::default() });
