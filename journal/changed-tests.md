@@ -355,3 +355,8 @@ Another model, which wrote none of these, read each against its commit.
 | K68 in `stranded.rs`, now in `lost_sources.rs` (`c0962aef`) | Stricter: the same story, under writes. |
 | K69 in `trust.test.ts`; `true_words`, `warrants::governed` (`536c2395`) | As strict. Each checks the same words or bytes, and `governed` a longer warrant. |
 | The simulation's `Set` (`536c2395`) | No checker is looser. Half of the old settings gave way to rules, and a rule now refuses some posts, purges and retentions, so a seed plays fewer of those. That was not counted. |
+| A home's trunks (`4474faf2`), and another server's calls (`9eb29439`) | As strict: each is exact at its new limit. The limits themselves are three and eight times as high, also for a stranger's key. |
+| The twins' times (`f5186a1d`) | Stricter, at 200 ms. A story with a handoff or a loss still compares seconds. |
+| Vectors of light tails ("Give tails the skip that pages have") | As strict for the rules that remain, with two more lies. "Changes out of order" went with its check, and the roots that result must still link. "New settings left out" went with its field. |
+| The page, back to its floor ("Name a page's authors in one request…") | As strict: the exact positions, from another client's history. |
+| The page's `keys.test.ts`, in that commit | **Looser, as the page is.** It finds the certificate in the command line's history. Nothing now tests that a user of the page sees a key replaced, which `docs/keys.md` says that members do. Left. |
