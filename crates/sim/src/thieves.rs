@@ -11,7 +11,7 @@ use guildhall_client::{Direction, Error, Event, Group, View};
 use guildhall_host::Task;
 use guildhall_judge::{fold, translate};
 use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{Content, InviteLink, Keyring, Policy, Refusal, StreamId};
+use guildhall_protocol::{Content, InviteLink, Keyring, Policy, Refusal, StreamId, TailMode};
 use tokio::time::{sleep, timeout};
 
 use crate::cast::NO_TAIL;
@@ -162,7 +162,10 @@ impl Theft {
         let is_secret = |commit: &Commit| matches!(commit.entry().map(|it| &it.content), Some(Content::Message { body, .. }) if *body == secret);
         loop {
             stage.dice.pause(50..1000).await;
-            let Ok(mut session) = self.thief.resume(&View::default()).await else { continue };
+            let tail = Some(stage.dice.pick(&[TailMode::Full, TailMode::Messages]));
+            let Ok(mut session) = self.thief.resume(&View { tail, ..View::default() }).await else {
+                continue;
+            };
             while let Ok(Some(event)) = stage.vet(&self.thief, session.next().await) {
                 if matches!(event, Event::Commits { commits, .. } if commits.iter().any(is_secret))
                 {

@@ -13,12 +13,17 @@ function certificateClaims(user: Key, { recovery, appointment, number, key, sign
   ];
 }
 
-/** The author's signature over `digest`, and those of any certificate in the entry. */
-export function authorClaims({ author, content, annex: { signer }, signature }: Entry, digest: Hash): Claim[] {
+/** The author's signature over `digest`, and those of any certificate in the entry that is not among the `seen`. */
+export function authorClaims(
+  { author, content, annex: { signer }, signature }: Entry,
+  digest: Hash,
+  seen: Set<string>,
+): Claim[] {
   const carried = signer.kind === "Certified" ? signer.value : null;
-  return [
-    [carried?.key ?? author, digest, signature],
+  const certified = [
     ...(carried ? certificateClaims(author, carried) : []),
     ...(content.kind === "Certify" ? certificateClaims(content.user, content.certificate) : []),
   ];
+  const isNew = (claim: Claim) => !seen.has(claim.join()) && seen.add(claim.join());
+  return [[carried?.key ?? author, digest, signature], ...certified.filter(isNew)];
 }

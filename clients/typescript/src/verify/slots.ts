@@ -185,8 +185,9 @@ export class Linker {
   /** Checks the authors of all that was linked, and returns the function that marks those commits verified. */
   async finish(): Promise<(commit: Linked) => Commit> {
     const { group } = this.chain;
+    const certified = new Set<string>();
     const claims = this.signed.flatMap(({ stream, entry }): Claim[] =>
-      entry ? authorClaims(entry, entryDigest(group, stream, entry)) : [],
+      entry ? authorClaims(entry, entryDigest(group, stream, entry), certified) : [],
     );
     check(await allHold(claims), "Author");
     return verified;

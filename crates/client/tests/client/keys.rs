@@ -2,9 +2,13 @@
 
 use std::time::Duration;
 
-use guildhall_client::{Client, Environment, Error, Group, Options, Recovered, Untold, View};
+use guildhall_client::{Client, Environment, Error, Group, Link, Options, Recovered, Untold, View};
+use guildhall_host::{Lane, Route};
 use guildhall_protocol::limits::{ABSENT_CERTIFICATES_MAX, VAULT_NOTES_MAX};
-use guildhall_protocol::{GroupId, KeyError, Keyring, Policy, Refusal, SecretKey};
+use guildhall_protocol::{
+    Ask, Content, Frame, GroupId, KeyError, Keyring, Operation, Policy, Problem, Provision,
+    Refusal, Request, SecretKey, Verdict, decode_message,
+};
 use guildhall_testhost::{Node, run};
 use tokio::time::sleep;
 
@@ -78,6 +82,51 @@ fn a_new_owners_stolen_first_key_can_only_make_way_for_their_recovery_key() {
         // Her next look at the group is enough, also on a device that knew nothing of it.
         world.under(group.client().keyring().clone()).snapshot().await.unwrap();
         assert_eq!(Some(bare.locate().await.unwrap().provisions().owner_key), eve().recovery());
+    });
+}
+
+#[test]
+fn an_owners_phone_governs_nothing_even_before_its_key_is_replaced() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let founded = world.under(eve()).client().found(&world.first, "Own", Policy::Full).await;
+        let (group, puppet) = (founded.unwrap(), world.homeless().client);
+        let (stream, chain, user) = (group.id().stream(), group.chain().unwrap(), puppet.user());
+        puppet
+            .join(&group.invite(&[stream], HOUR, None).await.unwrap(), &View::default())
+            .await
+            .unwrap();
+        let record = Some(eve().first().sign(chain.owner_change(user)));
+        let passed = group.write(stream, Content::PassOwnership { user, record }).await;
+        assert_eq!(passed, Err(Refusal::StaleChain.into()));
+
+        let (stolen, target) = (eve().first().clone(), world.second.clone());
+        let order = stolen.sign(chain.order(target.server));
+        let ask = Ask {
+            group: group.id(),
+            tenure: 0,
+            record: Some(chain.current().record),
+            user: stolen.public(),
+            via: None,
+            nonce: [0; 16],
+            expires: group.time().await.unwrap() + 60,
+            operation: Operation::HandOff { order, target, attempt: Some(1) },
+            certificate: None,
+        };
+        let Environment { net, random, .. } = world.environment();
+        let link = Link::new(&world.first, net, random);
+        let call = async |request: Request| {
+            let (frame, _) =
+                link.call(Route::Client, Lane::Live, request.to_bytes()).await.unwrap();
+            decode_message::<Frame>(&frame[4..]).unwrap()
+        };
+        let ordered = call(Request::Ask(stolen.sign(ask))).await;
+        assert_eq!(
+            ordered.statement().unwrap().value.verdicts,
+            [Verdict::Refused(Refusal::BadSignature)]
+        );
+        let amendment = stolen.sign(chain.amendment(Provision::OwnerKey(stolen.public())));
+        assert_eq!(call(Request::Amend(amendment)).await, Frame::Problem(Problem::NotAllowed));
     });
 }
 

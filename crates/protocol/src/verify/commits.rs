@@ -128,6 +128,8 @@ pub(super) struct Linked {
     pub claims: Vec<Claim>,
     /// Whether they are followed by a skip that only the next slot can prove.
     pub is_owed_a_slot: bool,
+    /// Those of certificates, which each entry under a later key repeats.
+    certified: std::collections::HashSet<Claim>,
 }
 
 impl Linked {
@@ -209,7 +211,9 @@ impl Verifier<'_> {
             let tenure = tenure.ok_or(Lie::Tenure)?;
             if let (Some(entry), Some(hashes)) = (slot.entry(), hashes) {
                 self.check_entry(entry, &header, tenure)?;
-                linked.claims.extend(entry.author_claims(&hashes));
+                let mut claims = entry.author_claims(&hashes);
+                linked.claims.extend(claims.next());
+                linked.claims.extend(claims.filter(|claim| linked.certified.insert(*claim)));
             }
             let settings_root = tip.roots().settings;
             let position = tenure.position(header.position);
