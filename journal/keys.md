@@ -45,4 +45,11 @@ Then, that a return must show the recovery key: that locked out a second machine
 
 ## Costs
 
-A join with a recovery key has 16 more bytes, and the same two signatures and requests. Every entry and ask has one more byte.
+| For | Costs |
+|---|---|
+| Every entry, ask and lookup | 1 byte |
+| A join with a recovery key | 16 bytes, and the same signatures, requests and round trips. Tests count them. |
+| A roster's row | 24 bytes of memory, from 152 to 176: 24 MB for a million. A former member's row grows from 16 to 40. |
+| Applying a join to a group and two circles | 204, 205 and 159 µs over three replicas, against 200, 203 and 156 with the check of keys taken out: `benches/rush.rs` with no homes, each pair at once on one core of a busy machine |
+| An entry or a request under a later key | 196 bytes, and two more signatures. A reader checks those once for a page. |
+| A replacement | One log entry, and a commit in each of the user's streams |

@@ -127,7 +127,12 @@ async fn restore(account: &mut Account, home: Option<Hint>) -> Outcome<String> {
     let handle = handle.or(saved_handle).unwrap_or_default();
     account.store.set_home(home.map(|server| Home { server, handle }).as_ref())?;
     if client.options().home.is_none() {
-        account.output.warn("without a home, your groups and any later key are not known: name it, or open each group with `guildhall group show ID --server SERVER`");
+        account.output.warn("without a home, only this profile's groups are known: name it, or open each other one with `guildhall group show ID --server SERVER`");
+        // The present key is the one before that which would replace it.
+        let next = client.replacement(&account.saved_groups(&client)?).await?.client;
+        if let Some(before) = next.keyring().keys().number.checked_sub(2) {
+            keep(account, &client.keyring().replacement(before).map_err(Error::from)?)?;
+        }
     }
     let (client, mut missed) = (account.client(None)?, None);
     for found in groups {
@@ -164,8 +169,11 @@ async fn replace(account: &mut Account) -> Outcome<String> {
     let Recovered { client, groups, .. } =
         client.replacement(&account.saved_groups(&client)?).await?;
     keep(account, client.keyring())?;
+    let count = groups.len();
     announce(account, &client, groups).await?;
-    Ok("Your key is replaced, and your invites have ended. On each device that you still have: guildhall key restore".into())
+    Ok(format!(
+        "Your key is replaced, and your invites have ended. Groups told: {count}. On each device that you still have: guildhall key restore"
+    ))
 }
 
 async fn sync(account: &mut Account) -> Outcome {

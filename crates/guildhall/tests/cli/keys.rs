@@ -166,6 +166,21 @@ fn an_earlier_user_is_prompted_and_their_vault_outlasts_its_home_s_disk() {
 }
 
 #[test]
+fn a_user_with_no_home_keeps_two_devices_across_replacements() {
+    let world = World::new();
+    let ember = world.server("ember", 3);
+    let (ada, _) = world.guild(&ember);
+    let (phrase, tablet) = (ada.save_phrase(), ada.copied(&world, "tablet"));
+    for _ in 0..2 {
+        ada.with(&phrase, "key replace", 0);
+        tablet.fails("send Guild old", Kind::Refused, "key restore");
+        tablet.with(&phrase, "key restore", 0);
+        tablet.ok("send Guild new");
+        ada.ok("send Guild still");
+    }
+}
+
+#[test]
 fn a_closed_account_frees_its_handle_and_leaves_nothing_to_restore() {
     let world = World::new();
     let (ember, hearth) = (world.server("ember", 3), world.server("hearth", 1));
