@@ -53,3 +53,7 @@ Then, that a return must show the recovery key: that locked out a second machine
 | Applying a join to a group and two circles | 204, 205 and 159 µs over three replicas, against 200, 203 and 156 with the check of keys taken out: `benches/rush.rs` with no homes, each pair at once on one core of a busy machine |
 | An entry or a request under a later key | 196 bytes, and two more signatures. A reader checks those once for a page. |
 | A replacement | One log entry, and a commit in each of the user's streams |
+
+## Tests
+
+`--focus Thieves` passed seeds 0 to 299, with 900 replacements and 44,526 refused attempts. With tails no longer ending at the commit, seeds 1, 2 and 5 each showed a thief reading on.
