@@ -27,7 +27,8 @@ struct Presentation(Asker);
 
 impl Question for Presentation {
     type Sent = Ask;
-    type Answer = ();
+    /// Whether the way that it came is one that the user may read by.
+    type Answer = bool;
 
     fn routing(&self) -> Routing {
         Routing::Live
@@ -48,14 +49,14 @@ impl Question for Presentation {
         verifier: Verifier<'_>,
         ask: Ask,
         frame: Frame,
-    ) -> Result<(), Setback> {
+    ) -> Result<bool, Setback> {
         match frame {
             Frame::Verdicts(signed) if signed.value.verdicts.is_empty() => {
-                Ok(verifier.heads(&ask, &signed).map(drop)?)
+                Ok(verifier.heads(&ask, &signed).map(|_| true)?)
             }
             frame => match self.0.other(group, verifier, &ask, frame) {
                 // The key is checked first, and a new one has cleared the home.
-                Setback::Fault(Fault::WrongHome) => Ok(()),
+                Setback::Fault(Fault::WrongHome) => Ok(false),
                 setback => Err(setback),
             },
         }
@@ -64,26 +65,32 @@ impl Question for Presentation {
 
 impl Group {
     /// Returns once the authority has signed that it admits the client's certificate, which it
-    /// commits first if that is news.
-    pub(crate) async fn present_key(&self) -> Result<(), Error> {
+    /// commits first if that is news. False if it has refused the client's home.
+    pub(crate) async fn present_key(&self) -> Result<bool, Error> {
         self.exchange(&mut Presentation(Asker::presenting())).await
     }
 
     /// Has the group take the client's keys, whether the user is in it or has left. It also names the
     /// client's home again, which a new key clears, and [protects](Self::protect_ownership) an owner.
     pub async fn announce_keys(&self) -> Result<(), Error> {
-        self.present_key().await?;
-        let client = self.client();
+        let may_read = self.present_key().await?;
+        let home = self.client().profile().home;
+        let home = home.filter(|_| self.client().keyring().keys().number > 0);
         let as_member = async {
-            if client.keyring().keys().number > 0 && client.options().home.is_some() {
+            if home.is_some() && !may_read {
                 self.set_home().await?;
             }
-            self.snapshot().await
+            let snapshot = self.snapshot().await?;
+            let named = snapshot.streams().first().and_then(|wide| wide.member().profile.home);
+            if home.is_some() && named != home {
+                self.set_home().await?;
+            }
+            Ok(())
         };
         match as_member.await {
             Err(Error::NotMember) => Ok(()),
             Err(error) => Err(error),
-            Ok(_) => self.protect_ownership().await,
+            Ok(()) => self.protect_ownership().await,
         }
     }
 

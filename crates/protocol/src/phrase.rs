@@ -55,7 +55,28 @@ impl Phrase {
     }
 }
 
-/// Takes any case and width, any marks or numbers between the words, and words cut after four letters.
+fn runs(text: &str, of: fn(&char) -> bool) -> impl Iterator<Item = &str> {
+    text.split(move |it| !of(&it)).filter(|run| !run.is_empty())
+}
+
+fn complete(typed: &str) -> Option<&'static str> {
+    let is_meant =
+        |word: &&str| *word == typed || typed.len() >= PREFIX_LETTERS && word.starts_with(typed);
+    Language::English.word_list().iter().copied().find(is_meant)
+}
+
+/// Without labels that end in a colon, and then without lines such as a title or an address.
+fn without_notes(text: &str) -> String {
+    let is_of_phrase = |line: &&str| {
+        let mut words = runs(line, char::is_ascii_lowercase).peekable();
+        words.peek().is_some() && words.all(|word| complete(word).is_some())
+    };
+    let lines = text.split(['\r', '\n']).filter_map(|line| line.rsplit(':').next());
+    Vec::from_iter(lines.filter(is_of_phrase)).join("\n")
+}
+
+/// Takes any case and width, any marks or numbers between the words, words cut after four letters,
+/// and notes on other lines.
 impl FromStr for Phrase {
     type Err = PhraseError;
 
@@ -63,18 +84,20 @@ impl FromStr for Phrase {
         let mut text = Cow::from(text);
         Mnemonic::normalize_utf8_cow(&mut text);
         let text = text.replace(UNSEEN, "").to_ascii_lowercase();
-        let typed = || text.split(|it: char| !it.is_ascii_lowercase()).filter(|it| !it.is_empty());
-        if typed().count() != WORDS {
-            return Err(PhraseError::Count(typed().count()));
+        let count = runs(&text, char::is_ascii_lowercase).count();
+        let text = if count > WORDS { without_notes(&text) } else { text };
+        let mut typed = Vec::from_iter(runs(&text, char::is_ascii_lowercase));
+        if typed.len() != WORDS {
+            return Err(PhraseError::Count(count));
         }
-        let complete = |(typed, place): (&str, usize)| {
-            let is_meant = |word: &&str| {
-                *word == typed || typed.len() >= PREFIX_LETTERS && word.starts_with(typed)
-            };
-            let mut list = Language::English.word_list().iter().copied();
-            list.find(is_meant).ok_or(PhraseError::Word(place))
-        };
-        let words = typed().zip(1..).map(complete).collect::<Result<Vec<_>, _>>()?;
+        // Words in columns are numbered in another order than they are read in.
+        let numbers = Vec::from_iter(runs(&text, char::is_ascii_digit).map(str::parse));
+        let numbered = |place| Some(typed[numbers.iter().position(|it| *it == Ok(place))?]);
+        if numbers.len() == WORDS {
+            typed = Option::from_iter((1..=WORDS).map(numbered)).unwrap_or(typed);
+        }
+        let word = |(typed, place)| complete(typed).ok_or(PhraseError::Word(place));
+        let words = typed.into_iter().zip(1..).map(word).collect::<Result<Vec<_>, _>>()?;
         let mnemonic = Mnemonic::parse_in_normalized(Language::English, &words.join(" "));
         let (entropy, _) = mnemonic.or(Err(PhraseError::Checksum))?.to_entropy_array();
         Ok(Self(std::array::from_fn(|index| entropy[index])))

@@ -257,18 +257,19 @@ export class Group {
    */
   async announceKeys(): Promise<void> {
     const { key, home, timeLimitMs } = this.parts.user;
-    if ((await this.laterKey(timeLimitMs)) !== null) throw new Refused("WrongKey");
-    try {
-      if (key.credential && home) await this.write(this.id, { kind: "SetHome", value: home.server });
-    } catch (error) {
-      if (!(error instanceof NotMember)) throw error;
-    }
-    await supplyKeys(this.parts, await this.snapshot());
+    const { later, mayRead } = await this.parts.requester.presentKey({ signal: never(), limitMs: timeLimitMs });
+    if (later !== null) throw new Refused("WrongKey");
+    const setHome = () => key.credential && home && this.write(this.id, { kind: "SetHome", value: home.server });
+    if (!mayRead) await setHome();
+    const snapshot = await this.snapshot();
+    const [wide] = snapshot.streams;
+    if (wide && wide.member.profile.home !== home?.server) await setHome();
+    await supplyKeys(this.parts, snapshot);
   }
 
   /** Null if the group admits the client's certificate, and else the number of the key that it has for the user. */
-  laterKey(limitMs: number): Promise<number | null> {
-    return this.parts.requester.presentKey({ signal: never(), limitMs });
+  async laterKey(limitMs: number): Promise<number | null> {
+    return (await this.parts.requester.presentKey({ signal: never(), limitMs })).later;
   }
 
   sendText(stream: Hash, text: string): Promise<Receipt> {

@@ -180,8 +180,8 @@ export class Requester {
     return answer;
   }
 
-  /** Shows the user's certificate, which is committed if it is news. Gives the number of their key if it is refused. */
-  async presentKey(terms: Terms): Promise<number | null> {
+  /** Shows the user's certificate, which is committed if it is news. `later` numbers their key if it is refused. */
+  async presentKey(terms: Terms): Promise<{ later: number | null; mayRead: boolean }> {
     for (let clockRetries = 0; ; clockRetries++) {
       const { value, hangUp } = await this.exchange<Answer>("live", terms, (via) => {
         const { ask, request } = this.sign({ kind: "Heads" }, via, this.deadline(), this.user.key.certificate);
@@ -195,7 +195,8 @@ export class Requester {
       const [verdict] = value.answer.statement.value.verdicts;
       const refusal = verdict?.kind === "Refused" ? refusalOf(verdict.value) : null;
       // The key is checked first, and a new one has cleared the home.
-      if (!refusal || refusal === "WrongHome" || refusal === "WrongKey") return toldNumber(verdict, "WrongKey");
+      if (!refusal || refusal === "WrongHome" || refusal === "WrongKey")
+        return { later: toldNumber(verdict, "WrongKey"), mayRead: !refusal };
       if (!isAboutTime(refusal) || clockRetries === CLOCK_RETRIES) throw new Refused(refusal);
     }
   }

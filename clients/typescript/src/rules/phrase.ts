@@ -13,6 +13,20 @@ const PREFIX_LETTERS = 4;
 /** A soft hyphen, and the joiners that have no width. */
 const UNSEEN = /\u00ad|\u200c|\u200d|\u2060/g;
 
+function wordsOf(text: string): string[] {
+  return (text.match(/[a-zA-Z]+/g) ?? []).map((word) => word.toLowerCase());
+}
+
+function complete(start: string): string | undefined {
+  return wordlist.find((it) => it === start || (start.length >= PREFIX_LETTERS && it.startsWith(start)));
+}
+
+/** Without labels that end in a colon, and then without lines such as a title or an address. */
+function withoutNotes(text: string): string {
+  const lines = text.split(/[\r\n]/).map((line) => line.slice(line.lastIndexOf(":") + 1));
+  return lines.filter((line) => wordsOf(line).length > 0 && wordsOf(line).every(complete)).join("\n");
+}
+
 /** Text that is no phrase. No message repeats any of it. */
 export class PhraseError extends Error {
   override readonly name = "PhraseError";
@@ -31,18 +45,18 @@ export class Phrase {
     return new Phrase(randomBytes(16).map((byte, at) => (at < 15 ? byte : (byte & ~1) | Number(isAdded))));
   }
 
-  /** Takes any case and width, any marks or numbers between the words, and words cut after four letters. */
+  /** Takes any case and width, marks or numbers, words cut after four letters, and notes on other lines. */
   static parse(text: string): Phrase {
-    const typed =
-      text
-        .normalize("NFKD")
-        .replace(UNSEEN, "")
-        .match(/[a-zA-Z]+/g) ?? [];
-    if (typed.length !== WORDS)
-      throw new PhraseError(`a recovery phrase has ${WORDS} words, and this has ${typed.length}`);
-    const words = typed.map((anyCase, at) => {
-      const start = anyCase.toLowerCase();
-      const word = wordlist.find((it) => it === start || (start.length >= PREFIX_LETTERS && it.startsWith(start)));
+    const whole = text.normalize("NFKD").replace(UNSEEN, "");
+    const count = wordsOf(whole).length;
+    const kept = count > WORDS ? withoutNotes(whole) : whole;
+    const typed = wordsOf(kept);
+    if (typed.length !== WORDS) throw new PhraseError(`a recovery phrase has ${WORDS} words, and this has ${count}`);
+    // Words in columns are numbered in another order than they are read in.
+    const numbers = (kept.match(/[0-9]+/g) ?? []).map(Number);
+    const numbered = typed.flatMap((_, at) => typed[numbers.indexOf(at + 1)] ?? []);
+    const words = (numbers.length === WORDS && numbered.length === WORDS ? numbered : typed).map((start, at) => {
+      const word = complete(start);
       if (!word) throw new PhraseError(`word ${at + 1} is not one that a recovery phrase can have; check its spelling`);
       return word;
     });

@@ -134,6 +134,11 @@ async fn restore(account: &mut Account, home: Option<Hint>) -> Outcome<String> {
             keep(account, &client.keyring().replacement(before).map_err(Error::from)?)?;
         }
     }
+    find(account, groups).await.map(|()| format!("Restored {}", client.user()))
+}
+
+/// Saves those of `groups` that the user is in, with their names.
+async fn find(account: &mut Account, groups: Vec<Group>) -> Outcome {
     let (client, mut missed) = (account.client(None)?, None);
     for found in groups {
         let group = account.open(&client, found.id(), || client.restore(found.state()))?;
@@ -154,7 +159,7 @@ async fn restore(account: &mut Account, home: Option<Hint>) -> Outcome<String> {
             }
         }
     }
-    missed.map_or(Ok(format!("Restored {}", client.user())), |failure| Err(failure.after_change()))
+    missed.map_or(Ok(()), |failure| Err(failure.after_change()))
 }
 
 async fn replace(account: &mut Account) -> Outcome<String> {
@@ -166,11 +171,14 @@ async fn replace(account: &mut Account) -> Outcome<String> {
     account.ask_for_phrase()?;
     account.hold_home(Hold::Keep);
     let client = account.client(None)?;
-    let Recovered { client, groups, .. } =
+    let Recovered { client, mut groups, .. } =
         client.replacement(&account.saved_groups(&client)?).await?;
     keep(account, client.keyring())?;
     let count = groups.len();
-    announce(account, &client, groups).await?;
+    announce(account, &client, &groups).await?;
+    let saved = |group: &Group| account.store.group(group.id()).ok().flatten();
+    groups.retain(|group| saved(group).is_some_and(|it| it.name.is_empty()));
+    find(account, groups).await?;
     Ok(format!(
         "Your key is replaced, and your invites have ended. Groups told: {count}. On each device that you still have: guildhall key restore"
     ))
@@ -179,13 +187,13 @@ async fn replace(account: &mut Account) -> Outcome<String> {
 async fn sync(account: &mut Account) -> Outcome {
     account.hold_home(Hold::Keep);
     let client = account.client(None)?;
-    announce(account, &client, account.saved_groups(&client)?).await
+    announce(account, &client, &account.saved_groups(&client)?).await
 }
 
-async fn announce(account: &mut Account, client: &Client, groups: Vec<Group>) -> Outcome {
-    let Untold { home, groups: untold } = client.announce_keys(&groups).await;
+async fn announce(account: &mut Account, client: &Client, groups: &[Group]) -> Outcome {
+    let Untold { home, groups: untold } = client.announce_keys(groups).await;
     let mut missed = home.map(|error| warn(account, "your home was not told", error));
-    for group in &groups {
+    for group in groups {
         let error = untold.iter().find(|(id, _)| *id == group.id()).map(|(_, error)| error.clone());
         // One that only the home has listed stays if `key sync` has to find it.
         account.merge_group(group, error.is_some())?;

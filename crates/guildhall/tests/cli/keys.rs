@@ -166,6 +166,28 @@ fn an_earlier_user_is_prompted_and_their_vault_outlasts_its_home_s_disk() {
 }
 
 #[test]
+fn a_new_device_gets_past_a_home_that_has_lost_a_replacement() {
+    let world = World::new();
+    let (ember, mut hearth) = (world.server("ember", 3), world.server("hearth", 1));
+    let ((operator, link), bob, config) = (world.guild(&ember), world.user("bob"), config(&hearth));
+    bob.ok(&format!("register {} bob", hearth.hint));
+    bob.ok(&format!("join {link}"));
+    let (phrase, laptop) = (bob.save_phrase(), world.user("laptop"));
+    operator.ok(&format!("backup kept {config}"));
+    bob.with(&phrase, "key replace", 0);
+    destroy(&mut hearth);
+    operator.ok(&format!("restore kept {config}"));
+    start(&mut hearth);
+    let refusal = laptop.with(&phrase, &format!("key restore {}", hearth.hint), 8);
+    assert!(refusal.contains("key replace"), "{refusal}");
+    laptop.with(&phrase, "key replace", 0);
+    laptop.ok("send Guild mine");
+    let before = operator.column("history Guild", "kind");
+    laptop.ok("key sync");
+    assert_eq!(operator.column("history Guild", "kind"), before);
+}
+
+#[test]
 fn a_user_with_no_home_keeps_two_devices_across_replacements() {
     let world = World::new();
     let ember = world.server("ember", 3);

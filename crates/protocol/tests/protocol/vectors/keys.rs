@@ -17,7 +17,15 @@ fn typed() -> Value {
         String::from_iter((1..).zip(WORDS.split(' ')).map(|(place, word)| write(place, word)))
     };
     let wide = |letter| char::from_u32(letter as u32 + 0xfee0).filter(|_| letter != ' ');
+    let words = Vec::from_iter(WORDS.split(' '));
+    let row = |at: usize| format!("{}. {}\t{}. {}\n", at + 1, words[at], at + 7, words[at + 6]);
+    let columns = String::from_iter((0..6).map(row));
+    let home = format!("{}@ember.example:7000", key("ember").public());
     let right = [
+        format!("Guildhall recovery phrase, 8 Jan 2027\r\n\r\n{WORDS}\r\n{home}\r\n"),
+        format!("Phrase: {WORDS}\nHome: https://ember.example/"),
+        format!("Secret phrase:\n{columns}\nHome:\n{home}"),
+        columns,
         WORDS.to_owned(),
         format!("\u{feff}  {}\r\n", WORDS.to_uppercase()),
         format!("“Letter{}.”", &WORDS[6..]),
@@ -33,6 +41,7 @@ fn typed() -> Value {
         (String::new(), PhraseError::Count(0)),
         (WORDS[7..].to_owned(), PhraseError::Count(11)),
         (format!("{WORDS} {WORDS}"), PhraseError::Count(24)),
+        (format!("phrase\n{WORDS}"), PhraseError::Count(13)),
         (WORDS.replace("doctor", "docter"), PhraseError::Word(6)),
         (WORDS.replace("doctor", "doc"), PhraseError::Word(6)),
         (WORDS.replace("amount doctor", "doctor amount"), PhraseError::Checksum),
