@@ -65,8 +65,10 @@ test("a device puts back the recovery key and the later key that a loss has undo
   const earlier = new Client({ key: new SecretKey(), transport });
   const { group: stolen, session } = await earlier.join(await cluster.found("Undone"));
   session.close();
-  const [restore, added] = [await cluster.backUpEmber(), earlier.keyring.withRecovery()];
+  const added = earlier.keyring.withRecovery();
   for (const key of [added, added.replacement(0)]) {
+    // Two losses that are declared from one backup would be rival branches.
+    const restore = await cluster.backUpEmber();
     const group = earlier.withKeys(key).restore(stolen.save());
     await group.announceKeys();
     await restore();
