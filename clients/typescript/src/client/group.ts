@@ -27,7 +27,6 @@ import {
   errorForEntry,
   Full,
   Incompatible,
-  NotMember,
   OtherBranch,
   OutcomeUnknown,
   Refused,
