@@ -84,8 +84,9 @@ impl Circles {
         self.of(&user).len() + self.closed_by(user, now).count() < CIRCLES_MAX
     }
 
-    /// Follows a commit in the circle `id` that may have changed the place of `user` there.
-    pub fn update(&mut self, id: StreamId, state: &State, user: PublicKey) {
+    /// Follows a commit in the circle `id` that may have changed the place of `user` there. Returns
+    /// how many circles they are in.
+    pub fn update(&mut self, id: StreamId, state: &State, user: PublicKey) -> usize {
         let has_offer = state.invites.get(&user).is_some_and(Invite::is_offer);
         set(&mut self.offers, (user, id), has_offer);
         self.note_emptiness(id, state);
@@ -93,12 +94,13 @@ impl Circles {
         let circles = match (circles.binary_search(&id), state.roster.get(&user).is_some()) {
             (Err(at), true) => [&circles[..at], &[id], &circles[at..]].concat(),
             (Ok(at), false) => [&circles[..at], &circles[at + 1..]].concat(),
-            _ => return,
+            _ => return circles.len(),
         };
         match circles.is_empty() {
             true => self.joined.remove(&user),
-            false => self.joined.insert(user, circles.into()),
+            false => self.joined.insert(user, circles[..].into()),
         };
+        circles.len()
     }
 
     fn note_emptiness(&mut self, id: StreamId, state: &State) {

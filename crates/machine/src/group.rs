@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use guildhall_protocol::{
-    Card, Chain, CommitId, Content, Entry, GroupId, HandoffOutcome, Hash, Hint, Member, Order,
+    Card, Chain, CommitId, Content, Entry, GroupId, HandoffOutcome, Hash, Hint, Member, MerkleMap, Order,
     PublicKey, SecretKey, Signed, StreamId, Succession, Tag, Time, hash,
 };
 use guildhall_store::Space;
-use imbl::{OrdMap, OrdSet};
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::ancestry::Ancestry;
@@ -223,9 +223,9 @@ pub struct Group {
     pub streams: OrdMap<StreamId, Arc<Stream>>,
     pub circles: Circles,
     pub homes: Homes,
-    /// Those who are in a circle of an incoming copy and not in its group, as some are while one
+    /// How many are in a circle of an incoming copy and not in its group, as some are while one
     /// stream is ahead of another. Kept as the copy comes, so that the pause needs no search.
-    outsiders: OrdSet<PublicKey>,
+    outsiders: usize,
     /// How many streams of an incoming copy have their seals, so that a source which asks for
     /// activation too early, again and again, causes no search.
     pub(super) sealed: usize,
@@ -239,13 +239,12 @@ impl Group {
     pub fn with_streams(tenure: Arc<TenureState>, streams: OrdMap<StreamId, Arc<Stream>>) -> Self {
         let circles = streams.iter().filter(|(_, stream)| !stream.tip().is_group_wide());
         let circles = Circles::new(circles.map(|(id, stream)| (*id, stream.state())));
-        let outsiders = OrdSet::new();
         let sealed = streams.values().filter(|it| it.tip().tenure() == tenure.id.number).count();
         let roster = streams.get(&tenure.id.group.stream()).map(|stream| &stream.state().roster);
         let homes = roster.map(Homes::new).unwrap_or_default();
-        let mut group = Self { tenure, streams, circles, homes, outsiders, sealed };
+        let mut group = Self { tenure, streams, circles, homes, outsiders: 0, sealed };
         if group.tenure.incoming().is_some() {
-            group.circles.clone().users().for_each(|user| group.note_standing(*user));
+            group.outsiders = group.circles.users().filter(|it| group.member(it).is_none()).count();
         }
         group
     }
@@ -319,16 +318,40 @@ impl Group {
 
     /// Whether an incoming copy has anyone in a circle who is not in the group.
     pub(super) fn has_outsiders(&self) -> bool {
-        !self.outsiders.is_empty()
+        self.outsiders > 0
     }
 
-    /// Follows an imported change to any roster that `user` is in or was in.
-    pub(super) fn note_standing(&mut self, user: PublicKey) {
-        if !self.circles_of(&user).is_empty() && self.member(&user).is_none() {
-            self.outsiders.insert(user);
-        } else if self.has_outsiders() {
-            self.outsiders.remove(&user);
-        }
+    /// Follows imported commits of `stream` that may have changed the places of `users`. `before` is its
+    /// earlier roster, if it is the group-wide one. Returns those who are now out of it, or in more than `circles_max` circles.
+    pub(super) fn index_imported(
+        &mut self,
+        (stream, before): (StreamId, Option<MerkleMap<Member>>),
+        mut users: Vec<PublicKey>,
+        circles_max: usize,
+    ) -> Vec<PublicKey> {
+        let count_in = |roster: &MerkleMap<Member>, users: &[PublicKey]| {
+            MerkleMap::count_found(users.iter().map(|user| (roster, user)), |_, _| true)
+        };
+        // In this order, neighbours share their way through the index.
+        users.sort_unstable();
+        users.dedup();
+        let held = self.streams[&stream].clone();
+        let (roster, is_wide) = (&held.state().roster, held.tip().is_group_wide());
+        let are_all_in = count_in(roster, &users) == users.len();
+        let (mut had_circles, mut have_circles) = (Vec::new(), Vec::new());
+        users.retain(|user| {
+            let had = self.circles_of(user).len();
+            let has = if is_wide { had } else { self.circles.update(stream, held.state(), *user) };
+            if is_wide || (had > 0) != (has > 0) {
+                had_circles.extend((had > 0).then_some(*user));
+                have_circles.extend((has > 0).then_some(*user));
+            }
+            has > circles_max || !are_all_in && roster.get(user).is_none()
+        });
+        let wide = self.group_wide().map(|it| it.state().roster.clone()).unwrap_or_default();
+        self.outsiders += have_circles.len() - count_in(&wide, &have_circles);
+        self.outsiders -= had_circles.len() - count_in(&before.unwrap_or(wide), &had_circles);
+        users
     }
 
     /// Keeps the index of circles in step with a change that `stream` has committed.

@@ -400,8 +400,8 @@ impl Group {
         Ok(users)
     }
 
-    /// Appends `slots`, which are what is new of a run, and returns whose places they may have
-    /// changed. After an error the group must be dropped.
+    /// Appends `slots`, which are what is new of a run, and returns those whom they may have put
+    /// out, or in too many circles. After an error the group must be dropped.
     fn import(
         &mut self,
         Checked { run, links, cited }: &Checked,
@@ -420,7 +420,7 @@ impl Group {
         let mut homes = Vec::new();
         stream
             .import(&tenure.chain, (slots, links), cited, now, |entry| {
-                roster.extend(RosterChange::of(entry));
+                roster.extend(RosterChange::of(entry).map(|change| change.user));
                 number = entry.content.begins().unwrap_or(number);
                 if let Content::Home { home, contacts } = &entry.content {
                     homes.push((number, *home, contacts.clone()));
@@ -434,14 +434,11 @@ impl Group {
             .map_err(|error| Fault::Import(error.into()))?;
         *erasures += u64::from(stream.has_purges());
         self.sealed += usize::from(was_open && stream.tip().tenure() == tenure.id.number);
-        if let Some(old) = old_roster {
-            self.homes.follow((&old, &stream.state().roster), homes);
+        if let Some(old) = &old_roster {
+            self.homes.follow((old, &stream.state().roster), homes);
         }
-        for change in &roster {
-            self.index(run.stream, *change);
-            self.note_standing(change.user);
-        }
-        seals_fit.then(|| roster.iter().map(|change| change.user).collect()).ok_or(Fault::Seal)
+        let users = self.index_imported((run.stream, old_roster), roster, COPIED_CIRCLES_MAX);
+        seals_fit.then_some(users).ok_or(Fault::Seal)
     }
 
     /// Whether the copy ends at `heads`, in the outgoing tenure, with every withheld slot justified,
