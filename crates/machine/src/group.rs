@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use guildhall_protocol::{
-    Card, Chain, CommitId, Content, Entry, GroupId, HandoffOutcome, Hash, Hint, Member, MerkleMap, Order,
-    PublicKey, SecretKey, Signed, StreamId, Succession, Tag, Time, hash,
+    Card, Chain, CommitId, Content, Entry, GroupId, HandoffOutcome, Hash, Hint, Member, MerkleMap,
+    Order, PublicKey, SecretKey, Signed, StreamId, Succession, Tag, Time, hash,
 };
 use guildhall_store::Space;
 use imbl::OrdMap;
