@@ -68,6 +68,13 @@ fn members_homes_and_handoffs_all_come_through_fronts_and_one_drains_unnoticed()
     ada.ok(&format!("handoff Guild {}", server.hint));
     say("back");
     lines.iter().for_each(|lines| assert_consecutive(lines));
+    let (phrase, laptop) = (readers[0].ok("key phrase"), world.user("laptop"));
+    for line in [&format!("key restore {}", server.hint), "key replace", "--phrase unregister"] {
+        let (code, _, errors) = laptop.run(line, phrase.as_bytes());
+        assert_eq!(code, 0, "{line}: {errors}");
+    }
+    readers[0].fails("history Guild", Kind::Refused, "has been replaced");
+    assert_eq!(tails.into_iter().next().unwrap().wait().code(), Some(Kind::Refused as i32));
     eventually("status misses the front", || {
         operator.run(&format!("status {config}"), b"").1.contains("no replica has heard from it")
     });
