@@ -485,14 +485,5 @@ pub enum Step {
     /// Commits that are delivered.
     Slots(Slots),
     /// Commits that a light tail leaves out.
-    Skip {
-        /// The subtrees from the reader's tip up to the last of them.
-        subtrees: Vec<Hash>,
-        /// The last of them.
-        header: Box<Header>,
-        /// The roots after it.
-        roots: Roots,
-        /// The settings after it, if they changed.
-        settings: Option<Arc<Settings>>,
-    },
+    Skip(crate::Skip),
 }

@@ -24,7 +24,8 @@ pub struct Skip {
     pub subtrees: Vec<Hash>,
     /// The last of them.
     pub last: Last,
-    /// The parts of the state root that they change, all told.
+    /// The parts of the state root that they change, all told. A relay that does not know the roots
+    /// before them lists others too.
     #[serde(deserialize_with = "bounded::list::<4, _, _>")]
     pub changes: Vec<RootChange>,
 }

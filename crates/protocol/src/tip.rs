@@ -180,9 +180,6 @@ impl Tip {
         }
         let tree = std::mem::take(&mut self.tree).filled(positions.end - 1, subtrees);
         let (mut tree, roots) = (tree.ok_or(LinkFault::Peaks)?, self.roots.with(changes));
-        if !self.roots.can_change_by(changes) {
-            return Err(LinkFault::Roots);
-        }
         match last {
             Last::Id(id) => {
                 tree.push(*id);

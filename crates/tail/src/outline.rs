@@ -20,6 +20,12 @@ fn nodes_in(size: u64) -> u64 {
     2 * size - u64::from(size.count_ones())
 }
 
+/// Stands for the roots within a skipped run that ends with `roots`. No map has such a root.
+pub(crate) fn with_unknown_maps(roots: Roots) -> Roots {
+    let [roster, bans, invites] = [Hash([0xff; 32]); 3];
+    Roots { roster, members: 0, bans, invites, ..roots }
+}
+
 impl Outline {
     /// About what it keeps for `runs`.
     pub fn size_bytes(runs: &[Run]) -> usize {
@@ -77,12 +83,11 @@ impl Outline {
     }
 
     /// Takes `tip`, at the start of that `run`, to `position` by ids alone. Short of the run's end
-    /// the roots of its maps are unknown, and given as zero. The skip that must follow brings them.
+    /// the roots of its maps are unknown. The skip that must follow brings them.
     pub fn jump(&self, tip: &Tip, run: usize, position: u64) -> Option<Tip> {
         let (Header { position: last, messages, tenure, time, .. }, mut roots) = self.lasts[run];
         if position <= last {
-            let [roster, bans, invites] = [Hash::ZERO; 3];
-            roots = Roots { roster, members: 0, bans, invites, ..roots };
+            roots = with_unknown_maps(roots);
         }
         let peaks = tip.tree().clone().filled(position, &self.cover(tip.size()..position))?.peaks();
         let previous = CommitId(self.node(Node { level: 0, start: position - 1 }).0);

@@ -8,10 +8,12 @@ use bytes::Bytes;
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
 use guildhall_protocol::tree::{self, Node};
 use guildhall_protocol::{
-    Due, Entry, Frame, Hash, Opening, PublicKey, Slots, Step, TailFrame, TailMode, Warrants,
+    Due, Entry, Frame, Hash, Last, Opening, Positions, PublicKey, Skip, Slots, Step, TailFrame,
+    TailMode, Warrants,
 };
 use guildhall_trunk::Skipped;
 
+use crate::outline::with_unknown_maps;
 use crate::run::{Kind, Run};
 use crate::{BATCH_BYTES_MAX, Batch};
 
@@ -161,25 +163,45 @@ impl Stretch {
     }
 
     fn frame(&self, is_sent: impl Fn(&Run) -> bool) -> Bytes {
-        let step = |pieces: &[Piece]| {
-            let ((first, ..), (_, batch, index)) = (&pieces[0], &pieces[pieces.len() - 1]);
-            if is_sent(first) {
-                return Step::Slots(concat(pieces));
-            }
-            let (header, roots) = batch.outline().lasts[*index];
-            let nodes = tree::cover(first.positions.start, header.position);
-            let subtrees = nodes.map(|node| self.node(node)).collect();
-            Step::Skip { subtrees, header: Box::new(header), roots, settings: None }
-        };
-        let pieces = self.pieces();
-        let alike = pieces.chunk_by(|left, right| is_sent(&left.0) == is_sent(&right.0));
-        let steps = Vec::from_iter(alike.map(step));
+        let (pieces, mut steps) = (self.pieces(), Vec::new());
+        let mut all =
+            pieces.chunk_by(|left, right| is_sent(&left.0) == is_sent(&right.0)).peekable();
+        while let Some(alike) = all.next() {
+            steps.push(match is_sent(&alike[0].0) {
+                true => Step::Slots(concat(alike)),
+                false => Step::Skip(self.skip(alike, all.peek().map(|next| next[0].0.kind))),
+            });
+        }
         let warrants = self.warrants_of(steps.iter().filter_map(|step| match step {
             Step::Slots(slots) => Some(slots),
-            Step::Skip { .. } => None,
+            Step::Skip(_) => None,
         }));
         let statement = self.last().statement().clone();
         Frame::Tail(TailFrame { statement, steps, warrants }).to_bytes()
+    }
+
+    /// Passes over `pieces`. `next` is the kind of the slot that follows them in the frame.
+    fn skip(&self, pieces: &[Piece], next: Option<Kind>) -> Skip {
+        let (_, batch, index) = &pieces[pieces.len() - 1];
+        let (header, roots) = batch.outline().lasts[*index];
+        let (Run { positions: Positions { start, .. }, .. }, batch, index) = pieces[0];
+        let before = match index.checked_sub(1) {
+            _ if start > batch.runs[index].positions.start => with_unknown_maps(roots),
+            Some(earlier) => batch.outline().lasts[earlier].1,
+            None => *batch.tip.roots(),
+        };
+        let is_proven_by_next = next.is_some_and(|kind| kind < Kind::Settings)
+            && self.audience == Audience::Tail(TailMode::Messages);
+        Skip {
+            positions: start..header.position + 1,
+            subtrees: tree::cover(start, header.position).map(|node| self.node(node)).collect(),
+            last: if is_proven_by_next {
+                Last::Id(header.id())
+            } else {
+                Last::Header(header.into())
+            },
+            changes: roots.changes_from(&before),
+        }
     }
 
     pub fn for_trunk(&self, with_opening: bool) -> guildhall_trunk::Batch {

@@ -51,7 +51,7 @@ function advance(group: Hash, header: Header, before: Tree, roots: Roots): Tip {
 
 /** The tip after a header that a server sent, with the tree before it and the roots after it. */
 export function tipAfter(group: Hash, header: Header, before: Tree | null, roots: Roots): Tip {
-  check(before && before.root() === header.tree, "Link.Peaks");
+  check(before?.size === header.position && before.root() === header.tree, "Link.Peaks");
   check(hash.state(roots) === header.state, "Link.Roots");
   return advance(group, header, before, roots);
 }
@@ -60,7 +60,7 @@ export function tipAfter(group: Hash, header: Header, before: Tree | null, roots
 export function tipPast(tip: Tip, { positions, subtrees, last, changes }: Skip): Tip {
   const before = positions.start === tip.tree.size ? tip.tree.fill(positions.end - 1n, subtrees) : null;
   check(before, "Link.Peaks");
-  const roots = changedRoots(tip.roots, changes);
+  const roots = changes.reduce(withChange, tip.roots);
   if (last.kind === "Id") return { ...tip, tree: before.push(last.value), previous: last.value, roots };
   check(last.value.time >= tip.time, "Link.Time");
   return tipAfter(tip.group, last.value, before, roots);

@@ -2,8 +2,8 @@ import { check } from "../lie.js";
 import { LIMITS } from "../rules/limits.js";
 import { settingsAfter } from "../rules/settings.js";
 import { isWhole, settingsHash } from "../rules/text.js";
-import { headOf, sameHead, type Tip, tipAfter } from "../rules/tip.js";
-import type { Frame, Step } from "../wire/frames.js";
+import { headOf, sameHead } from "../rules/tip.js";
+import type { Frame } from "../wire/frames.js";
 import type { TailMode } from "../wire/requests.js";
 import type { Hash } from "../wire/state.js";
 import type { Chain } from "./chain.js";
@@ -43,13 +43,10 @@ export async function verifyTail(
         commits.push(commit);
       }
       tip = linked.tip;
-    } else {
-      tip = skip(tip, mode, step);
-      settings = step.settings ?? settings;
-      lastTenure = step.header.tenure;
-    }
+    } else tip = linker.skip(tip, step.value, mode);
     check(settingsHash(settings) === tip.roots.settings, "Settings");
   }
+  check(!linker.isOwedASlot, "Skipped");
   check(heads.length === 1 && sameHead(headOf(tip), heads[0]), "Head");
   check(tenure >= lastTenure, "Tenure");
   checkWithheld(commits);
@@ -60,13 +57,4 @@ export async function verifyTail(
   // A relay may join frames, and in mode `Heads` it could deliver a message and skip its purge.
   const delivered = applyPurges(commits).filter(({ header }) => mode !== "Heads" || header.class !== "Message");
   return verified({ statement, commits: delivered.map(pass), state: streamState(tip, settings) });
-}
-
-function skip(tip: Tip, mode: TailMode, { subtrees, header, roots }: Extract<Step, { kind: "Skip" }>): Tip {
-  check(mode !== "Full", "Skipped");
-  check(mode === "Messages" ? header.messages === tip.messages : header.messages >= tip.messages, "Skipped");
-  check(header.stream === tip.stream, "Head");
-  check(header.tenure >= tip.tenure, "Tenure");
-  check(header.time >= tip.time, "Link.Time");
-  return tipAfter(tip.group, header, tip.tree.fill(header.position, subtrees), roots);
 }

@@ -165,7 +165,7 @@ const Listing = variants({
 
 export const Step = variants({
   Slots: { value: bytes },
-  Skip: { subtrees: list(Hash), header: Header, roots: Roots, settings: option(Settings) },
+  Skip: { value: Skip },
 });
 export type Step = Infer<typeof Step>;
 

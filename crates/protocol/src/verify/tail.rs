@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::commits::{Linked, apply_purges, check_withheld};
 use super::statement::statement_claim;
 use super::{Commit, Hindsight, Lie, VerifiedStream, Verifier, check_statement, ensure};
-use crate::{Class, Due, Head, LinkFault, Settings, Step, Tagged, TailFrame, TailMode, Time, Tip};
+use crate::{Class, Due, Head, Settings, Step, Tagged, TailFrame, TailMode, Time, Tip};
 
 /// A reader's place in one stream's tail.
 #[derive(Clone, Debug)]
@@ -112,6 +112,7 @@ impl Follower {
         for step in steps {
             last_tenure = next.step(verifier, step, &mut linked)?;
         }
+        ensure(!linked.is_owed_a_slot, Lie::Skipped)?;
         ensure(statement.heads == [next.head()], Lie::Head)?;
         // A tenure signs nothing beyond its seal, and no empty frame once it has sealed.
         ensure(statement.tenure >= last_tenure, Lie::Tenure)?;
@@ -156,24 +157,7 @@ impl Follower {
                     }
                 }
             }
-            Step::Skip { subtrees, header, roots, settings } => {
-                let allowed = match self.mode {
-                    TailMode::Full => false,
-                    TailMode::Messages => header.messages == self.tip.messages(),
-                    TailMode::Heads => header.messages >= self.tip.messages(),
-                };
-                ensure(allowed, Lie::Skipped)?;
-                ensure(header.stream == self.tip.stream(), Lie::Head)?;
-                ensure(header.tenure >= tenure, Lie::Tenure)?;
-                ensure(header.time >= self.tip.time(), LinkFault::Time.into())?;
-                tenure = header.tenure;
-                let tree = self.tip.tree().clone().filled(header.position, subtrees);
-                self.tip =
-                    Tip::after(self.tip.group(), header, tree.ok_or(LinkFault::Peaks)?, *roots)?;
-                if let Some(settings) = settings {
-                    self.settings = settings.clone();
-                }
-            }
+            Step::Skip(skip) => linked.skip(&mut self.tip, skip, self.mode)?,
         }
         let unchanged = Arc::ptr_eq(&settings, &self.settings);
         let expected = if unchanged { settings_root } else { self.settings.digest() };

@@ -195,18 +195,13 @@ impl Stream {
         }
     }
 
-    pub fn skip(&self, Positions { start, end }: Positions) -> Step {
-        let [before, after] = [start, end].map(|at| &self.states[at as usize]);
-        Step::Skip {
-            subtrees: self.hashes(tree::cover(start, end - 1)),
-            header: Box::new(self.headers[end as usize - 1]),
-            roots: after.roots(),
-            settings: (before.settings != after.settings).then(|| after.settings.clone()),
-        }
+    pub fn skip(&self, positions: Positions) -> Step {
+        Step::Skip(self.pass(positions, true))
     }
 
     pub fn steps(&self, from: u64, mode: TailMode) -> Vec<Step> {
         let skipped = |header: &Header| match mode {
+            _ if self.slots[header.position as usize].changes_settings() => false,
             TailMode::Full => false,
             TailMode::Messages => header.class == Class::State,
             TailMode::Heads => true,
@@ -214,7 +209,12 @@ impl Stream {
         let step = |run: &[Header]| {
             let positions = run[0].position..run[0].position + run.len() as u64;
             match skipped(&run[0]) {
-                true => self.skip(positions),
+                true => {
+                    let next = self.slots.get(positions.end as usize);
+                    let with_header =
+                        mode == TailMode::Heads || next.is_none_or(Slot::changes_settings);
+                    Step::Skip(self.pass(positions, with_header))
+                }
                 false => Step::Slots(self.span(positions).slots),
             }
         };

@@ -67,7 +67,7 @@ pub fn signed(mut reader: Reader, bytes: &[u8], tenures: &[SecretKey]) {
         }
         Frame::Listing { header, .. } => vec![header.head()],
         Frame::Tail(tail) => match tail.steps.last() {
-            Some(Step::Skip { header, .. }) => vec![header.head()],
+            Some(Step::Skip(Skip { last: Last::Header(header), .. })) => vec![header.head()],
             _ => tail.statement.value.heads.clone(),
         },
         _ => Vec::new(),

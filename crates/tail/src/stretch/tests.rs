@@ -59,10 +59,7 @@ impl Story {
             match step {
                 Step::Slots(slots) => positions
                     .extend(slots.encoded().map(|slot| tip.append_encoded(slot).unwrap().position)),
-                Step::Skip { subtrees, header, roots, .. } => {
-                    let tree = tip.tree().clone().filled(header.position, &subtrees).unwrap();
-                    tip = Tip::after(tip.group(), &header, tree, roots).unwrap();
-                }
+                Step::Skip(skip) => tip.skip(&skip).unwrap(),
             }
         }
         assert_eq!(tip, self.tips[frame.statement.value.heads[0].position as usize + 1]);

@@ -85,7 +85,6 @@ fn pages(cases: &mut Cases) {
     relay("Link.Peaks", "a subtree too few", &|skips| _ = skips[2].subtrees.pop());
     relay("Head", "another last id", &|skips| skips[2].last = Last::Id(CommitId(JUNK.0)));
     relay("Link.Roots", "other roots", &|skips| skips[1].changes.clear());
-    relay("Link.Roots", "changes out of order", &|skips| skips[0].changes.reverse());
     relay("Link.Peaks", "of nothing", &|skips| skips[0].positions.end = 22);
     relay("Range", "twice", &|skips| skips.insert(0, skips[0].clone()));
     relay("Skipped", "with no header before a change of settings", &|skips| {

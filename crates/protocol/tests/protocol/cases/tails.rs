@@ -75,7 +75,7 @@ fn kept(cases: &mut Cases) {
     cases.honest("tail: a message and its purge in one frame", restored);
     let mut unpurged = following(&busy, TailMode::Heads);
     let message = Step::Slots(Slots::from_iter([&busy.wide().slots[18]]));
-    *unpurged.steps() = vec![busy.wide().skip(EARLY..18), message, busy.wide().skip(19..22)];
+    unpurged.steps().splice(2.., [busy.wide().skip(17..18), message, busy.wide().skip(19..22)]);
     cases.honest("heads: a message whose purge is skipped", unpurged);
 }
 
@@ -89,8 +89,12 @@ fn a_tail_delivers_no_text_that_is_purged_under_its_head() {
 fn light(cases: &mut Cases) {
     let busy = busy();
     let (stream, base) = (busy.wide(), following(&busy, TailMode::Messages));
-    fn header(it: &mut Exchange) -> &mut Header {
-        let Step::Skip { header, .. } = &mut it.steps()[0] else { unreachable!() };
+    fn skip(it: &mut Exchange, step: usize) -> &mut Skip {
+        let Step::Skip(skip) = &mut it.steps()[step] else { unreachable!() };
+        skip
+    }
+    fn header(it: &mut Exchange, step: usize) -> &mut Header {
+        let Last::Header(header) = &mut skip(it, step).last else { unreachable!() };
         header
     }
     cases.relay("Skipped", "light tail: a skipped message", &base, |it| {
@@ -98,35 +102,40 @@ fn light(cases: &mut Cases) {
         it.steps().extend([Step::Slots(stream.span(20..21).slots), stream.skip(21..22)]);
     });
     cases.relay("Head", "light tail: skipped messages, left uncounted", &base, |it| {
-        it.steps()[3] = stream.skip(20..22);
-        let Step::Skip { header, .. } = &mut it.steps()[3] else { unreachable!() };
-        header.messages -= 2;
+        it.steps().splice(2.., [stream.skip(19..20), stream.skip(20..22)]);
+        header(it, 3).messages -= 2;
     });
     cases.relay("Skipped", "light tail: a skipped purge", &base, |it| {
         it.steps().truncate(2);
         it.steps().extend([stream.skip(19..21), Step::Slots(stream.span(21..22).slots)]);
     });
-    let mut skip =
-        |lie, name, change: fn(&mut Vec<Hash>, &mut Roots, &mut Option<Arc<Settings>>)| {
-            cases.relay(lie, name, &base, |it| {
-                let Step::Skip { subtrees, roots, settings, .. } = &mut it.steps()[0] else {
-                    return;
-                };
-                change(subtrees, roots, settings)
-            })
-        };
-    skip("Link.Peaks", "light tail: another subtree", |subtrees, _, _| subtrees[0] = JUNK);
-    skip("Link.Roots", "light tail: another count", |_, roots, _| roots.members += 1);
-    skip("Settings", "light tail: new settings left out", |_, _, settings| *settings = None);
-    cases.relay("Head", "light tail: another stream's header", &base, |it| {
-        header(it).stream = busy.circle()
+    cases.relay("Skipped", "light tail: messages skipped up to the head's bare id", &base, |it| {
+        it.steps().splice(2.., [Step::Skip(stream.pass(19..22, false))]);
     });
+    cases.relay("Skipped", "light tail: a skipped change of settings", &base, |it| {
+        it.steps().splice(..2, [stream.skip(EARLY..17), Step::Slots(stream.span(17..19).slots)]);
+    });
+    cases.relay("Link.Roots", "light tail: another count", &base, |it| {
+        skip(it, 0).changes = vec![RootChange::Roster { root: JUNK, members: 1 }]
+    });
+    cases.relay("Head", "light tail: another stream's header", &base, |it| {
+        header(it, 0).stream = busy.circle()
+    });
+    let (mut all_maps, Roots { roster: root, members, bans, invites, .. }) =
+        (base.clone(), *stream.tips[20].roots());
+    skip(&mut all_maps, 2).changes = vec![
+        RootChange::Roster { root, members },
+        RootChange::Bans(bans),
+        RootChange::Invites(invites),
+    ];
+    cases.honest("light tail: a skip that lists roots which it did not change", all_maps);
 
     let base = following(&busy, TailMode::Heads);
+    cases.relay("Link.Peaks", "heads: another subtree", &base, |it| skip(it, 2).subtrees[0] = JUNK);
     let mut signed = |lie, name, change: fn(&mut Header)| {
         cases.authority(lie, name, &base, |it| {
-            change(header(it));
-            it.statement().heads[0] = header(it).head();
+            change(header(it, 2));
+            it.statement().heads[0] = header(it, 2).head();
         })
     };
     signed("Link.Peaks", "heads: going back", |header| header.position = EARLY - 1);
@@ -150,7 +159,12 @@ fn tenures(cases: &mut Cases) {
     let mut unsealed = early();
     (0..2).for_each(|_| _ = unsealed.post("olga", message("as if never sealed")));
     let carried_on = past_seal(heads).then(unsealed.tail(main, EARLY + 1, heads));
-    cases.former("Tenure", "heads: a skip back into the old tenure", carried_on);
+    cases.former("Link.Peaks", "heads: a skip as if there were no seal", carried_on);
+    let (mut back, mut skip) = (beyond(heads), moved.wide().pass(EARLY + 1..EARLY + 2, true));
+    let header = Header { tenure: 0, ..moved.wide().headers[EARLY as usize + 1] };
+    skip.last = Last::Header(header.into());
+    (*back.steps(), back.statement().heads[0]) = (vec![Step::Skip(skip)], header.head());
+    cases.former("Tenure", "heads: a skip back into the old tenure", back);
     cases.signed("Tenure", "tail: a tenure beyond the chain", following(&moved, full));
 
     let mut forged = sealed();
@@ -159,6 +173,7 @@ fn tenures(cases: &mut Cases) {
         let settings = Arc::make_mut(&mut state.settings);
         (settings.seal, settings.name) = (Some(EARLY + 1), "Taken".into());
     });
-    let posing = past_seal(heads).then(forged.tail(main, EARLY + 1, heads));
-    cases.former("Tenure", "heads: a skip whose settings pose as a seal", posing);
+    let mut posing = past_seal(heads).then(forged.tail(main, EARLY + 1, heads));
+    *posing.steps() = vec![forged.wide().skip(EARLY + 1..EARLY + 2)];
+    cases.former("Skipped", "heads: a skip whose settings pose as a seal", posing);
 }
