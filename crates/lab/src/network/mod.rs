@@ -70,8 +70,8 @@ pub struct Network {
     /// By the sites at the sending and the receiving end.
     links: HashMap<(usize, usize), OneWay>,
     cuts: watch::Sender<Vec<Cut>>,
-    /// Every client connection needs a wire, not only those of slow clients.
-    wires_clients: bool,
+    /// A fault may cut any client's connection, so each needs a wire.
+    cuts_clients: bool,
     /// What is left of this process's files for clients' and relays' sockets.
     sockets: Arc<Semaphore>,
     sockets_spare: usize,
@@ -96,15 +96,14 @@ impl Network {
         }
         let cuts_clients =
             plan.scenario.faults.iter().any(|fault| fault.cuts() == Some(CutFrom::Everyone));
-        let wires_clients = cuts_clients || plan.scenario.network.is_some();
-        Self::with(plan, addresses, (spec, links), wires_clients)
+        Self::with(plan, addresses, (spec, links), cuts_clients)
     }
 
     fn with(
         plan: Arc<Plan>,
         addresses: Addresses,
         (spec, links): (scenario::Network, HashMap<(usize, usize), OneWay>),
-        wires_clients: bool,
+        cuts_clients: bool,
     ) -> Arc<Self> {
         let cuts = watch::Sender::default();
         let sockets = sockets_max();
@@ -114,7 +113,7 @@ impl Network {
             spec,
             links,
             cuts,
-            wires_clients,
+            cuts_clients,
             sockets: Arc::new(Semaphore::new(sockets)),
             sockets_spare: sockets / 32,
             sockets_lacked: 0.into(),
@@ -306,7 +305,7 @@ impl Dial for Dialer {
         let near = (self.home, None);
         let far = id.map_or(near, |id| (id.server, Some(id.replica)));
         let there = network.wire(near, far);
-        let back = (network.wires_clients || self.slow.is_some())
+        let back = (network.cuts_clients || self.slow.is_some() || !there.is_instant())
             .then(|| Wire { slow: self.slow.clone(), ..network.wire(far, near) });
         let slow = self.slow.is_some();
         let network = network.clone();

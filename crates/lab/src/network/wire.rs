@@ -73,6 +73,11 @@ pub struct Wire {
 }
 
 impl Wire {
+    /// Whether it holds no byte up, unless it is cut or its reader is slow.
+    pub fn is_instant(&self) -> bool {
+        (self.delay + self.jitter).is_zero() && self.loss_share == 0.0 && self.rate.is_none()
+    }
+
     /// TCP hides a loss from its user: the bytes arrive a round trip late, and hold up the rest.
     fn arrival(&self, bytes: usize) -> Instant {
         let sent = self.rate.as_ref().map_or_else(Instant::now, |rate| rate.pass(bytes));
