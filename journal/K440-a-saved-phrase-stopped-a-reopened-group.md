@@ -12,7 +12,7 @@ Her branch wins, so she runs `group reopen`, as the manual says. That stopped th
 | Let her first key overrule | So could its thief |
 | Count any later record by the recovery key as its word | She could be led to sign one on a thief's branch, without knowing what it overrules |
 | Put the branch that she leaves inside the record | It would also mend [K441](K441-a-new-owner-cannot-overrule.md). But records would nest, and need a bound. |
-| **A second signature, by the key of the branch that she leaves** | Built. `Chain::contest` no longer rebuilds a chain to find the signer. |
+| **A second signature, by the key of the branch that she leaves** | Built, and then replaced by the row above. `Chain::contest` no longer rebuilds a chain to find the signer. |
 
 The `Overruling` also brings that key, and a withdrawn standing order, to the branch that goes on. Before, overruling gave the server its standing order back unannounced.
 

@@ -10,10 +10,20 @@ that release would stop the group for all, and if the backup had followed the re
 | Cut the copy back to where the branches part | It refolds every stream, and throws away real commits for a branch that has none. |
 | Have her sign any record on the weak branch | Both are then strong, so nobody who saw the release moves, homes included. |
 | Keep the target's copy until an owner's record passes it | No purge reaches that copy meanwhile, and the weak branch's commits are still lost. |
-| **Let her order name the branch that she leaves** | Built. `LossOrder.overrules` has that branch's last strong record. |
+| **Let her order name the branch that she leaves** | Built. `LossOrder.overrules` carries that branch, from where the two part. |
 
 The choice is then in the chain, so `Chain::contest` stays a pure function, and clients, homes and a target that did begin all move by the rule that they already have. No message is new, and no commit of the copy is lost.
 
-It counts only if the rival's present owner key has signed it, so a former owner moves nobody. That is [a signature of its own](K440-a-saved-phrase-stopped-a-reopened-group.md). It lapses with her next record there. Two branches cannot overrule each other, since each order would hold the other's hash.
+It took three tries.
 
-**Left.** A reader who holds only the start of the overruled branch, past the fork, sees two strong branches and stays. This rule has tests and vectors, and was not model-checked with the others.
+| The order had | What a tester found |
+|---|---|
+| The hash of the rival's last strong record | It had to be signed by the owner key of both branches. A phrase saved after the backup made those differ ([K440](K440-a-saved-phrase-stopped-a-reopened-group.md)). |
+| That, under a second signature | A new owner has no key on the copy's branch at all ([K441](K441-a-new-owner-cannot-overrule.md)). |
+| **The rival's records** | Not yet tried by anyone else |
+
+Both finds had one cause: the copy's branch did not know who the owner had become. With the records it verifies that itself, so the second signature went, and a reader who holds only the start of the overruled branch moves too.
+The records are carried as bytes, so decoding does not nest, and 16 KiB for a whole chain bounds the checking. That is about 45 handoffs. The order states the rival's owner and provisions, or each rebuilding of a stored chain would check every earlier overruling again, in time that doubles with each.
+
+A former owner moves nobody, since a branch on which an owner has signed takes only her key. The order lapses with her next record on the branch that she leaves. Two branches cannot overrule each other, since each order would hold the other.
+The rule has tests and vectors, and was not model-checked with the others.

@@ -134,17 +134,16 @@ impl Authority {
         let outdone = view.groups.get(&ours.tenure()).filter(|it| it.tenure.governs());
         let outdone = outdone.filter(|it| it.tenure.chain.contest(&known.chain).is_better());
         if let Some(copy) = view.stopped(group).or(outdone) {
-            let due = known.chain.overruling(own, &copy.tenure.chain);
-            let branch = if due.is_some() { &copy.tenure.chain } else { &known.chain }.clone();
-            if order.value.alone() != branch.loss_order(own)
-                || order.value.overruling() != due.as_ref()
-            {
+            let due = known.chain.loss_order_for(own, &copy.tenure.chain);
+            let branch =
+                if due.overrules.is_some() { &copy.tenure.chain } else { &known.chain }.clone();
+            if order.value != due {
                 return Ok(Frame::Chain(replica.chain_part(&Known::new(branch, known.card), 0)));
             }
-            let claims = order.claims(branch.provisions().owner_key);
+            let claim = order.claim(known.chain.provisions().owner_key);
             if !copy.may_declare_loss(&branch, own, true)
-                || branch.owner() != known.chain.owner()
-                || replica.signatures.check(group, claims).await.contains(&false)
+                || !replica.signatures.holds(group, claim).await
+                || due.overrules.is_some_and(|left| !branch.admits_overruling(&left))
             {
                 return Err(Problem::NotAllowed.into());
             }

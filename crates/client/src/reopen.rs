@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use guildhall_protocol::verify::Lie;
-use guildhall_protocol::{
-    ChainPart, Frame, Hint, LossOrder, Problem, Provision, Refusal, Request, Tenure,
-};
+use guildhall_protocol::{ChainPart, Frame, Hint, Problem, Provision, Refusal, Request, Tenure};
 
 use crate::{Error, Group, Incident, Link};
 
@@ -35,18 +33,15 @@ impl Group {
         // The server may know of records that the order must come after, or hold a rival branch.
         let mut copy = chain.clone();
         loop {
-            if [&chain, &copy].iter().any(|it| it.owner() != self.client().user()) {
+            if chain.owner() != self.client().user() {
                 return Err(Refusal::NotAllowed.into());
             }
-            let due = chain.overruling(link.server(), &copy);
-            let key = self.client().owner_key(&chain)?;
-            let overrules = due.clone().map(|it| key.sign(it).into());
-            let order = LossOrder { overrules, ..copy.loss_order(link.server()) };
-            let order = self.client().owner_key(&copy)?.sign(order);
+            let due = chain.loss_order_for(link.server(), &copy);
+            let order = self.client().owner_key(&chain)?.sign(due.clone());
             let request = Request::Reopen { chain: chain.part(0, None), order };
             let part = self.chain_from(&link, &request).await?;
             let rival = chain.rival(&part).filter(|it| !chain.contest(it).is_better());
-            if let Some(rival) = rival.filter(|_| due.is_none()) {
+            if let Some(rival) = rival.filter(|_| due.overrules.is_none()) {
                 copy = rival.into();
                 continue;
             }

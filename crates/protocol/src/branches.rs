@@ -104,12 +104,8 @@ impl Chain {
     /// Whether the owner of `rival` has left it for this branch, and signed nothing there since. Two
     /// branches cannot overrule each other, since each order would hold the other's hash.
     fn overrules(&self, rival: &Self, fork: usize) -> bool {
-        let left = (rival.last_strong(), rival.provisions().owner_key);
-        self.records()[fork..].iter().any(|record| {
-            let Record::Loss(loss) = record else { return false };
-            let overruling = loss.value.order.as_ref().and_then(|order| order.value.overruling());
-            overruling.is_some_and(|it| (it.record, it.owner_key) == left)
-        })
+        let last = rival.last_strong();
+        self.records()[fork..].iter().filter_map(Record::overruling).any(|it| it.leaves(last))
     }
 
     /// The branch that `part` is the end of, if it verifies and is a rival of this one.

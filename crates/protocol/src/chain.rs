@@ -262,7 +262,12 @@ impl Chain {
             return Err(ChainError::TooLong);
         }
         let mut claims = Vec::new();
-        records.iter().try_for_each(|record| self.link(record, &mut claims))?;
+        for record in records {
+            if record.overruling().is_some_and(|left| !self.admits_overruling(left)) {
+                return Err(ChainError::Link(self.records.len() as u32));
+            }
+            self.link(record, &mut claims)?;
+        }
         if self.records.is_empty() {
             return Err(ChainError::Genesis);
         }
@@ -320,10 +325,11 @@ impl Chain {
                     && self.admits(value) =>
             {
                 claims.push(signed.claim(value.server));
-                claims.extend(value.order.iter().flat_map(|order| order.claims(owner_key)));
-                if let Some(left) = value.order.as_ref().and_then(|it| it.value.overruling()) {
-                    self.provisions.keep(left, self.owner);
+                if let Some(left) = record.overruling() {
+                    (self.owner, self.provisions.owner_key) = (left.owner, left.owner_key);
+                    self.provisions.has_standing_order &= left.has_standing_order;
                 }
+                claims.extend(value.order.as_ref().map(|it| it.claim(self.provisions.owner_key)));
                 claims.extend(value.entrustment.map(|it| self.entrustment(value.server, it)));
                 (loss, copied, self.provisions.standby) = (value.number, Some(value.copied), None);
                 (value.version, Some((value.server, value.key)))

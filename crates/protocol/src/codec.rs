@@ -126,7 +126,6 @@ pub enum Tag {
     Consent = 63,
     AmendmentWitness = 64,
     Entrustment = 65,
-    Overruling = 66,
 }
 
 /// SHA-256 of `tag` followed by the encoding of `value`.

@@ -37,6 +37,7 @@ mod message;
 mod meters;
 mod names;
 mod ordered;
+mod overruling;
 mod owed;
 mod parcel;
 mod past;
@@ -90,7 +91,7 @@ pub use invite::{Hint, InviteLink, LinkError};
 pub use keyring::{KeyError, Keyring};
 pub use keys::{Claim, SecretKey, Signed};
 pub use ledger::{Ledger, Refold, ReplayError};
-pub use loss::{LOSS_STEP_MAX, Loss, LossOrder, NewOwner, Overruling};
+pub use loss::{LOSS_STEP_MAX, Loss, LossOrder, NewOwner};
 pub use makers::Makers;
 pub use mandate::{Mandate, Terms};
 #[cfg(feature = "planted")]
@@ -103,6 +104,7 @@ pub use message::{
 pub use meters::{Meter, MeterRows, Meters};
 pub use names::Names;
 pub use ordered::SealedSignatures;
+pub use overruling::Overruling;
 pub use owed::Owed;
 pub use parcel::{Delivery, Parcel};
 pub use past::Past;

@@ -33,6 +33,8 @@ pub const RECENT_S: u32 = 7 * 24 * 3600;
 pub const SLOW_S_MAX: u32 = 24 * 3600;
 /// Records in an authority chain.
 pub const CHAIN_RECORDS_MAX: usize = 1024;
+/// The records of the branches that one chain has overruled, together.
+pub const OVERRULED_BYTES_MAX: usize = 16 << 10;
 /// Addresses of one server.
 pub const ADDRESSES_MAX: usize = 8;
 /// One address.

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::tagged;
 use crate::{
-    Chain, Claim, Content, GroupId, Hash, Provisions, PublicKey, RECORD_VERSION, SecretKey,
-    Signature, Signed, Tag, Tagged, Tenure, Time, hash,
+    Chain, Claim, Content, GroupId, Hash, Overruling, PublicKey, RECORD_VERSION, SecretKey,
+    Signature, Signed, Tag, Tenure, Time, hash,
 };
 
 /// How far a loss number may be above its chain's last. With the limit on records, this keeps every
@@ -24,51 +24,8 @@ pub struct LossOrder {
     /// The last record that an owner has signed.
     pub after: Hash,
     pub server: PublicKey,
-    pub overrules: Option<Box<Signed<Overruling>>>,
-}
-
-/// An owner's word that she leaves a branch for that of an order. It has a signature of its own, since
-/// the two branches may know her by different keys.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Overruling {
-    /// The hash of that order, [alone](LossOrder::alone).
-    pub order: Hash,
-    /// The last record that an owner has signed on the branch that she leaves.
-    pub record: Hash,
-    /// What signs for her there, and so signs this.
-    pub owner_key: PublicKey,
-    /// Whether the standing order is given there.
-    pub has_standing_order: bool,
-}
-
-impl LossOrder {
-    /// The same order, overruling nothing.
-    pub fn alone(&self) -> Self {
-        Self { overrules: None, ..*self }
-    }
-
-    /// What it overrules, without the signature.
-    pub fn overruling(&self) -> Option<&Overruling> {
-        self.overrules.as_ref().map(|signed| &signed.value)
-    }
-}
-
-impl Signed<LossOrder> {
-    /// Its signatures, on a branch with this `owner_key`.
-    pub fn claims(&self, owner_key: PublicKey) -> Vec<Claim> {
-        let overruling = self.value.overrules.iter().map(|it| it.claim(it.value.owner_key));
-        overruling.chain([self.claim(owner_key)]).collect()
-    }
-}
-
-impl Provisions {
-    /// Leaving a branch gives nobody back a power that `owner` took away there.
-    pub(crate) fn keep(&mut self, left: &Overruling, owner: PublicKey) {
-        self.has_standing_order &= left.has_standing_order;
-        if self.owner_key == owner {
-            self.owner_key = left.owner_key;
-        }
-    }
+    /// If there is one, its `owner_key` signs.
+    pub overrules: Option<Box<Overruling>>,
 }
 
 /// A server's declaration that it begins `tenure` from its copy. It follows the record `previous`.
@@ -100,7 +57,7 @@ pub struct NewOwner {
     pub is_admitted: bool,
 }
 
-tagged!(LossOrder => LossOrder, Overruling => Overruling, Loss => Loss);
+tagged!(LossOrder => LossOrder, Loss => Loss);
 
 impl Chain {
     /// The order that would let `server` declare a loss.
@@ -109,17 +66,19 @@ impl Chain {
         LossOrder { version, group, after: self.last_strong(), server, overrules: None }
     }
 
-    /// What an order needs to let `server` go on from a copy whose chain is `copy`. One with commits of
+    /// The order that would let `server` go on from a copy whose chain is `copy`. One with commits of
     /// a rival branch can only go on along that branch, so its order overrules this one.
-    pub fn overruling(&self, server: PublicKey, copy: &Self) -> Option<Overruling> {
-        let Provisions { owner_key, has_standing_order, .. } = *self.provisions();
-        let (order, record) = (copy.loss_order(server).digest(), self.last_strong());
-        self.fork(copy).map(|_| Overruling { order, record, owner_key, has_standing_order })
+    pub fn loss_order_for(&self, server: PublicKey, copy: &Self) -> LossOrder {
+        match self.overruling(copy) {
+            None => self.loss_order(server),
+            Some(left) => LossOrder { overrules: Some(left.into()), ..copy.loss_order(server) },
+        }
     }
 
     /// Whether the owner has signed no record here since `order`.
     pub fn awaits(&self, order: &LossOrder) -> bool {
-        order.overruling().map_or(order.after, |it| it.record) == self.last_strong()
+        let last = self.last_strong();
+        order.overrules.as_ref().map_or(order.after == last, |it| it.leaves(last))
     }
 
     /// The hash of the last record that an owner has signed.
@@ -198,8 +157,7 @@ impl Chain {
     pub(crate) fn admits(&self, loss: &Loss) -> bool {
         let last = self.current().loss;
         let is_due = |order: &LossOrder| {
-            let due = self.loss_order(loss.server);
-            order.alone() == due && order.overruling().is_none_or(|it| it.order == due.digest())
+            LossOrder { overrules: None, ..*order } == self.loss_order(loss.server)
         };
         (last + 1..=last + LOSS_STEP_MAX).contains(&loss.number)
             && loss.order.as_ref().is_none_or(|it| is_due(&it.value))

@@ -12,7 +12,6 @@ import {
   Loss,
   LossOrder,
   Order,
-  Overruling,
   OwnerChange,
   Succession,
 } from "../wire/records.js";
@@ -92,7 +91,6 @@ export const hash = {
   vouchLeaf: tagged(51, Hash),
   vouchNode: tagged(52, twoHashes),
   lossOrder: tagged(60, LossOrder),
-  overruling: tagged(66, Overruling),
   loss: tagged(61, Loss),
   amendment: tagged(62, Amendment),
   consent: tagged(63, signed(Amendment)),

@@ -31,6 +31,7 @@ export const LIMITS = {
   /** That one request searches for its user's own texts. */
   ownSlots: 1024,
   records: 1024,
+  overruledBytes: 16 << 10,
   /** Of a chain that is handed to a home with a request. */
   handedRecords: 32,
   hints: 8,

@@ -3,11 +3,11 @@ import { hash } from "../rules/hashes.js";
 import { signatureHolds, signedBy } from "../rules/keys.js";
 import { fits, LIMITS } from "../rules/limits.js";
 import { isValidHint } from "../rules/link.js";
-import { encode } from "../wire/bcs.js";
+import { decode, encode, list } from "../wire/bcs.js";
 import { Evidence } from "../wire/frames.js";
-import type { Card, ChainPart, ChainRecord } from "../wire/records.js";
+import { type Card, type ChainPart, ChainRecord, type Overruling } from "../wire/records.js";
 import { type Hash, type Key, RECORD_VERSION, type Signed } from "../wire/state.js";
-import { isWeak, type Provisions, stepOf } from "./records.js";
+import { isWeak, overrulingOf, type Provisions, stepOf } from "./records.js";
 import { type Verified, verified } from "./verified.js";
 
 /** One server's term as the authority. `key` signs its statements. */
@@ -139,11 +139,33 @@ export class Chain {
 
   /** Whether the owner of `rival` has left it for this branch, and signed nothing there since. */
   private overrules(rival: Chain, fork: number): boolean {
-    const { lastStrong, provisions } = rival;
-    return this.records.slice(fork).some((record) => {
-      const left = record.kind === "Loss" ? record.value.order?.value.overrules?.value : null;
-      return left?.record === lastStrong && left.owner_key === provisions.owner_key;
-    });
+    const { lastStrong } = rival;
+    const left = this.records.slice(fork).flatMap((record) => overrulingOf(record) ?? []);
+    return left.flatMap(recordsOf).some((record) => hash.record(record) === lastStrong);
+  }
+
+  /**
+   * Whether the next record may have `left`. Where an owner has signed here since the two parted, only her own key may,
+   * or a former owner could take the group back.
+   */
+  private admitsOverruling(left: Overruling): boolean {
+    const bytes = this.records.reduce((sum, it) => sum + (overrulingOf(it)?.records.length ?? 0), left.records.length);
+    if (bytes > LIMITS.overruledBytes || left.shared === 0) return false;
+    try {
+      const records = recordsOf(left);
+      if (this.fork({ skipped: left.shared, records }) !== left.shared) return false;
+      const rival = this.upTo(left.shared).extend(records, []);
+      return (
+        rival.records.length <= LIMITS.records &&
+        rival.owner === left.owner &&
+        rival.provisions.owner_key === left.owner_key &&
+        rival.provisions.has_standing_order === left.has_standing_order &&
+        (this.records.slice(left.shared).every(isWeak) || this.provisions.owner_key === left.owner_key)
+      );
+    } catch (error) {
+      if (error instanceof Lie) return false;
+      throw error;
+    }
   }
 
   /** The index of the first record in which `part` differs from this chain. */
@@ -160,7 +182,11 @@ export class Chain {
   }
 
   private extend(records: readonly ChainRecord[], signatures: Signatures[]): Chain {
-    const chain = records.reduce<Chain>((before, record) => before.link(record, signatures), this);
+    const chain = records.reduce<Chain>((before, record) => {
+      const left = overrulingOf(record);
+      check(!left || before.admitsOverruling(left), "Chain.Link");
+      return before.link(record, signatures);
+    }, this);
     check(
       signatures.every((hold) => hold()),
       "Chain.Signature",
@@ -182,6 +208,10 @@ export class Chain {
     ];
     return new Chain(this.group, records, owner, provisions, tenures, current, hashes);
   }
+}
+
+function recordsOf(left: Overruling): readonly ChainRecord[] {
+  return decode(list(ChainRecord), left.records);
 }
 
 /** The card, if it is within the limits and signed by the server that it names. */

@@ -3,7 +3,7 @@
 import { check } from "../lie.js";
 import { hash } from "../rules/hashes.js";
 import { signatureHolds, signedBy } from "../rules/keys.js";
-import type { ChainRecord } from "../wire/records.js";
+import type { ChainRecord, Overruling } from "../wire/records.js";
 import { type Hash, type Key, RECORD_VERSION } from "../wire/state.js";
 import type { Chain, Tenure } from "./chain.js";
 
@@ -36,6 +36,10 @@ export function isWeak(record: ChainRecord): boolean {
   return record.kind === "Loss" && record.value.order === null;
 }
 
+export function overrulingOf(record: ChainRecord): Overruling | null {
+  return (record.kind === "Loss" && record.value.order?.value.overrules) || null;
+}
+
 /** What `record` does as the next of `chain`. */
 export function stepOf(chain: Chain, record: ChainRecord): Step {
   check(record.kind !== "Genesis", "Chain.Link");
@@ -65,27 +69,30 @@ function handoff({ provisions, tenures, current }: Chain, { succession, release 
 
 function loss({ group, last, lastStrong, owner, provisions, tenures, current }: Chain, record: Of<"Loss">): Step {
   const { tenure, server, key, number, copied, order, entrustment } = record.value;
-  const left = order?.value.overrules;
+  const left = overrulingOf(record);
+  const { owner_key } = left ?? provisions;
   check(tenure === tenures.length && number > current.loss && number <= current.loss + LOSS_STEP_MAX, "Chain.Link");
   if (order) {
     const due = hash.lossOrder({ version: RECORD_VERSION, group, after: lastStrong, server, overrules: null });
     const hasCopy = entrustment !== null || provisions.standby === server || tenures.some((it) => it.server === server);
     check(hasCopy && hash.lossOrder({ ...order.value, overrules: null }) === due, "Chain.Link");
-    check(!left || left.value.order === due, "Chain.Link");
   } else {
     check(provisions.has_standing_order && !provisions.standby && current.server === server, "Chain.Link");
   }
   const handoff = { version: RECORD_VERSION, group, previous: last, tenure, server };
   const holds = () =>
     signedBy(server, hash.loss, record) &&
-    (!order || signedBy(provisions.owner_key, hash.lossOrder, order)) &&
-    (!left || signedBy(left.value.owner_key, hash.overruling, left)) &&
+    (!order || signedBy(owner_key, hash.lossOrder, order)) &&
     (entrustment === null || signatureHolds(current.key, hash.entrustment(handoff), entrustment));
   const begins = { server, key, loss: number, copied };
-  // Leaving a branch gives nobody back a power that the owner took away there.
-  const owner_key = left && provisions.owner_key === owner ? left.value.owner_key : provisions.owner_key;
-  const has_standing_order = provisions.has_standing_order && (left?.value.has_standing_order ?? true);
-  return { named: record.value, holds, begins, provisions: { owner_key, has_standing_order, standby: null } };
+  const has_standing_order = provisions.has_standing_order && (left?.has_standing_order ?? true);
+  return {
+    named: record.value,
+    holds,
+    begins,
+    owner: left?.owner ?? owner,
+    provisions: { owner_key, has_standing_order, standby: null },
+  };
 }
 
 function amended({ provisions, current }: Chain, { amendment, consent, witness }: Of<"Amendment">): Step {

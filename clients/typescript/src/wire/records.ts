@@ -1,19 +1,20 @@
 // The formats of the authority chain.
 
-import { bool, type Infer, list, option, string, struct, u8, u32, u64, variants } from "./bcs.js";
+import { bool, bytes, type Infer, list, option, string, struct, u8, u32, u64, variants } from "./bcs.js";
 import { Hash, Key, Salt, Signature, signed } from "./state.js";
 
 export const Charter = struct({ version: u8, owner: Key, server: Key, salt: Salt });
 export const Order = struct({ version: u8, group: Hash, previous: Hash, tenure: u32, server: Key });
 export const Succession = struct({ order: signed(Order), key: Key });
 export const OwnerChange = struct({ version: u8, group: Hash, previous: Hash, owner: Key });
-export const Overruling = struct({ order: Hash, record: Hash, owner_key: Key, has_standing_order: bool });
+export const Overruling = struct({ shared: u32, records: bytes, owner: Key, owner_key: Key, has_standing_order: bool });
+export type Overruling = Infer<typeof Overruling>;
 export const LossOrder = struct({
   version: u8,
   group: Hash,
   after: Hash,
   server: Key,
-  overrules: option(signed(Overruling)),
+  overrules: option(Overruling),
 });
 export const Loss = struct({
   version: u8,

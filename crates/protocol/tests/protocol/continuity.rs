@@ -233,8 +233,24 @@ pub fn chains() -> Vec<(&'static str, Vec<Record>, Option<&'static str>)> {
         ("an overruling", overruling(&left, "recovery", |_| {}), None),
         ("a forged overruling", overruling(&left, "olga", |_| {}), signature),
         (
-            "another order's overruling",
-            overruling(&left, "recovery", |it| it.order = Hash::ZERO),
+            "an overruling that misstates its key",
+            overruling(&left, "olga", |it| it.owner_key = id("olga")),
+            link,
+        ),
+        (
+            "an overruling that misstates its owner",
+            overruling(&left, "recovery", |it| it.owner = id("ada")),
+            link,
+        ),
+        (
+            "an overruling with no records",
+            overruling(&left, "recovery", |it| it.records.clear()),
+            link,
+        ),
+        ("a former owner's overruling", seizure(), link),
+        (
+            "an overruling of too long a branch",
+            overruling(&then(&left, &[Step::Handoff("b"); 60]), "recovery", |_| {}),
             link,
         ),
         ("the first key after an overruling", after(&kept, &[], ordered), signature),
@@ -261,10 +277,9 @@ pub fn contests() -> Value {
 /// A weak loss, and then Olga's order with a word against `rival` that is changed, and signed by `signer`.
 fn overruling(rival: &Chain, signer: &str, change: impl Fn(&mut Overruling)) -> Vec<Record> {
     let copy = then(&founded(STANDING_CHARTER_VERSION), &[Step::Loss("a", 0, None)]);
-    let mut word = rival.overruling(id("a"), &copy).unwrap();
-    change(&mut word);
-    let overrules = Some(key(signer).sign(word).into());
-    let order = key("olga").sign(LossOrder { overrules, ..copy.loss_order(id("a")) });
+    let mut order = rival.loss_order_for(id("a"), &copy);
+    change(order.overrules.as_mut().unwrap());
+    let order = key(signer).sign(order);
     let loss = copy.loss((id("a"), id("tenure")), 0, 60, Some(order));
     [copy.records(), &[Record::Loss(key("a").sign(loss))]].concat()
 }
@@ -285,18 +300,25 @@ fn a_branch_with_a_recovery_key_is_left_only_by_that_key_and_its_provisions_stay
     let [left, kept] = protected();
     assert_eq!([left.contest(&kept), kept.contest(&left)], [Contest::Wins, Contest::Loses]);
     assert_eq!(kept.provisions(), left.provisions());
-    let stolen = overruled(&left, "olga", |it| it.owner_key = id("olga"));
-    assert_eq!(left.contest(&stolen), Contest::Undecided);
+}
+
+/// Olga has passed the group to Ada, and would take it back by a branch from before that.
+fn seizure() -> Vec<Record> {
+    let start = founded(STANDING_CHARTER_VERSION);
+    let [hers, adas] =
+        [Step::Loss("a", 0, Some("olga")), Step::PassToAda].map(|it| then(&start, &[it]));
+    let order = key("olga").sign(hers.loss_order_for(id("a"), &adas));
+    let loss = adas.loss((id("a"), id("tenure")), 0, 60, Some(order));
+    [adas.records(), &[Record::Loss(key("a").sign(loss))]].concat()
 }
 
 /// A handoff; the same with a later record of Olga's; with Ada as its owner; and the branches by
-/// which Olga overrules the first and the third.
+/// which their owners overrule the first and the third.
 fn overrulings() -> [Chain; 5] {
-    let start = founded(STANDING_CHARTER_VERSION);
-    let moved = then(&start, &[Step::Handoff("b")]);
+    let moved = then(&founded(STANDING_CHARTER_VERSION), &[Step::Handoff("b")]);
     let [later, passed] = [Step::Handoff("c"), Step::PassToAda].map(|step| then(&moved, &[step]));
-    let [of_moved, of_passed] =
-        [&moved, &passed].map(|rival| overruled(rival, "olga", |it| it.owner_key = id("olga")));
+    let (of_moved, of_passed) =
+        (overruled(&moved, "olga", |_| {}), overruled(&passed, "ada", |_| {}));
     [moved, later, passed, of_moved, of_passed]
 }
 
@@ -304,13 +326,17 @@ fn overrulings() -> [Chain; 5] {
 fn only_its_present_owner_overrules_a_branch_and_only_until_her_next_record_there() {
     let [moved, later, passed, of_moved, of_passed] = overrulings();
     let both = |one: &Chain, other: &Chain| [one.contest(other), other.contest(one)];
-    assert_eq!(both(&moved, &of_moved), [Contest::Wins, Contest::Loses]);
     let reopened = then(&moved, &[Step::Loss("b", 0, None)]);
-    assert_eq!(both(&reopened, &of_moved), [Contest::Wins, Contest::Loses]);
+    for (left, winner) in
+        [(&moved, &of_moved), (&reopened, &of_moved), (&passed, &of_passed), (&moved, &of_passed)]
+    {
+        assert_eq!(both(left, winner), [Contest::Wins, Contest::Loses]);
+    }
+    assert_eq!((of_passed.owner(), of_passed.current().owner), (id("ada"), id("ada")));
     assert_eq!(both(&later, &of_moved), [Contest::Undecided; 2]);
-    assert_eq!(both(&passed, &of_passed), [Contest::Undecided; 2]);
-    // Nor does it help to make Ada the owner of that branch too.
-    assert_eq!(both(&passed, &then(&of_passed, &[Step::PassToAda])), [Contest::Undecided; 2]);
+    assert_eq!(both(&passed, &of_moved), [Contest::Undecided; 2]);
+    // Nor does it help Olga to make Ada the owner of that branch too.
+    assert_eq!(both(&passed, &then(&of_moved, &[Step::PassToAda])), [Contest::Undecided; 2]);
 }
 
 #[test]

@@ -6,24 +6,6 @@ use guildhall_protocol::{Content, Policy, Role, TailMode};
 use crate::harness::*;
 
 #[test]
-#[should_panic(expected = "K441: the new owner is shut out")]
-fn one_who_became_the_owner_after_the_backup_keeps_the_reopened_group() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let (heir, member) = (scene.member().await, scene.member().await);
-        scene.first.settle().await;
-        let backup = vec![scene.first.back_up().remove(2); 3];
-        scene.owner.pass_ownership(scene.stream, heir.id).await.unwrap();
-        assert_eq!(heir.group.locate().await.unwrap().owner(), heir.id);
-        scene.first.restore(&backup).await;
-        scene.first.server(1).reopen(true).await.unwrap();
-        member.group.send_text(scene.stream, "meanwhile").await.unwrap();
-        let reopened = heir.group.reopen(Some(&scene.first.hint())).await;
-        assert!(reopened.is_ok(), "K441: the new owner is shut out: {reopened:?}");
-    });
-}
-
-#[test]
 #[should_panic(expected = "K442: the circle is gone")]
 fn a_guarded_group_s_moderator_cannot_destroy_a_circle_that_they_are_not_in() {
     run(async {

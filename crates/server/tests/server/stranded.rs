@@ -146,3 +146,26 @@ fn the_target_erases_its_copy_of_a_group_that_was_reopened_at_the_source() {
         assert!(is_erased, "the target keeps its copy");
     });
 }
+
+#[test]
+fn one_who_became_the_owner_after_the_backup_keeps_the_reopened_group() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (heir, member) = (scene.member().await, scene.member().await);
+        scene.first.settle().await;
+        let backup = vec![scene.first.back_up().remove(2); 3];
+        scene.owner.pass_ownership(scene.stream, heir.id).await.unwrap();
+        assert_eq!(heir.group.locate().await.unwrap().owner(), heir.id);
+        scene.first.restore(&backup).await;
+        scene.first.server(1).reopen(true).await.unwrap();
+        member.group.send_text(scene.stream, "meanwhile").await.unwrap();
+        let ordered = heir.group.reopen(Some(&scene.first.hint())).await;
+        assert_eq!(ordered, Err(Error::Stopped { server: scene.first.key() }), "it has no witness");
+        scene.first.server(1).reopen(true).await.unwrap();
+        member.group.send_text(scene.stream, "after").await.unwrap();
+        heir.group.set_standing_order(false).await.unwrap();
+        assert_eq!(scene.owner.locate().await.unwrap().owner(), heir.id);
+        assert_eq!(texts(&history(&heir.group, scene.stream).await), ["meanwhile", "after"]);
+        scene.audit().await;
+    });
+}

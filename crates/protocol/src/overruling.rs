@@ -1,0 +1,64 @@
+//! An owner's word that she leaves her branch for a rival, whose copy has commits that hers lacks.
+//!
+//! It carries her branch, so that the rival can check that she is the owner there, and take over
+//! what owners have provided there since the two parted.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::limits::OVERRULED_BYTES_MAX;
+use crate::{Chain, ChainPart, Hash, PublicKey, Record, Tagged, decode, encode};
+
+/// See the module. The last three fields follow from the branch, and spare a stored chain its check.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Overruling {
+    /// How many records the two branches share.
+    pub shared: u32,
+    /// The rest of hers, as an encoded list.
+    pub records: Bytes,
+    pub owner: PublicKey,
+    pub owner_key: PublicKey,
+    pub has_standing_order: bool,
+}
+
+impl Overruling {
+    /// Whether the record with this hash is among those that are left.
+    pub(crate) fn leaves(&self, record: Hash) -> bool {
+        decode::<Vec<Record>>(&self.records)
+            .is_ok_and(|all| all.iter().any(|it| it.digest() == record))
+    }
+}
+
+impl Record {
+    pub(crate) fn overruling(&self) -> Option<&Overruling> {
+        let Self::Loss(loss) = self else { return None };
+        loss.value.order.as_ref()?.value.overrules.as_deref()
+    }
+}
+
+impl Chain {
+    /// What leaves this branch for `rival`, if they are two.
+    pub(crate) fn overruling(&self, rival: &Self) -> Option<Overruling> {
+        let fork = self.fork(rival)?;
+        Some(Overruling {
+            shared: fork as u32,
+            records: encode(&self.records()[fork..]).into(),
+            owner: self.owner(),
+            owner_key: self.provisions().owner_key,
+            has_standing_order: self.provisions().has_standing_order,
+        })
+    }
+
+    /// Whether the next record may have `left`. Where an owner has signed here since the two parted, only
+    /// her own key may, or a former owner could take the group back.
+    pub fn admits_overruling(&self, left: &Overruling) -> bool {
+        let all = self.records().iter().filter_map(Record::overruling).chain([left]);
+        let fits = all.map(|it| it.records.len()).sum::<usize>() <= OVERRULED_BYTES_MAX;
+        let part = |records| ChainPart { skipped: left.shared, records, card: None };
+        let rival = || self.rival(&part(decode(&left.records).ok()?));
+        fits && rival().and_then(|rival| rival.overruling(self)).as_ref() == Some(left)
+            && (self.records()[left.shared as usize..].iter().all(Record::is_weak)
+                || self.provisions().owner_key == left.owner_key)
+    }
+}
