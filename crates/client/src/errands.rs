@@ -162,7 +162,7 @@ impl Group {
         let is_silent = matches!(learned, Err(Fault::Silent));
         self.knowledge().sources.note(source, began, learned.as_ref().map(drop));
         // Only a new connection tells a dead handshake from a frozen server.
-        if is_silent && source.signs() == signs && source.in_line(Lane::Live).is_none() {
+        if is_silent && source.signs() == signs && !source.is_in_line(Lane::Live) {
             source.avoid(source.replica());
             source.close_only(source.replica());
         }

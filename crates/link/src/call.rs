@@ -159,7 +159,7 @@ impl<'a> Calling<'a> {
         let mut failure = CallError::Net(NetError::Unreachable("no address".into()));
         let (called, mut silences, mut rounds) = (Instant::now(), 0, 0);
         loop {
-            let latest = link.choose(|replica| asked[replica] == Asked::Not);
+            let latest = link.choose(lane, |replica| asked[replica] == Asked::Not);
             let first = match latest {
                 Some(replica) => {
                     asked[replica] = Asked::Waiting;
@@ -194,7 +194,7 @@ impl<'a> Calling<'a> {
                 _ if self.meter.read().chunks != chunks => link.margin(lane),
                 Some(_) if lane != Lane::Live => CALL_LIMIT / 2 - SILENT_AFTER,
                 Some(_) => link.margin(lane) * patience,
-                None if link.in_line(lane).is_some() => link.margin(lane),
+                None if link.is_in_line(lane) => link.margin(lane),
                 None => Duration::ZERO,
             };
             let late = silence.until(|| self.progress(), margin);

@@ -138,9 +138,10 @@ impl Link {
         (0..self.addresses.len()).map(|replica| self.progress(replica)).sum()
     }
 
-    /// The replica that has said to wait for a connection on `lane`, if one has.
-    pub fn in_line(&self, lane: Lane) -> Option<usize> {
-        (0..self.addresses.len()).find(|replica| self.stage(*replica, lane) == Some(Stage::InLine))
+    /// Whether a replica has said to wait for a connection on `lane`, and none has one open.
+    pub fn is_in_line(&self, lane: Lane) -> bool {
+        let is_any = |stage| (0..self.addresses.len()).any(|it| self.stage(it, lane) == Some(stage));
+        is_any(Stage::InLine) && !is_any(Stage::Open)
     }
 
     /// Stops preferring `replica`, for a caller whose reply from it broke off or stalled.
@@ -216,11 +217,14 @@ impl Link {
         Calling::new(self, call, FRAME_BYTES_MAX, observer).run(hedge).await
     }
 
-    /// The next replica to ask, of those that `may` be.
-    fn choose(&self, may: impl Fn(usize) -> bool) -> Option<usize> {
+    /// The next replica to ask, of those that `may` be. Nobody waits in line who is in already.
+    fn choose(&self, lane: Lane, may: impl Fn(usize) -> bool) -> Option<usize> {
         let (mut health, count) = (self.health.lock(), self.addresses.len());
-        let replica =
-            (0..count).map(|step| (health.preferred + step) % count).find(|it| may(*it))?;
+        let mut order = (0..count).map(|step| (health.preferred + step) % count).filter(|it| may(*it));
+        let mut replica = order.next()?;
+        if self.stage(replica, lane) == Some(Stage::InLine) {
+            replica = order.find(|it| self.stage(*it, lane) == Some(Stage::Open)).unwrap_or(replica);
+        }
         health.sent += 1;
         health.called |= 1 << replica;
         Some(replica)
@@ -252,7 +256,7 @@ impl Link {
         // Pages and copies are served at low priority, and the trouble is likely to be the caller's
         // own link, which a second copy would have to share.
         let least = match lane {
-            Lane::Live if self.in_line(lane).is_some() => WAIT_LIMIT + SILENT_AFTER,
+            Lane::Live if self.is_in_line(lane) => WAIT_LIMIT + SILENT_AFTER,
             Lane::Live => Duration::ZERO,
             _ => CALL_LIMIT - STATUS_PERIOD,
         };

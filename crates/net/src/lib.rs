@@ -105,3 +105,4 @@ const fn lane_name(lane: Lane) -> &'static str {
         Lane::Log => "log.invalid",
     }
 }
+fn knob(n: &str) -> usize { std::env::var(n).map_or(1, |v| v.parse().unwrap()) } //TMP

@@ -85,6 +85,7 @@ pub(crate) async fn accept_all<
     }
     let mut connections = JoinSet::new();
     let mut failing = false;
+    let (mut count, round) = (0_usize, tokio::runtime::Handle::current().metrics().num_workers() * crate::knob("KA"));
     loop {
         let accepted = tokio::select! {
             biased;
@@ -97,6 +98,10 @@ pub(crate) async fn accept_all<
                 let (seat, lease) = seats.enter();
                 if fits(seat.clone()).await {
                     connections.spawn(lease.run(run(socket, seat)));
+                }
+                count += 1;
+                if count.is_multiple_of(round) {
+                    tokio::task::yield_now().await;
                 }
             }
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
