@@ -17,8 +17,8 @@ use crate::promises::Promises;
 use crate::proposed::Proposed;
 use crate::vouches::Vouches;
 
-/// Parts of the large writes that one replica has in one log at once: 4 MiB.
-const LOG_PLACES: usize = 512;
+/// Bytes of the writes that one replica has in one log at once.
+const LOG_PLACES: usize = 4 << 20;
 
 type FirstVouch = OnceCell<Option<Arc<VouchTree>>>;
 type Windows = HashMap<(GroupId, Load), Turns<Source>>;

@@ -5,7 +5,7 @@
 use guildhall_flow::{CALL_LIMIT, Flow, Room, Turn, Turns};
 use guildhall_machine::Write;
 use guildhall_protocol::{Addressed, Ask, GroupId, Problem, PublicKey, Signed};
-use guildhall_replica::{Answer, Load, parts_of_text};
+use guildhall_replica::{Answer, Load, content_bytes};
 use tokio::time::timeout;
 
 use crate::authority::{Queues, Source};
@@ -17,6 +17,9 @@ const OPENS: Room =
 /// Entries hold one each only while their signatures are checked. If they kept it until they were
 /// committed, a circle's writers would hold up those who must not know of it.
 const CHECKS: Room = Room { places: 2048, in_order_max: 2048, ..OPENS };
+
+/// About what an entry takes in the log beside its content.
+const ENTRY_BYTES: usize = 200;
 
 /// Each share's number and weight. What one leaves unused goes to the others.
 const MEMBERS_BY_HOME: (u8, u32) = (0, 4);
@@ -78,13 +81,13 @@ impl LocalTenure {
         self.turn((Load::Checks, CHECKS), flow, entries.len().max(1) as u32).await
     }
 
-    /// Waits until large `writes` may enter the log, where all else waits behind them. Groups take turns.
+    /// Waits until `writes` may enter the log, where all else waits behind them. Groups take turns.
     pub(crate) async fn turn_at_log(&self, writes: &[Write]) -> Answer<Option<Turn<GroupId>>> {
-        let parts @ 1.. = parts_of_text(writes.iter().map(|it| &it.addressed)) else {
-            return Ok(None);
-        };
+        let bytes =
+            writes.iter().map(|it| ENTRY_BYTES + content_bytes(&it.addressed.entry.content));
+        let bytes = bytes.sum::<usize>();
         let window = &self.authority.log_turns[self.replica().config.log_of(self.id.group)];
-        let turn = window.take_in(|| Flow::of(self.id.group), parts as u32);
+        let turn = window.take_in(|| Flow::of(self.id.group), bytes as u32);
         Ok(Box::pin(timeout(CALL_LIMIT, turn)).await.or(Err(Problem::Unavailable))?)
     }
 

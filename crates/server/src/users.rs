@@ -63,7 +63,7 @@ pub(crate) fn answer_user(
         (request.awaited_group(), unbounded_channel(), process.clone());
     let answer = async move {
         let (serving, home) = own.parts();
-        let _held = (guard, serving.admission.hold_request(weight)?);
+        let _held = (guard, serving.admission.hold_users_request(group, weight)?);
         match request {
             Request::ViaHome { lookup, request, time_left_ms, chain } => {
                 let time_left = Duration::from_millis(time_left_ms.into());

@@ -17,9 +17,9 @@ use crate::answer::{Answer, Reply};
 pub const COPY_PIECES_MAX: usize = 64;
 /// A snapshot of this size or more is large, and counts once for each such part that it begins.
 pub const SNAPSHOT_PART_BYTES: usize = 256 << 10;
-/// A group's snapshots leave one part free for each such number that they hold. So one group
-/// stops at 7/8 of the room, and its slow readers keep no other group waiting.
-const SNAPSHOT_PARTS_PER_FREE: usize = 7;
+/// A group leaves one part of a shared room free for each such number that it holds. So one group
+/// stops at 7/8 of the room, and keeps no other waiting.
+const PARTS_PER_FREE: usize = 7;
 /// A page counts once for each whole such part of it, so a short one never does.
 pub const PAGE_PART_BYTES: usize = 64 << 10;
 /// A request counts once for each whole such part of it, so a small one never does.
@@ -58,6 +58,8 @@ pub enum Load {
     Lookups(PublicKey),
     /// Parts of requests that have no answer yet.
     Requests,
+    /// Those that users have sent for one group.
+    GroupRequests(GroupId),
     /// Those of one user's writes that their home is passing on.
     CarriedWrites(PublicKey),
     /// Those of one group's writes that have been checked, and wait for its log.
@@ -107,6 +109,15 @@ impl Load {
         [Self::ReaderSnapshots(reader), Self::GroupSnapshots(group), Self::Snapshots]
     }
 
+    /// The room that this is one group's share of.
+    fn shares(self) -> Option<Self> {
+        match self {
+            Self::GroupSnapshots(_) => Some(Self::Snapshots),
+            Self::GroupRequests(_) => Some(Self::Requests),
+            _ => None,
+        }
+    }
+
     fn refusals(self) -> metrics::Counter {
         metrics::counter!("guildhall_limit_refusals_total", "limit" => self.limit().0)
     }
@@ -122,7 +133,9 @@ impl Load {
             Self::HomePages(_) => ("pages_per_home", 384, 100),
             Self::Tails(_) => ("tails_per_reader", 4096, 5000),
             Self::Lookups(_) => ("lookups_per_user", 64, 500),
-            Self::Requests => ("request_bytes", (256 << 20) / REQUEST_PART_BYTES, 1000),
+            Self::Requests | Self::GroupRequests(_) => {
+                ("request_bytes", (256 << 20) / REQUEST_PART_BYTES, 1000)
+            }
             Self::CarriedWrites(_) => {
                 ("write_bytes_per_user", (32 << 20) / REQUEST_PART_BYTES, 1000)
             }
@@ -179,10 +192,7 @@ impl Counts {
     /// What counts against the limit of `load`, if it has anything in flight.
     fn used(&self, load: Load) -> Option<usize> {
         let own = *self.in_flight.get(&load)?;
-        Some(match load {
-            Load::GroupSnapshots(_) => self.used(Load::Snapshots)? + own / SNAPSHOT_PARTS_PER_FREE,
-            _ => own,
-        })
+        load.shares().map_or(Some(own), |room| Some(self.used(room)? + own / PARTS_PER_FREE))
     }
 }
 
@@ -266,6 +276,12 @@ impl Admission {
     /// Counts a request of `bytes`, which may have to wait.
     pub fn hold_request(&self, bytes: usize) -> Answer<Ticket> {
         self.admit(vec![Load::Requests; bytes / REQUEST_PART_BYTES])
+    }
+
+    /// The same for a user's, which counts against its group's share if it waits for one.
+    pub fn hold_users_request(&self, group: Option<GroupId>, bytes: usize) -> Answer<Ticket> {
+        let Some(group) = group else { return self.hold_request(bytes) };
+        self.admit([Load::GroupRequests(group), Load::Requests].repeat(bytes / REQUEST_PART_BYTES))
     }
 
     /// Counts a tail of so many `streams`.

@@ -24,6 +24,7 @@ mod false_peers;
 mod false_purges;
 mod false_removals;
 mod false_sources;
+mod floods;
 mod former_authority;
 mod fronts;
 mod full_disks;

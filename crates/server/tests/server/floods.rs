@@ -6,14 +6,12 @@ use guildhall_host::{Handler, Incoming, Route};
 use guildhall_protocol::{Frame, Policy, Request};
 
 use crate::harness::*;
-use crate::stage::*;
 
 fn largest_request(user: &User) -> Request {
     user.tap.requests().into_iter().max_by_key(|request| request.to_bytes().len()).unwrap()
 }
 
 #[test]
-#[should_panic(expected = "K57: ten accounts have filled their home's room for large requests")]
 fn many_users_writes_to_a_dead_authority_leave_their_home_room_for_others() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
@@ -37,15 +35,11 @@ fn many_users_writes_to_a_dead_authority_leave_their_home_room_for_others() {
             _ = join_all(large.iter().cycle().take(300).map(|it| wire.call(at, it))) => unreachable!(),
             answer = async { (sleep(seconds(1)).await, wire.call(at, &modest).await).1 } => answer,
         };
-        assert!(
-            !is_busy(&answer),
-            "K57: ten accounts have filled their home's room for large requests"
-        );
+        assert!(!is_busy(&answer), "ten accounts have filled their home's room for large requests");
     });
 }
 
 #[test]
-#[should_panic(expected = "K57: another group's write waited behind a flood of small ones")]
 fn one_groups_small_writes_keep_no_other_from_their_log() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
@@ -53,7 +47,9 @@ fn one_groups_small_writes_keep_no_other_from_their_log() {
         let other = scene.user().group.client().found(&site.hint(), "Other", Policy::Full).await;
         let (other, pest) = (other.unwrap(), scene.member().await);
         let circle = pest.group.create_circle("mine", Policy::Full).await.unwrap();
-        site.each(|node| scene.world.set_uplink(&[node.address()], link_of(100_000_000)));
+        let link =
+            guildhall_testhost::Uplink { bits_per_s: Some(100_000_000), ..Default::default() };
+        site.each(|node| scene.world.set_uplink(&[node.address()], link));
         let time_a_write = async || {
             sleep(ms(500)).await;
             let began = Instant::now();
@@ -70,7 +66,7 @@ fn one_groups_small_writes_keep_no_other_from_their_log() {
         let (_, wait) = tokio::join!(flood, time_a_write());
         assert!(
             wait < seconds(1),
-            "K57: another group's write waited behind a flood of small ones: {wait:?}"
+            "another group's write waited behind a flood of small ones: {wait:?}"
         );
     });
 }
