@@ -140,7 +140,8 @@ impl Link {
 
     /// Whether a replica has said to wait for a connection on `lane`, and none has one open.
     pub fn is_in_line(&self, lane: Lane) -> bool {
-        let is_any = |stage| (0..self.addresses.len()).any(|it| self.stage(it, lane) == Some(stage));
+        let is_any =
+            |stage| (0..self.addresses.len()).any(|it| self.stage(it, lane) == Some(stage));
         is_any(Stage::InLine) && !is_any(Stage::Open)
     }
 
@@ -220,10 +221,12 @@ impl Link {
     /// The next replica to ask, of those that `may` be. Nobody waits in line who is in already.
     fn choose(&self, lane: Lane, may: impl Fn(usize) -> bool) -> Option<usize> {
         let (mut health, count) = (self.health.lock(), self.addresses.len());
-        let mut order = (0..count).map(|step| (health.preferred + step) % count).filter(|it| may(*it));
+        let mut order =
+            (0..count).map(|step| (health.preferred + step) % count).filter(|it| may(*it));
         let mut replica = order.next()?;
         if self.stage(replica, lane) == Some(Stage::InLine) {
-            replica = order.find(|it| self.stage(*it, lane) == Some(Stage::Open)).unwrap_or(replica);
+            replica =
+                order.find(|it| self.stage(*it, lane) == Some(Stage::Open)).unwrap_or(replica);
         }
         health.sent += 1;
         health.called |= 1 << replica;

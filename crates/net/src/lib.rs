@@ -105,4 +105,6 @@ const fn lane_name(lane: Lane) -> &'static str {
         Lane::Log => "log.invalid",
     }
 }
-fn knob(n: &str) -> usize { std::env::var(n).map_or(1, |v| v.parse().unwrap()) } //TMP
+fn knob(n: &str) -> usize {
+    std::env::var(n).map_or(1, |v| v.parse().unwrap())
+} //TMP

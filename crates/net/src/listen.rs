@@ -85,7 +85,8 @@ pub(crate) async fn accept_all<
     }
     let mut connections = JoinSet::new();
     let mut failing = false;
-    let (mut count, round) = (0_usize, tokio::runtime::Handle::current().metrics().num_workers() * crate::knob("KA"));
+    let (mut count, round) =
+        (0_usize, tokio::runtime::Handle::current().metrics().num_workers() * crate::knob("KA"));
     loop {
         let accepted = tokio::select! {
             biased;
