@@ -119,6 +119,10 @@ impl<'a> Calling<'a> {
         replicas.fold(0, |sum, replica| sum.wrapping_add(self.link.progress(replica)))
     }
 
+    fn is_late(&self, replica: usize) -> bool {
+        self.late.load(Ordering::Relaxed) >> replica & 1 == 1
+    }
+
     async fn report(&self) -> Infallible {
         // All replicas count, or the sum would change with each one that is asked.
         let progress = || self.link.signs();
@@ -243,7 +247,12 @@ impl<'a> Calling<'a> {
         replica: usize,
     ) -> (usize, Option<Result<(Bytes, Frames), CallError>>) {
         let (link, mut leads) = (self.link, self.lead.subscribe());
-        let is_dialling = || link.stage(replica, self.call.1).is_some_and(|it| it != Stage::Open);
+        let is_dialling = || match link.stage(replica, self.call.1) {
+            None | Some(Stage::Open) => false,
+            // Or two lines would take it from each other without end.
+            Some(Stage::InLine) => !self.is_late(replica),
+            Some(_) => true,
+        };
         let is_outrun = |lead: &Option<_>| {
             lead.is_some_and(|(it, by)| it != replica && (by == Lead::Answering || is_dialling()))
         };
@@ -270,7 +279,7 @@ impl<'a> Calling<'a> {
             stage = *stages.borrow_and_update();
             let is_in_line = stage == Stage::InLine;
             *has_waited |= is_in_line;
-            if is_in_line || self.late.load(Ordering::Relaxed) >> replica & 1 == 1 {
+            if is_in_line || self.is_late(replica) {
                 take_lead(&self.lead, replica, Lead::Alive);
             }
         }

@@ -106,5 +106,5 @@ const fn lane_name(lane: Lane) -> &'static str {
     }
 }
 fn knob(n: &str) -> usize {
-    std::env::var(n).map_or(1, |v| v.parse().unwrap())
+    std::env::var(n).map_or(if n == "KA" { 16 } else { 2 }, |v| v.parse().unwrap())
 } //TMP
