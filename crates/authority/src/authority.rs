@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use guildhall_flow::Turns;
+use guildhall_flow::{Quotas, Turns};
 use guildhall_machine::TenureId;
 use guildhall_protocol::{GroupId, Hint, PublicKey, VouchTree};
 use guildhall_replica::{Load, Replica};
@@ -17,7 +17,7 @@ use crate::promises::Promises;
 use crate::proposed::Proposed;
 use crate::vouches::Vouches;
 
-/// Bytes of the writes that one replica has in one log at once.
+/// Bytes of the writes that one replica has in one log at once. A group leaves an eighth.
 const LOG_PLACES: usize = 4 << 20;
 
 type FirstVouch = OnceCell<Option<Arc<VouchTree>>>;
@@ -37,7 +37,7 @@ pub struct Authority {
     /// One for each log.
     pub(crate) inquiries: Vec<Inquiry>,
     /// The same.
-    pub(crate) log_turns: Vec<Turns<GroupId>>,
+    pub(crate) log_turns: Vec<Quotas<GroupId>>,
 }
 
 impl Authority {
@@ -49,7 +49,7 @@ impl Authority {
             log_turns: replica
                 .shards
                 .iter()
-                .map(|_| Turns::new(LOG_PLACES, usize::MAX, usize::MAX))
+                .map(|_| Quotas::new(LOG_PLACES, LOG_PLACES / 8 * 7))
                 .collect(),
             replica,
             queues,

@@ -2,7 +2,7 @@
 //!
 //! The order depends on the request and the group-wide stream alone, never on a circle.
 
-use guildhall_flow::{CALL_LIMIT, Flow, Room, Turn, Turns};
+use guildhall_flow::{CALL_LIMIT, Flow, Quota, Room, Turn, Turns};
 use guildhall_machine::Write;
 use guildhall_protocol::{Addressed, Ask, GroupId, Problem, PublicKey, Signed};
 use guildhall_replica::{Answer, Load, content_bytes};
@@ -82,12 +82,12 @@ impl LocalTenure {
     }
 
     /// Waits until `writes` may enter the log, where all else waits behind them. Groups take turns.
-    pub(crate) async fn turn_at_log(&self, writes: &[Write]) -> Answer<Option<Turn<GroupId>>> {
+    pub(crate) async fn turn_at_log(&self, writes: &[Write]) -> Answer<Quota<GroupId>> {
         let bytes =
             writes.iter().map(|it| ENTRY_BYTES + content_bytes(&it.addressed.entry.content));
         let bytes = bytes.sum::<usize>();
         let window = &self.authority.log_turns[self.replica().config.log_of(self.id.group)];
-        let turn = window.take_in(|| Flow::of(self.id.group), bytes as u32);
+        let turn = window.take(self.id.group, bytes as u32);
         Ok(Box::pin(timeout(CALL_LIMIT, turn)).await.or(Err(Problem::Unavailable))?)
     }
 

@@ -67,12 +67,15 @@ fn large_requests_that_wait_are_capped_and_hold_up_no_small_one() {
             card: None,
         });
         // With no quorum, a request for a group that this replica does not hold waits.
-        let mut unknown = scene.wire(None);
-        unknown.group = GroupId([7; 32]);
-        let waits = unknown.submit(entries(17).collect());
+        let (mut unknown, entries) = (scene.wire(None), Vec::from_iter(entries(17)));
+        // No one group can fill the room.
+        let waits = Vec::from_iter((0..300).map(|group| {
+            unknown.group = GroupId(key_of(&group.to_string()).public().0);
+            unknown.submit(entries.clone())
+        }));
         scene.world.cut(scene.first.node(0).address(), scene.first.node(1).address());
         scene.world.cut(scene.first.node(0).address(), scene.first.node(2).address());
-        let _waiting = join_all((0..300).map(|_| unknown.begin(at, &waits))).await;
+        let _waiting = join_all(waits.iter().map(|it| unknown.begin(at, it))).await;
         sleep(ms(20)).await;
         assert!(is_busy(&decode(&wire.raw(at, Route::Trunk, large).await[4..]).unwrap()));
         let small = Request::Chain { group: wire.group, known: 0, last: None };
