@@ -22,6 +22,11 @@ export class Cursors {
     return this.streams.size + this.left.size > 0;
   }
 
+  /** Of the streams that are being read. */
+  get count(): number {
+    return this.streams.size;
+  }
+
   get(stream: Hash): Cursor | undefined {
     return this.streams.get(stream);
   }

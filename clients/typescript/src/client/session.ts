@@ -25,7 +25,7 @@ import { type Start, startOf } from "./start.js";
 import { backoffMs, sleep, within } from "./timing.js";
 
 /** Of each stream's gap, with the snapshot. The rest is paged, since a snapshot is of no use until all of it has come. */
-const GAP_SLOTS = 200;
+const GAP_SLOTS = { least: 16, most: 200, together: 256 };
 
 export type Event =
   /** First, and after each reconnect: all of the user's streams. */
@@ -221,8 +221,10 @@ export class Follower {
   private windowOf(stream: Hash): Window {
     const cursor = this.cursors.get(stream);
     if (!cursor) return this.screen;
+    const share = Math.floor(GAP_SLOTS.together / this.cursors.count);
+    const slots = Math.min(Math.max(share, GAP_SLOTS.least), GAP_SLOTS.most);
     // A cursor that is lost asks for the wrong page, and the gap is then read from the loss slot.
-    const gap = { start: indexOf(this.nextOf(cursor)), count: this.mode === "Heads" ? 0 : GAP_SLOTS };
+    const gap = { start: indexOf(this.nextOf(cursor)), count: this.mode === "Heads" ? 0 : slots };
     return this.mode === "Messages" ? { kind: "MessagesFrom", ...gap, end: NO_END } : { kind: "From", ...gap };
   }
 
