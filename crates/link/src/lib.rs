@@ -164,8 +164,11 @@ impl Link {
         // Two calls that were answered by different replicas must not close each other's.
         let is_open = |replica: &usize| self.stage(*replica, Lane::Live) == Some(Stage::Open);
         let open = || (0..self.addresses.len()).find(is_open);
-        let is_gone = kept.is_some_and(|it| [Lane::Live, Lane::History].iter().all(|lane| self.stage(it, *lane).is_none()));
-        let kept = is_gone.then(open).flatten().inspect(|it| self.health.lock().preferred = *it).or(kept);
+        let is_gone = kept.is_some_and(|it| {
+            [Lane::Live, Lane::History].iter().all(|lane| self.stage(it, *lane).is_none())
+        });
+        let kept =
+            is_gone.then(open).flatten().inspect(|it| self.health.lock().preferred = *it).or(kept);
         self.keep(kept.map_or(0, |replica| 1 << replica));
     }
 

@@ -171,6 +171,22 @@ fn of_three_dials_that_a_pause_held_up_one_carries_the_request() {
 }
 
 #[test]
+fn answers_from_two_replicas_leave_a_connection_to_one() {
+    run(async {
+        let (world, link, _) = server(1, 0, 0);
+        world.set_handshake_price(12);
+        ADDRESSES.iter().for_each(|address| world.set_capacity(address, 100_000));
+        let first = link.replica();
+        call(&link).await.unwrap();
+        link.avoid(first);
+        call(&link).await.unwrap();
+        [first, link.replica()].into_iter().for_each(|answered| link.close(Some(answered)));
+        call(&link).await.unwrap();
+        assert_eq!(ADDRESSES.iter().map(|it| world.usage(it).handshakes).sum::<u64>(), 2);
+    });
+}
+
+#[test]
 fn a_call_fails_once_every_replica_has() {
     run(async {
         let (world, link, _) = server(1, 0, 10_000);

@@ -54,7 +54,7 @@ impl Handshakes {
     /// Sized for the current runtime. `waiting_max` callers of each kind may wait.
     pub fn new(waiting_max: usize) -> Self {
         metrics::counter!("guildhall_handshakes_shed_total").increment(0);
-        let places = Handle::current().metrics().num_workers() * crate::knob("KP");
+        let places = Handle::current().metrics().num_workers();
         Self(Turns::with_room(Room::for_crowds(places, waiting_max, waiting_max)))
     }
 

@@ -105,6 +105,3 @@ const fn lane_name(lane: Lane) -> &'static str {
         Lane::Log => "log.invalid",
     }
 }
-fn knob(n: &str) -> usize {
-    std::env::var(n).map_or(if n == "KA" { 16 } else { 2 }, |v| v.parse().unwrap())
-} //TMP

@@ -17,6 +17,8 @@ use crate::seats::{Connections, Seat};
 const BACKLOG: u32 = 65_535;
 /// Eight bytes of the kernel's memory each.
 const DESCRIPTORS_RESERVED: usize = 1 << 16;
+/// Other tasks run after so many, or a large enough crowd would take all the time just to be told to wait.
+const ACCEPTS_PER_THREAD: usize = 8;
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
 /// Binds a listener that can take a rush of connections, and can be bound again at once after a
@@ -86,7 +88,7 @@ pub(crate) async fn accept_all<
     let mut connections = JoinSet::new();
     let mut failing = false;
     let (mut count, round) =
-        (0_usize, tokio::runtime::Handle::current().metrics().num_workers() * crate::knob("KA"));
+        (0_usize, tokio::runtime::Handle::current().metrics().num_workers() * ACCEPTS_PER_THREAD);
     loop {
         let accepted = tokio::select! {
             biased;
