@@ -1,5 +1,10 @@
 # K183: A slow phone's join misses its deadline
 
+**Narrowed, and still open.** `scenarios/extra/slow-phones-hard.toml` has more phones, returns, churn, purges and a failover. In it no join is late (the longest took 10.9 s), but members who come back are.
+A client that has just started knows nothing of its link, and asked for 128 slots of every stream's gap with its snapshot. Both libraries now ask for 256 in all, and at least 16 of each.
+Violations of `everyone_in` fell from 21 to 5 of 7,900, in one run each on a busy machine. The cost is a page or more for a quick client with long gaps in three or more streams.
+The late returns that are left made 4 to 22 attempts on 9 to 16 connections. I guess that those are reads which wait behind the user's own full tail, but did not trace them. Two others were members who came online during the set-up. What follows is the earlier record.
+
 **The main cause is fixed. A join that meets two stalls and a handoff can still be a few seconds late.** Found by the lab.
 
 ## How it showed

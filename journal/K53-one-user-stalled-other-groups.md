@@ -1,5 +1,7 @@
 # K53: one user stalled every other group for a minute or more
 
+**Fixed.** Pages now [share one window](a-window-for-pages.md), and the expected failure passes, in `server/paging.rs`. What follows is the earlier record.
+
 **Found by** the tester of bad and greedy callers, a model, with the scripts `stress/09`, `10`, `11` and `16`.
 
 **Cause.** Work that was queued for a caller outlived the caller, or cost far more than the request that asked for it.
