@@ -1,7 +1,7 @@
 # K57: one member used up what all groups share
 
 **Narrowed.** Writes of any size now take turns at the log, in bytes, and one group's waiting requests leave an eighth of their room, as its snapshots do. Both tests of floods pass, in `server/floods.rs`.
-With turns alone, another group's write took 1.04 s: one round of the log for a place, and one for itself. So a group leaves an eighth of the log's room too.
+With turns alone, another group's write took 1.04 s, and 1.2 s if a group left an eighth of the log's 4 MiB. So it now has at most half. What that costs its large writes was not measured.
 Shares within a group, floods spread over many groups, emptied circles and the room of names are as they were. What follows is the earlier record.
 
 **Found by** testers, models, with their scripts `older/15`, `18`, `19`, `21` and `22`.

@@ -17,7 +17,7 @@ use crate::promises::Promises;
 use crate::proposed::Proposed;
 use crate::vouches::Vouches;
 
-/// Bytes of the writes that one replica has in one log at once. A group leaves an eighth.
+/// Bytes of the writes that one replica has in one log at once. A group may have half.
 const LOG_PLACES: usize = 4 << 20;
 
 type FirstVouch = OnceCell<Option<Arc<VouchTree>>>;
@@ -49,7 +49,7 @@ impl Authority {
             log_turns: replica
                 .shards
                 .iter()
-                .map(|_| Quotas::new(LOG_PLACES, LOG_PLACES / 8 * 7))
+                .map(|_| Quotas::new(LOG_PLACES, LOG_PLACES / 2))
                 .collect(),
             replica,
             queues,
