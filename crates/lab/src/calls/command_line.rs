@@ -128,7 +128,7 @@ async fn member(stage: &mut Stage) -> anyhow::Result<()> {
     repeat("cli join", async || {
         let key = stage.newcomer();
         let time = Profile::new(stage, &key)?.run(stage, &format!("--json {join}"))?;
-        stage.check_screen(&commits(stage, &printed(stage)?)).map(|()| time)
+        stage.check_messages(&commits(stage, &printed(stage)?)).map(|()| time)
     })
     .await?;
     let mut member = None;

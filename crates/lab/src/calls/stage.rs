@@ -179,6 +179,17 @@ impl Stage {
         self.check_commits(self.length.saturating_sub(screen.into()), commits)
     }
 
+    /// Checks that `commits` end with the head, and have the newest messages that a first screen holds.
+    pub fn check_messages(&self, commits: &[(u64, CommitId)]) -> anyhow::Result<()> {
+        let (seeded, ids) = (&self.starting.streams[0], BTreeMap::from_iter(commits.to_vec()));
+        let is_message = |at: &u64| self.receipts.contains_key(at) || seeded.messages.contains(*at);
+        let screen = self.plan.scenario.clients.first_screen_commits as usize;
+        let newest = (0..self.length).rev().filter(is_message).take(screen);
+        let missing = newest.chain([self.length - 1]).find(|at| !ids.contains_key(at));
+        ensure!(missing.is_none(), "a first screen lacks position {missing:?}");
+        commits.iter().try_for_each(|(position, id)| self.check_id(*position, *id))
+    }
+
     pub fn check_roster(&self, mut users: Vec<PublicKey>) -> anyhow::Result<()> {
         users.sort_unstable();
         ensure!(users.iter().eq(&self.members), "the roster is not the members");

@@ -1,5 +1,8 @@
 //! Readers of messages pay for those, and not for the joins between them.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use guildhall_client::{Direction, Options, Session, View};
 use guildhall_protocol::verify::Commit;
 use guildhall_protocol::{
@@ -148,13 +151,31 @@ fn pages_of_messages_are_the_whole_history_less_what_can_be_skipped_also_from_th
 }
 
 #[test]
-fn one_announcement_under_a_rush_takes_one_page() {
+fn one_announcement_under_60_000_joins_takes_one_page_and_reads_few_of_them() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         scene.say("announcement").await;
-        rush(&scene, 6000).await;
+        rush(&scene, 60_000).await;
+        // A purge brings a checkpoint, so the history is then on the disk alone.
+        let spam = scene.circle(&[]).await;
+        let position = scene.repeat(spam, "spam", 1).await;
+        scene.owner.retract(spam, position).await.unwrap();
+        sleep(seconds(30)).await;
+        scene.first.crash_all();
+        scene.first.start_all().await;
+        scene.owner.snapshot().await.unwrap();
+        let bytes = Arc::new(AtomicU64::new(0));
+        scene.first.each(|node| {
+            let bytes = bytes.clone();
+            node.disk().fail_reads(move |_, read| {
+                bytes.fetch_add(read.end - read.start, Relaxed);
+                false
+            });
+        });
         let read = scene.owner.read(scene.stream, Window::newest_messages(1)).await.unwrap();
         assert_eq!((texts(&read.page), read.page.len()), (vec!["announcement".into()], 2));
+        // The joins take 16 MB.
+        assert!((1..1 << 20).contains(&bytes.load(Relaxed)), "{bytes:?} bytes were read");
     });
 }
 

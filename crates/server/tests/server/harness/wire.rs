@@ -54,6 +54,7 @@ pub fn open(wants: Vec<Want>, tail: Option<TailMode>) -> Operation {
 pub fn every_read(stream: StreamId) -> Vec<Operation> {
     let list = |map| Operation::List { stream, map, from: Hash::ZERO, rows: 100 };
     let newest = Want { stream, known: None, window: Window::newest(3) };
+    let messages = Want { window: Window::newest_messages(50), ..newest };
     let reads = [whole(stream), newest].map(Operation::Read);
     let lists = [MapName::Roster, MapName::Bans, MapName::Invites].map(list);
     let others = [open(vec![whole(stream)], None), Operation::Seal { stream, tenure: 0 }];
@@ -62,6 +63,10 @@ pub fn every_read(stream: StreamId) -> Vec<Operation> {
         .chain(lists)
         .chain(others)
         .chain([Operation::Own { stream, from: 0 }])
+        .chain([
+            Operation::Read(messages),
+            Operation::Members { want: newest, users: vec![PublicKey::ZERO] },
+        ])
         .collect()
 }
 
