@@ -123,6 +123,9 @@ function describe(
       return ["The addresses of the home ", checks.server(content.home), " were noted"];
     case "Loss":
       return [`The server went on from a copy. Anything from #${content.first_lost} until here is lost.`];
+    case "Standby":
+      if (!content.value) return ["The standby was dismissed"];
+      return [checks.server(content.value.server), " is now the standby. It keeps a copy of every circle."];
     case "HandoffAborted":
       return ["A handoff to ", checks.server(content.server), " was given up. That server may have read a copy."];
   }

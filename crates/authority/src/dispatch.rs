@@ -194,6 +194,15 @@ impl Authority {
             PeerRequest::Foretold { tenure, attempt, rows } => {
                 handoff::foretold(&self.tenure(tenure), caller, attempt, rows).await?
             }
+            PeerRequest::Consent { records, amendment } => {
+                self.consent(caller, records, amendment).await?
+            }
+            PeerRequest::Follow { group, records, source } => {
+                self.follow(caller, group, (records, source)).await?
+            }
+            PeerRequest::Erased { tenure, attempt, circles } => {
+                handoff::erased(&self.tenure(tenure), caller, attempt, circles).await?
+            }
             PeerRequest::Settled { tenure } => handoff::settled(&self.tenure(tenure)).await?,
             PeerRequest::Fate { tenure, attempt } => {
                 handoff::fate(&self, caller, tenure, attempt).await?

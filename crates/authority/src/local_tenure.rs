@@ -98,9 +98,7 @@ impl LocalTenure {
         let (mut waiting, mut is_confirmed) = (None, false);
         loop {
             // A copy that is not ready must look like none, or anyone could time it.
-            let is_copying =
-                |cut: &Cut| cut.group.tenure.incoming().is_some_and(|copy| copy.ready.is_none());
-            let cut = self.glance().filter(|cut| !is_copying(cut));
+            let cut = self.glance().filter(|cut| !cut.group.is_unpromised_copy());
             self.redirect()?;
             match cut {
                 Some(cut) if matches!(cut.group.tenure.phase, Phase::Halted(_)) => {

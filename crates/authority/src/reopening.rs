@@ -9,11 +9,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use futures::future::join_all;
-use futures::{StreamExt, stream};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, stream};
 use guildhall_flow::{RETRY_MAX, WAIT_LIMIT, backoff};
 use guildhall_host::Lane;
-use guildhall_machine::{Command, Group, Known, NoCopy, Outcome, Phase};
+use guildhall_machine::{Command, Group, Known, NoCopy, Outcome, Phase, TenureId};
 use guildhall_protocol::{
     Amendment, Chain, ChainPart, Contest, Frame, GroupId, Hint, Loss, LossOrder, Problem,
     Provision, PublicKey, Record, Request, SecretKey, Signed, Time,
@@ -144,6 +144,7 @@ impl Authority {
             if !copy.may_declare_loss(&branch, own, true)
                 || !replica.signatures.holds(group, claim).await
                 || due.overrules.is_some_and(|left| !branch.admits_overruling(&left))
+                || copy.is_unfinished_copy()
             {
                 return Err(Problem::NotAllowed.into());
             }
@@ -167,27 +168,38 @@ impl Authority {
         Ok(Frame::Chain(replica.chain_part(&replica.known(group).unwrap_or(ours), 0)))
     }
 
-    /// Gives or withdraws the standing order, and answers with the chain.
+    /// Takes an amendment that names no standby, and answers with the chain.
     pub async fn amend(self: &Arc<Self>, amendment: Signed<Amendment>) -> Answer<Frame> {
-        let (replica, Amendment { group, previous, change, .. }) =
-            (&self.replica, &amendment.value);
-        let (group, previous) = (*group, *previous);
-        if !matches!(change, Provision::StandingOrder(_) | Provision::OwnerKey(_)) {
-            return Err(bad_request("this server takes no standby"));
+        let (replica, group) = (&self.replica, amendment.value.group);
+        if let Provision::Standby(_) = amendment.value.change {
+            return self.appoint(amendment, None).await;
         }
         let _ticket = replica.admission.admit(vec![Load::Errands])?;
-        let tenure = replica.known(group).ok_or(Problem::UnknownGroup)?.tenure();
-        let chain = self.tenure(tenure).current().await?.group.tenure.chain.clone();
-        if chain.last() == previous {
-            if !replica.signatures.holds(group, amendment.claim(chain.provisions().owner_key)).await
-            {
-                return Err(Problem::NotAllowed.into());
-            }
+        if let Some(chain) = self.chain_before(&amendment).await? {
+            let tenure = TenureId::current(&chain);
             let _booking = replica.space.book(Floor::Additions, COMMAND_BYTES).await?;
             replica.shard(group).propose(&Command::Amend { tenure, amendment }).await?;
         }
         let known = replica.known(group).ok_or(Problem::UnknownGroup)?;
         Ok(Frame::Chain(replica.chain_part(&known, 0)))
+    }
+
+    /// The chain that is served here, if `amendment` follows it. Ends the request unless it is the owner's.
+    pub(crate) async fn chain_before(
+        self: &Arc<Self>,
+        amendment: &Signed<Amendment>,
+    ) -> Answer<Option<Arc<Chain>>> {
+        let Amendment { group, previous, .. } = amendment.value;
+        let tenure = self.replica.known(group).ok_or(Problem::UnknownGroup)?.tenure();
+        let chain = self.tenure(tenure).current().await?.group.tenure.chain.clone();
+        if chain.last() != previous {
+            return Ok(None);
+        }
+        let claim = amendment.claim(chain.provisions().owner_key);
+        match self.replica.signatures.holds(group, claim).await {
+            true => Ok(Some(chain)),
+            false => Err(Problem::NotAllowed.into()),
+        }
     }
 
     /// Files what a server that reopens a group shows, and tells it all that is filed of losses.
@@ -288,9 +300,21 @@ impl Run<'_> {
         let witnesses = Vec::from_iter(others.map(|hint| self.witness(hint)));
         let card = (chain.current().server == replica.config.key.public()).then(|| replica.card());
         let request = Request::Declare { group, chain: chain.part(0, card) };
-        let answers = join_all(witnesses.iter().map(|it| self.call(it, &request))).await;
+        // The owner has given a copy's source up, so it is waited for only if nobody else answers.
+        let source =
+            copy.tenure.counterpart().filter(|_| copy.tenure.is_copy()).map(|it| it.server);
+        let is_awaited = |witness: &Witness| Some(witness.link.server()) != source;
+        let mut awaited = witnesses.iter().filter(|it| is_awaited(it)).count();
+        let mut answers = FuturesUnordered::new();
+        for witness in &witnesses {
+            answers.push(self.call(witness, &request).map(|answer| (answer, is_awaited(witness))));
+        }
         let mut heard = Heard::Nothing;
-        for (part, rival_loss) in answers.into_iter().flatten() {
+        while (awaited > 0 || heard == Heard::Nothing)
+            && let Some((answer, was_awaited)) = answers.next().await
+        {
+            awaited -= usize::from(was_awaited);
+            let Some((part, rival_loss)) = answer else { continue };
             let Some(shown) = Known::from_part(Some(known), group, &part) else { continue };
             // It has not filed the chain, so it would not show it to another who asks.
             if part.records.len() < chain.records().len()

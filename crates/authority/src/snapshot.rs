@@ -155,7 +155,7 @@ impl LocalTenure {
         if ask.value.operation == Operation::Homes {
             cut.group.member(&user).ok_or_else(|| cut.refuse(claim.digest, Refusal::NoAccess))?;
             let (homes, last) = (
-                cut.group.homes.for_link(self.replica().config.key.public()),
+                cut.group.hints_for_link(self.replica().config.key.public()),
                 cut.group.tenure.chain.last(),
             );
             return Err(cut.verdict(claim.digest, Verdict::Homes { homes, last }));

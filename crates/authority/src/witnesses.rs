@@ -32,5 +32,7 @@ pub fn witnesses_of(group: &Group, now: Time) -> impl Iterator<Item = &Hint> {
     // Only one that is a home too has addresses here, or is told of later handoffs.
     let tenures = group.tenure.chain.tenures().iter().rev().take(TENURES_ASKED);
     servers.extend(tenures.map(|tenure| tenure.server).filter(|it| seen.insert(*it)));
-    servers.into_iter().flat_map(|server| group.homes.hints_of(server))
+    let is_no_home = |hint: &&Hint| group.homes.hints_of(hint.server).next().is_none();
+    let standby = group.tenure.standby().filter(is_no_home);
+    servers.into_iter().flat_map(|server| group.homes.hints_of(server)).chain(standby)
 }

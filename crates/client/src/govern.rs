@@ -196,7 +196,7 @@ impl Group {
     }
 
     /// The present tenure, once its server, `target`, has said that it is handing the group to no other.
-    async fn stay(&self, chain: &Chain, target: &Hint) -> Result<Tenure, Error> {
+    pub(crate) async fn stay(&self, chain: &Chain, target: &Hint) -> Result<Tenure, Error> {
         let order = self.client().owner_key(chain)?.sign(chain.order(NOBODY));
         let mut question = HandOff { order, target, attempt: None, asker: Asker::default() };
         self.exchange(&mut question).await.map(|_| *chain.current())

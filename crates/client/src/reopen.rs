@@ -3,14 +3,16 @@
 use std::sync::Arc;
 
 use guildhall_protocol::verify::Lie;
-use guildhall_protocol::{ChainPart, Frame, Hint, Problem, Provision, Refusal, Request, Tenure};
+use guildhall_protocol::{
+    Chain, ChainPart, Frame, Hint, Problem, Provision, Refusal, Request, Tenure,
+};
 
 use crate::{Error, Group, Incident, Link};
 
 impl Group {
     /// As the owner, has a stopped group go on from the copy that `server` holds, by a declared loss.
-    /// That is any server that has governed it or has promised to take it, and by default the last. Returns the tenure that
-    /// serves. If one does already, nothing is ordered.
+    /// That is any server that has governed it or has promised to take it, and by default the last.
+    /// Returns the tenure that serves. If one does already, nothing is ordered.
     ///
     /// [`Error::Stopped`] means that no witness has answered that server. It then keeps the order
     /// for its operator.
@@ -29,7 +31,16 @@ impl Group {
         let _ = self.locate().await;
         let link = server.map(|hint| self.client().link(hint));
         let link = link.or_else(|| Some(self.location()?.1));
-        let Some((link, mut chain)) = link.zip(self.chain()) else { return Err(stopped) };
+        let (link, chain) = link.zip(self.chain()).ok_or(stopped)?;
+        self.order_loss(link, chain).await
+    }
+
+    /// Orders the server at `link` to go on from its copy, and returns its tenure once that serves.
+    pub(crate) async fn order_loss(
+        &self,
+        link: Arc<Link>,
+        mut chain: Arc<Chain>,
+    ) -> Result<Tenure, Error> {
         // The server may know of records that the order must come after, or hold a rival branch.
         let mut copy = chain.clone();
         loop {

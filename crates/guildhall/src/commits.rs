@@ -112,6 +112,9 @@ pub fn content_json(content: &Content) -> (&'static str, Value) {
             ("expire", json!({ "before": before, "retention_s": retention_s }))
         }
         Content::Seal { server, .. } => ("seal", json!({ "server": server })),
+        Content::Standby(hint) => {
+            ("standby", json!({ "server": hint.as_ref().map(|it| it.server) }))
+        }
         Content::HandoffAborted { server } => ("handoff_aborted", json!({ "server": server })),
         Content::Home { home, contacts } => {
             let addresses = contacts.iter().flat_map(|contact| &contact.hint().addresses);
@@ -298,6 +301,13 @@ impl Names {
             Content::Seal { server, .. } => {
                 format!("sealed its tenure; {} governs next", short(server))
             }
+            Content::Standby(Some(hint)) => {
+                format!(
+                    "took {} as the owner's standby, which reads every circle",
+                    short(hint.server)
+                )
+            }
+            Content::Standby(None) => "dismissed the standby, on the owner's word".into(),
             Content::HandoffAborted { server } => {
                 format!("abandoned a handoff; {} may have received a copy", short(server))
             }

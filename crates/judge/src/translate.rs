@@ -164,9 +164,10 @@ fn content_fact(users: &mut impl Numbering, entry: Option<&Entry>) -> Fact {
         Content::Upgrade => Fact::Upgrade,
         Content::Close(closing) => Fact::Close(users.number(&closing.user)),
         Content::Seal { .. } => Fact::Seal,
-        Content::HandoffAborted { .. } | Content::Home { .. } | Content::Loss { .. } => {
-            Fact::Notice
-        }
+        Content::HandoffAborted { .. }
+        | Content::Home { .. }
+        | Content::Loss { .. }
+        | Content::Standby(_) => Fact::Notice,
     }
 }
 

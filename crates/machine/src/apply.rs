@@ -47,6 +47,9 @@ impl View {
             Command::Certify { tenure, user, certificate, salt } => {
                 self.certify(tenure, (user, certificate), salt, changes)
             }
+            Command::Appoint { tenure, amendment, standby, salt } => {
+                self.appoint(tenure, (amendment, standby), salt, changes)
+            }
             Command::Register { user, handle } => Some(self.register(user, handle)),
             Command::Deposit(vault) => Some(self.deposit(&vault)),
             Command::Unregister { user, handle, key } => Some(self.unregister(user, &handle, key)),
@@ -113,6 +116,7 @@ impl View {
             self.set_phase(id, Phase::Halted(Halt::LongerChain), changes);
         }
         self.directory.insert(group, Arc::new(known));
+        self.erase_if_dismissed(group, changes);
         Outcome::Done
     }
 

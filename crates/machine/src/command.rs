@@ -113,6 +113,13 @@ pub enum Command {
         handle: String,
         key: PublicKey,
     },
+    /// Witnesses an amendment that names a standby, with its addresses and its consent, or dismisses one.
+    Appoint {
+        tenure: TenureId,
+        amendment: Signed<guildhall_protocol::Amendment>,
+        standby: Option<(Hint, guildhall_protocol::Signature)>,
+        salt: Salt,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -213,6 +220,15 @@ pub enum TargetStep {
         misdated: Vec<Misdated>,
         ancestry: Ancestry,
     },
+    /// Has a standby's copy follow the last tenure of `known`. A new copy takes the attempt for its name.
+    Follow {
+        known: Known,
+        source: Hint,
+    },
+    /// Circles that the source has erased since a standby's copy got them.
+    Erased(Vec<StreamId>),
+    /// Awaited heads that the proposer has found in what the copy had already.
+    Found(Vec<Head>),
 }
 
 /// What the target does after importing.
@@ -225,6 +241,11 @@ pub enum NextStep {
     Activate(Handoff),
     /// It is whole at the heads with this digest, will be kept, and takes more.
     Promise(Hash),
+    /// A standby's heads must have this digest. They are all that was saved before `time`.
+    Cut {
+        heads: Hash,
+        time: Time,
+    },
 }
 
 #[derive(Debug)]

@@ -30,6 +30,13 @@ impl Group {
         self.is_past(head) && self.is_compared(&head.stream)
     }
 
+    /// The awaited heads that [only a read can compare](Self::must_look_up).
+    pub fn passed_heads(&self) -> Vec<Head> {
+        let heads = self.tenure.awaited.heads.iter();
+        let heads = heads.map(|&(stream, position, id)| Head { stream, position, id });
+        heads.filter(|head| self.must_look_up(head)).collect()
+    }
+
     /// Whether one of the owner's heads or streams has not come.
     pub(super) fn lacks_awaited(&self) -> bool {
         let Awaited { heads, streams, .. } = &self.tenure.awaited;

@@ -55,6 +55,10 @@ impl Digest {
                 let rest =
                     (tenure.release_by, tenure.departed.len(), &tenure.dating, &tenure.ancestry);
                 rows.push(row("tenure", id, (progress, tenure.key.public(), &tenure.phase, rest)));
+                let standby = (tenure.standby(), &tenure.following);
+                rows.extend(
+                    (!matches!(standby, (None, None))).then(|| row("standby", id, standby)),
+                );
                 rows.extend(tenure.incoming().map(|_| row("awaited", id, tenure.awaited.rows())));
             }
             let homes = [old, new].map(|group| group.map_or(&no_homes, |it| &it.homes.rows));

@@ -36,6 +36,11 @@ impl TenureId {
         Self { number: self.number.saturating_add(1), ..self }
     }
 
+    /// Where a standby keeps its whole copy while another is made.
+    pub fn spare(self) -> Self {
+        Self { number: u32::MAX, ..self }
+    }
+
     /// This tenure of its group, and all later ones.
     pub fn onwards(self) -> std::ops::RangeInclusive<Self> {
         self..=Self { number: u32::MAX, ..self }
@@ -67,6 +72,10 @@ pub struct TenureState {
     /// The tenure and the arrival that name its streams' spaces. A renewal keeps them.
     pub stored_as: (u32, u64),
     pub ancestry: Ancestry,
+    /// What the group-wide stream last said of a standby. See [`Self::standby`].
+    pub(super) noticed_standby: Option<Hint>,
+    /// If this is a standby's copy, in whatever phase.
+    pub following: Option<Following>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -83,6 +92,15 @@ pub enum Phase {
         activated: bool,
     },
     Halted(Halt),
+    /// A standby's copy, while no handoff is taking it over. Its key is a placeholder.
+    Standby,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Following {
+    pub source: Hint,
+    /// The time of the last cut that it has taken whole.
+    pub cut: Option<Time>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -175,6 +193,8 @@ impl TenureState {
             awaited: Awaited::default(),
             stored_as: (id.number, arrival),
             ancestry: Ancestry::default(),
+            noticed_standby: None,
+            following: None,
         }
     }
 
@@ -207,6 +227,27 @@ impl TenureState {
             }
             _ => None,
         }
+    }
+
+    /// Where the standby is called, if the chain names one.
+    pub fn standby(&self) -> Option<&Hint> {
+        self.noticed_standby
+            .as_ref()
+            .filter(|it| self.chain.provisions().standby == Some(it.server))
+    }
+
+    /// The server that may add to this copy.
+    pub fn source(&self) -> Option<&Hint> {
+        match &self.phase {
+            Phase::Incoming(incoming) => Some(&incoming.source),
+            Phase::Standby if self.id != self.id.spare() => Some(&self.following.as_ref()?.source),
+            _ => None,
+        }
+    }
+
+    /// See [`Following::cut`]. A copy that has one can be rescued, and no source can take that away.
+    pub fn last_cut(&self) -> Option<Time> {
+        self.following.as_ref()?.cut
     }
 
     pub fn incoming(&self) -> Option<&Incoming> {
@@ -243,7 +284,7 @@ impl Group {
         let roster = streams.get(&tenure.id.group.stream()).map(|stream| &stream.state().roster);
         let homes = roster.map(Homes::new).unwrap_or_default();
         let mut group = Self { tenure, streams, circles, homes, outsiders: 0, sealed };
-        if group.tenure.incoming().is_some() {
+        if group.tenure.source().is_some() {
             group.outsiders = group.circles.users().filter(|it| group.member(it).is_none()).count();
         }
         group
@@ -270,7 +311,12 @@ impl Group {
 
     /// Whether this is an incoming copy that may still be dropped.
     pub fn is_unfinished_copy(&self) -> bool {
-        self.tenure.incoming().is_some_and(|copy| copy.ready.is_none())
+        self.is_unpromised_copy() && self.tenure.last_cut().is_none()
+    }
+
+    /// Whether this is a copy that no source can have released the group to.
+    pub fn is_unpromised_copy(&self) -> bool {
+        matches!(self.tenure.phase, Phase::Standby | Phase::Incoming(Incoming { ready: None, .. }))
     }
 
     /// About what a copy of the group takes on disk. It looks at every block's entry in the index.

@@ -16,7 +16,7 @@ impl TenureState {
 
     /// Whether it is a copy that has not been activated, even if it is held.
     pub fn is_copy(&self) -> bool {
-        matches!(self.unheld_phase(), Phase::Incoming(_))
+        matches!(self.unheld_phase(), Phase::Incoming(_) | Phase::Standby)
     }
 
     /// The other server of the handoff that it is in, or was in when it was held.
@@ -26,6 +26,7 @@ impl TenureState {
             Phase::Copying(attempt) | Phase::Frozen(attempt) | Phase::Released { attempt, .. } => {
                 Some(&attempt.target)
             }
+            Phase::Standby => Some(&self.following.as_ref()?.source),
             Phase::Serving | Phase::Halted(_) => None,
         }
     }
@@ -69,9 +70,9 @@ impl View {
     /// Such a copy may have been finished and activated since, and its source would finish it again
     /// under the same key. Held, it would keep its text for good. `offers` bars its return.
     pub fn drop_unfinished_copies(&mut self, changes: &mut Changes) {
-        let copies = self.groups.values().filter(|group| group.is_unfinished_copy());
+        let copies = self.groups.values().filter(|group| group.is_unpromised_copy());
         for id in Vec::from_iter(copies.map(|group| group.id())) {
-            self.erase(id, changes);
+            self.discard(id, changes);
         }
     }
 }

@@ -18,17 +18,20 @@ pub enum NoCopy {
     NotHeld,
     /// The copy has commits of a branch that has lost, or is of a handoff that did not happen.
     OtherBranch,
-    /// A copy that has a withheld slot, and lacks the purge that would be its reason.
+    /// A copy that is unfinished, or lacks the purge that would be the reason for a withheld slot.
     Torn,
 }
 
 impl Group {
     /// A time before which nothing that was saved is missing here, in whole minutes. It must not
-    /// date a hidden circle's last commit, so only a backup's own time can stand for the log's.
+    /// date a hidden circle's last commit, so only a backup's or a standby's timer can stand for the log's.
     pub fn copied(&self) -> Time {
         let time = match self.tenure.phase {
-            Phase::Halted(Halt::Restored { copied, .. }) => copied,
-            _ => self.group_wide().map_or(0, |stream| stream.tip().time()),
+            Phase::Halted(Halt::Restored { copied, .. }) if !self.tenure.is_copy() => copied,
+            _ => match self.tenure.last_cut() {
+                Some(cut) => self.last_beat(cut),
+                None => self.group_wide().map_or(0, |stream| stream.tip().time()),
+            },
         };
         time - time % 60
     }
@@ -39,13 +42,17 @@ impl Group {
         let is_own = match chain.tenure(tenure.id.number) {
             Some(it) if it.key == tenure.key.public() => true,
             other => {
-                tenure.is_copy() && self.sealed == 0 && other.is_none_or(|it| it.copied.is_some())
+                tenure.is_copy()
+                    && self.sealed == 0
+                    && other.is_none_or(|it| it.copied.is_some() || tenure.following.is_some())
             }
         };
         if !chain.has(tenure.chain.last()) || !is_own {
             return Err(NoCopy::OtherBranch);
         }
-        let is_whole = || self.streams.values().all(|stream| stream.is_settled());
+        let is_whole = || {
+            !self.is_unfinished_copy() && self.streams.values().all(|stream| stream.is_settled())
+        };
         if tenure.is_copy() && !is_whole() { Err(NoCopy::Torn) } else { Ok(()) }
     }
 
@@ -71,12 +78,14 @@ impl Group {
 
 impl View {
     /// The latest tenure of `group` that is held here and has stopped, unless another serves. A
-    /// released one counts, since its target may never begin. So does a promised copy, whose source may be lost.
+    /// released one counts, since its target may never begin. So do a promised copy and a
+    /// standby's, whose source may be lost.
     pub fn stopped(&self, group: GroupId) -> Option<&Arc<Group>> {
-        let held = || self.groups.range(TenureId { group, number: 0 }.onwards()).map(|it| it.1);
+        let held = || self.held(group);
         let has_stopped = |held: &&Arc<Group>| {
             matches!(held.tenure.phase, Phase::Halted(_) | Phase::Released { activated: false, .. })
                 || held.tenure.incoming().is_some_and(|copy| copy.ready.is_some())
+                || held.tenure.following.is_some()
         };
         held().rfind(has_stopped).filter(|_| !held().any(|held| held.tenure.governs()))
     }
@@ -122,7 +131,7 @@ impl View {
         let known = filed.improved_by(&known).unwrap_or_else(|| Known::clone(filed));
         let mut group = Group::clone(self.copy_for(&chain).ok()?);
         let from = group.id();
-        if !known.is_unrivalled(&chain) || from > id || from == id && !group.tenure.is_copy() {
+        if !known.is_unrivalled(&chain) || from >= id && !group.tenure.is_copy() {
             return None;
         }
         let slot = |stream: &StreamId| Some((*stream, group.loss_slot(*stream, &chain)?));
@@ -134,12 +143,16 @@ impl View {
         let tenure = Arc::make_mut(&mut group.tenure);
         if let Some(hint) = tenure.counterpart().filter(|_| tenure.is_copy()).cloned() {
             tenure.dating.begin(self.time, latest);
-            tenure.ancestry.add_keeper(Keeper { tenure: from.number - 1, hint });
+            tenure.ancestry.add_keeper(Keeper { tenure: tenure.chain.current().number, hint });
+        }
+        if tenure.following.is_none() {
+            tenure.owe_standby_news();
         }
         (tenure.chain, tenure.release_by, tenure.awaited) = (chain, Time::MAX, Awaited::default());
         // A copy of a handoff to that number is of a rival, which has lost.
         self.erase(id, changes);
         self.succeed(group, id, key, changes);
+        self.stop_following(id, changes);
         let mut sequencer = self.sequencer(id, salt, changes)?;
         for (stream, loss) in slots {
             let format = sequencer.group.streams[&stream].state().settings.format;

@@ -117,7 +117,7 @@ impl View {
             TargetStep::Withdraw(order) => {
                 self.mandates.remove(&order, attempt);
                 if self.has_copy(&order, attempt) {
-                    self.erase(id, changes);
+                    self.discard(id, changes);
                 }
             }
             TargetStep::Accept { known, key, incoming } => {
@@ -129,7 +129,12 @@ impl View {
                 let terms = self.mandates.find(&order, attempt, now)?.clone();
                 self.accept(id, attempt, (known, key, incoming), changes)?;
                 self.mandates.remove(&order, attempt);
-                self.group_mut(id)?.demand(terms, Vec::new(), now);
+                // A standby's copy is past most of the heads, which are missing until they are found.
+                let heads = terms.heads.clone();
+                self.group_mut(id)?.demand(terms, heads, now);
+            }
+            TargetStep::Follow { known, source } => {
+                return self.follow(id, attempt, (known, source), changes);
             }
             step => return self.copy_step(id, attempt, step, changes),
         }
@@ -144,10 +149,18 @@ impl View {
         changes: &mut Changes,
     ) -> Option<Outcome> {
         let held = self.groups.get(&id).filter(|held| held.tenure.arrival == attempt)?;
-        let incoming = held.tenure.incoming()?.clone();
+        held.tenure.source()?;
         match step {
-            TargetStep::Discard { even_ready } if even_ready || incoming.ready.is_none() => {
-                self.erase(id, changes);
+            TargetStep::Discard { even_ready } if even_ready || held.is_unpromised_copy() => {
+                self.discard(id, changes);
+                Some(Outcome::Done)
+            }
+            TargetStep::Erased(circles) if held.is_unpromised_copy() => {
+                self.erase_circles(id, &circles)
+            }
+            TargetStep::Found(heads) => {
+                let awaited = &mut Arc::make_mut(&mut self.group_mut(id)?.tenure).awaited;
+                heads.into_iter().for_each(|head| awaited.note(head));
                 Some(Outcome::Done)
             }
             TargetStep::Refusals(rows) => {
@@ -162,12 +175,15 @@ impl View {
             TargetStep::Inherit { misdated, mut ancestry } => {
                 let tenure = Arc::make_mut(&mut self.group_mut(id)?.tenure);
                 tenure.dating.inherit(misdated);
-                ancestry.keepers.retain(|it| tenure.server_of(it.tenure) == Some(it.hint.server));
+                ancestry.keepers.retain(|it| {
+                    tenure.server_of(it.tenure) == Some(it.hint.server)
+                        || tenure.chain.has_had_standby(it.hint.server)
+                });
                 tenure.ancestry = ancestry.inherited();
                 Some(Outcome::Done)
             }
             // Nothing may come to be owed that a release would not bring.
-            TargetStep::Foretold(rows) if incoming.ready.is_none() => self.foretell(id, &rows),
+            TargetStep::Foretold(rows) if held.is_unfinished_copy() => self.foretell(id, &rows),
             TargetStep::Import { runs, then } => {
                 // Only this clone is changed, so a command that fails leaves nothing.
                 let (mut group, mut bytes) = ((**held).clone(), 0);
@@ -177,7 +193,16 @@ impl View {
                         Err(fault) => return Some(self.reject(group, fault, changes)),
                     }
                 }
-                let outcome = self.finish_import(group, incoming, then, changes)?;
+                let lacks_purge = |it: &Checked| {
+                    group.streams.get(&it.run.stream).is_some_and(|it| !it.is_settled())
+                };
+                if group.tenure.last_cut().is_some() && runs.iter().any(lacks_purge) {
+                    return self.set_aside(id, changes);
+                }
+                let outcome = match group.tenure.incoming().cloned() {
+                    Some(incoming) => self.finish_import(group, incoming, then, changes)?,
+                    None => self.finish_cut(group, then, changes)?,
+                };
                 if matches!(outcome, Outcome::Done) {
                     *self.unsaved_copies.entry(id).or_default() += bytes;
                 }
@@ -254,12 +279,11 @@ impl View {
             return None;
         }
         let superseded: Vec<_> = copies.iter().map(|(tenure, _)| tenure.id).collect();
-        superseded.into_iter().for_each(|id| self.erase(id, changes));
+        superseded.into_iter().for_each(|id| self.discard(id, changes));
         self.offers.insert(id.group, (id.number, attempt));
         let tenure =
             TenureState::new(id, attempt, known.chain.clone(), key, Phase::Incoming(incoming));
-        self.groups.insert(id, Arc::new(Group::new(tenure)));
-        changes.phases.insert(id);
+        self.begin_copy(tenure, changes);
         // The directory is public, and would show that a copy has begun. But a tenure that a
         // restored server still believes in must stand down.
         let mut earlier = self.groups.range(TenureId { number: 0, ..id }..id);
@@ -271,8 +295,8 @@ impl View {
         tracing::warn!(group = %failed.id().group, %fault, "a handoff's copy does not verify");
         #[cfg(feature = "planted")]
         leak_retries(self, &failed);
-        if failed.tenure.incoming().is_some_and(|incoming| incoming.ready.is_none()) {
-            self.erase(failed.id(), changes);
+        if failed.is_unpromised_copy() {
+            self.discard(failed.id(), changes);
         }
         Outcome::Rejected
     }
@@ -289,6 +313,7 @@ impl View {
         let allows_seals = incoming.is_promised() && self.rules().has(Rule::EarlySeals);
         let fits = match &then {
             NextStep::Wait => true,
+            NextStep::Cut { .. } => return None,
             NextStep::Ready(heads) => incoming
                 .final_heads()
                 .map_or_else(|| group.is_whole(heads, allows_seals), |ready| ready == *heads),
@@ -331,7 +356,7 @@ impl View {
         let chain = group.tenure.chain.clone();
         self.groups.insert(id, Arc::new(group));
         match then {
-            NextStep::Wait => Some(Outcome::Done),
+            NextStep::Wait | NextStep::Cut { .. } => Some(Outcome::Done),
             NextStep::Ready(heads) => self.set_phase(
                 id,
                 Phase::Incoming(Incoming { ready: Some(heads), ..incoming }),
@@ -343,6 +368,7 @@ impl View {
             }
             NextStep::Activate(_) => {
                 self.set_phase(id, Phase::Serving, changes);
+                self.stop_following(id, changes);
                 changes.homes.insert(id);
                 // A fork that was filed during the copy must not speak for a tenure served here.
                 let is_fork = |filed: &Arc<Known>| {
@@ -417,13 +443,16 @@ impl Group {
         let old_roster = stream.tip().is_group_wide().then(|| stream.state().roster.clone());
         let was_open = stream.tip().tenure() != tenure.id.number;
         let (mut roster, mut number, mut seals_fit) = (Vec::new(), stream.tip().tenure(), true);
-        let mut homes = Vec::new();
+        let (mut homes, mut notice) = (Vec::new(), None);
         stream
             .import(&tenure.chain, (slots, links), cited, now, |entry| {
                 roster.extend(RosterChange::of(entry).map(|change| change.user));
                 number = entry.content.begins().unwrap_or(number);
                 if let Content::Home { home, contacts } = &entry.content {
                     homes.push((number, *home, contacts.clone()));
+                }
+                if let Content::Standby(hint) = &entry.content {
+                    notice = Some(hint.clone());
                 }
                 if let Content::Seal { server, .. } = entry.content {
                     number = number.saturating_add(1);
@@ -437,13 +466,16 @@ impl Group {
         if let Some(old) = &old_roster {
             self.homes.follow((old, &stream.state().roster), homes);
         }
+        if let Some(hint) = notice {
+            Arc::make_mut(&mut self.tenure).noticed_standby = hint;
+        }
         let users = self.index_imported((run.stream, old_roster), roster, COPIED_CIRCLES_MAX);
         seals_fit.then_some(users).ok_or(Fault::Seal)
     }
 
     /// Whether the copy ends at `heads`, in the outgoing tenure, with every withheld slot justified,
     /// and keeps the rules that span streams, which no fold sees.
-    fn is_whole(&self, heads: &guildhall_protocol::Hash, allows_seals: bool) -> bool {
+    pub(super) fn is_whole(&self, heads: &guildhall_protocol::Hash, allows_seals: bool) -> bool {
         let number = self.id().number;
         let is_sealed = |it: &Stream| {
             allows_seals && it.head().class == Class::Seal && it.tip().tenure() == number

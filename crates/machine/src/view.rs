@@ -51,6 +51,11 @@ pub struct Changes {
 }
 
 impl View {
+    /// The tenures of `group` that are here, in order.
+    pub fn held(&self, group: GroupId) -> impl DoubleEndedIterator<Item = &Arc<Group>> {
+        self.groups.range(TenureId { group, number: 0 }.onwards()).map(|(_, held)| held)
+    }
+
     pub(super) fn group_mut(&mut self, id: TenureId) -> Option<&mut Group> {
         self.groups.get_mut(&id).map(Arc::make_mut)
     }

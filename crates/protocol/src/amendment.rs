@@ -86,6 +86,14 @@ impl Record {
 }
 
 impl Chain {
+    /// Whether a record has named `server` as the standby.
+    pub fn has_had_standby(&self, server: PublicKey) -> bool {
+        self.records().iter().any(|record| {
+            matches!(record, Record::Amendment { amendment, .. }
+                if amendment.value.change == Provision::Standby(Some(server)))
+        })
+    }
+
     /// The amendment that would make `change` next.
     pub fn amendment(&self, change: Provision) -> Amendment {
         Amendment { version: RECORD_VERSION, group: self.group(), previous: self.last(), change }

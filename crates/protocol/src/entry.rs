@@ -94,6 +94,9 @@ pub enum Content {
     PauseInvite { key: PublicKey, is_paused: bool },
     /// A moderator sets how many an invite admits in a minute, or lifts that limit.
     RateInvite { key: PublicKey, per_minute: Option<u32> },
+    /// By the authority: from here on this server, or none, is the standby, and reads every circle.
+    /// Group-wide stream only.
+    Standby(Option<crate::Hint>),
 }
 
 /// The part of an entry's kind that its commit id shows even after a purge.
@@ -140,6 +143,7 @@ impl Content {
                 | Self::Home { .. }
                 | Self::Loss { .. }
                 | Self::Certify { .. }
+                | Self::Standby(_)
         )
     }
 

@@ -320,6 +320,7 @@ impl State {
                     && contacts.iter().all(|it| it.hint().server == home && it.within_limits())
             }
             Content::Loss { owner, .. } => owner == self.new_owner(tip, place.tenure),
+            Content::Standby(Some(ref hint)) => tip.is_group_wide() && hint.within_limits(),
             Content::Close(closing) => {
                 self.roster.is_empty()
                     && self.settings.closed.is_none()

@@ -21,7 +21,7 @@ impl Content {
             Self::Home { .. } | Self::SetName(_) | Self::SetHome(_) | Self::Loss { .. } => {
                 FORMAT_3..=FORMAT_VERSION
             }
-            Self::Certify { .. } => FORMAT_3..=FORMAT_VERSION,
+            Self::Certify { .. } | Self::Standby(_) => FORMAT_3..=FORMAT_VERSION,
             Self::Set(Setting::Rule(_)) | Self::PauseInvite { .. } | Self::RateInvite { .. } => {
                 FORMAT_3..=FORMAT_VERSION
             }

@@ -73,6 +73,9 @@ pub enum Frame {
     Branches { chain: ChainPart, rival_loss: u32 },
     /// The answer to [`crate::Request::Recall`].
     Vault(Box<crate::Vault>),
+    /// The answer to [`crate::Request::Lag`]: the copy has all that was saved until so many seconds
+    /// ago. `None` until it is first whole.
+    Lag(Option<u32>),
 }
 
 impl Frame {

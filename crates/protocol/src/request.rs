@@ -70,7 +70,7 @@ pub enum Request {
     Declare { group: GroupId, chain: ChainPart },
     /// From the owner, to a server that holds a stopped copy: go on from it.
     Reopen { chain: ChainPart, order: Signed<LossOrder> },
-    /// From the owner, to the authority: give or withdraw the standing order.
+    /// From the owner, to the authority: any amendment that names no standby.
     Amend(Signed<crate::Amendment>),
     /// From anyone, to the authority: commit this certificate, if it is news.
     Certify { group: GroupId, tenure: u32, user: PublicKey, certificate: Box<Certificate> },
@@ -80,6 +80,10 @@ pub enum Request {
     Recall(Signed<crate::Recall>),
     /// To the user's home: close their account.
     Unregister(Signed<crate::Unregistration>),
+    /// From the owner, to the authority: make the server at `hint` the standby.
+    Appoint { amendment: Signed<crate::Amendment>, hint: Hint },
+    /// From the owner, to the standby: file this chain, and say how far behind the copy is.
+    Lag(Signed<Endorsement>),
 }
 
 /// What a home carries. Its tenure is the least that may answer.
@@ -409,6 +413,7 @@ impl Request {
             }
             Self::Deposit(Signed { value, .. }) => (!value.vault.is_well_formed())
                 .then(|| "a note that is too long, or under another key".to_owned()),
+            Self::Appoint { hint, .. } => broken_hint(std::slice::from_ref(hint)),
             Self::Tell { joins, .. } => over(joins.len(), INTRODUCED_JOINS_MAX, "joins"),
             Self::Vouch { servers, .. } => over(servers.len(), VOUCHED_SERVERS_MAX, "servers"),
             _ => self.ask()?.value.broken_rule(),

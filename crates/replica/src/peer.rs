@@ -18,9 +18,9 @@ use guildhall_machine::{
 };
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
-    Card, ChainPart, ClockFault, DecodeError, Frame, Hash, Head, Hint, Order, PublicKey, Record,
-    Signature, Signed, StreamId, Succession, Time, Vouch, decode_message, decode_versioned,
-    encode_versioned,
+    Amendment, Card, ChainPart, ClockFault, DecodeError, Frame, GroupId, Hash, Head, Hint, Order,
+    PublicKey, Record, Signature, Signed, StreamId, Succession, Time, Vouch, decode_message,
+    decode_versioned, encode_versioned,
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -68,6 +68,12 @@ pub enum PeerRequest {
     Dependents { tenure: TenureId },
     /// By a handoff's source, during a long pass: purges that the copy has not come to.
     Foretold { tenure: TenureId, attempt: u64, rows: Vec<Foretold> },
+    /// By the authority: will you be the standby that this amendment names?
+    Consent { records: Vec<Record>, amendment: Signed<Amendment> },
+    /// By the authority, to the standby, as often as it likes: follow this chain's last tenure.
+    Follow { group: GroupId, records: Vec<Record>, source: Signed<Card> },
+    /// By a source: circles of a standby's copy that it has erased.
+    Erased { tenure: TenureId, attempt: u64, circles: Vec<StreamId> },
 }
 
 #[doc(hidden)]
@@ -172,6 +178,13 @@ pub enum PeerFrame {
     /// The next bytes of a cut's update.
     Update(Bytes),
     Standing(Standing),
+    Consent(Signature),
+    /// The attempt that names a standby's copy, and how much of each stream it has.
+    Following {
+        attempt: u64,
+        sizes: Vec<(StreamId, u64)>,
+        is_whole: bool,
+    },
 }
 
 /// Who in one group would lose the way to it, if a server that does not govern it were gone.

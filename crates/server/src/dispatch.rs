@@ -105,6 +105,10 @@ impl ServesUsers for Server {
                 let id = TenureId { group, number: tenure };
                 Box::pin(self.authority.certify(id, user, &certificate)).await?
             }
+            Request::Appoint { amendment, hint } => {
+                Box::pin(self.authority.appoint(amendment, Some(hint))).await?
+            }
+            Request::Lag(signed) => Box::pin(self.authority.lag(signed)).await?,
             Request::Lookup(lookup) => self.home.lookup(lookup).await?,
             Request::Register(registration) => Box::pin(self.register(registration)).await?,
             Request::Deposit(signed) => Box::pin(self.deposit(signed)).await?,

@@ -15,7 +15,7 @@ impl Server {
         let has_part = |group: &Group| {
             group.homes.members_at(&server) > 0
                 || group.tenure.outgoing().is_some_and(|it| it.target.server == server)
-                || group.tenure.incoming().is_some_and(|it| it.source.server == server)
+                || group.tenure.source().is_some_and(|it| it.server == server)
         };
         let mut views = self.replica.shards.iter().map(|shard| shard.view());
         is_named || views.any(|view| view.groups.values().any(|group| has_part(group)))

@@ -119,7 +119,7 @@ pub struct GroupStatus {
     pub other_server: Option<PublicKey>,
     /// Commits held here. A copy is complete when the target's count meets the source's.
     pub commits: u64,
-    /// If it is held, the time after which commits may be missing, where that is known.
+    /// If it is held or a standby's, the time after which commits may be missing, where that is known.
     pub copied: Option<Time>,
 }
 
@@ -133,6 +133,11 @@ impl GroupStatus {
                 "ready, waiting for the release"
             }
             Phase::Incoming(_) => "receiving a copy",
+            Phase::Standby if tenure.source().is_none() => {
+                "standby: kept until a new copy is whole"
+            }
+            Phase::Standby if tenure.last_cut().is_some() => "standby: following",
+            Phase::Standby => "standby: receiving a copy",
             Phase::Copying(_) => "sending a copy",
             Phase::Frozen(_) => "frozen",
             Phase::Released { activated: false, .. } => {
@@ -153,7 +158,7 @@ impl GroupStatus {
             Phase::Halted(Halt::LostCommits) => "stopped: shown a head that it signed and has lost",
         };
         let target = tenure.outgoing().map(|attempt| &attempt.target);
-        let other = target.or(tenure.incoming().map(|incoming| &incoming.source));
+        let other = target.or(tenure.source());
         Some(Self {
             group: tenure.id.group,
             tenure: tenure.id.number,
@@ -162,7 +167,7 @@ impl GroupStatus {
             commits: group.streams.values().map(|stream| stream.size()).sum(),
             copied: match tenure.phase {
                 Phase::Halted(Halt::Restored { copied, .. }) => Some(copied),
-                _ => None,
+                _ => tenure.last_cut(),
             },
         })
     }

@@ -83,7 +83,7 @@ export function classOf({ kind }: Content): Class {
 }
 
 export function isByAuthority({ kind }: Content): boolean {
-  return ["Removal", "Expire", "Seal", "HandoffAborted", "Upgrade", "Close", "Home", "Loss", "Certify"].includes(kind);
+  return ["Removal", "Expire", "Seal", "HandoffAborted", "Upgrade", "Close", "Home", "Loss", "Certify", "Standby"].includes(kind);
 }
 
 /** The home that this content gives its author. */
@@ -104,7 +104,7 @@ function isInFormat({ version, content, annex }: Entry): boolean {
   if ((annex.turn !== null) !== (version >= FORMAT_3 && takesTurn(content))) return false;
   if (
     version < FORMAT_3 &&
-    ["Home", "SetName", "SetHome", "Loss", "Certify", "PauseInvite", "RateInvite"].includes(kind)
+    ["Home", "SetName", "SetHome", "Loss", "Certify", "PauseInvite", "RateInvite", "Standby"].includes(kind)
   )
     return false;
   if (version < FORMAT_3 && kind === "Set" && content.value.kind === "Rule") return false;

@@ -17,7 +17,7 @@ import {
   variants,
 } from "./bcs.js";
 import { Certificate, Signer } from "./keys.js";
-import { Contact, OwnerChange } from "./records.js";
+import { Contact, Hint, OwnerChange } from "./records.js";
 import {
   Closing,
   Cover,
@@ -89,6 +89,7 @@ export const Content = variants({
   Certify: { user: Key, certificate: Certificate },
   PauseInvite: { key: Key, is_paused: bool },
   RateInvite: { key: Key, per_minute: option(u32) },
+  Standby: { value: option(Hint) },
 });
 export type Content = Infer<typeof Content>;
 

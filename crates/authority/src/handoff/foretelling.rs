@@ -15,7 +15,7 @@ use guildhall_replica::peer::{PeerFrame, PeerRequest};
 use guildhall_replica::{Answer, Floor, Load, bad_request};
 use tokio::time::sleep;
 
-use super::import::{book_memory, incoming};
+use super::import::{book_memory, receiving};
 use crate::LocalTenure;
 use crate::peers::Peer;
 
@@ -113,7 +113,7 @@ pub async fn foretold(
     let bytes = size_of_val(&rows[..]);
     let _ticket = local.replica().admission.admit(vec![Load::Errands])?;
     let view = local.shard().view();
-    let (group, _) = incoming(&view, local.id, attempt, caller).ok_or(PeerFrame::No)?;
+    let group = receiving(&view, local.id, attempt, caller).ok_or(PeerFrame::No)?;
     let size = |row: &Foretold| group.streams.get(&row.stream).map_or(0, |stream| stream.size());
     let sizes = Vec::from_iter(rows.iter().map(size));
     drop(view);

@@ -33,8 +33,19 @@ pub fn incoming(
     attempt: u64,
     source: PublicKey,
 ) -> Option<(&Arc<Group>, &Incoming)> {
+    let group = receiving(view, id, attempt, source)?;
+    Some((group, group.tenure.incoming()?))
+}
+
+/// The same, or a standby's.
+pub fn receiving(
+    view: &View,
+    id: TenureId,
+    attempt: u64,
+    source: PublicKey,
+) -> Option<&Arc<Group>> {
     let group = view.groups.get(&id).filter(|group| group.tenure.arrival == attempt)?;
-    Some((group, group.tenure.incoming().filter(|incoming| incoming.source.server == source)?))
+    (group.tenure.source()?.server == source).then_some(group)
 }
 
 /// Tells the operator why a copy is refused.
@@ -130,7 +141,7 @@ impl Import<'_> {
     }
 
     fn copy(&self, view: &View) -> Option<Arc<Group>> {
-        incoming(view, self.local.id, self.attempt, self.source).map(|(group, _)| group.clone())
+        receiving(view, self.local.id, self.attempt, self.source).cloned()
     }
 
     /// Whether all that must come before it is in `group`, or is among `marks`.
@@ -154,7 +165,8 @@ impl Import<'_> {
         let (state, view) = (&self.local.shard().state, self.local.shard().view());
         match (&self.then, group.tenure.incoming()) {
             // The last requests add little, and writers wait for them.
-            (NextStep::Ready(_) | NextStep::Activate(_), _) | (_, None) => true,
+            (NextStep::Ready(_) | NextStep::Activate(_), _) => true,
+            (_, None) => !state.copies_await_checkpoint(&view),
             (_, Some(copy)) if copy.is_promised() => !state.promised_copies_await_checkpoint(&view),
             (_, Some(copy)) => copy.ready.is_some() || !state.copies_await_checkpoint(&view),
         }

@@ -12,7 +12,7 @@ use guildhall_protocol::{
 use guildhall_replica::{Answer, COMMAND_BYTES, Config, Floor, Load, Shard, bad_request};
 use tokio::time::timeout;
 
-use crate::Authority;
+use crate::{Authority, LocalTenure};
 
 /// Ends the request unless the operator lets the group of `chain` come here.
 pub(super) fn check_admission(config: &Config, chain: &Chain) -> Answer<()> {
@@ -105,6 +105,17 @@ fn verified(chain: &Chain, terms: Terms, now: Time) -> Answer<Demands> {
         streams.extend(own.streams_kept_at(now));
     }
     Ok(Demands { heads: terms.all_heads().collect(), streams, homes: terms.homes })
+}
+
+/// Compares the owner's heads with what a standby's copy had before the handoff.
+pub(super) async fn find_passed_heads(local: &LocalTenure, attempt: u64) -> Answer<()> {
+    let Some(copy) = local.glance().map(|cut| cut.group) else { return Ok(()) };
+    let (shard, heads) = (local.shard(), copy.passed_heads());
+    if !heads.is_empty() && first_missing(shard, copy, heads.clone()).await?.is_none() {
+        let step = TargetStep::Found(heads);
+        shard.propose(&Command::Target { tenure: local.id, attempt, step }).await?;
+    }
+    Ok(())
 }
 
 /// One of `heads` in whose place `copy` has another commit.

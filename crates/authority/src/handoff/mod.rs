@@ -1,8 +1,10 @@
 //! Carries out a handoff. The decisions are the machine's; this moves the bytes and keeps time.
 
+mod appointment;
 mod clocks;
 mod courier;
 mod fate;
+mod feed;
 mod foretelling;
 mod fragments;
 mod import;
@@ -36,18 +38,30 @@ pub use fragments::{fragment, gatherer, pass_fragment};
 pub use order::{fate, order};
 pub use shares::send as send_share;
 pub use stand_in::{reaches, stand_in};
-pub use target::{copy, fits, is_from, misdated, offer, ping, refusals, settled, take_checked};
+pub use target::{
+    copy, erased, fits, is_from, misdated, offer, ping, refusals, settled, take_checked,
+};
 pub use witnesses::inquire;
 
-/// On the leader, keeps one task running for each handoff that the log is part of, and each stopped tenure.
+/// On the leader, keeps one task running for each handoff that the log is part of, each stopped tenure
+/// and each standby.
 pub async fn supervise(authority: Arc<Authority>, shard: Shard) {
     let (mut leads, mut phases) = (shard.log.leads(), shard.state.phases.subscribe());
-    let mut tasks = BTreeMap::new();
+    let (mut tasks, mut feeds) = (BTreeMap::new(), BTreeMap::new());
     loop {
-        let mut running = std::mem::take(&mut tasks);
+        let (mut running, mut feeding) = (std::mem::take(&mut tasks), std::mem::take(&mut feeds));
         let leading = *leads.borrow_and_update();
         for tenure in shard.view().groups.values().map(|group| &group.tenure).filter(|_| leading) {
             let local = || authority.tenure(tenure.id);
+            // A handoff to the standby takes its copy over.
+            let target = tenure.outgoing().map(|attempt| attempt.target.server);
+            if let Some(hint) =
+                tenure.standby().filter(|it| tenure.governs() && target != Some(it.server))
+            {
+                let key = tenure.chain.last();
+                let start = || Task::spawn(feed::feed(local(), tenure.chain.clone(), hint.clone()));
+                feeds.insert(key, feeding.remove(&key).unwrap_or_else(start));
+            }
             let is_stopped = matches!(tenure.phase, Phase::Halted(_));
             let key = (tenure.id, tenure.arrival, tenure.attempt, is_stopped);
             let task = match (running.remove(&key), tenure.outgoing(), tenure.incoming()) {
@@ -67,7 +81,7 @@ pub async fn supervise(authority: Arc<Authority>, shard: Shard) {
             };
             tasks.insert(key, task);
         }
-        drop(running);
+        drop((running, feeding));
         tokio::select! {
             biased;
             Ok(()) = phases.changed() => {}

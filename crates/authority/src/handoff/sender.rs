@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use guildhall_copy::{CHUNK_BYTES, Part, Pass, RUN_BYTES, Sizes, weight};
-use guildhall_machine::{Group, NextStep, Phase, Refusals, Run};
+use guildhall_machine::{Group, NextStep, Phase, Refusals, Run, diff};
 use guildhall_protocol::{HandoffOutcome, Slots, StreamId, Time};
 use guildhall_replica::COPY_PIECES_MAX;
 use guildhall_replica::peer::{PeerFrame, PeerRequest};
@@ -137,6 +137,12 @@ impl Sender {
             if matches!(group.tenure.phase, Phase::Released { .. }) {
                 return Err(again("the group has been released meanwhile"));
             }
+            for circles in self.erased(&group).chunks(REFUSALS_MAX) {
+                let cargo = Cargo { ends: Vec::new(), bytes: 0, has_step: false };
+                let request = PeerRequest::Erased { tenure, attempt, circles: circles.to_vec() };
+                self.launch(request, cargo, is_bulk).await?;
+                self.finish().await?;
+            }
             let none = Refusals::default();
             let sent = self.sent.as_ref().map_or(&none, |sent| &sent.tenure.refusals);
             for rows in Vec::from_iter(group.tenure.refusals.since(sent)).chunks(REFUSALS_MAX) {
@@ -154,6 +160,22 @@ impl Sender {
         self.views.push_back((self.numbers.1, group));
         self.forget_views();
         Ok(bytes)
+    }
+
+    /// The circles that the target has and `group` lacks. A target that is ahead in any stream shows
+    /// that this server has gone back, and then they may be lost here, not erased.
+    fn erased(&self, group: &Group) -> Vec<StreamId> {
+        let size = |id| group.streams.get(id).map(|own| own.size());
+        let is_ahead =
+            |(id, held): (_, &u64)| size(id).is_some_and(|own| own < *held && *held < u64::MAX);
+        match &self.sent {
+            Some(sent) => {
+                let gone = diff(&sent.streams, &group.streams).filter(|(.., new)| new.is_none());
+                gone.map(|(id, ..)| *id).collect()
+            }
+            None if self.held.iter().any(is_ahead) => Vec::new(),
+            None => self.held.keys().filter(|id| size(*id).is_none()).copied().collect(),
+        }
     }
 
     async fn send(

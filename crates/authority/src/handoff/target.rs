@@ -9,15 +9,15 @@ use guildhall_machine::{
 };
 use guildhall_protocol::{
     Chain, ChainError, ClockFault, Hint, Order, Problem, PublicKey, Record, SecretKey, Signed,
-    Succession,
+    StreamId, Succession,
 };
 use guildhall_replica::peer::{FOREIGN_LEAD_S_MAX, PeerFrame, ReplicaRequest, all_replicas_say};
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, HeldRequest, Load, Ticket, bad_request};
 use tokio::time::Instant;
 
 use super::fate::heed_homes;
-use super::import::{Import, book_memory, incoming, lack_of_memory};
-use super::mandate::{await_mandate, check_admission};
+use super::import::{Import, book_memory, incoming, lack_of_memory, receiving};
+use super::mandate::{await_mandate, check_admission, find_passed_heads};
 use super::remainder;
 use crate::rollback::WITNESS_WAIT;
 use crate::{Authority, LocalTenure};
@@ -34,7 +34,7 @@ pub fn is_from(group: &Group, source: PublicKey, attempt: u64) -> bool {
 
 /// From memory, so that it times only the link. Anyone but the copy's source is told `No`.
 pub fn ping(local: &LocalTenure, caller: PublicKey, attempt: u64) -> PeerFrame {
-    let is_source = incoming(&local.shard().view(), local.id, attempt, caller).is_some();
+    let is_source = receiving(&local.shard().view(), local.id, attempt, caller).is_some();
     if is_source && *local.shard().log.leads().borrow() { PeerFrame::Yes } else { PeerFrame::No }
 }
 
@@ -169,6 +169,7 @@ pub async fn copy(
         matches!(then, NextStep::Activate(_)) && local.authority.promises.is_old(shard, id);
     if is_late || !matches!(then, NextStep::Wait) && is_unpromised(&shard.view()) {
         heed_homes(local, attempt, WITNESS_WAIT).await?;
+        find_passed_heads(local, attempt).await?;
     }
     let came = Instant::now();
     let is_remainder = matches!(then, NextStep::Ready(_)) && remainder::is_covered(&parts);
@@ -197,7 +198,9 @@ pub async fn copy(
     let view = shard.view();
     Ok(match (then, incoming(&view, id, attempt, caller)) {
         (_, None) if view.has_activated(id) => PeerFrame::Yes,
-        (NextStep::Wait, Some(_)) if matches!(outcome, Outcome::Done) => PeerFrame::Yes,
+        (NextStep::Wait | NextStep::Cut { .. }, _) if matches!(outcome, Outcome::Done) => {
+            PeerFrame::Yes
+        }
         // The owner has named later commits. Any other answer would bring this request again, or end the attempt.
         (_, Some(_)) if matches!(outcome, Outcome::Done) && is_unpromised(&view) => {
             return Err(Problem::Busy { retry_after_ms: 0 }.into());
@@ -270,6 +273,22 @@ pub async fn refusals(
     Ok(if is_taken { PeerFrame::Yes } else { PeerFrame::No })
 }
 
+/// Takes the circles that the source has erased. That needs no room.
+pub async fn erased(
+    local: &LocalTenure,
+    caller: PublicKey,
+    attempt: u64,
+    circles: Vec<StreamId>,
+) -> Answer<PeerFrame> {
+    if size_of_val(&circles[..]) > CHUNK_BYTES {
+        return Err(bad_request("too many circles"));
+    }
+    let _ticket = admit_piece(local, caller, attempt, size_of_val(&circles[..])).await?;
+    let command = Command::Target { tenure: local.id, attempt, step: TargetStep::Erased(circles) };
+    let is_taken = matches!(local.shard().propose(&command).await?, Outcome::Done);
+    Ok(if is_taken { PeerFrame::Yes } else { PeerFrame::No })
+}
+
 /// Takes what the source knows of its commits' ages, and of the group's earlier copies.
 pub async fn misdated(
     local: &LocalTenure,
@@ -300,7 +319,7 @@ async fn admit_piece(
     bytes: usize,
 ) -> Answer<(Ticket, HeldRequest)> {
     let (shard, id, admission) = (local.shard(), local.id, &local.replica().admission);
-    let is_expected = || incoming(&shard.view(), id, attempt, caller).is_some();
+    let is_expected = || receiving(&shard.view(), id, attempt, caller).is_some();
     if !is_expected() {
         // Any server can get this far, and must not use up the source's share.
         let _ticket = admission.admit(vec![Load::Errands])?;

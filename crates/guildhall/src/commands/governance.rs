@@ -30,6 +30,17 @@ pub enum GovernanceCommand {
         #[arg(long, conflicts_with = "renew")]
         accept_loss: bool,
     },
+    /// As the owner, name, check or dismiss the server that keeps a copy for a rescue
+    #[command(subcommand)]
+    Standby(super::standby::StandbyCommand),
+    /// As the owner, have a group whose server is lost go on at its standby. What that lacks is declared lost
+    Rescue {
+        /// The group
+        group: String,
+        /// The standby, if this profile does not know its addresses
+        #[arg(long)]
+        server: Option<Hint>,
+    },
 }
 
 impl GovernanceCommand {
@@ -42,6 +53,8 @@ impl GovernanceCommand {
                 saved_about(account.output, "Ownership passed to", &user, receipt);
                 Ok(())
             }
+            Self::Standby(command) => command.run(account).await,
+            Self::Rescue { group, server } => super::lost::rescue(account, &group, server).await,
             Self::Handoff { group, server, accept_loss, .. } => {
                 hand_off(account, &group, server, accept_loss).await
             }
@@ -131,7 +144,8 @@ async fn hand_off(
         }
         Error::HandoffUnknown { .. } => Failure::from(error).next(
             "`guildhall group show GROUP` says who governs; repeat this once the group's server is back. \
-             If that is gone for good, go on from the target's copy, or from a restored backup: guildhall group reopen GROUP --server SERVER",
+             If that is gone for good, `guildhall rescue GROUP` goes on at the standby, and \
+             `guildhall group reopen GROUP --server SERVER` from the target's copy or a restored backup",
         ),
         Error::HandoffFailed(HandoffOutcome::Stalled) => {
             Failure { kind: Kind::Unreachable, ..error.into() }

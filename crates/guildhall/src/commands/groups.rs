@@ -122,7 +122,7 @@ impl GroupCommand {
                 let id = whole.map_or_else(|| account.find_group(&group), Ok)?;
                 let visit = account.visit_group(id, &server).await?;
                 check_name(&group, &visit.snapshot)?;
-                show(output, &visit)
+                show(output, &visit).await
             }
             Self::Reopen { group, server } => super::lost::reopen(account, &group, server).await,
             Self::StandingOrder { group, word } => {
@@ -192,7 +192,7 @@ fn standing_order(is_given: bool) -> &'static str {
     }
 }
 
-fn show(output: Output, Visit { group, snapshot, .. }: &Visit) -> Outcome {
+async fn show(output: Output, Visit { group, snapshot, .. }: &Visit) -> Outcome {
     let chain = group.chain().expect("a snapshot is verified by a chain");
     let mut card = group.card();
     card.iter_mut().for_each(|card| card.hint.addresses.dedup());
@@ -205,7 +205,16 @@ fn show(output: Output, Visit { group, snapshot, .. }: &Visit) -> Outcome {
         let loss = tenure.copied.map(loss).unwrap_or_default();
         format!("Tenure {}: server {server}, key {key}{loss}", tenure.number)
     }));
+    let standby = chain.provisions().standby;
+    lines.extend(
+        standby.map(|it| format!("Standby: server {}, which reads every circle", short(it))),
+    );
     lines.extend(snapshot.streams().iter().map(|stream| format!("Stream {}", stream_line(stream))));
+    match standby {
+        _ if chain.owner() != group.client().user() => {}
+        Some(_) => super::standby::introduce_owner(output, group, &chain).await,
+        None => output.note(super::standby::NONE),
+    }
     if chain.owner() == group.client().user() && !chain.provisions().has_standing_order {
         output.note(standing_order(false));
     }
@@ -213,6 +222,7 @@ fn show(output: Output, Visit { group, snapshot, .. }: &Visit) -> Outcome {
         "group": group.id(),
         "owner": chain.owner(),
         "standing_order": chain.provisions().has_standing_order,
+        "standby": standby,
         "server": card.map(|card| card.hint.to_string()),
         "tenures": chain.tenures(),
         "streams": snapshot.streams().iter().map(stream_json).collect::<Vec<_>>(),

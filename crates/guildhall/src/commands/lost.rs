@@ -1,7 +1,8 @@
-//! `lost`: the user's own commits that a declared loss has taken. Also the owner's `group reopen`.
+//! `lost`: the user's own commits that a declared loss has taken. Also the owner's `group reopen`
+//! and `rescue`.
 
 use guildhall_client::{Error, Group, Lost};
-use guildhall_protocol::{Hint, Problem};
+use guildhall_protocol::{Hint, Problem, Refusal, Tenure};
 use serde_json::json;
 
 use super::reopen::UNDONE;
@@ -28,7 +29,7 @@ pub struct LostCommand {
 }
 
 /// The group with no snapshot, which a user whose join is lost would not get, nor one of a held group.
-fn open(account: &mut Account, name: &str) -> Outcome<Group> {
+pub fn open(account: &mut Account, name: &str) -> Outcome<Group> {
     let (id, client) = (account.find_group(name)?, account.client(None)?);
     account.open(&client, id, || client.group(id, &[]))
 }
@@ -89,8 +90,29 @@ fn shown(Lost { position, time, addressed, is_certain }: &Lost) -> (serde_json::
 
 pub async fn reopen(account: &mut Account, name: &str, server: Option<Hint>) -> Outcome {
     let group = open(account, name)?;
+    let no_copy = "name one that has governed it and holds it, with --server";
+    declare_loss(account, &group, group.reopen(server.as_ref()), ("Reopened", no_copy)).await
+}
+
+pub async fn rescue(account: &mut Account, name: &str, server: Option<Hint>) -> Outcome {
+    let group = open(account, name)?;
+    let no_copy = "its copy never became whole; if the group's server is lost, its operator must restore a backup";
+    declare_loss(account, &group, group.rescue(server.as_ref()), ("Rescued", no_copy)).await?;
+    account.output.note(super::standby::NONE);
+    Ok(())
+}
+
+/// Waits for the owner's `order`, and reports it. `no_copy` is the next step if there is none.
+async fn declare_loss(
+    account: &Account,
+    group: &Group,
+    order: impl Future<Output = Result<Tenure, Error>>,
+    (done, no_copy): (&str, &str),
+) -> Outcome {
     let before = group.chain().map(|chain| chain.current().record);
-    let tenure = group.reopen(server.as_ref()).await.map_err(|error| match error {
+    let tenure = order.await.map_err(|error| match error {
+        Error::Refused(Refusal::NoSuchTarget) => Failure::new(Kind::Refused, "the group has no such standby")
+            .next("if it was named from another device, give it with --server; with none, the group's operator must restore a backup"),
         Error::Stopped { server } => Failure::new(
             Kind::PartlyDone,
             format!("server {server:.12} keeps your order, but no other server has confirmed the group's chain"),
@@ -100,7 +122,7 @@ pub async fn reopen(account: &mut Account, name: &str, server: Option<Hint>) -> 
             Kind::Refused,
             format!("server {server:.12} holds no stopped copy that the group can go on from"),
         )
-        .next("name one that has governed it and holds it, with --server"),
+        .next(no_copy),
         error => error.into(),
     })?;
     // Until a stream is shown, every commit in it from about the copy's time counts as lost.
@@ -109,7 +131,7 @@ pub async fn reopen(account: &mut Account, name: &str, server: Option<Hint>) -> 
     match tenure.copied.filter(|_| before != Some(tenure.record)) {
         Some(copied) => {
             let line = format!(
-                "Reopened at {}, with all from before {}",
+                "{done} at {}, with all from before {}",
                 short(tenure.server),
                 timestamp(copied)
             );

@@ -20,6 +20,7 @@ mod reopen;
 mod retire;
 mod server;
 mod settings;
+mod standby;
 mod status;
 mod values;
 mod verdict;

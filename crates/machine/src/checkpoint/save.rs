@@ -47,7 +47,7 @@ pub fn save(
     for (_, old, _) in diff(&last.groups, &view.groups) {
         if let Some(old) = old {
             let is_heir = |it: &&Arc<Group>| it.tenure.stored_as == old.tenure.stored_as;
-            let heir = view.groups.range(old.id().onwards()).map(|(_, it)| it).find(is_heir);
+            let heir = view.held(old.id().group).find(is_heir);
             saver.remove_lost(old, heir);
         }
     }

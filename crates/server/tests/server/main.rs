@@ -101,6 +101,7 @@ mod spot_checks;
 #[allow(dead_code)]
 #[path = "../known/stage.rs"]
 mod stage;
+mod standbys;
 mod stated_limits;
 mod statuses;
 mod stranded;

@@ -53,7 +53,10 @@ pub fn request(route: Route, body: &Bytes) -> Option<PeerRequest> {
 pub fn group(request: &PeerRequest) -> Option<GroupId> {
     match request {
         PeerRequest::Offer { order, .. } => Some(order.value.group),
+        PeerRequest::Consent { amendment, .. } => Some(amendment.value.group),
+        PeerRequest::Follow { group, .. } => Some(*group),
         PeerRequest::Copy { tenure, .. }
+        | PeerRequest::Erased { tenure, .. }
         | PeerRequest::Refusals { tenure, .. }
         | PeerRequest::Card { tenure, .. }
         | PeerRequest::Fragment { tenure, .. }
@@ -178,7 +181,7 @@ impl Liar {
         let held = self.memory().copies.streams.get(&(tenure, attempt)).cloned();
         let (held, dice) = (held.unwrap_or_default(), &self.stage().dice);
         match then {
-            NextStep::Wait | NextStep::Promise(_) => {}
+            NextStep::Wait | NextStep::Promise(_) | NextStep::Cut { .. } => {}
             NextStep::Ready(_) => {
                 let Some((made, run)) = self.false_run(tenure, &held) else {
                     return self.keep_runs((tenure, attempt), runs.iter().map(|(run, _)| run));

@@ -186,6 +186,8 @@ fn contents(group: &Authority) -> Vec<Content> {
         group.seal(group.main()),
         Content::HandoffAborted { server: id("server 1") },
         crate::keys::certify(&crate::keys::eve(1)),
+        Content::Standby(Some(hint())),
+        Content::Standby(None),
         Content::Upgrade,
         Content::Offer { user },
         Content::Accept,

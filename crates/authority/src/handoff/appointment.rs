@@ -1,0 +1,155 @@
+//! Naming and dismissing a standby, and what a standby answers besides a copy's requests.
+
+use std::sync::Arc;
+
+use guildhall_flow::WAIT_LIMIT;
+use guildhall_host::{Lane, Route};
+use guildhall_machine::{Command, Known, Phase, TargetStep, TenureId, footprint};
+use guildhall_protocol::{
+    Amendment, Card, Chain, Endorsement, Frame, GroupId, Hint, Problem, Provision, PublicKey,
+    Record, Signature, Signed,
+};
+use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
+use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
+
+use super::mandate::check_admission;
+use crate::Authority;
+use crate::peers::Peer;
+
+/// Links `records`, whose last tenure must be the `caller`'s. Any server can call, so their
+/// signatures, of which there may be thousands, are left for last.
+fn claimed_by(caller: PublicKey, group: GroupId, records: &[Record]) -> Answer<Chain> {
+    let chain = Chain::restore(group, records).ok().filter(|it| it.current().server == caller);
+    chain.ok_or_else(|| bad_request("the chain does not end with the caller's tenure"))
+}
+
+impl Authority {
+    /// Takes the owner's word that the server at `hint` is the standby, or that there is none.
+    /// Answers with the chain, which lacks the record if the standby has not consented.
+    pub async fn appoint(
+        self: &Arc<Self>,
+        amendment: Signed<Amendment>,
+        hint: Option<Hint>,
+    ) -> Answer<Frame> {
+        let (replica, group) = (&self.replica, amendment.value.group);
+        let server = hint.as_ref().map(|hint| hint.server);
+        if amendment.value.change != Provision::Standby(server)
+            || server == Some(replica.config.key.public())
+        {
+            return Err(bad_request("a standby is another server, and comes with its addresses"));
+        }
+        let _ticket = replica.admission.admit(vec![Load::Errands])?;
+        if let Some(chain) = self.chain_before(&amendment).await? {
+            let consent = match &hint {
+                Some(hint) => self.ask_consent(hint, &chain, &amendment).await,
+                None => None,
+            };
+            if consent.is_some() == hint.is_some() {
+                let _booking = replica.space.book(Floor::Additions, COMMAND_BYTES).await?;
+                let (tenure, shard) = (TenureId::current(&chain), replica.shard(group));
+                let (standby, salt) = (hint.zip(consent), shard.state.salt());
+                shard.propose(&Command::Appoint { tenure, amendment, standby, salt }).await?;
+            }
+        }
+        let known = replica.known(group).ok_or(Problem::UnknownGroup)?;
+        Ok(Frame::Chain(replica.chain_part(&known, 0)))
+    }
+
+    async fn ask_consent(
+        &self,
+        hint: &Hint,
+        chain: &Chain,
+        amendment: &Signed<Amendment>,
+    ) -> Option<Signature> {
+        let (records, amendment) = (chain.records().to_vec(), amendment.clone());
+        let request = PeerRequest::Consent { records, amendment }.to_bytes();
+        let standby = Peer::new(&self.replica, hint);
+        match standby.hear((Route::Server, Lane::Live), request, WAIT_LIMIT).await? {
+            Heard::Peer(PeerFrame::Consent(signature)) => Some(signature),
+            _ => None,
+        }
+    }
+
+    /// Agrees to be the standby of any group that could be handed here.
+    pub(crate) async fn consent(
+        &self,
+        caller: PublicKey,
+        records: Vec<Record>,
+        amendment: Signed<Amendment>,
+    ) -> Answer<PeerFrame> {
+        let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
+        let (config, group) = (&self.replica.config, amendment.value.group);
+        let claimed = claimed_by(caller, group, &records)?;
+        if amendment.value != claimed.amendment(Provision::Standby(Some(config.key.public())))
+            || !amendment.claim(claimed.provisions().owner_key).holds()
+        {
+            return Err(bad_request("the amendment is not the owner's, or names another server"));
+        }
+        check_admission(config, &claimed)?;
+        self.verified(group, records).await?;
+        Ok(PeerFrame::Consent(amendment.consent(&config.key)))
+    }
+
+    async fn verified(&self, group: GroupId, records: Vec<Record>) -> Answer<Chain> {
+        let chain = self.replica.host.threads.bulk(move || Chain::verify(group, &records)).await;
+        chain.map_err(|error| bad_request(&error.to_string()))
+    }
+
+    /// Says what the standby's copy has, once that follows the caller's tenure.
+    pub(crate) async fn follow(
+        self: &Arc<Self>,
+        caller: PublicKey,
+        group: GroupId,
+        (records, card): (Vec<Record>, Signed<Card>),
+    ) -> Answer<PeerFrame> {
+        let (replica, shard) = (&self.replica, self.replica.shard(group));
+        let _ticket = replica.admission.admit(vec![Load::Errands])?;
+        let claimed = claimed_by(caller, group, &records)?;
+        if claimed.provisions().standby != Some(replica.config.key.public()) {
+            return Err(bad_request("the chain names another standby"));
+        }
+        let tenure = TenureId::current(&claimed).next();
+        let answer = || {
+            let copy = shard.view().groups.get(&tenure)?.clone();
+            let is_due = matches!(copy.tenure.phase, Phase::Standby)
+                && copy.tenure.chain.last() == claimed.last();
+            is_due.then(|| PeerFrame::Following {
+                attempt: copy.tenure.arrival,
+                sizes: copy.streams.iter().map(|(id, stream)| (*id, stream.size())).collect(),
+                is_whole: copy.tenure.last_cut().is_some(),
+            })
+        };
+        shard.log.confirm().await?;
+        if let Some(answer) = answer() {
+            return Ok(answer);
+        }
+        let _booking = replica.space.book(Floor::Copies, records.len() * COMMAND_BYTES).await?;
+        let _memory = replica.memory.book(footprint::of_offer(records.len())).await?;
+        let known = Known::new(Arc::new(self.verified(group, records).await?), Some(card));
+        let source =
+            known.hint().cloned().ok_or_else(|| bad_request("the card is not the caller's"))?;
+        // No two copies may have one name, and a handoff's attempts count from 1.
+        let attempt = replica.host.random.below(u64::MAX) | 1 << 63;
+        let step = TargetStep::Follow { known, source };
+        shard.propose(&Command::Target { tenure, attempt, step }).await?;
+        replica.announce_chain(group);
+        Ok(answer().unwrap_or(PeerFrame::No))
+    }
+
+    /// Files the owner's chain, and tells her how far behind the copy is. That weighs the hidden
+    /// circles, so anyone else gets one answer whatever is held.
+    pub async fn lag(self: &Arc<Self>, word: Signed<Endorsement>) -> Answer<Frame> {
+        let (replica, group) = (&self.replica, word.value.group);
+        self.endorse(word.clone()).await?;
+        let known = replica.known(group).ok_or(Problem::UnknownGroup)?;
+        let provisions = known.chain.provisions();
+        if provisions.standby != Some(word.value.server)
+            || !replica.signatures.holds(group, word.claim(known.chain.owner())).await
+        {
+            return Err(Problem::NotAllowed.into());
+        }
+        let shard = replica.shard(group);
+        let cut = shard.view().copy_for(&known.chain).ok().and_then(|it| it.tenure.last_cut());
+        Ok(Frame::Lag(cut.map(|cut| shard.log.now().saturating_sub(cut))))
+    }
+}

@@ -1,0 +1,133 @@
+//! Keeps a group's standby supplied, with a handoff's sender. Nothing waits for this.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use guildhall_flow::{CALL_LIMIT, WAIT_LIMIT, backoff};
+use guildhall_host::Lane;
+use guildhall_machine::{Group, NextStep};
+use guildhall_protocol::{Chain, Hint, Time};
+use guildhall_replica::peer::{PeerFrame, PeerRequest};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::courier::{Courier, Failure, Pace, again};
+use super::foretelling::Foreteller;
+use super::sender::{REQUESTS_MAX, Sender};
+use crate::LocalTenure;
+use crate::peers::Peer;
+
+/// Between two cuts of a busy group. One request then holds a cut of 2 MB/s, and lands whole.
+const CUT_PERIOD: Duration = Duration::from_millis(250);
+
+struct Feed {
+    local: LocalTenure,
+    /// The standby gets each record before the commits that follow it, so a longer chain has a new feed.
+    chain: Arc<Chain>,
+    standby: Hint,
+    /// Since the last cut that it took.
+    failures: u32,
+    /// Halved whenever it says that it is busy.
+    requests_max: usize,
+}
+
+/// Runs on the leader, until it is dropped.
+pub async fn feed(local: LocalTenure, chain: Arc<Chain>, standby: Hint) {
+    let mut feed = Feed { local, chain, standby, failures: 0, requests_max: REQUESTS_MAX };
+    loop {
+        let Err(failure) = feed.run().await;
+        let cause = match failure {
+            Failure::Again(cause) => cause,
+            Failure::Final(outcome) => outcome.to_string(),
+            Failure::Busy => {
+                feed.requests_max = feed.requests_max.div_ceil(2);
+                "it is busy".into()
+            }
+        };
+        feed.failures += 1;
+        if feed.failures > 1 && feed.failures.is_power_of_two() {
+            tracing::warn!(group = %feed.chain.group(), cause, "the standby is falling behind");
+        }
+        let random = feed.local.replica().host.random.below(u64::MAX);
+        sleep(CUT_PERIOD + backoff(feed.failures, WAIT_LIMIT, random)).await;
+    }
+}
+
+impl Feed {
+    /// Asks the standby what it has, and goes on from there.
+    async fn run(&mut self) -> Result<Infallible, Failure> {
+        let (local, replica) = (self.local.clone(), self.local.replica().clone());
+        let (group, records) = (local.id.group, self.chain.records().to_vec());
+        let request = PeerRequest::Follow { group, records, source: replica.card() };
+        let answer = Peer::new(&replica, &self.standby).ask(&request, Lane::Copy, CALL_LIMIT).await;
+        let Some(PeerFrame::Following { attempt, sizes, is_whole }) = answer else {
+            return Err(again("it does not answer, or takes no copy now"));
+        };
+        let courier = Arc::new(Courier::new(replica, &self.standby, (local.id.next(), attempt)));
+        courier.patience.note_progress();
+        let held = sizes.into_iter().collect();
+        let mut sender = Sender::new((local, attempt), courier.clone(), held, self.requests_max);
+        let send = async {
+            self.send_dates(&courier, attempt).await?;
+            if !is_whole {
+                self.send_bulk(&mut sender, attempt).await?;
+            }
+            self.send_cuts(&mut sender).await
+        };
+        tokio::select! {
+            biased;
+            failed = send => failed,
+            () = courier.watch() => unreachable!("it never ends"),
+        }
+    }
+
+    /// The group with all that was saved before the time beside it.
+    async fn cut(&self) -> Result<(Arc<Group>, Time), Failure> {
+        let now = self.local.shard().log.now();
+        let cut = self.local.current().await.ok();
+        let cut = cut.filter(|cut| cut.group.tenure.chain.last() == self.chain.last());
+        let group = cut.ok_or_else(|| again("this replica is not current"))?.group.clone();
+        let time = group.time(now);
+        Ok((group, time))
+    }
+
+    async fn send_dates(&self, courier: &Courier, attempt: u64) -> Result<(), Failure> {
+        let (group, tenure) = (self.cut().await?.0, self.local.id.next());
+        let misdated = group.tenure.dating.misdated(&self.local.shard().misdated());
+        let request =
+            PeerRequest::Misdated { tenure, attempt, misdated, ancestry: group.final_ancestry() };
+        courier.send(&request, Pace::Urgent).await.map(drop)
+    }
+
+    /// A first pass may take hours, so purges go ahead of it.
+    async fn send_bulk(&self, sender: &mut Sender, attempt: u64) -> Result<(), Failure> {
+        let (group, _) = self.cut().await?;
+        let foreteller = sender.held().map(|held| Foreteller::new(&group, held));
+        let mut foreteller = foreteller.unwrap_or_default();
+        tokio::select! {
+            biased;
+            sent = sender.pass(group, NextStep::Wait, true) => sent.map(drop),
+            never = foreteller.run(&self.local, attempt, &self.standby) => match never {},
+        }
+    }
+
+    async fn send_cuts(&mut self, sender: &mut Sender) -> Result<Infallible, Failure> {
+        let mut last = None;
+        loop {
+            let began = Instant::now();
+            let is_sent =
+                last.as_ref().zip(self.local.glance()).is_some_and(|((sent, beat), now)| {
+                    Arc::ptr_eq(sent, &now.group) && now.group.last_beat(now.time) == *beat
+                });
+            if !is_sent {
+                let (group, time) = self.cut().await?;
+                let then = NextStep::Cut { heads: group.heads_digest(), time };
+                last = Some((group.clone(), group.last_beat(time)));
+                sender.pass(group, then, true).await?;
+                sender.finish().await?;
+                self.failures = 0;
+            }
+            sleep_until(began + CUT_PERIOD).await;
+        }
+    }
+}
