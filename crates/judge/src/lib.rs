@@ -18,6 +18,7 @@
 #![allow(missing_docs)]
 
 pub mod fold;
+mod losses;
 pub mod model;
 pub mod record;
 mod rules;

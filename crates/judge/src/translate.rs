@@ -152,11 +152,8 @@ fn content_fact(users: &mut impl Numbering, entry: Option<&Entry>) -> Fact {
             Fact::Invite(Invite { key, maker, expires: terms.expires, uses: terms.uses }.into())
         }
         Content::Revoke { key } => Fact::Revoke(digest(&key.0)),
-        Content::Retract { position, .. } => {
-            Fact::Purge(std::iter::once(*position..position.saturating_add(1)).collect())
-        }
-        Content::Purge { ranges } => Fact::Purge(ranges[..].into()),
-        Content::Expire { before, .. } => Fact::Expire { before: *before },
+        Content::Retract { .. } | Content::Purge { .. } => Fact::Purge(content.purged().into()),
+        Content::Expire { before, .. } => Fact::Expire { before: protocol::index_of(*before) },
         Content::Certify { user, certificate } => {
             let recovery = protocol::recovery_id(*user, certificate.recovery);
             Fact::Certify(users.number(user), (recovery.0, certificate.number).into())
@@ -164,10 +161,8 @@ fn content_fact(users: &mut impl Numbering, entry: Option<&Entry>) -> Fact {
         Content::Upgrade => Fact::Upgrade,
         Content::Close(closing) => Fact::Close(users.number(&closing.user)),
         Content::Seal { .. } => Fact::Seal,
-        Content::HandoffAborted { .. }
-        | Content::Home { .. }
-        | Content::Loss { .. }
-        | Content::Standby(_) => Fact::Notice,
+        &Content::Loss { tenure, first_lost, .. } => Fact::Loss { tenure, first_lost },
+        Content::HandoffAborted { .. } | Content::Home { .. } | Content::Standby(_) => Fact::Notice,
     }
 }
 
@@ -192,7 +187,7 @@ pub fn slot(users: &mut impl Numbering, commit: &Commit) -> Slot {
 }
 
 pub fn receipt(receipt: &Receipt) -> record::Receipt {
-    let (position, tenure) = (receipt.position(), receipt.header().tenure);
+    let (position, tenure) = (receipt.header().position, receipt.header().tenure);
     record::Receipt { position, id: digest(&receipt.id().0), tenure }
 }
 
@@ -283,7 +278,13 @@ pub fn view(reader: &PublicKey, number: StreamNumber, stream: &VerifiedStream) -
 
 impl RunBuilder {
     pub fn push_commit(&mut self, starting: &StartingStream, commit: &Commit) {
-        self.push(starting, commit.position(), digest(&commit.id().0), commit.entry().is_none());
+        self.note_tenure(commit.header().tenure);
+        self.push(
+            starting,
+            commit.header().position,
+            digest(&commit.id().0),
+            commit.entry().is_none(),
+        );
     }
 }
 

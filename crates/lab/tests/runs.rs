@@ -213,3 +213,9 @@ fn members_return_with_heads_to_a_group_whose_old_server_is_gone() {
     };
     assert!(guildhall_lab::cluster::disk::files(&authority).iter().any(holds_card));
 }
+
+#[test]
+fn a_handoff_to_a_standby_and_a_rescue_pass_every_gate() {
+    let report = passes_every_gate("../../scenarios/extra/standby-small.toml");
+    assert!(report["figures"]["rescue_lost_ms"].is_number());
+}

@@ -19,20 +19,12 @@ fn plan(name: &str, seed: u64, with_hidden: bool) -> Plan {
 }
 
 #[test]
-fn every_shipped_scenario_loads_or_names_the_feature_that_it_lacks() {
+fn every_shipped_scenario_loads() {
     let paths = walkdir::WalkDir::new(directory()).into_iter().map(|one| one.unwrap().into_path());
     let paths = Vec::from_iter(paths.filter(|path| path.is_file()));
     assert!(paths.len() >= 11);
     for path in paths {
-        let lacked = match path.file_stem().unwrap().to_str().unwrap() {
-            "standby" => Some("`standby` in [[group]]: it cannot be played"),
-            _ => None,
-        };
-        match (Scenario::load(&path), lacked) {
-            (Ok(_), None) => {}
-            (Err(error), Some(lacked)) if error.to_string().starts_with(lacked) => {}
-            (loaded, _) => panic!("{path:?}: {:?}", loaded.err()),
-        }
+        Scenario::load(&path).unwrap_or_else(|error| panic!("{path:?}: {error}"));
     }
 }
 
@@ -67,9 +59,8 @@ fn a_bad_file_is_refused_by_the_name_of_its_key() {
         ("stale = 0.5", "stale = 0.1", "locator"),
         ("members = 600", "members = 2_001", "members"),
         ("schema = 1", "schema = 2", "schema"),
-        ("members = 600", "members = 600\nstandby = \"server:3\"", "standby"),
+        ("members = 600", "members = 600\nstandby = \"server:9\"", "standby"),
         ("at_s = 4", "at_s = 4\nrescue = true", "rescue"),
-        ("replica = \"writer\"", "[budget]\nrescue_lost_ms = 1", "rescue_lost_ms"),
         ("replica = \"writer\"", "replica = \"front\"", "has no fronts"),
         ("[clients]", "[clients]\ntails = { heads = 0.5 }", "`tails`"),
         ("[clients]", "[clients]\ntails = { none = 1 }", "none"),

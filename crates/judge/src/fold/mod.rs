@@ -192,6 +192,10 @@ impl<'a> State<'a> {
             Fact::Certify(user, ref keys) => self.certify(user, **keys, position),
             Fact::Upgrade => self.upgrade(time),
             Fact::Close(user) => self.settings.closed = Some((self.names.key(user), time)),
+            Fact::Loss { .. } => {
+                (self.settings.format..3).for_each(|_| self.upgrade(time));
+                self.settings.seal = None;
+            }
             Fact::Seal => self.settings.seal = Some(position),
             Fact::Purge(ref ranges) => {
                 ranges

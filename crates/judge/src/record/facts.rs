@@ -132,6 +132,11 @@ pub enum Fact {
     Heir(Option<UserNumber>),
     PauseInvite(Digest, bool),
     RateInvite(Digest, Option<u32>),
+    /// The first commit of a tenure that went on from a copy. Earlier tenures' are gone from this position on.
+    Loss {
+        tenure: u32,
+        first_lost: u64,
+    },
 }
 
 /// One commit.

@@ -1,7 +1,8 @@
 //! What clients sent and saw. The checker reads nothing else.
 //!
 //! Users, groups and streams are numbered, and a run of slots is its bounds and a checksum. Hashes
-//! are only ever compared at one position, so 32 bits of each suffice.
+//! are only ever compared at one position, so 32 bits of each suffice. Positions are dense here, and so
+//! are the protocol's indexes, but for those of a [`Claim`].
 
 mod facts;
 mod reads;
@@ -108,6 +109,9 @@ impl Write {
     }
 }
 
+/// That some client was shown this id at this position, as the protocol numbers them across losses.
+pub type Claim = (StreamNumber, u64, Digest);
+
 /// A chain that a client accepted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Chain {
@@ -185,6 +189,12 @@ pub struct Record {
     pub complaints: Vec<Complaint>,
     pub final_streams: Vec<FinalStream>,
     pub final_groups: Vec<FinalGroup>,
+    /// All that was shown of the groups that may declare a loss.
+    #[serde(default)]
+    pub claims: std::collections::BTreeSet<Claim>,
+    /// Those with a head that was declared lost, once they are [set aside](Self::apply_losses).
+    #[serde(default)]
+    pub lost_snapshots: Vec<Snapshot>,
 }
 
 impl Record {
@@ -194,7 +204,7 @@ impl Record {
             ($($list:ident),*) => { $(self.$list.append(&mut other.$list);)* };
         }
         append!(writes, snapshots, runs, listings, chains, sightings, disclosures, complaints);
-        append!(final_streams, final_groups);
+        append!(final_streams, final_groups, claims, lost_snapshots);
         self.skew = self.skew.max(other.skew);
         self.is_partial |= other.is_partial;
     }

@@ -143,6 +143,9 @@ pub struct Run {
     /// Slots that a tail passed over, in order. Frames with no delivery between them make one range,
     /// so a run grows with what was delivered, and not with what was skipped.
     pub skipped: Vec<Range<u64>>,
+    /// No earlier than that of its last slot, and no later than the one that served it.
+    #[serde(default)]
+    pub tenure: u32,
 }
 
 impl Run {
@@ -193,6 +196,7 @@ impl RunBuilder {
             id_sum,
             flipped,
             skipped,
+            tenure: 0,
         };
         Self { done: Vec::new(), run, is_placed: false }
     }
@@ -200,6 +204,10 @@ impl RunBuilder {
     /// The position after the last slot.
     pub fn end(&self) -> u64 {
         self.run.positions.end
+    }
+
+    pub fn note_tenure(&mut self, tenure: u32) {
+        self.run.tenure = tenure.max(self.run.tenure);
     }
 
     /// Makes `position` the next one.

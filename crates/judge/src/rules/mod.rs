@@ -158,6 +158,7 @@ impl<'a> Judge<'a> {
         judge.check_listings();
         judge.check_runs();
         judge.check_chains();
+        judge.check_claims();
         judge.check_sightings();
         judge.check_disclosures();
         for complaint in &evidence.record.complaints {
@@ -199,6 +200,24 @@ impl<'a> Judge<'a> {
             let problem =
                 format_args!("slot {position} of stream {stream} has time {time}, not {times:?}");
             self.check(Rule::Timely, false, subject, problem);
+        }
+    }
+
+    /// No position has two commits, also if one of them was declared lost.
+    fn check_claims(&mut self) {
+        let Evidence { context, record, .. } = self.evidence;
+        for (first, &(stream, position, _)) in
+            record.claims.iter().zip(record.claims.iter().skip(1))
+        {
+            let subject =
+                Subject { user: None, group: context.group_of(stream), at: context.end() };
+            let problem = format_args!("stream {stream} was shown with two commits at {position}");
+            self.check(
+                Rule::OneHistory,
+                (first.0, first.1) != (stream, position),
+                subject,
+                problem,
+            );
         }
     }
 

@@ -53,13 +53,22 @@ impl Judge<'_> {
         let chains = FxHashMap::from_iter(chains.filter(|chain| !chain.1.is_empty()));
         let (pairs, streams) = (self.causal_pairs(), self.streams_of_readers());
         let mut dependences = FxHashMap::default();
-        for snapshot in &record.snapshots {
-            let Snapshot { reader, group, .. } = *snapshot;
-            let subject = Subject { user: Some(reader), group, at: snapshot.received };
+        let subject =
+            |one: &Snapshot| Subject { user: Some(one.reader), group: one.group, at: one.received };
+        for snapshot in record.snapshots.iter().chain(&record.lost_snapshots) {
             if let Some(attestation) = snapshot.attestation {
-                let tenure = chains.get(&group).map(|chain| chain.get(attestation.tenure as usize));
-                self.check_attestation(subject, attestation, tenure.map(|one| Some(one?.1)));
+                let tenure =
+                    chains.get(&snapshot.group).map(|chain| chain.get(attestation.tenure as usize));
+                self.check_attestation(
+                    subject(snapshot),
+                    attestation,
+                    tenure.map(|one| Some(one?.1)),
+                );
             }
+        }
+        for snapshot in &record.snapshots {
+            let (Snapshot { reader, group, .. }, subject) = (snapshot, subject(snapshot));
+            let (reader, group) = (*reader, *group);
             snapshot.views.iter().for_each(|view| self.check_view(subject, snapshot, view));
             match snapshot.asked {
                 Some(stream) => self.check_nothing_omitted(subject, snapshot, &[stream]),

@@ -5,6 +5,7 @@ mod coverage;
 mod gates;
 mod progress;
 pub mod removals;
+pub mod rescues;
 #[cfg(test)]
 mod tests;
 pub mod timeline;

@@ -94,8 +94,23 @@ impl<'a> Timeline<'a> {
         self.faults.iter().filter_map(move |fault| {
             let down = self.plan.scenario.faults[fault.block].kind != FaultKind::SlowDisk;
             let is_outage = fault.whole_server && down && self.needs(user, group, fault);
-            is_outage.then(|| (fault.began, fault.ended.unwrap_or(NEVER)))
+            // A rescue ends it for the group, though not for the users of that server.
+            let is_home = user.is_some_and(|user| self.plan.federation.home(user) == fault.server);
+            let rescues = self.handoffs.get(&group).into_iter().flatten().filter(|one| {
+                self.plan.scenario.handoffs[one.block].rescue
+                    && one.done
+                    && one.from == fault.server
+                    && !is_home
+            });
+            let ends = rescues.map(|one| one.ended).filter(|ended| *ended >= fault.began);
+            is_outage.then(|| (fault.began, ends.fold(fault.ended.unwrap_or(NEVER), Micros::min)))
         })
+    }
+
+    /// How long a request took, if its user's clock starts when the outages that it met have ended.
+    pub fn waited(&self, user: UserNumber, group: GroupNumber, from: Micros, to: Micros) -> Micros {
+        let ends = self.outages(Some(user), group).filter(|outage| outage.0 <= to).map(|it| it.1);
+        (to - ends.fold(from, Micros::max)).max(0)
     }
 
     /// When the clock of a request that is allowed `deadline` starts.

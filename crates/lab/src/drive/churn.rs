@@ -162,7 +162,7 @@ pub async fn expire_block(world: &Arc<World>, block: usize, purged: &Purged) {
             ranges
         });
         let moderator = Author { stream, user: plan.stream(stream).members[0] };
-        for ranges in ranges.chunks(PURGE_RANGES_MAX) {
+        for ranges in world.positions(stream, ranges).await.chunks(PURGE_RANGES_MAX) {
             if !world.control(moderator, Content::Purge { ranges: ranges.into() }).await {
                 world.recorder.note(format!("a purge of expiry {} was not saved", block + 1));
             }

@@ -40,7 +40,8 @@ impl Delays {
     pub fn take(&mut self, world: &World, stream: StreamNumber, commits: &[Commit], now: Micros) {
         let start = world.starting_stream(stream).length;
         let mut of_run = commits.iter().filter(|commit| commit.position() >= start);
-        let Some((position, due)) = of_run.find_map(|one| Some((one.position(), stamp(one)?)))
+        let Some((position, due)) =
+            of_run.find_map(|one| Some((one.header().position, stamp(one)?)))
         else {
             return;
         };

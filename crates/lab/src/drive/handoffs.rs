@@ -11,6 +11,7 @@ use super::member::{Member, Style};
 use crate::news::Topic;
 use crate::plan::{GroupNumber, Micros, PlannedHandoff, ServerNumber};
 use crate::record::Handoff;
+use crate::scenario;
 
 /// When a handoff ended, and the records that the run has added to its group's chain.
 type Ended = (Micros, Vec<Record>);
@@ -52,7 +53,7 @@ async fn hand_off(world: &Arc<World>, planned: &PlannedHandoff) {
             .note(format!("handoff {} named the server that governed already", block + 1));
     };
     let first = before.chain.current().number;
-    let order = order(&owner, (first, to), spec.may_fail);
+    let order = order(&owner, (first, to), spec);
     let won = world.patiently(requested, order).await.flatten();
     let ended = world.clock.now();
     world.learn_chain(group, &owner.group);
@@ -76,10 +77,18 @@ async fn watch(world: &Arc<World>, planned: &PlannedHandoff, topic: Topic) -> Mi
 }
 
 /// The tenure after `first` in which `to` serves, or `None` after a clean failure that is allowed.
-async fn order(owner: &Member, (first, to): (u32, ServerNumber), may_fail: bool) -> Option<u32> {
+async fn order(
+    owner: &Member,
+    (first, to): (u32, ServerNumber),
+    spec: &scenario::Handoff,
+) -> Option<u32> {
     let (world, target) = (&owner.world, owner.world.hint(to));
     loop {
-        let error = match owner.group.hand_off(&target).await {
+        let ordered = match spec.rescue {
+            true => owner.group.rescue(Some(&target)).await,
+            false => owner.group.hand_off(&target).await,
+        };
+        let error = match ordered {
             Ok(tenure) => return Some(tenure.number),
             Err(error) => error,
         };
@@ -91,7 +100,7 @@ async fn order(owner: &Member, (first, to): (u32, ServerNumber), may_fail: bool)
                 return Some(tenure.number);
             }
         }
-        if may_fail && !error.is_passing() {
+        if spec.may_fail && !error.is_passing() {
             return None;
         }
         world.recorder.note(format!("a handoff was ordered again after: {error}"));

@@ -53,7 +53,9 @@ impl World {
         is_misled: bool,
     ) -> T {
         let Self { plan, clock, .. } = self;
-        let may_strand = is_misled || plan.scenario.faults.iter().any(|one| one.for_s.is_none());
+        let may_strand = is_misled
+            || self.may_lose(number)
+            || plan.scenario.faults.iter().any(|one| one.for_s.is_none());
         let Some(after_s) = plan.scenario.clients.fallback_hint_after_s.filter(|_| may_strand)
         else {
             return pending().await;

@@ -118,6 +118,7 @@ impl World {
 
     pub fn push_commits(&self, run: &mut RunBuilder, stream: StreamNumber, commits: &[Commit]) {
         let starting = self.starting_stream(stream);
+        self.note_claims(stream, commits.iter().map(|commit| (commit.position(), commit.id())));
         commits.iter().for_each(|commit| run.push_commit(starting, commit));
     }
 }

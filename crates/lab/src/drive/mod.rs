@@ -25,6 +25,7 @@ mod returning;
 mod scan;
 mod schedule;
 mod settling;
+mod standbys;
 mod tap;
 mod visit;
 mod watcher;
@@ -52,9 +53,10 @@ const LEAD: Micros = SECOND / 2;
 const PROGRESS_EVERY: Micros = 5 * SECOND;
 const RESIDENTS_CONNECTING_MAX: usize = 64;
 
-/// Starts the mocks, reads what returning members will hold, and brings online the members
+/// Names the standbys, starts the mocks, reads what returning members will hold, and brings online the members
 /// who are online from the start.
 pub async fn prepare(world: &Arc<World>) -> anyhow::Result<()> {
+    standbys::name_all(world).await?;
     let mocks = Mocks::start(world).await?;
     world.mocks.get_or_init(|| mocks);
     let heads = returning::read_old_heads(world).await?;

@@ -133,15 +133,17 @@ impl Reader<'_> {
     /// Records a page, and returns the window after it unless it was the last.
     fn take(&mut self, window: Window, reading: &Reading, began: Micros) -> Option<Window> {
         let (world, readable) = (&self.member.world, reading.stream.readable());
+        let index = |position| reading.stream.numbering().index(position);
         let expect = match window {
             Window::From { start, .. } | Window::MessagesFrom { start, .. } => {
-                Expect::StartsAt(start)
+                Expect::StartsAt(index(start))
             }
             Window::Before { end, .. } | Window::MessagesBefore { end, .. } => {
-                Expect::EndsBefore(end.min(readable.end))
+                Expect::EndsBefore(index(end.min(readable.end)))
             }
         };
         let mut run = RunBuilder::new(self.member.user, self.stream, ReadKind::Page, expect, began);
+        run.note_tenure(reading.stream.tip().tenure());
         world.push_commits(&mut run, self.stream, &reading.page);
         world.recorder.part().answers.runs.extend(run.finish(world.clock.now()));
         self.pager.slots += reading.page.len() as u64;

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use guildhall_client::{Error, Event, Origin, Session};
 use guildhall_judge::{Rule, translate};
 use guildhall_protocol::verify::{Commit, VerifiedSnapshot, VerifiedStream};
-use guildhall_protocol::{Class, Head, StreamId};
+use guildhall_protocol::{Class, Head, Numbering, StreamId, index_of};
 
 use super::delays::{Delays, stamp};
 use super::member::Member;
@@ -20,10 +20,18 @@ pub type Cursors = BTreeMap<StreamId, u64>;
 struct Followed {
     number: StreamNumber,
     floor: u64,
+    /// Runs count by indexes, and cursors by positions.
+    numbering: Numbering,
     screen: Option<RunBuilder>,
     tail: RunBuilder,
     /// The reader was admitted while away, and has been handed none of it yet.
     is_unread: bool,
+}
+
+impl Followed {
+    fn cursor(&self) -> u64 {
+        self.numbering.position(self.tail.end())
+    }
 }
 
 /// An open session.
@@ -175,9 +183,7 @@ impl Watcher {
             }
             // Before catching up it tells of an absence that the snapshot has already ended.
             Event::StreamRemoved(stream) if self.is_caught_up => {
-                self.member
-                    .left
-                    .extend(self.streams.get(&stream).map(|it| (stream, it.tail.end())));
+                self.member.left.extend(self.streams.get(&stream).map(|it| (stream, it.cursor())));
                 let world = &self.member.world;
                 let runs = self
                     .streams
@@ -200,7 +206,7 @@ impl Watcher {
             self.cursors.clear();
         }
         for (id, stream) in std::mem::take(&mut self.streams) {
-            self.cursors.insert(id, stream.tail.end());
+            self.cursors.insert(id, stream.cursor());
             record.answers.runs.extend(stream.tail.finish(now));
         }
     }
@@ -266,10 +272,16 @@ impl Watcher {
             return None;
         };
         let (head, row) = (stream.head(), stream.member());
-        world.note_saved(number, head.position);
-        let run = |kind, expect| RunBuilder::new(reader, number, kind, expect, self.began);
+        let numbering = stream.numbering();
+        world.note_saved(number, numbering.position(head.position));
+        world.note_claims(number, [(numbering.position(head.position), head.id)]);
+        let run = |kind, expect| {
+            let mut run = RunBuilder::new(reader, number, kind, expect, self.began);
+            run.note_tenure(self.tenure);
+            run
+        };
         let cursor = self.cursors.get(&id).or(self.member.left.get(&id));
-        let cursor = cursor.map(|cursor| row.floor.max(*cursor));
+        let cursor = cursor.map(|cursor| row.floor.max(numbering.index(*cursor)));
         let wanted = world.plan.scenario.clients.first_screen_commits;
         let has_screen = cursor.is_none() && wanted > 0 && self.screens.contains(&id);
         // A stream that turns up in a resumed session is owed from the reader's admission.
@@ -278,6 +290,7 @@ impl Watcher {
         let followed = Followed {
             number,
             floor: row.floor,
+            numbering: numbering.clone(),
             screen: has_screen.then(|| {
                 run(ReadKind::Screen(self.mode, wanted), Expect::EndsBefore(head.position + 1))
             }),
@@ -292,18 +305,21 @@ impl Watcher {
         let (world, reader) = (&self.member.world, (self.member.user, self.mode));
         let Some(followed) = self.streams.get_mut(&id) else { return };
         followed.is_unread = false;
+        let shown = commits.iter().map(|commit| (commit.position(), commit.id()));
+        world.note_claims(followed.number, shown.chain([(head.position, head.id)]));
+        let head = Head { position: index_of(head.position), ..head };
         let (stream, passed) = (followed.number, followed.tail.end()..head.position + 1);
         let screen = followed.screen.as_mut().filter(|_| origin == Origin::FirstScreen);
         if screen.is_some() && self.mode != Mode::Full {
             let messages = commits.iter().filter(|one| one.header().class == Class::Message);
             let is_short = messages.count()
                 < world.plan.scenario.clients.first_screen_commits as usize
-                && commits.first().is_some_and(|first| first.position() > followed.floor);
+                && commits.first().is_some_and(|first| first.header().position > followed.floor);
             world.recorder.part().short_screens += u64::from(is_short);
         }
         let run = screen.unwrap_or(&mut followed.tail);
         for commit in commits {
-            run.skip_to(commit.position());
+            run.skip_to(commit.header().position);
             run.push_commit(world.starting_stream(stream), commit);
         }
         if run.end() != head.position + 1 || commits.is_empty() {
@@ -327,7 +343,8 @@ impl Watcher {
                 .extend(world.sample.among(reader, passed).map(delivery));
         }
         delays.take(world, stream, commits, at);
-        let stamped = commits.iter().filter(|commit| stamp(commit).is_some()).map(Commit::position);
+        let stamped =
+            commits.iter().filter(|commit| stamp(commit).is_some()).map(|it| it.header().position);
         let timed = stamped.flat_map(|position| world.sample.among(reader, position..position + 1));
         world.recorder.part().deliveries.extend(timed.map(delivery));
     }

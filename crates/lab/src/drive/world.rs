@@ -196,7 +196,7 @@ impl World {
 
     /// How long a stream is known to be.
     pub fn saved_length(&self, stream: StreamNumber) -> u64 {
-        self.saved[stream as usize].load(Ordering::Relaxed)
+        guildhall_protocol::index_of(self.saved[stream as usize].load(Ordering::Relaxed))
     }
 
     /// New connections for the lab itself, from beside the server `home`.

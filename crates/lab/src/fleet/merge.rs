@@ -178,8 +178,13 @@ impl Merged {
         record.notes.dedup();
         restore_entries(&mut record, &starting);
         let misfired = merge_faults(&mut record.faults).err();
+        let lost = crate::check::rescues::apply(&plan, &starting, &mut record);
         let mut report = Report::new(&plan, &Users(&plan, &Keys::new(&plan)), &starting, &record);
         report.void = report.void.or(misfired);
+        if let Some(lost) = lost {
+            let budget = plan.scenario.budget.get("rescue_lost_ms").copied();
+            report.add_figure("rescue_lost_ms", lost as f64 / 1e3, budget);
+        }
         report.add_figure("setup_s", setup.as_secs_f64(), plan.scenario.setup_budget_s);
         let [ms, s] =
             [MILLISECOND, SECOND].map(|unit| move |time: Micros| time as f64 / unit as f64);

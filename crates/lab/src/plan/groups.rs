@@ -118,12 +118,15 @@ impl Plan {
 
     fn draw_tenures(&mut self, random: &mut Sequence, spec: &scenario::Group) -> Vec<ServerNumber> {
         let federation = &mut self.federation;
+        if let Some(standby) = spec.standby() {
+            (federation.servers[standby].named, federation.servers[standby].governs) = (true, true);
+        }
         let mut tenures = vec![match spec.authority {
             ServerChoice::Server(server) => {
                 federation.servers[server].named = true;
                 server
             }
-            ServerChoice::BySize => federation.draw_server(random, true, None),
+            ServerChoice::BySize => federation.draw_server(random, true, spec.standby()),
         }];
         for _ in 0..spec.prior_handoffs {
             tenures.push(federation.draw_server(random, false, tenures.last().copied()));

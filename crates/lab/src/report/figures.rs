@@ -55,12 +55,14 @@ impl<'a> Measured<'a> {
         let mut joins = Vec::from_iter(all_joins.iter().copied().filter(is_budgeted));
         joins.sort_by_key(|join| join.scheduled);
         let mut commits = Vec::from_iter(record.answers.writes.iter().filter_map(|write| {
+            let group = plan.stream(write.stream).group;
             let latency = match write.answer {
-                crate::record::Answer::Saved(_) => write.answered - write.scheduled,
+                crate::record::Answer::Saved(_) => {
+                    timeline.waited(write.author, group, write.scheduled, write.answered)
+                }
                 crate::record::Answer::Unknown => timeline::NEVER,
                 crate::record::Answer::Refused | crate::record::Answer::NotMember => return None,
             };
-            let group = plan.stream(write.stream).group;
             let is_excused = timeline.is_beyond_brief(Some(write.author), group, write.answered);
             (is_timed(write) && !is_excused).then_some((write.scheduled, latency))
         }));
@@ -129,6 +131,10 @@ impl<'a> Measured<'a> {
             ("pager_slowdown", self.pager_slowdown()),
             ("pager_commits_per_s", self.pager_commits_per_s()),
             ("handoff_done_s", Samples::from_iter(done).max_ms().map(|ms| ms / 1e3)),
+            (
+                "rescue_join_s",
+                crate::check::rescues::first_join(self.plan, self.record).map(|it| it as f64 / 1e6),
+            ),
             ("recover_s", switch::recoveries(self).max_ms().map(|ms| ms / 1e3)),
             ("authority_segments_per_s", authorities::segments_per_s(self)),
             ("authority_connections", authorities::connections(self)),

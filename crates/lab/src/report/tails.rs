@@ -57,7 +57,7 @@ pub(super) fn lags(run: &Measured, timed: &[Delivery], modes: &[Mode]) -> Vec<(M
         let Delivery { reader, stream, position, at } = *delivery;
         let is_excused = run.timeline.is_beyond_brief(Some(reader), plan.stream(stream).group, at);
         let answered = answered[&(stream, position)].filter(|_| !is_excused)?;
-        Some((answered, (at - answered).max(0)))
+        Some((answered, run.timeline.waited(reader, plan.stream(stream).group, answered, at)))
     }));
     lags.sort_unstable();
     lags

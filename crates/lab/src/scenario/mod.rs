@@ -129,7 +129,7 @@ impl Scenario {
             return Err(ScenarioError::Value { place: "the file".into(), problem });
         }
         let scenario = Self::parse(&text)?;
-        validate::playable(&scenario).map(|()| scenario)
+        Ok(scenario)
     }
 
     /// Parses and checks a file's text.

@@ -142,20 +142,6 @@ pub(super) fn validate(scenario: &Scenario) -> Checked {
     Ok(())
 }
 
-/// Refuses the keys that the product has no feature for. Leaving one out would play another scenario.
-pub(super) fn playable(scenario: &Scenario) -> Checked {
-    let Scenario { groups, handoffs, budget, .. } = scenario;
-    for (block, key, is_used, feature) in [
-        ("[[group]]", "standby", groups.iter().any(|one| one.standby.is_some()), "standbys"),
-        ("[[handoff]]", "rescue", handoffs.iter().any(|one| one.rescue), "standbys"),
-        ("[budget]", "rescue_lost_ms", budget.contains_key("rescue_lost_ms"), "standbys"),
-    ] {
-        let problem = format_args!("it cannot be played, because Guildhall has no {feature}");
-        Place { scenario, name: block.into() }.require(!is_used, key, problem)?;
-    }
-    Ok(())
-}
-
 fn top_level(place: &Place) -> Checked {
     let scenario = place.scenario;
     place.require(scenario.schema == 1, "schema", "only schema 1 is supported")?;
@@ -228,6 +214,11 @@ fn group(place: &Place, group: &Group) -> Checked {
     if let ServerChoice::Server(server) = group.authority {
         place.server("authority", server)?;
     }
+    place.require(
+        group.standby != Some(group.authority),
+        "standby",
+        "it must not be the authority",
+    )?;
     match group.standby {
         Some(ServerChoice::Server(server)) => place.server("standby", server)?,
         standby => place.require(standby.is_none(), "standby", "it must be `server:N`")?,
@@ -384,6 +375,9 @@ fn handoff(place: &Place, block: &Handoff) -> Checked {
     if let ServerChoice::Server(server) = block.to {
         place.server("to", server)?;
     }
+    let group = place.scenario.groups.iter().find(|group| group.name == block.group);
+    let is_standby = group.is_some_and(|group| group.standby == Some(block.to));
+    place.require(is_standby || !block.rescue, "rescue", "`to` must be the group's standby")?;
     place.within("spread_s", block.spread_s, SECONDS)
 }
 

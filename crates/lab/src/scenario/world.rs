@@ -191,3 +191,10 @@ pub enum Layout {
     Scattered,
     Runs,
 }
+
+impl Group {
+    /// The number of its standby's server.
+    pub fn standby(&self) -> Option<usize> {
+        if let Some(ServerChoice::Server(server)) = self.standby { Some(server) } else { None }
+    }
+}
