@@ -18,7 +18,7 @@ test("the demo's address joins, verifies, and pages back to the floor", async (c
   await join(page, cluster.web);
   await sees(page, "#check-tail.passed");
   assert.equal(await page.locator("#checks .passed").count(), 5);
-  await sees(page, "#tenures .current", /frost.*Tenure 1/);
+  await sees(page, "#tenures .current", /ember.*Tenure 2/);
   await sees(page, ".floor", /not yours to read/);
   await sees(page, "#members li", /the owner.*owner/);
   assert.deepEqual(await page.locator("#streams button").allTextContents(), ["Lanterns", "Plans"]);

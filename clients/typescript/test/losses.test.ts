@@ -36,6 +36,21 @@ async function readTo(session: Session, last: bigint) {
 
 const lostOf = (group: Group) => group.lost().map(({ position }) => position);
 
+test("a session follows its group to the standby that rescues it", { timeout: 120_000 }, async ({ signal }) => {
+  const link = await cluster.found("Rescued", "full");
+  const housed = new Client({ key: new SecretKey(), transport, name: "Rita", home: parseHint(cluster.hearth) });
+  await housed.register("rita");
+  const { group, session } = await housed.join(link, { signal });
+  const before = (await group.sendText(group.id, "before")).position;
+  await cluster.owner("standby", "name", "Rescued", cluster.frost);
+  await readTo(session, before + 1n);
+  while ((await cluster.owner("standby", "show", "Rescued")).lag_s === null) signal.throwIfAborted();
+  await cluster.owner("rescue", "Rescued");
+  const slot = ONE + before + 2n;
+  assert.deepEqual(await readTo(session, slot), { delivered: [slot], lost: [] });
+  assert.equal((await group.sendText(group.id, "after")).position, slot + 1n);
+});
+
 test("one backup is restored twice, and each device is told what it lost", { timeout: 300_000 }, async ({ signal }) => {
   const link = await cluster.found("Twice", "full");
   const direct = new Client({ key: new SecretKey(), transport, name: "Tess" });

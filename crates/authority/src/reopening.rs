@@ -96,10 +96,15 @@ impl Authority {
             let view = shard.confirmed_view().await.or(Err(Problem::Unavailable))?;
             // A released tenure is only waiting for its target, until its owner says otherwise.
             let is_due = |group: &GroupId| {
-                view.stopped(*group).is_some_and(|it| matches!(it.tenure.phase, Phase::Halted(_)))
-                    || view.directory.get(group).is_some_and(|known| known.order.is_some())
+                let (copy, known) = view.stopped(*group).zip(view.directory.get(group))?;
+                // A standby may have been restored from before the group came to it.
+                let has_come = known.chain.current().server == self.replica.config.key.public();
+                (matches!(copy.tenure.phase, Phase::Halted(_))
+                    || matches!(copy.tenure.phase, Phase::Standby) && has_come
+                    || known.order.is_some())
+                .then_some(*group)
             };
-            groups.extend(view.groups.keys().map(|id| id.group).filter(is_due));
+            groups.extend(view.groups.keys().filter_map(|id| is_due(&id.group)));
         }
         groups.dedup();
         let run = &Run { authority: self, anyway, is_owners: false, witnesses: Mutex::default() };

@@ -50,8 +50,9 @@ impl Group {
             Some(_) => Err(Refusal::StaleChain.into()),
             None => {
                 // This is refused if a handoff is under way.
-                self.stay(&chain, &Hint { server: chain.current().server, addresses: Vec::new() })
-                    .await?;
+                if let Some(card) = self.card() {
+                    self.stay(&chain, &card.hint).await?;
+                }
                 let declined = |server| Error::Declined { server, problem: Problem::NotAllowed };
                 Err(named.map_or(Refusal::StaleChain.into(), declined))
             }
@@ -96,9 +97,12 @@ impl Group {
             }
         };
         self.add_hint(hint.clone());
-        let (link, request) =
-            (self.client().link(&hint), self.knowledge().directory.request(self.id()));
-        self.order_at(&link, &request).await?;
+        let link = self.client().link(&hint);
+        // The standby may know that it has been named, or that this user has become the owner.
+        if self.chain().and_then(|it| rescuer(&*self.owned(it).ok()?)) != Some(hint.server) {
+            let request = self.knowledge().directory.request(self.id());
+            self.order_at(&link, &request).await?;
+        }
         let chain = self.owned(self.known_chain().await?)?;
         if chain.provisions().standby == Some(hint.server) {
             self.order_loss(link, chain).await

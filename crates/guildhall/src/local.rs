@@ -92,6 +92,21 @@ impl LocalServer {
         })
     }
 
+    /// Kills its processes, and deletes its key and its data. A new server of the same name takes its
+    /// place, and is not started.
+    pub fn destroy(&mut self) -> Outcome {
+        self.kill_all();
+        std::fs::remove_dir_all(&self.directory).at("delete", &self.directory)?;
+        let parent = self.directory.parent().expect("it was made in one");
+        *self = Self::create(&self.program, parent, &self.config.name.0, self.children.len())?;
+        Ok(())
+    }
+
+    fn kill_all(&mut self) {
+        self.children.iter_mut().flatten().for_each(|child| drop(child.kill()));
+        self.children.iter_mut().flatten().for_each(|child| drop(child.wait()));
+    }
+
     /// Its config file.
     pub fn config_file(&self) -> PathBuf {
         self.directory.join(FILE_NAME)
@@ -167,7 +182,6 @@ impl LocalServer {
 
 impl Drop for LocalServer {
     fn drop(&mut self) {
-        self.children.iter_mut().flatten().for_each(|child| drop(child.kill()));
-        self.children.iter_mut().flatten().for_each(|child| drop(child.wait()));
+        self.kill_all();
     }
 }

@@ -22,7 +22,7 @@ pub struct Operator {
     pub harm: Mutex<Harm>,
     /// Set if the server is dishonest.
     pub liar: Option<Liar>,
-    key: SecretKey,
+    pub key: SecretKey,
     logs: u8,
     sealed_apart: bool,
     machines: Mutex<Vec<Machine>>,

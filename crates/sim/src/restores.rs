@@ -1,8 +1,11 @@
 //! A server is restored from its backups again and again while users write, and reopens its group.
+//! Or the group goes from standby to standby.
 //!
 //! The shared checker holds every commit to be for ever, so these runs have a checker of their own:
 //! no position has two commits, each app ends up with the final history, and whatever had a receipt
 //! is there once after its author has repeated what the library calls lost.
+
+mod standbys;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -39,35 +42,36 @@ struct Run {
     views: Mutex<Vec<BTreeMap<u64, CommitId>>>,
 }
 
-pub async fn simulate(seed: u64) -> Report {
+pub async fn simulate(seed: u64, has_standbys: bool) -> Report {
     let dice = Dice::new(seed);
     let delay_max = ms(dice.pick(&[1, 8, 25]));
     let plan = Plan { authorities: 1, circles: 0, delay_max, ..Plan::calm(&dice) };
+    let plan = if has_standbys { standbys::plan(&dice, plan) } else { plan };
     let mut cast = Cast::new(&Stage::new(dice, plan));
     cast.populate().await.expect("nothing has failed yet");
     let run = Arc::new(Run {
         sites: Mutex::new(vec![cast.operators[0].clone()]),
-        goes_forward: cast.stage.dice.one_in(3),
+        goes_forward: !has_standbys && cast.stage.dice.one_in(3),
         cast,
         commits: Mutex::default(),
         receipted: Mutex::default(),
         views: Mutex::default(),
     });
     let record = &run.cast.stage.record;
-    match timeout(seconds(3600), run.clone().play()).await {
+    match timeout(seconds(3600), run.clone().play(has_standbys)).await {
         Ok(Ok(())) => {}
         Ok(Err(error)) => record.violate(Rule::Live, error.to_string()),
         Err(_) => record.violate(Rule::Live, "the run did not end".into()),
     }
     // A server and the world that it runs in hold each other.
-    for site in run.sites.lock().iter().chain([run.cast.home()]) {
+    for site in run.sites.lock().iter().chain(&run.cast.operators) {
         site.replicas().for_each(|replica| site.kill(replica));
     }
     record.report()
 }
 
 impl Run {
-    async fn play(self: Arc<Self>) -> Result<(), Error> {
+    async fn play(self: Arc<Self>, has_standbys: bool) -> Result<(), Error> {
         let (cast, guild) = (&self.cast, &self.cast.groups[0]);
         let Stage { dice, record, .. } = &*cast.stage;
         // Its home is the witness without which numbers could be used twice.
@@ -86,6 +90,10 @@ impl Run {
         let mut backups = Vec::new();
         for _ in 0..ROUNDS {
             dice.pause(1000..3000).await;
+            if has_standbys {
+                self.standby_round(&handles).await;
+                continue;
+            }
             if backups.is_empty() || dice.one_in(2) {
                 backups.push(self.site().node(dice.index(3)).disk().image());
             }

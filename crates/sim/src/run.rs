@@ -50,8 +50,8 @@ pub fn run_with(seed: u64, focus: Option<&str>) -> Report {
 }
 
 async fn simulate(seed: u64, focus: Option<&str>) -> Report {
-    if focus == Some("Restores") {
-        return crate::restores::simulate(seed).await;
+    if let Some(kind @ ("Restores" | "Standbys")) = focus {
+        return crate::restores::simulate(seed, kind == "Standbys").await;
     }
     if focus == Some("Thieves") {
         return crate::thieves::simulate(seed).await;

@@ -83,7 +83,7 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Start servers on this machine, hand a group between them, and verify a join
+    /// Start servers on this machine, hand a group between them, verify a join, and rescue the group
     Demo(Demo),
     #[command(flatten)]
     User(UserCommand),

@@ -36,7 +36,7 @@ pub async fn offer(
         format!("you register {} you", hearth.hint),
         format!("you join {link}"),
         format!("you send {GROUP_NAME}/{CIRCLE_NAME} 'Hello from the terminal'"),
-        format!("owner handoff {GROUP_NAME} {}", ember.hint),
+        format!("owner handoff {GROUP_NAME} {}", frost.hint),
         format!("you group show {GROUP_NAME}"),
         format!("you audit {GROUP_NAME}/{CIRCLE_NAME}"),
         format!("{program} status --config {}", shell_word(&ember.config_file())),

@@ -1,7 +1,8 @@
-//! `guildhall demo`: real servers on this machine, and a verified join through a handoff.
+//! `guildhall demo`: real servers on this machine, a verified join through a handoff, and a rescue.
 
 mod keep;
 mod report;
+mod rescue;
 mod tour;
 mod traffic;
 
@@ -30,7 +31,7 @@ pub struct Demo {
 
 /// Dropping it ends every process.
 struct Federation {
-    /// Governs the group first.
+    /// Governs the group first, and rescues it in the end.
     ember: LocalServer,
     /// Governs it next.
     frost: LocalServer,
@@ -78,6 +79,7 @@ impl Demo {
         let owner = toured.cannot("finish the demo")??;
         report.finish()?;
         if self.keep {
+            federation.start().await?;
             keep::offer(output, &federation, &owner, directory.path()).await?;
             stop.requested().await;
         }

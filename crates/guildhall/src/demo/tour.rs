@@ -54,6 +54,7 @@ pub async fn run(federation: &mut Federation, report: &mut Report) -> Outcome<Ow
     check_limits(&owner, newcomer.group(), report).await?;
     crash(&owner, newcomer, federation, report).await?;
     audit(&owner, report).await?;
+    super::rescue::run(&owner.group, &members[0], federation, report).await?;
     Ok(owner)
 }
 

@@ -68,7 +68,7 @@ fn the_commands_that_a_kept_demo_prints_work() {
     let output = Command::new("sh").args(["-ec", &script]).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let text = String::from_utf8(output.stdout).unwrap();
-    assert!(text.contains("Hello from the terminal") && text.contains("Tenure 2"), "{text}");
+    assert!(text.contains("Hello from the terminal") && text.contains("Tenure 3"), "{text}");
     assert!(running.signal(Signal::INT).success());
     assert_nothing_left(&files);
 }

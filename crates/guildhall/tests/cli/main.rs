@@ -30,6 +30,7 @@ mod route_times;
 mod serving;
 mod shown;
 mod slips;
+mod standbys;
 mod true_words;
 mod unanswered;
 mod upgrades;

@@ -236,6 +236,7 @@ fn a_standby_that_is_far_behind_a_purge_can_rescue_at_every_moment_of_catching_u
             let it = Guarded::new().await;
             let scene = &it.scene;
             part(scene, &scene.first, &it.standby);
+            sleep(seconds(60)).await;
             let purged = scene.say("purged").await;
             scene.repeat(scene.stream, &"x".repeat(4000), 500).await;
             scene.owner.purge(scene.stream, vec![purged..purged + 1; 1]).await.unwrap();

@@ -13,3 +13,16 @@ fn no_position_is_used_twice_and_nothing_is_lost_unsaid() {
         assert!(coverage.contains_key(name), "{name}");
     }
 }
+
+#[test]
+fn a_group_goes_from_standby_to_standby_with_no_position_used_twice() {
+    let mut coverage = Coverage::new();
+    sweep(0..8, Some("Standbys"), 1, |seed, report| {
+        assert_eq!(report.violations, [], "seed {seed}");
+        coverage.extend(report.coverage);
+    });
+    let ends = ["RescueWhileTheOldAuthorityRuns", "RescueAndTwoRestores", "RescueInAHandoff"];
+    for name in ends.into_iter().chain(["dishonest", "a former owner orders a rescue"]) {
+        assert!(coverage.contains_key(&format!("standby: {name}")), "{name}");
+    }
+}

@@ -154,6 +154,18 @@ fn a_replaced_key_shows_none_of_its_users_circles() {
     assert_eq!(first_difference(&with, &without), None);
 }
 
+#[test]
+fn a_standby_shows_no_hidden_circle_while_it_follows_or_when_it_takes_over() {
+    use Visible::*;
+    for end in [HandOff, Rescue] {
+        let steps = [Post(0), NameStandby, Post(1), end, Post(2)];
+        let [with, without] =
+            [40, 0].map(|circles| run(transcript(&steps, &busy(circles, 5), honest)));
+        assert!(with.iter().any(|(label, _)| label.starts_with("the standby")));
+        assert_eq!(first_difference(&with, &without), None);
+    }
+}
+
 /// Writes how many submissions it has had where a verdict's time belongs. No length changes.
 struct Counting(Arc<Server>, AtomicU32);
 

@@ -145,6 +145,7 @@ impl Twin {
             self.record("a poll", (witness, 0), &self.wire, &poll).await;
         }
         self.probe_as_home(at).await;
+        self.probe_the_standby(replica).await;
         self.probe_the_cursor().await;
         let mut stale = self.scene.wire(None);
         stale.tenure = 0;
@@ -152,6 +153,28 @@ impl Twin {
         self.record("the first tenure", (&self.scene.first, replica), &stale, &request).await;
         let replay = self.wire.submit(self.keepsake.clone().into_iter().collect());
         self.record("an old entry of a circle that was left", at, &self.wire, &replay).await;
+    }
+
+    async fn probe_the_standby(&self, replica: usize) {
+        let (chain, outsider) = (self.scene.owner.chain().unwrap(), key_of("outsider"));
+        let Some(server) = chain.provisions().standby else { return };
+        let (group, part, mut wire) =
+            (chain.group(), chain.part(0, None), self.wire_as(None, None));
+        wire.tenure += 1;
+        let mut requests = vec![
+            Request::Chain { group, known: 0, last: None },
+            Request::Reopen { chain: part.clone(), order: outsider.sign(chain.loss_order(server)) },
+            Request::Lag(outsider.sign(guildhall_protocol::Endorsement {
+                server,
+                group,
+                chain: part,
+            })),
+        ];
+        let streams = self.unseen().into_iter().chain([self.scene.stream]);
+        requests.extend(streams.map(|stream| wire.ask(&outsider, Operation::Read(whole(stream)))));
+        for request in requests {
+            self.record("the standby", (&self.second, replica), &wire, &request).await;
+        }
     }
 
     async fn probe_streams(&self, name: &str, at: At<'_>, wire: &Wire) {

@@ -48,6 +48,9 @@ pub enum Visible {
     BackUp,
     /// The first server goes on from its backup.
     Lose,
+    /// The second server becomes the standby.
+    NameStandby,
+    Rescue,
 }
 
 /// What a circle's creator does in it, having created it if need be.
@@ -309,6 +312,14 @@ impl Twin {
                 let knocks =
                     |id| [text("mine"), Content::Accept].map(|it| wire.entry(keys.first(), id, it));
                 circles.into_iter().flat_map(knocks).collect()
+            }
+            Visible::NameStandby => {
+                return self.scene.owner.set_standby(Some(&self.second.hint())).await.unwrap();
+            }
+            Visible::Rescue => {
+                self.scene.owner.rescue(None).await.unwrap();
+                (self.wire.tenure, self.has_moved) = (1, true);
+                return;
             }
             Visible::BackUp => return self.backup = vec![self.scene.first.back_up().remove(0); 3],
             Visible::Lose => {

@@ -1,0 +1,222 @@
+//! The rounds of a run in which the owner names standbys, and the group goes to them.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use guildhall_client::{Error, Group};
+use guildhall_host::{Call, Lane, Route};
+use guildhall_protocol::{Chain, Record, Request, Tenure};
+use tokio::time::{sleep, timeout};
+
+use super::Run;
+use crate::Rule;
+use crate::dice::{Dice, ms, seconds};
+use crate::dishonest::{Dishonesty, Move};
+use crate::faults::{self, Fault};
+use crate::operator::Operator;
+use crate::plan::Plan;
+
+/// How an appointment ends.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum End {
+    Handoff,
+    /// The authority is killed, and comes back after the rescue.
+    Rescue,
+    RescueWhileTheOldAuthorityRuns,
+    /// The authority is killed during a handoff to the standby.
+    RescueInAHandoff,
+    /// The group first goes to a third server.
+    RescueFromTheNextAuthority,
+    /// The standby is then restored twice from one backup of its copy.
+    RescueAndTwoRestores,
+}
+
+/// Three authorities. In one run of three the last is dishonest.
+pub fn plan(dice: &Dice, plan: Plan) -> Plan {
+    use Move::*;
+    let moves =
+        vec![AlterFrame, AlterField, DropFrame, DelayFrame, ReplayFrame, EndAnswer, ShortenChain];
+    let servers = Vec::from_iter(dice.one_in(3).then_some(2));
+    Plan {
+        authorities: 3,
+        circles: 2,
+        dishonesty: Dishonesty { servers, moves, odds: 3, errand_gap_ms: 0 },
+        ..plan
+    }
+}
+
+impl Run {
+    pub(super) async fn standby_round(&self, handles: &[Group]) {
+        let (cast, dice) = (&self.cast, &self.cast.stage.dice);
+        if let Some(liar) = cast.operators.iter().find(|it| it.liar.is_some()) {
+            if self.authority().liar.is_some() {
+                self.move_to(&self.others()[0]).await;
+            }
+            self.bear_with(liar).await;
+        }
+        let standby = dice.pick(&self.others());
+        self.appoint(&standby).await;
+        for _ in 0..dice.index(3) {
+            use Fault::*;
+            let victim = dice.pick(&[standby.clone(), self.authority()]);
+            let fault = dice.pick(&[Restart, PowerLoss, Blackout, CutServers, Pause]);
+            faults::inflict(cast, &victim, dice.index(3), fault);
+            dice.pause(0..5000).await;
+            self.mend().await;
+        }
+        if dice.one_in(3)
+            && let Some(former) = self.pass_ownership().await
+        {
+            cast.stage.record.count("standby: a former owner orders a rescue");
+            if let Ok(tenure) = former.rescue(Some(&standby.hint())).await {
+                cast.stage.record.violate(Rule::Authority, format!("she began {tenure:?}"));
+            }
+        }
+        use End::*;
+        let end = dice.pick(&[
+            Handoff,
+            Rescue,
+            RescueWhileTheOldAuthorityRuns,
+            RescueInAHandoff,
+            RescueFromTheNextAuthority,
+            RescueAndTwoRestores,
+        ]);
+        tracing::info!("{end:?} at {}", standby.name);
+        cast.stage.record.count(&format!("standby: {end:?}"));
+        self.end(end, &standby).await;
+        // Those who have no home hear of the server from other members.
+        dice.pause(0..15_000).await;
+        handles.iter().for_each(|handle| handle.add_hint(standby.hint()));
+        self.mend().await;
+    }
+
+    async fn end(&self, end: End, standby: &Arc<Operator>) {
+        let dice = &self.cast.stage.dice;
+        let backup = standby.node(dice.index(3)).disk().image();
+        let third = self.others().into_iter().find(|it| !Arc::ptr_eq(it, standby));
+        if let Some(third) = third.filter(|_| end == End::RescueFromTheNextAuthority) {
+            self.move_to(&third).await;
+            dice.pause(0..3000).await;
+        }
+        let old = self.authority();
+        match end {
+            End::Handoff => return self.move_to(standby).await,
+            End::RescueInAHandoff => {
+                drop(timeout(ms(dice.within(0..1200)), self.move_to(standby)).await)
+            }
+            _ => {}
+        }
+        if end == End::RescueWhileTheOldAuthorityRuns {
+            let others = Vec::from_iter(self.cast.replicas().filter(|it| !Arc::ptr_eq(it.0, &old)));
+            for (own, (other, replica)) in
+                old.replicas().flat_map(|own| others.iter().map(move |it| (own, it)))
+            {
+                let [own, other] = [old.node(own), other.node(*replica)];
+                self.cast.stage.world.cut(own.address(), other.address());
+                self.cast.stage.world.cut(other.address(), own.address());
+            }
+        } else {
+            old.replicas().for_each(|replica| old.kill(replica));
+        }
+        dice.pause(0..3000).await;
+        self.rescue(standby).await;
+        for _ in 0..if end == End::RescueAndTwoRestores { 2 } else { 0 } {
+            dice.pause(1000..5000).await;
+            standby.replicas().for_each(|replica| standby.kill(replica));
+            standby.replicas().for_each(|replica| standby.node(replica).disk().restore(&backup));
+            standby.replicas().for_each(|replica| standby.start(replica));
+            self.rescue(standby).await;
+        }
+    }
+
+    /// While a dishonest server is the standby, it lies in its answers and declares losses of its own.
+    async fn bear_with(&self, liar: &Arc<Operator>) {
+        let (cast, stage) = (&self.cast, &self.cast.stage);
+        self.appoint(liar).await;
+        stage.record.count("standby: dishonest");
+        stage.set_lying(true);
+        let (chain, own) = (self.chain(), liar.key.public());
+        let net = stage.world.node("forger").start(None).net;
+        for order in [None, Some(liar.key.sign(chain.loss_order(own)))] {
+            let mut part = chain.part(0, None);
+            part.records.push(Record::Loss(liar.key.sign(chain.loss((own, own), 0, 0, order))));
+            let body = Request::Declare { group: chain.group(), chain: part }.to_bytes();
+            for (operator, replica) in cast.replicas() {
+                let (server, address) =
+                    (operator.key.public().0, operator.node(replica).address().into());
+                let call = Call {
+                    server,
+                    address,
+                    lane: Lane::Live,
+                    route: Route::Client,
+                    body: body.clone(),
+                };
+                let _ =
+                    timeout(seconds(1), async { net.call(call).await.ok()?.next().await }).await;
+            }
+        }
+        stage.dice.pause(1000..10_000).await;
+        let located = self.insist(|owner| async move { owner.locate().await }).await;
+        if located.last() != chain.last() {
+            stage.record.violate(Rule::Authority, "a standby has moved the group".into());
+        }
+        stage.set_lying(false);
+    }
+
+    /// Returns once its copy is whole on all its replicas.
+    async fn appoint(&self, standby: &Operator) {
+        let hint = &standby.hint();
+        self.insist(|owner| async move { owner.set_standby(Some(hint)).await }).await;
+        let ask = || self.insist(|owner| async move { owner.standby().await });
+        while ask().await.is_none_or(|standby| standby.lag.is_none()) {
+            sleep(ms(200)).await;
+        }
+        sleep(seconds(1)).await;
+    }
+
+    async fn move_to(&self, target: &Operator) {
+        let hint = &target.hint();
+        self.insist(|owner| async move { owner.move_to(hint).await }).await;
+    }
+
+    async fn rescue(&self, standby: &Operator) -> Tenure {
+        let hint = &standby.hint();
+        self.insist(|owner| async move { owner.rescue(Some(hint)).await }).await
+    }
+
+    /// Repeats a call of the owner's until it succeeds. The run's time limit ends it.
+    async fn insist<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        call: impl Fn(Group) -> F,
+    ) -> T {
+        loop {
+            let owner = self.cast.owner(0).expect("a keeper owns the group");
+            if let Ok(value) = self.cast.stage.vet(&owner, call(owner.clone()).await) {
+                return value;
+            }
+            sleep(ms(500)).await;
+        }
+    }
+
+    async fn mend(&self) {
+        faults::mend(&self.cast);
+        while self.cast.replicas().any(|(operator, replica)| operator.trouble(replica).is_some()) {
+            sleep(ms(50)).await;
+        }
+    }
+
+    fn chain(&self) -> Arc<Chain> {
+        let chains = self.cast.groups[0].handles.iter().filter_map(Group::chain);
+        chains.max_by_key(|chain| chain.records().len()).expect("the founder has it")
+    }
+
+    fn authority(&self) -> Arc<Operator> {
+        self.cast.operator(self.chain().current().server).clone()
+    }
+
+    /// The honest servers that could govern, and do not.
+    fn others(&self) -> Vec<Arc<Operator>> {
+        let (authority, all) = (self.authority(), self.cast.operators[..3].iter());
+        all.filter(|it| it.liar.is_none() && !Arc::ptr_eq(it, &authority)).cloned().collect()
+    }
+}
