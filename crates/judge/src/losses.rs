@@ -67,6 +67,14 @@ impl Record {
             let cut = last.and_then(|last| cuts.taking(run.stream, run.tenure, last));
             is_kept && cut.is_none_or(|cut| run.cut_back(cut, &self.claims))
         });
+        let views = self
+            .lost_snapshots
+            .iter()
+            .flat_map(|it| it.views.iter().map(|view| (it.reader, view.stream)));
+        let shown = FxHashSet::from_iter(views);
+        for Sighting { reader, circles, .. } in &mut self.sightings {
+            circles.retain(|circle| !shown.contains(&(*reader, *circle)));
+        }
         self.take_lost_writes(&cuts, group_of)
     }
 

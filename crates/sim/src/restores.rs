@@ -272,6 +272,8 @@ impl Run {
     fn take(&self, user: usize, event: Event) {
         let (record, view) = (&self.cast.stage.record, &mut self.views.lock()[user]);
         match event {
+            Event::Lost { stream, .. } | Event::Commits { stream, .. }
+                if stream != self.cast.groups[0].id.stream() => {}
             Event::Lost { positions, .. } => {
                 record.count("told of a lost cursor");
                 tracing::debug!("user {user} has lost {positions:x?}");

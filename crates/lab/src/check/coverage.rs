@@ -72,7 +72,11 @@ fn reads(plan: &Plan, record: &Record) -> Option<String> {
     let screens = readers(|kind| matches!(kind, ReadKind::Screen(..)));
     let pages = readers(|kind| kind == ReadKind::Page);
     let wants_screens = plan.scenario.clients.first_screen_commits > 0;
-    let online = record.visits.iter().filter(|visit| visit.outcome == Outcome::Finished);
+    let lost = record.answers.lost_snapshots.iter().map(|one| (one.group, one.reader));
+    let lost = FxHashSet::from_iter(lost);
+    let online = record.visits.iter().filter(|visit| {
+        visit.outcome == Outcome::Finished && !lost.contains(&(visit.group, visit.user))
+    });
     let unread = online.filter(|visit| {
         let who = (visit.group, visit.user);
         let is_owed_screen = wants_screens && matches!(visit.purpose, Purpose::Join { .. });

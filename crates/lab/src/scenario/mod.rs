@@ -128,8 +128,7 @@ impl Scenario {
             let problem = format!("it is longer than {FILE_BYTES_MAX} bytes");
             return Err(ScenarioError::Value { place: "the file".into(), problem });
         }
-        let scenario = Self::parse(&text)?;
-        Ok(scenario)
+        Self::parse(&text)
     }
 
     /// Parses and checks a file's text.
