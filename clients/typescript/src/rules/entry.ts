@@ -83,7 +83,18 @@ export function classOf({ kind }: Content): Class {
 }
 
 export function isByAuthority({ kind }: Content): boolean {
-  return ["Removal", "Expire", "Seal", "HandoffAborted", "Upgrade", "Close", "Home", "Loss", "Certify", "Standby"].includes(kind);
+  return [
+    "Removal",
+    "Expire",
+    "Seal",
+    "HandoffAborted",
+    "Upgrade",
+    "Close",
+    "Home",
+    "Loss",
+    "Certify",
+    "Standby",
+  ].includes(kind);
 }
 
 /** The home that this content gives its author. */
