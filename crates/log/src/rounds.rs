@@ -22,7 +22,7 @@ const BEAT: Duration = Duration::from_millis(3);
 const BURST: u32 = 8;
 
 pub async fn run(replica: Arc<Replica>) {
-    let (mut rounds, mut due) = (FuturesUnordered::new(), Instant::now());
+    let (mut rounds, mut due, mut last_origin) = (FuturesUnordered::new(), Instant::now(), None);
     loop {
         let mut waiting = tokio::select! {
             biased;
@@ -31,7 +31,10 @@ pub async fn run(replica: Arc<Replica>) {
         };
         waiting.retain(|(_, sender)| !sender.is_closed());
         let commands: usize = waiting.iter().map(|(batch, _)| batch.commands.len()).sum();
-        if commands > 1 || !rounds.is_empty() {
+        // A follower applies its batch before its round ends here, so its next one competes with nobody.
+        let origin = waiting.first().map(|(batch, _)| batch.origin);
+        let is_another = std::mem::replace(&mut last_origin, origin) != origin;
+        if commands > 1 || is_another && !rounds.is_empty() {
             due += due.elapsed().saturating_sub(BURST * BEAT) + BEAT;
         }
         rounds.push(round(&replica, waiting));

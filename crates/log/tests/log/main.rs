@@ -17,6 +17,7 @@ mod power_cuts;
 mod read_errors;
 mod refills;
 mod rollbacks;
+mod rounds;
 mod service;
 mod starts;
 mod time;

@@ -237,3 +237,51 @@ pub fn sort_distinct<V: MapValue>(rows: &mut Vec<Row<V>>) {
     rows.sort_by(Row::order);
     rows.dedup_by(|one, other| one.order(other).is_eq());
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::collection::{btree_map, vec};
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::MerkleMap;
+
+    impl MapValue for u8 {
+        fn rank(&self) -> u64 {
+            u64::from(*self)
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(64))]
+        #[test]
+        fn lists_and_branches_give_the_root_of_the_plain_trie(
+            rounds in vec((btree_map(0..60_u8, 0..200_u8, 0..50), 0..3), 1..8),
+        ) {
+            let (mut map, mut model) = (MerkleMap::default(), BTreeMap::new());
+            for (rows, way) in rounds {
+                let rows = Vec::from_iter(rows.into_iter().map(|(key, it)| (PublicKey([key; 32]), it)));
+                model.extend(rows.clone());
+                match way {
+                    0 => map.merge(rows.into_iter().collect()),
+                    1 => rows.into_iter().for_each(|(key, value)| map.insert(key, value)),
+                    _ => for (key, _) in rows {
+                        map.remove(&key);
+                        model.remove(&key);
+                    },
+                }
+                let mut plain = MerkleMap::rows(model.clone());
+                sort_distinct(&mut plain);
+                prop_assert_eq!((map.root(), map.len()), (hash_of(&plain, 0), plain.len() as u64));
+                let highest = plain.iter().map(Row::pair).max_by_key(|(_, value)| **value);
+                prop_assert_eq!(map.highest(), highest);
+                for key in (0..60).map(|key| PublicKey([key; 32])) {
+                    prop_assert_eq!(map.get(&key), model.get(&key));
+                    prop_assert_eq!(map.prove(&key).value(map.root(), &key), Ok(model.get(&key).copied()));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! Writers who compete share rounds, and one who is alone waits for none.
+
+use futures::future::join_all;
+use guildhall_testhost::run;
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::{Cluster, ms};
+
+#[test]
+fn a_lone_writer_waits_for_no_beat() {
+    run(async {
+        let cluster = Cluster::running(1).await;
+        cluster.world.set_delay(ms(1), ms(1));
+        sleep(ms(100)).await;
+        for replica in cluster.replicas() {
+            let began = Instant::now();
+            for _ in 0..100 {
+                cluster.propose(replica, b"alone").await.unwrap();
+            }
+            assert_eq!(began.elapsed(), ms(200), "replica {replica}");
+        }
+    });
+}
+
+#[test]
+fn writers_at_all_three_replicas_share_the_leaders_writes_to_disk() {
+    run(async {
+        let cluster = Cluster::running(1).await;
+        cluster.world.set_delay(ms(1), ms(1));
+        sleep(ms(100)).await;
+        let leader = cluster.node(cluster.leader().await);
+        let changes = async |gap_ms: u64| {
+            let (before, cluster) = (leader.disk().changes(), &cluster);
+            let write = |number: u64| async move {
+                sleep(ms(number * gap_ms)).await;
+                cluster.propose(number as usize % 3, b"shared").await.unwrap();
+            };
+            join_all((0..600).map(write)).await;
+            leader.disk().changes() - before
+        };
+        let (apart, together) = (changes(10).await, changes(1).await);
+        assert!(5 * together < 2 * apart, "{together} of {apart}");
+    });
+}
