@@ -37,4 +37,6 @@ A p99 of 4 ms needs more rounds, not fewer.
 
 **The rename stays.** It is 1.3% of a join. A snapshot that is copied over the files puts back all but their names, so any write with no new name could be undone unseen.
 
+The first rule took any unfinished round for competition. A follower applies its batch before the leader's round ends, so a lone writer there competed with itself.
+
 Not tried: segments that are filled beforehand, so that a sync needs no journal, and one lasting stream between replicas in place of a call for each message.
