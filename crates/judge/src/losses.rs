@@ -87,6 +87,7 @@ impl Record {
             write.receipt().and_then(|it| cuts.taking(write.stream, it.tenure, it.position))
         };
         let lost = Vec::from_iter(self.writes.extract_if(.., |write| cut(write).is_some()));
+        self.lost_entries.extend(lost.iter().map(|write| write.entry));
         let place =
             |write: &Write| write.receipt().map(|it| ((write.stream, it.position), it.tenure));
         let places = FxHashMap::from_iter(lost.iter().filter_map(place));
@@ -106,7 +107,7 @@ impl Record {
 }
 
 impl Run {
-    /// Drops what lies beyond `cut`. Returns whether anything is left.
+    /// Drops what lies beyond `cut`. Returns whether it began by then.
     fn cut_back(&mut self, cut: Cut, claims: &std::collections::BTreeSet<Claim>) -> bool {
         let id = |index: u64| {
             let position = cut.first_lost - cut.index + index;
@@ -123,6 +124,6 @@ impl Run {
             ranges.iter_mut().for_each(|range| range.end = range.end.min(cut.index));
             ranges.retain(|range| !range.is_empty());
         }
-        !self.positions.is_empty()
+        self.positions.start <= cut.index
     }
 }

@@ -195,6 +195,9 @@ pub struct Record {
     /// Those with a head that was declared lost, once they are [set aside](Self::apply_losses).
     #[serde(default)]
     pub lost_snapshots: Vec<Snapshot>,
+    /// Those of the lost writes. They were sent, so a copy that was still on its way may land.
+    #[serde(default)]
+    pub lost_entries: Vec<u64>,
 }
 
 impl Record {
@@ -204,7 +207,7 @@ impl Record {
             ($($list:ident),*) => { $(self.$list.append(&mut other.$list);)* };
         }
         append!(writes, snapshots, runs, listings, chains, sightings, disclosures, complaints);
-        append!(final_streams, final_groups, claims, lost_snapshots);
+        append!(final_streams, final_groups, claims, lost_snapshots, lost_entries);
         self.skew = self.skew.max(other.skew);
         self.is_partial |= other.is_partial;
     }

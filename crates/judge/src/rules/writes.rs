@@ -84,7 +84,8 @@ impl Judge<'_> {
 
     pub(super) fn check_final_streams(&mut self) {
         let evidence = self.evidence;
-        let sent = FxHashSet::from_iter(evidence.record.writes.iter().map(|write| write.entry));
+        let sent = evidence.record.writes.iter().map(|write| write.entry);
+        let sent = FxHashSet::from_iter(sent.chain(evidence.record.lost_entries.iter().copied()));
         for (stream, model) in (0..).zip(&evidence.streams) {
             let (group, at) = (evidence.context.group_of(stream), evidence.context.end());
             let subject = Subject { user: None, group, at };
