@@ -4,9 +4,9 @@ use std::io::{BufRead, BufReader};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use guildhall_client::{Client, Environment, Options};
+use guildhall_client::{Client, Environment, Options, View};
 use guildhall_net::{NetOptions, system_host};
-use guildhall_protocol::{InviteLink, Profile, SecretKey};
+use guildhall_protocol::{InviteLink, Profile, SecretKey, TailMode};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -111,4 +111,43 @@ fn join_and_light_reads_show_messages_with_their_names_and_not_the_joins_between
         let has_message = shown.contains("\"ada\": announcement");
         assert!(has_message && shown.matches(" joined").count() <= 1, "{command}: {shown}");
     }
+}
+
+#[test]
+fn one_connection_serves_all_of_a_users_groups_in_the_background() {
+    let world = World::new();
+    let (server, home) = (world.server("ember", 3), world.server("hearth", 1));
+    Runtime::new().unwrap().block_on(async {
+        let client = |seed, home| {
+            let environment = Environment::from(&system_host(NetOptions::user()));
+            Client::new(
+                SecretKey::from_seed([seed; 32]),
+                environment,
+                Options { home, ..<_>::default() },
+            )
+        };
+        let (ada, bob) = (world.user("ada"), client(2, Some(home.hint.clone())));
+        bob.register("bob").await.unwrap();
+        let mut states = Vec::new();
+        for number in 0..8 {
+            ada.ok(&format!("group create Guild{number} --server {}", server.hint));
+            let link = ada.invite(&format!("Guild{number}")).parse().unwrap();
+            states.push(bob.join(&link, &View::default()).await.unwrap().group().state());
+        }
+        // It takes one connection, and refuses any other.
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut hint = home.hint.clone();
+        let own =
+            std::mem::replace(&mut hint.addresses[0], listener.local_addr().unwrap().to_string());
+        tokio::spawn(async move {
+            let (mut near, _) = listener.accept().await?;
+            drop(listener);
+            tokio::io::copy_bidirectional(&mut near, &mut TcpStream::connect(own).await?).await
+        });
+        let (bob, view) =
+            (client(2, Some(hint)), View { tail: Some(TailMode::Heads), ..<_>::default() });
+        let resume = async |state| bob.restore(state).resume(&view).await.unwrap();
+        let sessions = futures::future::join_all(states.into_iter().map(resume)).await;
+        assert!(sessions.iter().all(|session| session.is_via_home()));
+    });
 }
