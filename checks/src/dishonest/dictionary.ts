@@ -53,6 +53,7 @@ export class Dictionary {
       known(Math.min(length(), 1) * KEY_BYTES);
       known(1 + 4 + 1);
       copy(Math.min(length(), 1) * (1 + 16));
+      copy(Math.min(length(), 1) * 16);
       copy(64 + 2 + 32 + 1);
       known(7);
     };

@@ -79,7 +79,12 @@ export async function thinPrying({ root, keep, den, note }: Stage): Promise<void
   const request = open(key, [group, hidden, absent]);
   for (const end of [1n, 4n, 5n, 6n, 1000n]) {
     const lengthFor = async (stream: string) => {
-      const held: Held["streams"] = [[stream, { runs: [[0n, end]], is_flowing: true, settings: null, seal: null }]];
+      const held: Held["streams"] = [
+        [
+          stream,
+          { runs: [[0n, end]], messages: [0n, 0n], skips: [0n, 0n], is_flowing: true, settings: null, seal: null },
+        ],
+      ];
       return (await spy.passThin(0, request, held)).length;
     };
     const [there, not] = [await lengthFor(hidden), await lengthFor(absent)];

@@ -51,7 +51,17 @@ export type Change = Infer<typeof Change>;
 const Held = struct({
   trunk: option(fixed(8)),
   streams: list(
-    pair(Hash, struct({ runs: list(pair(u64, u64)), is_flowing: bool, settings: option(Hash), seal: option(u64) })),
+    pair(
+      Hash,
+      struct({
+        runs: list(pair(u64, u64)),
+        messages: pair(u64, u64),
+        skips: pair(u64, u64),
+        is_flowing: bool,
+        settings: option(Hash),
+        seal: option(u64),
+      }),
+    ),
   ),
   staples: option(Hash),
 });
