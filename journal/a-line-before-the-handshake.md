@@ -67,9 +67,24 @@ before the limit on accepts and the last rule above. Other changes lie between t
 | 3,000 through homes | 992; 1,301 | 40; 95 |
 | 10,000 through homes | 716; 577 | 8; 49 |
 
+With the limit on accepts and the last rule, and writers who connect first, in one run each on another such machine:
+
+| Offered a second | Joins served | Commits |
+|---|---|---|
+| 3,000 direct | 694 | All, with a p99 of 97 ms |
+| 10,000 direct (void) | 71, and about 15 from the fourth second on | Over 1% unanswered |
+| 10,000 through homes | 990, falling to about 650 | Over 1% unanswered |
+
+So the limit on accepts did not mend ten times capacity. That run was not profiled.
+
+| One run each | Outcome |
+|---|---|
+| `blackout-small.toml` | Valid, and every gate held. The tasks under way were back to their calm number within 10 s, but five budgets were missed, and `recover_s` was 46. |
+| `extra/blackout-long-small.toml` | **Void**: the generator was 1 s late. 145 deadlines were missed, and as many pages. The backlog of 60,000 tasks did not fall while the load lasted. The cause was not traced. |
+
 ## Left
 
-- **90% of capacity is held only at three times, through homes.** Each caller who waits still costs an accept, a parsed hello, a task and fresh memory. A line of bare sockets would cost less. It was not built.
+- **90% of capacity is held only through homes, and at ten times only on average.** Each caller who waits still costs an accept, a parsed hello, a task and fresh memory. A line of bare sockets would cost less. It was not built.
 - A member with no connection waits in the same line as joiners, and has the same odds.
 - The TypeScript client waits in line, but keeps its other dials until it has an answer, and dials anew in each round of a search.
 - A direct joiner who has waited for 2 s asks the link's other hints for the chain, which is most of the 0.7 further dials.
