@@ -25,6 +25,16 @@ During a catch-up some streams are ahead of others, so a rescue just then can ke
 
 **The dead source.** A reopening waits 5 s for each silent witness, and a rescue always has one. So a copy's source is waited for only if nobody else answers. Another dead witness still costs 5 s.
 
-**Figures,** from one debug run of `scenarios/extra/standby-small.toml` on a busy machine: the handoff took 1.0 s, the rescue lost 58 ms, and the first join came 30 ms after the order. 100 seeds of `--focus Standbys` passed.
+**Figures,** from `scenarios/standby.toml`, on 32 cores with a load of 30 to 90. No gate was violated, and no run met every budget. Seeds 1 and 2 were void by a fault of the judge, since mended.
+
+| Seed | Handoff, 5 million commits (2 s) | Lost (2,000 ms) | Order to first join | Join p99 (50 ms) | Commit p99 (25 ms) | Recovery (3 s) |
+|---|---|---|---|---|---|---|
+| 1 | 1.21 | 142 | 0.23 s | 1,747 | 1,331 | 39.3 |
+| 2 | 1.05 | 103 | 0.09 s | 117 | 107 | 21.0 |
+| 3 | 1.11 | 226 | 0.11 s | 636 | 574 | 10.9 |
+| 4 | 1.52 | 197 | 0.04 s | 704 | 545 | 5.5 |
+| 5 | 1.04 | 41 | 0.05 s | 29 | 19 | 3.2 |
+
+How much of the misses is the load is not known. 100 seeds of the simulation's `--focus Standbys` passed.
 
 **Left.** Each cut hashes every head of the group. An idle group with a standby wakes four times a second, and writes to the standby's log every 10 s. Only the leader feeds, with no stand-in. The lag is shown to the owner's first key, also after she has replaced it.

@@ -119,6 +119,9 @@ impl Run {
         let id_sum = lost.fold(self.id_sum, Digest::wrapping_sub);
         let last = self.delivered().take_while(|index| *index < cut.index).last();
         (self.mark, self.id_sum) = (last.and_then(|last| Some((last, id(last)?))), id_sum);
+        if self.expect == Expect::EndsBefore(self.positions.end) {
+            self.expect = Expect::EndsBefore(cut.index);
+        }
         self.positions.end = cut.index;
         for ranges in [&mut self.flipped, &mut self.skipped] {
             ranges.iter_mut().for_each(|range| range.end = range.end.min(cut.index));
