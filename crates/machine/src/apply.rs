@@ -115,6 +115,9 @@ impl View {
             tracing::error!(%group, "standing down: this server's data is older than the group's chain");
             self.set_phase(id, Phase::Halted(Halt::LongerChain), changes);
         }
+        if known.chain.provisions().standby.is_some() && self.groups.contains_key(&last) {
+            changes.phases.insert(last);
+        }
         self.directory.insert(group, Arc::new(known));
         self.erase_if_dismissed(group, changes);
         Outcome::Done

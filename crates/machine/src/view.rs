@@ -42,7 +42,7 @@ pub struct Changes {
     pub readers: Vec<(TenureId, PublicKey)>,
     /// Those of them who have been made an offer.
     pub offered: Vec<(TenureId, PublicKey)>,
-    /// Tenures that changed phase or went away.
+    /// Tenures that changed phase, went away, or have a new record for their standby.
     pub phases: BTreeSet<TenureId>,
     /// Tenures that have begun, or have news of a home.
     pub homes: BTreeSet<TenureId>,

@@ -230,6 +230,28 @@ fn it_follows_the_next_authority_with_the_copy_that_it_has_also_through_restarts
 }
 
 #[test]
+fn it_goes_on_following_after_a_record_that_is_not_about_it() {
+    for passes_ownership in [false, true] {
+        run(async {
+            let it = Guarded::new().await;
+            let (scene, heir) = (&it.scene, &it.member.group);
+            if passes_ownership {
+                scene.owner.pass_ownership(scene.stream, heir.client().user()).await.unwrap();
+            } else {
+                scene.owner.set_standing_order(false).await.unwrap();
+            }
+            scene.say("after the record").await;
+            sleep(seconds(1)).await;
+            scene.first.crash_all();
+            let owner = if passes_ownership { heir } else { &scene.owner };
+            owner.rescue(Some(&it.standby.hint())).await.unwrap();
+            let said = texts(&history(owner, scene.stream).await);
+            assert!(said.contains(&"after the record".into()));
+        });
+    }
+}
+
+#[test]
 fn a_standby_that_is_far_behind_a_purge_can_rescue_at_every_moment_of_catching_up() {
     for is_interrupted in [true, false] {
         run(async {
