@@ -360,3 +360,18 @@ Another model, which wrote none of these, read each against its commit.
 | Vectors of light tails ("Give tails the skip that pages have") | As strict for the rules that remain, with two more lies. "Changes out of order" went with its check, and the roots that result must still link. "New settings left out" went with its field. |
 | The page, back to its floor ("Name a page's authors in one request…") | As strict: the exact positions, from another client's history. |
 | The page's `keys.test.ts`, in that commit | **Looser, as the page is.** It finds the certificate in the command line's history. Nothing now tests that a user of the page sees a key replaced, which `docs/keys.md` says that members do. Left. |
+
+## Standbys, overrulings and overload
+
+Another model, which wrote none of these, read each against its commit.
+
+| Change | Verdict |
+|---|---|
+| `recovery.test.ts` (`8244e453`) | Right: two losses by `--anyway` from one backup tie. **A little looser.** The second backup has the recovery key, so no loss now undoes that and the later key together. Left. |
+| K441 in `stranded.rs` (`2f5204be`) | Stricter: the exact refusal, her next record, the history and an audit. It no longer demands that her order alone succeed, which with no witness it must not. |
+| `continuity.rs` (`2f5204be`) | Stricter. The chains of a stolen key and a former owner, which were undecided, must now fail to verify. |
+| K55 in `overload.rs` (`065d1d24`) | The workloads and limits are the same. **The model is kinder:** a closed handshake sends no further flight, which is true of TCP, and a client learns how long it queued. Whether the old client fails on this model was not run. |
+| `large_requests_that_wait_are_capped…` (`28232264`) | As strict: as many requests, as large, and the same assertions. |
+| Two tests of `net` take an HTTP/2 user (`07ea00bc`) | As strict for HTTP/2. They say nothing of the thin framing, which Rust's users now speak. |
+| The lab's `Timeline::waited` (`eabafbc7`) | It follows the scenarios' rule for a user's clock, and changes no gate. But it lowers the commit and tail figures of every scenario with an outage of a whole server, so those cannot be compared with earlier ones. |
+| What a rescue excuses (`eabafbc7`, `750371f2`) | A run with no rescue is judged as before, and an unordered loss excuses nothing. **Looser than its reason** for a user whose join or removal was lost: all their refusals and banned returns are excused, at any time. No planted fault tests it. Left. |
