@@ -20,7 +20,7 @@ It took three tries.
 |---|---|
 | The hash of the rival's last strong record | It had to be signed by the owner key of both branches. A phrase saved after the backup made those differ ([K440](K440-a-saved-phrase-stopped-a-reopened-group.md)). |
 | That, under a second signature | A new owner has no key on the copy's branch at all ([K441](K441-a-new-owner-cannot-overrule.md)). |
-| **The rival's records** | Not yet tried by anyone else |
+| **The rival's records** | By reading both clients, no way for a former owner, a replaced key or a server to move a reader who knows the present owner key. But after two overrulings, a reader who had missed the first saw two strong branches, and stayed for good. An order now also leaves what its rival had left. |
 
 Both finds had one cause: the copy's branch did not know who the owner had become. With the records it verifies that itself, so the second signature went, and a reader who holds only the start of the overruled branch moves too.
 The records are carried as bytes, so decoding does not nest, and 16 KiB for a whole chain bounds the checking. That is about 45 handoffs. The order states the rival's owner and provisions, or each rebuilding of a stored chain would check every earlier overruling again, in time that doubles with each.

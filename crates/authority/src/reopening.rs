@@ -15,8 +15,8 @@ use guildhall_flow::{RETRY_MAX, WAIT_LIMIT, backoff};
 use guildhall_host::Lane;
 use guildhall_machine::{Command, Group, Known, NoCopy, Outcome, Phase, TenureId};
 use guildhall_protocol::{
-    Amendment, Chain, ChainPart, Contest, Frame, GroupId, Hint, Loss, LossOrder, Problem,
-    Provision, PublicKey, Record, Request, SecretKey, Signed, Time,
+    Amendment, Chain, ChainPart, Contest, Cosignature, Frame, GroupId, Hint, Loss, LossOrder,
+    Problem, Provision, PublicKey, Record, Request, SecretKey, Signed, Time,
 };
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
 use parking_lot::Mutex;
@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::Authority;
+use crate::certificates::has_present_key;
 use crate::peers::Peer;
 
 /// Groups that are reopened at once.
@@ -120,6 +121,7 @@ impl Authority {
         self: &Arc<Self>,
         chain: ChainPart,
         order: Signed<LossOrder>,
+        cosignature: Option<Cosignature>,
     ) -> Answer<Frame> {
         let (replica, group, own) = (&self.replica, order.value.group, order.value.server);
         if own != replica.config.key.public() {
@@ -148,6 +150,8 @@ impl Authority {
             let claim = order.claim(known.chain.provisions().owner_key);
             if !copy.may_declare_loss(&branch, own, true)
                 || !replica.signatures.holds(group, claim).await
+                || claim.key == known.chain.owner()
+                    && !has_present_key(copy, claim.key, claim.digest, cosignature)
                 || due.overrules.is_some_and(|left| !branch.admits_overruling(&left))
                 || copy.is_unfinished_copy()
             {

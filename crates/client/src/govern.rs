@@ -214,10 +214,13 @@ impl Group {
         if matches!(end, End::Missed) {
             end = self.attempt(chain, &order, target, &terms, Start::After).await;
         }
-        self.successor(chain, target).ok_or(match end {
-            End::Missed => Error::HandoffFailed(HandoffOutcome::Declined),
-            End::Other(error) => error,
-        })
+        match (self.successor(chain, target), end) {
+            // A rescue came first, and may have lost commits.
+            (Some(Tenure { copied: Some(_), .. }), _) => Err(Refusal::StaleChain.into()),
+            (Some(tenure), _) => Ok(tenure),
+            (None, End::Missed) => Err(Error::HandoffFailed(HandoffOutcome::Declined)),
+            (None, End::Other(error)) => Err(error),
+        }
     }
 
     /// Begins an attempt at `order`, or finds one under way, and waits for its end.

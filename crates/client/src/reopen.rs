@@ -49,7 +49,8 @@ impl Group {
             }
             let due = chain.loss_order_for(link.server(), &copy);
             let order = self.client().owner_key(&chain)?.sign(due.clone());
-            let request = Request::Reopen { chain: chain.part(0, None), order };
+            let cosignature = self.client().keyring().cosign(&due);
+            let request = Request::Reopen { chain: chain.part(0, None), order, cosignature };
             let part = self.chain_from(&link, &request).await?;
             let rival = chain.rival(&part).filter(|it| !chain.contest(it).is_better());
             if let Some(rival) = rival.filter(|_| due.overrules.is_none()) {

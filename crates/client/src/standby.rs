@@ -69,7 +69,8 @@ impl Group {
         let Some(server) = chain.provisions().standby else { return Ok(None) };
         let (hint, client) = (self.standby_hint(server).await?, self.client());
         let word = Endorsement { server, group: self.id(), chain: chain.part(0, None) };
-        let request = Request::Lag(client.keyring().first().sign(word));
+        let cosignature = client.keyring().cosign(&word);
+        let request = Request::Lag { word: client.keyring().first().sign(word), cosignature };
         let Frame::Lag(lag_s) = client.call(&client.link(&hint), &request).await? else {
             return Err(Error::Lied { server, lie: Lie::Shape });
         };

@@ -75,6 +75,14 @@ impl Keys {
     }
 }
 
+/// A later key's signature beside the first key's, where a chain names that one. A thief keeps it too.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cosignature {
+    pub certificate: Box<Certificate>,
+    pub signature: Signature,
+}
+
 /// Which of its author's keys has signed an entry.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Signer {

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Certificate, Content, Entry, GroupId, Keys, Note, Phrase, PublicKey, Sealed, SecretKey, Signer,
-    StreamId, Vault,
+    Certificate, Content, Cosignature, Entry, GroupId, Keys, Note, Phrase, PublicKey, Sealed,
+    SecretKey, Signer, StreamId, Tagged, Vault,
 };
 
 /// A user's keys. It is secret, and serializes without the phrase.
@@ -145,6 +145,12 @@ impl Keyring {
     /// The certificate that a request must carry. The first key needs none.
     pub fn credential(&self) -> Option<Box<Certificate>> {
         self.certificate.as_ref().filter(|it| it.number > 0).cloned()
+    }
+
+    /// The signing key's word for `value`, unless that is the first key.
+    pub fn cosign(&self, value: &impl Tagged) -> Option<Cosignature> {
+        let certificate = self.credential()?;
+        Some(Cosignature { certificate, signature: self.signing.sign_digest(&value.digest()) })
     }
 
     /// What a group keeps of the user, once it is up to date.

@@ -66,7 +66,7 @@ mod window;
 pub use amendment::{Amendment, Provision, Provisions, STANDING_CHARTER_VERSION};
 pub use annex::Annex;
 pub use branches::{Contest, Endorsement};
-pub use certificate::{ByUser, Certificate, Keys, Signer, recovery_id};
+pub use certificate::{ByUser, Certificate, Cosignature, Keys, Signer, recovery_id};
 pub use chain::{
     Card, Chain, ChainError, ChainPart, Charter, Genesis, Handoff, Order, OwnerChange,
     RECORD_VERSION, Record, Succession, Tenure,

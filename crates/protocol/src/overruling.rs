@@ -23,10 +23,12 @@ pub struct Overruling {
 }
 
 impl Overruling {
-    /// Whether the record with this hash is among those that are left.
+    /// Whether the record with this hash is among those that are left, or that those had left.
     pub(crate) fn leaves(&self, record: Hash) -> bool {
-        decode::<Vec<Record>>(&self.records)
-            .is_ok_and(|all| all.iter().any(|it| it.digest() == record))
+        let has = |it: &Record| {
+            it.digest() == record || it.overruling().is_some_and(|inner| inner.leaves(record))
+        };
+        decode::<Vec<Record>>(&self.records).is_ok_and(|all| all.iter().any(has))
     }
 }
 

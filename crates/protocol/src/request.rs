@@ -69,7 +69,7 @@ pub enum Request {
     /// To a witness, from a server that is about to go on from a copy: file this chain.
     Declare { group: GroupId, chain: ChainPart },
     /// From the owner, to a server that holds a stopped copy: go on from it.
-    Reopen { chain: ChainPart, order: Signed<LossOrder> },
+    Reopen { chain: ChainPart, order: Signed<LossOrder>, cosignature: Option<crate::Cosignature> },
     /// From the owner, to the authority: any amendment that names no standby.
     Amend(Signed<crate::Amendment>),
     /// From anyone, to the authority: commit this certificate, if it is news.
@@ -83,7 +83,7 @@ pub enum Request {
     /// From the owner, to the authority: make the server at `hint` the standby.
     Appoint { amendment: Signed<crate::Amendment>, hint: Hint },
     /// From the owner, to the standby: file this chain, and say how far behind the copy is.
-    Lag(Signed<Endorsement>),
+    Lag { word: Signed<Endorsement>, cosignature: Option<crate::Cosignature> },
 }
 
 /// What a home carries. Its tenure is the least that may answer.

@@ -97,8 +97,8 @@ impl ServesUsers for Server {
             Request::Declare { group, chain } => {
                 Box::pin(self.authority.declare(group, chain)).await?
             }
-            Request::Reopen { chain, order } => {
-                Box::pin(self.authority.reopen(chain, order)).await?
+            Request::Reopen { chain, order, cosignature } => {
+                Box::pin(self.authority.reopen(chain, order, cosignature)).await?
             }
             Request::Amend(signed) => Box::pin(self.authority.amend(signed)).await?,
             Request::Certify { group, tenure, user, certificate } => {
@@ -108,7 +108,9 @@ impl ServesUsers for Server {
             Request::Appoint { amendment, hint } => {
                 Box::pin(self.authority.appoint(amendment, Some(hint))).await?
             }
-            Request::Lag(signed) => Box::pin(self.authority.lag(signed)).await?,
+            Request::Lag { word, cosignature } => {
+                Box::pin(self.authority.lag(word, cosignature)).await?
+            }
             Request::Lookup(lookup) => self.home.lookup(lookup).await?,
             Request::Register(registration) => Box::pin(self.register(registration)).await?,
             Request::Deposit(signed) => Box::pin(self.deposit(signed)).await?,

@@ -140,8 +140,7 @@ export class Chain {
   /** Whether the owner of `rival` has left it for this branch, and signed nothing there since. */
   private overrules(rival: Chain, fork: number): boolean {
     const { lastStrong } = rival;
-    const left = this.records.slice(fork).flatMap((record) => overrulingOf(record) ?? []);
-    return left.flatMap(recordsOf).some((record) => hash.record(record) === lastStrong);
+    return leftBy(this.records.slice(fork)).some((record) => hash.record(record) === lastStrong);
   }
 
   /**
@@ -208,6 +207,12 @@ export class Chain {
     ];
     return new Chain(this.group, records, owner, provisions, tenures, current, hashes);
   }
+}
+
+/** The records that the overrulings among `records` leave, and all that those had left. */
+function leftBy(records: readonly ChainRecord[]): ChainRecord[] {
+  const branches = records.flatMap((record) => overrulingOf(record) ?? []).map(recordsOf);
+  return branches.flatMap((left) => [...left, ...leftBy(left)]);
 }
 
 function recordsOf(left: Overruling): readonly ChainRecord[] {

@@ -6,14 +6,15 @@ use guildhall_flow::WAIT_LIMIT;
 use guildhall_host::{Lane, Route};
 use guildhall_machine::{Command, Known, Phase, TargetStep, TenureId, footprint};
 use guildhall_protocol::{
-    Amendment, Card, Chain, Endorsement, Frame, GroupId, Hint, Problem, Provision, PublicKey,
-    Record, Signature, Signed,
+    Amendment, Card, Chain, Cosignature, Endorsement, Frame, GroupId, Hint, Problem, Provision,
+    PublicKey, Record, Signature, Signed,
 };
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
 
 use super::mandate::check_admission;
 use crate::Authority;
+use crate::certificates::has_present_key;
 use crate::peers::Peer;
 
 /// Links `records`, whose last tenure must be the `caller`'s. Any server can call, so their
@@ -138,18 +139,25 @@ impl Authority {
 
     /// Files the owner's chain, and tells her how far behind the copy is. That weighs the hidden
     /// circles, so anyone else gets one answer whatever is held.
-    pub async fn lag(self: &Arc<Self>, word: Signed<Endorsement>) -> Answer<Frame> {
+    pub async fn lag(
+        self: &Arc<Self>,
+        word: Signed<Endorsement>,
+        cosignature: Option<Cosignature>,
+    ) -> Answer<Frame> {
         let (replica, group) = (&self.replica, word.value.group);
         self.endorse(word.clone()).await?;
         let known = replica.known(group).ok_or(Problem::UnknownGroup)?;
-        let provisions = known.chain.provisions();
-        if provisions.standby != Some(word.value.server)
-            || !replica.signatures.holds(group, word.claim(known.chain.owner())).await
+        let (shard, claim) = (replica.shard(group), word.claim(known.chain.owner()));
+        let copy = shard.view().copy_for(&known.chain).ok().cloned();
+        if known.chain.provisions().standby != Some(word.value.server)
+            || !replica.signatures.holds(group, claim).await
+            || copy
+                .as_ref()
+                .is_some_and(|it| !has_present_key(it, claim.key, claim.digest, cosignature))
         {
             return Err(Problem::NotAllowed.into());
         }
-        let shard = replica.shard(group);
-        let cut = shard.view().copy_for(&known.chain).ok().and_then(|it| it.tenure.last_cut());
+        let cut = copy.and_then(|it| it.tenure.last_cut());
         Ok(Frame::Lag(cut.map(|cut| shard.log.now().saturating_sub(cut))))
     }
 }

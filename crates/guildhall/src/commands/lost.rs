@@ -96,7 +96,7 @@ pub async fn reopen(account: &mut Account, name: &str, server: Option<Hint>) -> 
 
 pub async fn rescue(account: &mut Account, name: &str, server: Option<Hint>) -> Outcome {
     let group = open(account, name)?;
-    let no_copy = "its copy never became whole; if the group's server is lost, its operator must restore a backup";
+    let no_copy = "repeat this if a handoff to it was under way; if its copy never became whole and the group's server is lost, that one's operator must restore a backup";
     declare_loss(account, &group, group.rescue(server.as_ref()), ("Rescued", no_copy)).await?;
     account.output.note(super::standby::NONE);
     Ok(())

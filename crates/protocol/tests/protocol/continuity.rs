@@ -265,7 +265,7 @@ pub fn contests() -> Value {
     let branches: [&[Step]; _] =
         [&[], &[weak], &[weak, weak, weak], &[higher], &[ordered], &[weak, Step::Handoff("b")]];
     let chains = branches.map(|steps| then(&founded(STANDING_CHARTER_VERSION), steps));
-    let chains = [&chains[..], &overrulings(), &protected()].concat();
+    let chains = [&chains[..], &overrulings(), &protected(), &[overruled_in_turn()]].concat();
     let row = |ours: &Chain| {
         let others = chains.iter().map(|other| ours.contest(other));
         let records = hex::encode(encode(ours.records()));
@@ -337,6 +337,23 @@ fn only_its_present_owner_overrules_a_branch_and_only_until_her_next_record_ther
     assert_eq!(both(&passed, &of_moved), [Contest::Undecided; 2]);
     // Nor does it help Olga to make Ada the owner of that branch too.
     assert_eq!(both(&passed, &then(&of_moved, &[Step::PassToAda])), [Contest::Undecided; 2]);
+}
+
+/// The branch by which Olga overrules the one by which she had overruled her handoff.
+fn overruled_in_turn() -> Chain {
+    let [.., of_moved, _] = overrulings();
+    let copy = then(&founded(STANDING_CHARTER_VERSION), &[Step::Loss("a", 2, None)]);
+    let order = key("olga").sign(of_moved.loss_order_for(id("a"), &copy));
+    let loss = copy.loss((id("a"), id("tenure")), 0, 60, Some(order));
+    copy.appended(&[Record::Loss(key("a").sign(loss))]).unwrap()
+}
+
+#[test]
+fn a_reader_who_missed_the_first_of_two_overrulings_moves_too() {
+    let ([moved, later, passed, of_moved, _], last) = (overrulings(), overruled_in_turn());
+    let both = |one: &Chain| [one.contest(&last), last.contest(one)];
+    assert_eq!([&moved, &of_moved].map(both), [[Contest::Wins, Contest::Loses]; 2]);
+    assert_eq!([&later, &passed].map(both), [[Contest::Undecided; 2]; 2]);
 }
 
 #[test]

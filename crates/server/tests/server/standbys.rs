@@ -299,8 +299,8 @@ fn it_signs_no_rescue_before_its_copy_is_whole_and_tells_only_the_owner_when_tha
         let word = Endorsement { server, group: chain.group(), chain: chain.part(0, None) };
         let order = stranger.sign(chain.loss_order(server));
         let requests = [
-            Request::Lag(stranger.sign(word)),
-            Request::Reopen { chain: chain.part(0, None), order },
+            Request::Lag { word: stranger.sign(word), cosignature: None },
+            Request::Reopen { chain: chain.part(0, None), order, cosignature: None },
         ];
         let probe = async || {
             for request in &requests {
@@ -349,12 +349,59 @@ fn a_former_owner_gets_no_rescue_and_a_new_one_finds_the_standby_by_herself() {
         scene.first.crash_all();
 
         let order = key_of("owner").sign(chain.loss_order(it.standby.key()));
-        let request = Request::Reopen { chain: chain.part(0, None), order };
+        let request = Request::Reopen { chain: chain.part(0, None), order, cosignature: None };
         scene.wire(None).call((&it.standby, 0), &request).await;
         let refused = former.rescue(Some(&it.standby.hint())).await;
         assert_eq!((refused, it.standby.status(0).groups), (Err(Refusal::NotAllowed.into()), 0));
         assert_eq!(heir.rescue(None).await.unwrap().owner, heir.client().user());
         assert_eq!(heir.snapshot().await.unwrap().streams()[0].member().role, Role::Owner);
+    });
+}
+
+#[test]
+fn a_new_owners_replaced_key_neither_sees_the_lag_nor_rescues() {
+    run(async {
+        let it = Guarded::new().await;
+        let (scene, standby) = (&it.scene, it.standby.hint());
+        scene.join(&scene.resident(&it.home).await).await;
+        let first = it.member.group.client().keyring().clone();
+        let [present, forged] =
+            [1, 2].map(|seed| first.with_recovery([seed; 16]).unwrap().replacement(0).unwrap());
+        let under = |keys: &Keyring| {
+            let client = it.member.group.client().with_keys(keys.clone());
+            client.restore(it.member.group.state())
+        };
+        under(&present).announce_keys().await.unwrap();
+        scene.owner.pass_ownership(scene.stream, first.user()).await.unwrap();
+        it.member.group.locate().await.unwrap();
+        sleep(seconds(1)).await;
+        scene.first.crash_all();
+
+        let declined = Error::Declined { server: standby.server, problem: Problem::NotAllowed };
+        for thief in [under(&first), under(&forged)] {
+            assert_eq!(thief.rescue(Some(&standby)).await, Err(declined.clone()));
+            assert_eq!(thief.standby().await, Err(declined.clone()));
+        }
+        assert_eq!(it.standby.server(0).reopen(true).await, Ok(vec![]));
+        let heir = under(&present);
+        heir.add_hint(standby.clone());
+        assert!(heir.standby().await.unwrap().unwrap().lag.is_some());
+        assert_eq!(heir.rescue(None).await.unwrap().loss, 1);
+    });
+}
+
+#[test]
+fn a_handoff_that_a_rescue_overtakes_is_not_reported_as_done() {
+    run(async {
+        let it = Guarded::new().await;
+        let scene = &it.scene;
+        let other = scene.owner.client().restore(scene.owner.state());
+        part(scene, &scene.first, &it.standby);
+        let wait = order(scene, &it.standby);
+        sleep(ms(100)).await;
+        other.rescue(None).await.unwrap();
+        scene.world.heal();
+        assert_eq!(wait.await.unwrap(), Err(Refusal::StaleChain.into()));
     });
 }
 

@@ -163,12 +163,15 @@ impl Twin {
         wire.tenure += 1;
         let mut requests = vec![
             Request::Chain { group, known: 0, last: None },
-            Request::Reopen { chain: part.clone(), order: outsider.sign(chain.loss_order(server)) },
-            Request::Lag(outsider.sign(guildhall_protocol::Endorsement {
-                server,
-                group,
-                chain: part,
-            })),
+            Request::Reopen {
+                chain: part.clone(),
+                order: outsider.sign(chain.loss_order(server)),
+                cosignature: None,
+            },
+            Request::Lag {
+                word: outsider.sign(guildhall_protocol::Endorsement { server, group, chain: part }),
+                cosignature: None,
+            },
         ];
         let streams = self.unseen().into_iter().chain([self.scene.stream]);
         requests.extend(streams.map(|stream| wire.ask(&outsider, Operation::Read(whole(stream)))));
