@@ -79,7 +79,7 @@ function describe(
     case "Upgrade":
       return ["The server moved this stream to a newer format"];
     case "Close":
-      return ["This circle is empty, and closed"];
+      return ["The last member went, and the server closed this circle"];
     case "Leave":
       return [author, " left"];
     case "Kick":

@@ -37,7 +37,7 @@ impl Cut {
             return None;
         }
         let (id, stream) = (stream, self.group.streams.get(&stream)?);
-        let member = stream.state().roster.get(&user)?;
+        let member = stream.state().roster.get(&user).filter(|_| !self.group.is_dormant(stream))?;
         Some(Grant {
             stream: stream.clone(),
             user,

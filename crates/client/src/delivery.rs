@@ -158,7 +158,7 @@ impl Delivery {
         if self.mode != TailMode::Full {
             // A page brings its first and last slot, whatever they hold.
             let user = Some(self.group.client().user());
-            let is_own = |entry: &Entry| entry.admits().or(entry.removes()) == user;
+            let is_own = |entry: &Entry| entry.admits().or(entry.shuts_out()) == user;
             commits.retain(|it| !it.is_skippable() || it.entry().is_some_and(is_own));
         }
         let stream = head.stream;

@@ -234,6 +234,9 @@ fn repeat(members: &mut MerkleMap<Member>, settings: &mut Settings, commit: &Com
         Content::Certify { user, certificate } => {
             members.update(user, |member| member.certify(certificate.keys(*user), joined))
         }
+        Content::Close(closing) => {
+            members.update(&closing.user, |member| member.demoted = Some(joined))
+        }
         Content::SetRole { user, role } => {
             members.update(user, |member| member.set_role(*role, entry, joined))
         }

@@ -354,7 +354,7 @@ impl Session {
     }
 
     fn removes_user(&self, commit: &Commit) -> bool {
-        commit.entry().and_then(Entry::removes) == Some(self.group.client().user())
+        commit.entry().and_then(Entry::shuts_out) == Some(self.group.client().user())
     }
 
     fn advanced(&mut self, head: Head, mut commits: Vec<Commit>) {

@@ -43,7 +43,8 @@ impl Start {
                 Self::Returned(cursor.raised(floor).capped(end))
             }
             Progress::At(cursor) => Self::Continued(cursor.raised(floor).capped(end)),
-            Progress::Left(next) => Self::Entered(Cursor::at(next.min(joined).max(floor))),
+            Progress::Left(next) if next > end => Self::Entered(Cursor::at(joined)),
+            Progress::Left(next) => Self::Entered(Cursor::at(next.max(floor))),
             Progress::Unread if is_resumed => Self::Entered(Cursor::at(screen.min(first))),
             Progress::Unread => Self::First(Cursor::at(screen)),
         }

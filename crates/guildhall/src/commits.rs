@@ -241,7 +241,7 @@ impl Names {
             Content::Home { home, .. } => {
                 format!("noted the addresses of the home {}", short(home))
             }
-            Content::Close(_) => "closed the empty circle".into(),
+            Content::Close(_) => "closed the circle, whose last member had gone".into(),
             Content::Loss { first_lost, .. } => {
                 format!("went on from a copy; any commits from {first_lost} until here are lost")
             }

@@ -116,6 +116,7 @@ pub struct StreamModel<'a> {
     pub has_unknown_purges: bool,
     members: FxHashMap<UserNumber, Membership>,
     values: Vec<(u64, Values)>,
+    closings: Vec<(UserNumber, u64)>,
     purges: Purges,
     saved: Knowledge,
     prefixes: Vec<Prefix>,
@@ -147,6 +148,7 @@ impl<'a> StreamModel<'a> {
             has_unknown_purges,
             members,
             values,
+            closings: Vec::new(),
             purges,
             saved,
             prefixes,
@@ -168,6 +170,9 @@ impl<'a> StreamModel<'a> {
                 state.breaches.push((position, Breach::RepeatedEntry));
             }
             state.moderate(position, slot);
+            if let Fact::Close(user) = slot.fact {
+                self.closings.push((user, position));
+            }
             match slot.fact {
                 Fact::Message => {}
                 Fact::Expire { before } => {
@@ -258,6 +263,12 @@ impl<'a> StreamModel<'a> {
     /// The digest of a member's row after the commit at `position`.
     pub fn row(&self, user: UserNumber, position: u64) -> Option<Digest> {
         latest(&self.members.get(&user)?.rows, position)
+    }
+
+    /// Where the circle was closed in the name of `user` during `stay`.
+    pub fn closings(&self, user: UserNumber, stay: &Stay) -> impl Iterator<Item = u64> {
+        let own = self.closings.iter().filter(move |it| it.0 == user && stay.holds_at(it.1));
+        own.map(|(_, position)| *position)
     }
 
     pub fn stays(&self, user: UserNumber) -> &[Stay] {

@@ -17,8 +17,9 @@ pub struct Circles {
     offers: OrdSet<(PublicKey, StreamId)>,
     /// Closed circles, by their last member and when they went.
     closed: OrdSet<(PublicKey, Time, StreamId)>,
-    /// Those with no member. One that was emptied in format 1 is not closed.
-    empty: OrdSet<StreamId>,
+    /// Those with no member, or none but the one in whose name they were closed. One that was
+    /// emptied in format 1 is not closed.
+    deserted: OrdMap<StreamId, Option<Closing>>,
 }
 
 fn offered(state: &State) -> impl Iterator<Item = PublicKey> {
@@ -67,8 +68,8 @@ impl Circles {
         self.offers.range(range).map(|(_, circle)| *circle)
     }
 
-    pub fn empty(&self) -> impl Iterator<Item = &StreamId> {
-        self.empty.iter()
+    pub fn deserted(&self) -> impl Iterator<Item = &StreamId> {
+        self.deserted.keys()
     }
 
     /// The circles that `user` was the last to leave. One counts for as long as it must be kept, and
@@ -90,8 +91,12 @@ impl Circles {
         let has_offer = state.invites.get(&user).is_some_and(Invite::is_offer);
         set(&mut self.offers, (user, id), has_offer);
         self.note_emptiness(id, state);
+        self.place(id, user, state.roster.get(&user).is_some())
+    }
+
+    fn place(&mut self, id: StreamId, user: PublicKey, is_in: bool) -> usize {
         let circles = self.of(&user);
-        let circles = match (circles.binary_search(&id), state.roster.get(&user).is_some()) {
+        let circles = match (circles.binary_search(&id), is_in) {
             (Err(at), true) => [&circles[..at], &[id], &circles[at..]].concat(),
             (Ok(at), false) => [&circles[..at], &circles[at + 1..]].concat(),
             _ => return circles.len(),
@@ -104,9 +109,20 @@ impl Circles {
     }
 
     fn note_emptiness(&mut self, id: StreamId, state: &State) {
-        set(&mut self.empty, id, state.roster.is_empty());
-        if let Some(Closing { user, time }) = state.settings.closed {
-            set(&mut self.closed, (user, time, id), true);
+        self.forget_emptiness(id);
+        if state.roster.is_empty() || state.kept_for().is_some() {
+            let closing = state.settings.closed.filter(|_| state.roster.is_empty());
+            self.deserted.insert(id, closing);
+            self.closed.extend(closing.map(|Closing { user, time }| (user, time, id)));
+        }
+    }
+
+    fn forget_emptiness(&mut self, id: StreamId) {
+        // Even a removal that finds nothing copies the nodes that a view shares.
+        if self.deserted.contains_key(&id)
+            && let Some(Closing { user, time }) = self.deserted.remove(&id).flatten()
+        {
+            self.closed.remove(&(user, time, id));
         }
     }
 
@@ -115,11 +131,11 @@ impl Circles {
         self.joined.remove(user).unwrap_or_default()
     }
 
-    /// Forgets an empty circle.
+    /// Forgets an empty or dormant circle.
     pub fn remove(&mut self, id: StreamId, state: &State) {
-        self.empty.remove(&id);
-        if let Some(Closing { user, time }) = state.settings.closed {
-            self.closed.remove(&(user, time, id));
+        self.forget_emptiness(id);
+        if let Some(user) = state.kept_for() {
+            self.place(id, user, false);
         }
         for user in offered(state) {
             self.offers.remove(&(user, id));

@@ -362,9 +362,9 @@ impl Group {
         hash(Tag::Server, &("heads", self.id().group, heads))
     }
 
-    /// Whether an incoming copy has anyone in a circle who is not in the group.
+    /// Whether an incoming copy has anyone in a circle who is not in the group, unless it is dormant.
     pub(super) fn has_outsiders(&self) -> bool {
-        self.outsiders > 0
+        self.outsiders > 0 && self.outsiders > self.dormant_users()
     }
 
     /// Follows imported commits of `stream` that may have changed the places of `users`. `before` is its

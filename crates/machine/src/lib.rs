@@ -19,6 +19,7 @@ mod demands;
 mod diff;
 mod digest;
 mod directory;
+mod dormant;
 mod finality;
 #[cfg(any(test, feature = "fixture"))]
 pub mod fixture;

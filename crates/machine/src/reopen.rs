@@ -161,7 +161,7 @@ impl View {
                 sequencer.after_upgrade(stream);
             }
         }
-        outsiders.into_iter().for_each(|user| sequencer.remove_from_circles(user));
+        outsiders.into_iter().for_each(|user| sequencer.remove_from_circles(user, true));
         Some(self.learn(known, changes))
     }
 }

@@ -213,6 +213,12 @@ impl Sequencer<'_> {
             self.changes.readers.push((self.group.id(), entry.author));
         }
         let (removed, chain) = (entry.removes(), self.chain_after(entry)?);
+        let guarded = self.group.guarded_removal(entry);
+        if guarded.is_some_and(|user| self.group.owns_circle_of(&user, &entry.author)) {
+            return Err(Refusal::Guarded);
+        }
+        // A second closing would let a moderator keep a dormant circle for ever.
+        let is_repeat = guarded.is_some_and(|user| self.group.member(&user).is_none());
         let header = self.commit(write)?;
         if let Some(chain) = chain {
             Arc::make_mut(&mut self.group.tenure).chain = Arc::new(chain);
@@ -221,17 +227,24 @@ impl Sequencer<'_> {
             if self.rules.has(Rule::OffersEndWithStays) {
                 self.group.note_departure(user, self.time);
             }
-            self.remove_from_circles(user);
+            if !is_repeat {
+                self.remove_from_circles(user, guarded.is_some());
+            }
         }
         Ok(header)
     }
 
-    /// Ends the stays of one who is not in the group.
-    pub fn remove_from_circles(&mut self, user: PublicKey) {
+    /// Ends the stays of one who is not in the group. If it `spares` those that they are alone
+    /// in, they lie [dormant](crate::dormant).
+    pub fn remove_from_circles(&mut self, user: PublicKey, spares: bool) {
         for &circle in self.group.circles.take(&user).iter() {
             let role = self.role_in(circle, &user);
             if self.rules.has(Rule::Turns) {
                 self.bring_up_to_date(circle).expect("the index follows the rosters");
+            }
+            if spares && self.group.streams[&circle].state().roster.len() == 1 {
+                self.close(circle, user);
+                continue;
             }
             self.author(circle, Content::Removal { user }, None)
                 .expect("the index follows the rosters");
@@ -292,16 +305,23 @@ impl Sequencer<'_> {
         }
         let held = &self.group.streams[&circle];
         if held.state().roster.is_empty() && held.state().settings.format > FORMAT_1 {
-            let closing = Closing { user, time: held.tip().time() };
-            self.author(circle, Content::Close(closing), None).expect("it had a member until now");
+            self.close(circle, user);
         }
+    }
+
+    fn close(&mut self, circle: StreamId, user: PublicKey) {
+        let time = self.group.streams[&circle].tip().time().max(self.time);
+        let content = Content::Close(Closing { user, time });
+        self.author(circle, content, None).expect("nobody else is in it");
     }
 
     /// Only members of the group are in circles. Nothing here depends on a circle that the author
     /// is not in, and what is let through gets the same answer from an absent circle as from a
     /// hidden one.
     fn check_circle_entry(&self, stream: StreamId, entry: &Entry) -> Result<(), Refusal> {
-        let inside = self.role_in(stream, &entry.author).is_some();
+        let inside = self.group.streams.get(&stream).is_some_and(|circle| {
+            circle.state().roster.get(&entry.author).is_some() && !self.group.is_dormant(circle)
+        });
         let joining =
             matches!(entry.content, Content::Join { .. } | Content::Accept | Content::Decline);
         if !inside && self.group.member(&entry.author).is_none() {

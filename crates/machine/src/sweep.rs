@@ -1,4 +1,4 @@
-//! Erases empty circles, and frees what idle streams no longer need.
+//! Erases empty circles and those that have lain dormant too long, and frees what idle streams no longer need.
 //!
 //! Nothing can enter an empty circle: its invites died with their makers. It is kept until every
 //! deadline in it has passed, so that a retry still gets its first receipt, its creation cannot land
@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::limits::DEADLINE_S_MAX;
+use guildhall_protocol::limits::{DEADLINE_S_MAX, DORMANT_S};
 use guildhall_protocol::{Head, Statement, StreamId, Time, Verdict};
 
 use super::format::Rule;
@@ -16,13 +16,15 @@ use crate::history::Stream;
 /// One command erases circles until they and their rows number this many.
 const ROWS_MAX: u64 = 512;
 
-fn is_spent(circle: &Stream, now: Time) -> bool {
-    let state = circle.state();
-    let emptied = state.settings.closed.map_or(circle.tip().time(), |closing| closing.time);
-    state.roster.is_empty() && emptied.saturating_add(DEADLINE_S_MAX) < now
-}
-
 impl Group {
+    fn may_erase(&self, circle: &Stream, now: Time) -> bool {
+        let state = circle.state();
+        let emptied = state.settings.closed.map_or(circle.tip().time(), |closing| closing.time);
+        let has_waited = |seconds| emptied.saturating_add(seconds) < now;
+        state.roster.is_empty() && has_waited(DEADLINE_S_MAX)
+            || has_waited(DORMANT_S) && self.is_dormant(circle)
+    }
+
     /// A handoff's target may hold a circle already, and both sides must end with the same ones.
     fn may_sweep(&self) -> bool {
         matches!(self.tenure.phase, Phase::Serving)
@@ -45,9 +47,9 @@ impl Group {
     /// The circles that can be erased at the log's time `now`, as one list for each command.
     pub fn spent_circles(&self, now: Time) -> Vec<Vec<StreamId>> {
         let (mut lists, mut rows, now) = (Vec::<Vec<_>>::new(), ROWS_MAX, self.time(now));
-        for id in self.circles.empty().take_while(|_| self.may_sweep()) {
+        for id in self.circles.deserted().take_while(|_| self.may_sweep()) {
             let circle = &self.streams[id];
-            if is_spent(circle, now) {
+            if self.may_erase(circle, now) {
                 if rows >= ROWS_MAX {
                     rows = 0;
                     lists.push(Vec::new());
@@ -81,7 +83,7 @@ impl View {
         let is_counted = self.rules().has(Rule::Ancestry);
         let group = self.group_mut(id)?;
         for name in circles {
-            if group.streams.get(name).is_some_and(|circle| is_spent(circle, now))
+            if group.streams.get(name).is_some_and(|circle| group.may_erase(circle, now))
                 && let Some(circle) = group.streams.remove(name)
             {
                 group.circles.remove(*name, circle.state());

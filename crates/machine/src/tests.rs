@@ -145,3 +145,22 @@ fn data_of_an_earlier_format_shows_a_lost_circle_from_an_erased_one() {
     assert_eq!(honest.first_loss_since(&backup), None);
     assert!(rolled_back.first_loss_since(&backup).is_some());
 }
+
+#[test]
+fn a_dormant_circle_is_erased_after_thirty_days() {
+    let (chain, user) = (chain(), key(GUEST).public());
+    let (id, streams) =
+        (TenureId::current(&chain), [OWNER, GUEST].map(|it| created(&chain, it, NOW)));
+    let circle = streams[1].0;
+    let tenure = TenureState::new(id, 0, chain, key(TENURE), Phase::Serving);
+    let mut view = view_of(Group::with_streams(Arc::new(tenure), streams.into_iter().collect()));
+    let mut changes = Changes::default();
+    view.sequencer(id, [0; 16], &mut changes).unwrap().remove_from_circles(user, true);
+    let last = NOW + guildhall_protocol::limits::DORMANT_S;
+    for (now, is_spent) in [(last, false), (last + 1, true)] {
+        assert_eq!(view.groups[&id].spent_circles(now) == [[circle]], is_spent);
+        view.apply(now, Command::Sweep { tenure: id, circles: vec![circle] }, &mut changes);
+        assert_eq!(view.groups[&id].streams.contains_key(&circle), !is_spent);
+        assert_eq!(view.groups[&id].circles_of(&user).is_empty(), is_spent);
+    }
+}

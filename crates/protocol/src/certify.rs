@@ -14,10 +14,18 @@ impl Entry {
         self.annex.signer.keys(self.author)
     }
 
-    /// Whose reads end with it: those of a user whom it removes, or whose key it replaces.
+    /// Whose reads end with it: those of a user whom it shuts out, or whose key it replaces.
     pub fn ends_reads(&self) -> Option<PublicKey> {
         match &self.content {
             Content::Certify { user, certificate } => (certificate.number > 0).then_some(*user),
+            _ => self.shuts_out(),
+        }
+    }
+
+    /// Whom it removes, or in whose name it closes a circle.
+    pub fn shuts_out(&self) -> Option<PublicKey> {
+        match self.content {
+            Content::Close(closing) => Some(closing.user),
             _ => self.removes(),
         }
     }

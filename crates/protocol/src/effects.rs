@@ -134,6 +134,10 @@ impl State {
             Content::RateInvite { key, per_minute } => {
                 self.invites.update(key, |invite| invite.gate.per_minute = *per_minute)
             }
+            // It ends their invites and offers, as a removal would.
+            Content::Close(closing) => {
+                self.roster.update(&closing.user, |member| member.demoted = Some(position))
+            }
             Content::Revoke { key } => self.invites.remove(key),
             Content::PassOwnership { user, .. } => {
                 self.roster.update(&entry.author, |member| member.role = Role::Moderator);

@@ -72,7 +72,7 @@ pub enum Content {
     Accept,
     /// The author turns it down.
     Decline,
-    /// By the authority: the circle is empty for good, and will be erased.
+    /// By the authority: the circle is empty for good, or is [kept for](crate::State::kept_for) its last member.
     Close(Closing),
     /// By the authority: all that is known of where `home`, which a member names, can be called.
     /// Group-wide stream only.

@@ -158,6 +158,17 @@ impl State {
         Some(self.settings.rules.heir.unwrap_or(*first))
     }
 
+    /// The only member of a circle that has been closed in their name. They reach it only while
+    /// they are in the group.
+    pub fn kept_for(&self) -> Option<PublicKey> {
+        let user = self.settings.closed?.user;
+        (!self.roster.is_empty() && self.has_nobody_but(&user)).then_some(user)
+    }
+
+    fn has_nobody_but(&self, user: &PublicKey) -> bool {
+        self.roster.len() == u64::from(self.role(user).is_some())
+    }
+
     /// Whom the loss slot of `tenure` must make the owner of the stream at `tip`, if anyone.
     pub fn new_owner(&self, tip: &Tip, tenure: &Tenure) -> Option<NewOwner> {
         let (user, role) = (tenure.owner, self.role(&tenure.owner));
@@ -322,9 +333,11 @@ impl State {
             Content::Loss { owner, .. } => owner == self.new_owner(tip, place.tenure),
             Content::Standby(Some(ref hint)) => tip.is_group_wide() && hint.within_limits(),
             Content::Close(closing) => {
-                self.roster.is_empty()
-                    && self.settings.closed.is_none()
-                    && closing.time == place.time
+                let is_due = match self.settings.format < crate::FORMAT_3 {
+                    true => self.roster.is_empty() && self.settings.closed.is_none(),
+                    false => !tip.is_group_wide() && self.has_nobody_but(&closing.user),
+                };
+                is_due && closing.time == place.time
             }
             _ => tip.is_group_wide(),
         };

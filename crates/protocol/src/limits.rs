@@ -12,6 +12,8 @@ pub const MESSAGE_BYTES_MAX: usize = 60 << 10;
 pub const FORMAT_1_MESSAGE_BYTES_MAX: usize = 32 << 10;
 /// How long an offer of a place in a circle stands: 30 days.
 pub const OFFER_S: u32 = 30 * 24 * 3600;
+/// How long a circle is [kept for](crate::State::kept_for) one who is out of the group: 30 days.
+pub const DORMANT_S: u32 = 30 * 24 * 3600;
 /// A content type, a member's or server's name, a handle, or an application key.
 pub const LABEL_BYTES_MAX: usize = 64;
 /// A stream's name.

@@ -56,7 +56,7 @@ pub struct Settings {
     pub seal: Option<u64>,
     /// The version of the entries that the stream takes.
     pub format: u8,
-    /// Set once a circle's last member has gone.
+    /// The last time that a circle's last member went. It stays if they come back.
     pub closed: Option<Closing>,
     /// For each loss slot, the first position that was lost. Its index is that slot's.
     #[serde(default)]

@@ -39,8 +39,8 @@ const BY_RULE: Partial<Record<Refusal, string>> = {
   SlowMode: "slow mode is on here, so wait before you post again",
   NoCircles: "only moderators can make circles in this group",
   Guarded:
-    "only the owner can set the retention, purge over 1,024 positions at once, or purge over 1,024 a day that are " +
-    "older than 7 days",
+    "only the owner can set the retention, purge over 1,024 positions at once, purge over 1,024 a day that are " +
+    "older than 7 days, or remove the owner of a circle that you are in",
   InvitePaused: "the invite is paused; try again later, or ask a moderator",
   InviteBusy: "the invite has admitted all that it may for now; try again in a minute",
   GroupClosed: "the group's owner has closed it; members can still read it, retract what they wrote, and leave",

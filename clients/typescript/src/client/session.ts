@@ -1,7 +1,7 @@
 // Following a group: one sequence of events across reconnects, renewals and handoffs.
 
 import type { Kind } from "../routing/step.js";
-import { removedBy } from "../rules/entry.js";
+import { shutOutBy } from "../rules/entry.js";
 import { LIMITS } from "../rules/limits.js";
 import { indexOf, positionIn } from "../rules/positions.js";
 import { leftAfter, NO_END, newest, newestMessages, skips, windowRange } from "../rules/window.js";
@@ -423,7 +423,7 @@ export class Follower {
   ): Event {
     const [{ stream, position }, user] = [through, this.parts.user.key.public];
     // A page brings its first and last slot, whatever they hold.
-    const isOwn = (commit: Commit) => admitterOf(commit, user) || (commit.entry && removedBy(commit.entry) === user);
+    const isOwn = (commit: Commit) => admitterOf(commit, user) || (commit.entry && shutOutBy(commit.entry) === user);
     const commits = brought.filter((commit) => this.mode === "Full" || !commit.isSkippable || isOwn(commit));
     const before = this.cursors.get(stream) ?? cursorAt(start);
     const after = cursorAfter(before, mode, start, position + 1n, commits);
@@ -508,7 +508,7 @@ export class Follower {
       this.followed.set(stream, state);
       reader.hold({ ...state.head, tenure: statement.value.tenure, statement }, from, commits);
       // A removal in the tail ends the stream, so nothing is left to a later session.
-      const removal = commits.find(({ entry }) => entry && removedBy(entry) === user.key.public);
+      const removal = commits.find(({ entry }) => entry && shutOutBy(entry) === user.key.public);
       if (this.wouldSkip(stream, start)) return;
       if (removal) {
         const last = commits.slice(0, commits.indexOf(removal) + 1);

@@ -30,7 +30,8 @@ export function startOf(
     const isHole = indexOf(progress.commits) > 0n && progress.commits < floor;
     return { kind: isHole ? "Returned" : "Continued", cursor: capped(raised(progress, floor), end) };
   }
-  if (progress !== undefined) return { kind: "Entered", cursor: cursorAt(larger(smaller(progress, joined), floor)) };
+  if (progress !== undefined)
+    return { kind: "Entered", cursor: cursorAt(progress > end ? joined : larger(progress, floor)) };
   if (isResumed) return { kind: "Entered", cursor: cursorAt(smaller(screen, first)) };
   return { kind: "First", cursor: cursorAt(screen) };
 }

@@ -104,6 +104,11 @@ export function namedHome(content: Content): Key | null {
   return content.kind === "Create" || content.kind === "Join" ? content.profile.home : null;
 }
 
+/** Whom the entry removes, or in whose name it closes a circle. */
+export function shutOutBy(entry: Entry): Key | null {
+  return entry.content.kind === "Close" ? entry.content.value.user : removedBy(entry);
+}
+
 /** Whom the entry takes out of its stream. */
 export function removedBy({ author, content }: Entry): Key | null {
   if (content.kind === "Leave") return author;

@@ -191,10 +191,13 @@ impl<'a> State<'a> {
             }
             Fact::Certify(user, ref keys) => self.certify(user, **keys, position),
             Fact::Upgrade => self.upgrade(time),
-            Fact::Close(user) => self.settings.closed = Some((self.names.key(user), time)),
             Fact::Loss { .. } => {
                 (self.settings.format..3).for_each(|_| self.upgrade(time));
                 self.settings.seal = None;
+            }
+            Fact::Close(user) => {
+                self.settings.closed = Some((self.names.key(user), time));
+                self.end_invites(user, position);
             }
             Fact::Seal => self.settings.seal = Some(position),
             Fact::Purge(ref ranges) => {
@@ -282,10 +285,15 @@ impl<'a> State<'a> {
         self.set_keys(user, Some(keys), position);
         self.change_row(user, |row| row.keys = Some(keys));
         if keys.1 > 0 {
-            self.change_row(user, |row| (row.demoted, row.profile.home) = (Some(position), None));
-            let made = self.invites.values_mut().filter(|one| one.invite.maker == user);
-            made.for_each(|one| one.is_orphaned = true);
+            self.change_row(user, |row| row.profile.home = None);
+            self.end_invites(user, position);
         }
+    }
+
+    fn end_invites(&mut self, user: UserNumber, position: u64) {
+        self.change_row(user, |row| row.demoted = Some(position));
+        let made = self.invites.values_mut().filter(|one| one.invite.maker == user);
+        made.for_each(|one| one.is_orphaned = true);
     }
 
     fn change_row(&mut self, user: UserNumber, change: impl FnOnce(&mut Row)) {

@@ -108,6 +108,13 @@ impl<'a> Evidence<'a> {
         let (model, skew) = (self.stream(stream), self.record.skew);
         let stay = model.saved_before(from - skew).and_then(|saved| model.stay_at(user, saved));
         let Some(stay) = stay.filter(|_| model.slots.is_some()) else { return false };
+        let groupwide = self.context.groupwide(self.context.group_of(stream));
+        if stream != groupwide
+            && model.closings(user, &stay).next().is_some()
+            && !self.was_surely_in(user, groupwide, (from, to))
+        {
+            return false;
+        }
         let Some(removed) = stay.removed else { return true };
         let mut made_after = model.made_after(removed);
         if model.slot(removed).is_some_and(|slot| matches!(slot.fact, Fact::Removal(_))) {

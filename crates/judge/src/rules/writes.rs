@@ -108,20 +108,23 @@ impl Judge<'_> {
         }
     }
 
-    /// Whoever leaves a group leaves its circles in the same step, even if they return later.
+    /// Whoever leaves a group leaves its circles in the same step, even if they return later, unless
+    /// that step closes one in their name.
     fn check_circle_follows_group(&mut self, subject: Subject, stream: StreamNumber) {
         let (evidence, skew) = (self.evidence, self.evidence.record.skew);
         let (circle, group) = (evidence.stream(stream), evidence.group(subject.group));
         if circle.slots.is_none() || group.slots.is_none() {
             return;
         }
-        let outlasts = |stay: &Stay, left: u64| {
+        let outlasts = |user, stay: &Stay, left: u64| {
             let before = group.made_after(left).and_then(|at| circle.saved_before(at - skew));
             let is_late = |removed| {
                 circle.made_after(removed).and_then(|at| group.saved_before(at - skew))
                     >= Some(left)
             };
-            before >= Some(stay.joined) && stay.removed.is_none_or(is_late)
+            before >= Some(stay.joined)
+                && stay.removed.is_none_or(is_late)
+                && circle.closings(user, stay).all(|at| before >= Some(at) || is_late(at))
         };
         for user in circle.users() {
             let mut removals = group.stays(user).iter().filter_map(|stay| stay.removed).peekable();
@@ -129,8 +132,12 @@ impl Judge<'_> {
             if !is_outside && removals.peek().is_none() {
                 continue;
             }
-            let stayed = is_outside && circle.stay_at(user, u64::MAX).is_some()
-                || removals.any(|left| circle.stays(user).iter().any(|stay| outlasts(stay, left)));
+            let stayed = is_outside
+                && circle
+                    .stay_at(user, u64::MAX)
+                    .is_some_and(|it| circle.closings(user, &it).next().is_none())
+                || removals
+                    .any(|left| circle.stays(user).iter().any(|stay| outlasts(user, stay, left)));
             let problem = format_args!("someone outside the group stayed in stream {stream}");
             self.check(Rule::Private, !stayed, Subject { user: Some(user), ..subject }, problem);
         }

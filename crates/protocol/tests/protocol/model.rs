@@ -71,6 +71,7 @@ impl Model {
         let (maker, content) = (self.log[at].0.author, &self.log[at].0.content);
         let loses = |(entry, ..): &(Entry, Time, bool)| match entry.content {
             Content::Leave => entry.author == maker,
+            Content::Close(closing) => closing.user == maker,
             Content::Kick { user }
             | Content::Ban { user }
             | Content::Removal { user }
@@ -161,7 +162,12 @@ impl Model {
             Content::Close(closing) => {
                 check(author == tenure, NoAccess)?;
                 let is_first = next.settings.closed.replace(*closing).is_none();
-                check(self.roster.is_empty() && is_first && closing.time == time, Misplaced)?;
+                let is_due = match entry.version {
+                    ..3 => self.roster.is_empty() && is_first,
+                    _ => self.circle && self.roster.keys().all(|user| *user == closing.user),
+                };
+                check(is_due && closing.time == time, Misplaced)?;
+                next.roster.entry(closing.user).and_modify(|row| row.demoted = Some(self.log.len() as u64));
             }
             Content::Removal { user } => {
                 check(author == tenure, NoAccess)?;

@@ -16,6 +16,7 @@ mod delaying_homes;
 mod disk_shares;
 mod disputes;
 mod divergence;
+mod dormant_circles;
 mod erasure;
 mod failed_checks;
 mod failover;

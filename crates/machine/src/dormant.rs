@@ -1,0 +1,41 @@
+//! In a guarded group a moderator's kick destroys no circle. One that it would empty keeps its last
+//! member's row, with their floor, and lies *dormant* while they are out of the group.
+//!
+//! Its `Close` has ended their reads and their invites, so nobody can reach it. Their return commits
+//! nothing in it, and so costs a join nothing.
+
+use std::collections::BTreeSet;
+
+use guildhall_protocol::{Entry, PublicKey, Role, StreamId};
+
+use crate::Group;
+use crate::history::Stream;
+
+impl Group {
+    /// See the module.
+    pub fn is_dormant(&self, circle: &Stream) -> bool {
+        circle.state().kept_for().is_some_and(|user| self.member(&user).is_none())
+    }
+
+    /// How many users have circles, of which all are dormant.
+    pub(crate) fn dormant_users(&self) -> usize {
+        let kept_for = |id: &StreamId| self.streams.get(id)?.state().kept_for();
+        let users = BTreeSet::from_iter(self.circles.deserted().filter_map(kept_for));
+        let has_no_other = |user| self.circles_of(user).iter().all(|id| kept_for(id).is_some());
+        users.iter().filter(|user| self.member(user).is_none() && has_no_other(*user)).count()
+    }
+
+    /// Whom `entry`, in the group-wide stream, would remove in the name of a moderator under guard.
+    pub(crate) fn guarded_removal(&self, entry: &Entry) -> Option<PublicKey> {
+        let user = entry.removes().filter(|user| *user != entry.author)?;
+        let is_guarded = self.group_wide()?.state().settings.rules.guarded;
+        (is_guarded && self.member(&entry.author)?.role == Role::Moderator).then_some(user)
+    }
+
+    /// Whether `user` owns a circle that `moderator` is in, who could thus inherit and destroy it.
+    /// It looks at no other circle.
+    pub(crate) fn owns_circle_of(&self, user: &PublicKey, moderator: &PublicKey) -> bool {
+        let role = |id| Some(self.streams.get(id)?.state().roster.get(user)?.role);
+        self.circles_of(moderator).iter().any(|id| role(id) == Some(Role::Owner))
+    }
+}
