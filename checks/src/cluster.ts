@@ -23,13 +23,14 @@ export class Replica {
     readonly number: number,
     private readonly operatorPort: number,
     private readonly note: Note,
+    private readonly kind: "replica" | "front" = "replica",
   ) {
     this.data = join(directory, "data", `replica-${number}`);
   }
 
   start(): void {
-    const log = openSync(join(this.directory, `${this.number}.log`), "a");
-    const words = ["serve", "--config", join(this.directory, "guildhall.toml"), "--replica", `${this.number}`];
+    const log = openSync(join(this.directory, `${this.kind === "front" ? "front-" : ""}${this.number}.log`), "a");
+    const words = ["serve", "--config", join(this.directory, "guildhall.toml"), `--${this.kind}`, `${this.number}`];
     const limit = this.filesMax === null ? "" : `ulimit -n ${this.filesMax} && `;
     const child = owned(
       spawn("sh", ["-c", `${limit}exec "$@"`, "sh", program, ...words], { stdio: ["ignore", log, log] }),
@@ -121,6 +122,7 @@ export interface Server {
   /** `KEY@ADDRESSES` */
   hint: string;
   replicas: Replica[];
+  fronts: Replica[];
 }
 
 /** Kills all of the replicas at once, and starts them again. */
@@ -154,5 +156,5 @@ export async function startServer(
   const replicas = operatorPorts.map((port, at) => new Replica(directory, `${name} ${at}`, at, port, note));
   for (const replica of replicas) replica.start();
   await Promise.all(replicas.map((replica) => replica.serving()));
-  return { name, directory, hint, replicas };
+  return { name, directory, hint, replicas, fronts: [] };
 }

@@ -7,6 +7,7 @@ import { type Replica, restartAll, startServer } from "./cluster.js";
 import { Dice } from "./dice.js";
 import { erase } from "./faults.js";
 import { Founder } from "./founder.js";
+import { startWithFronts } from "./fronts.js";
 import { readEverything } from "./histories.js";
 import { noteEveryLie } from "./observe.js";
 import { must, run } from "./program.js";
@@ -18,10 +19,12 @@ const REOPENING_LIMIT_MS = 30_000;
 /** For every tail to find its way back. */
 const SETTLE_MS = 15_000;
 
-const { root, record, seed, seconds } = JSON.parse(process.argv[2] ?? "");
+const { root, record, seed, seconds, fronts } = JSON.parse(process.argv[2] ?? "");
 const [note, dice] = [recorder(record), new Dice(seed)];
 noteEveryLie(note);
-const [ember, hearth] = [await startServer(root, "ember", 3, note), await startServer(root, "hearth", 1, note)];
+const [ember, hearth] = fronts
+  ? [await startWithFronts(root, "ember", "listed", note), await startWithFronts(root, "hearth", "own users", note)]
+  : [await startServer(root, "ember", 3, note), await startServer(root, "hearth", 1, note)];
 const config = ["--config", join(ember.directory, "guildhall.toml")];
 const founder = await Founder.found(join(root, "owner"), ember.hint);
 const creation = founder.signCircle();

@@ -10,6 +10,7 @@ import { startServer } from "./cluster.js";
 import { Dice } from "./dice.js";
 import { STORIES, siege, tellStories } from "./dishonest/all.js";
 import { Saboteur } from "./faults.js";
+import { harassFronts, startWithFronts } from "./fronts.js";
 import type { Orders } from "./load.js";
 import { OWN_MOUNTS, start, startLoad } from "./processes.js";
 import { now, readRecord, recorder } from "./record.js";
@@ -22,18 +23,25 @@ const ERASURE_MS = 52_000;
 
 async function exercise(root: string, record: string, seed: string, seconds: number): Promise<void> {
   const note = recorder(record);
-  const ember = await startServer(root, "ember", 3, note);
+  const ember = await (fronts ? startWithFronts(root, "ember", "listed", note) : startServer(root, "ember", 3, note));
   const frost = await startServer(root, "frost", 3, note);
-  const hearth = await startServer(root, "hearth", 1, note);
+  const hearth = await (fronts
+    ? startWithFronts(root, "hearth", "balancer", note)
+    : startServer(root, "hearth", 1, note));
   const orders = (name: string, first: string): Orders => {
     return { seed: seed + name, record, profile: join(root, `owner-${name}`), first, home: hearth.hint };
   };
   const large = await startLoad("large-load.ts", orders("large", ember.hint));
   const small = [ember, frost].map(({ name, hint }) => startLoad("load.ts", orders(name, hint)));
   const loads = [...(await Promise.all(small)), large];
-  const saboteur = new Saboteur(new Dice(seed), note, now() + seconds * 1000);
+  const until = now() + seconds * 1000;
+  const saboteur = new Saboteur(new Dice(seed), note, until);
   await saboteur.prepare([ember, frost]);
-  await Promise.all([saboteur.harass([ember, frost], loads), saboteur.harassHome(hearth)]);
+  await Promise.all([
+    saboteur.harass([ember, frost], loads),
+    saboteur.harassHome(hearth),
+    ...[ember, hearth].map((it) => harassFronts(it, new Dice(`${seed} ${it.name}`), note, until)),
+  ]);
   for (const load of loads) load.stop();
   await Promise.all([sleep(ERASURE_MS), start("edges.ts", { root, record }).ended, ...loads.map(({ ended }) => ended)]);
   for (const { hint, replicas } of [ember, frost, hearth]) {
@@ -51,11 +59,12 @@ const { values, positionals } = parseArgs({
     seed: { type: "string", default: `${Date.now() % 100_000}` },
     seconds: { type: "string", default: "60" },
     story: { type: "string", multiple: true },
+    fronts: { type: "boolean", default: false },
     record: { type: "string" },
     "upgrade-from": { type: "string" },
   },
 });
-const { seed, "upgrade-from": older } = values;
+const { seed, fronts, "upgrade-from": older } = values;
 const seconds = Number(values.seconds);
 if (!(seconds >= 30 && seconds <= 600)) throw new RangeError("--seconds takes 30 to 600");
 const unknown = [
@@ -70,7 +79,7 @@ const PLANS: Record<string, (root: string, record: string) => Promise<void>> = {
   stories: (root, record) => tellStories(root, record, seed, values.story ?? Object.keys(STORIES)),
   siege: (root, record) => siege(root, record, seed, seconds),
   switch: (root, record) => start("switch.ts", { root, record, seed, seconds }, OWN_MOUNTS).ended,
-  losses: (root, record) => start("losses.ts", { root, record, seed, seconds }).ended,
+  losses: (root, record) => start("losses.ts", { root, record, seed, seconds, fronts }).ended,
   upgrade: (root, record) => upgrade(root, recorder(record), new Dice(seed), older ?? ""),
 };
 

@@ -1,0 +1,64 @@
+// Servers with fronts, set up as docs/fronts.md says, and the faults of those.
+
+import { readFileSync, writeFileSync } from "node:fs";
+import { connect, createServer } from "node:net";
+import { join } from "node:path";
+import { pipeline } from "node:stream";
+import { setTimeout as sleep } from "node:timers/promises";
+import { reservePort } from "../../clients/typescript/test/ports.js";
+import { Replica, type Server, startServer } from "./cluster.js";
+import type { Dice } from "./dice.js";
+import { type Note, now } from "./record.js";
+
+/** Deals connections out in turn. It checks no health, so callers also meet dead and paused fronts. */
+function balance(port: number, targets: readonly number[]): void {
+  let next = 0;
+  const relay = createServer({ noDelay: true }, (caller) => {
+    const front = connect({ host: "127.0.0.1", port: targets[next++ % targets.length] ?? 0, noDelay: true });
+    pipeline(caller, front, caller, () => {});
+  });
+  relay.listen(port, "127.0.0.1").unref();
+}
+
+/** Three replicas and three fronts. Everyone calls a `balancer` or the `listed` fronts, or only its `own users` do. */
+export async function startWithFronts(
+  root: string,
+  name: string,
+  way: "balancer" | "listed" | "own users",
+  note: Note,
+): Promise<Server> {
+  const reserve = () => Promise.all([0, 1, 2].map(() => reservePort()));
+  const [ports, operatorPorts, shared] = [await reserve(), await reserve(), await reservePort()];
+  const addresses = ports.map((port) => `127.0.0.1:${way === "balancer" ? shared : port}`);
+  const config = join(root, name, "guildhall.toml");
+  const edit = (change: (text: string) => string) => writeFileSync(config, change(readFileSync(config, "utf8")));
+  const server = await startServer(root, name, 3, note, () => {
+    if (way !== "own users") edit((text) => `public_addresses = ${JSON.stringify(addresses)}\n${text}`);
+  });
+  if (way === "balancer") balance(shared, ports);
+  for (const [at, operator] of operatorPorts.entries()) {
+    const address = `"127.0.0.1:${ports[at]}"`;
+    edit(
+      (text) => `${text}\n[[front]]\naddress = ${address}\nlisten = ${address}\noperator = "127.0.0.1:${operator}"\n`,
+    );
+    const front = new Replica(server.directory, `${name} front ${at}`, at, operator, note, "front");
+    front.start();
+    await front.serving();
+    server.fronts.push(front);
+  }
+  return { ...server, hint: server.hint.replace(/@.*/, `@${addresses}`) };
+}
+
+/** Kills, drains or pauses one front after another. */
+export async function harassFronts({ fronts }: Server, dice: Dice, note: Note, until: number): Promise<void> {
+  while (fronts.length > 0 && now() < until) {
+    await dice.pause(4000);
+    const [front, signal, start] = [dice.pick(fronts), dice.pick(["SIGKILL", "SIGTERM", "SIGSTOP"] as const), now()];
+    await (signal === "SIGSTOP" ? front.signal(signal) : front.stop(signal));
+    await sleep(500 + dice.below(3000));
+    if (signal === "SIGSTOP") front.signal("SIGCONT");
+    else front.start();
+    await front.serving();
+    note({ kind: "fault", what: `${signal} of a front`, start, end: now() });
+  }
+}
