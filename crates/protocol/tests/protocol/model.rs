@@ -167,7 +167,9 @@ impl Model {
                     _ => self.circle && self.roster.keys().all(|user| *user == closing.user),
                 };
                 check(is_due && closing.time == time, Misplaced)?;
-                next.roster.entry(closing.user).and_modify(|row| row.demoted = Some(self.log.len() as u64));
+                next.roster
+                    .entry(closing.user)
+                    .and_modify(|row| row.demoted = Some(self.log.len() as u64));
             }
             Content::Removal { user } => {
                 check(author == tenure, NoAccess)?;
