@@ -20,11 +20,26 @@
 So the memory is met, and a connection costs a third less. **A delivery of 8 µs is missed.** The same frame takes 3.7 to 5 µs when a thousand tails share one HTTP/2 connection, so what remains is
 the write, the waking and the cold state of each socket, and no framing removes those. Sending less often would.
 
+## The client's memory
+
+Sampled allocations of 2,000 of the lab's clients with light tails, after the thin framing. They held 104 kB each, and had made 1,700 allocations.
+
+| kB | What | Now |
+|---|---|---|
+| 15 | The last entries seen, in a hash map and a queue. At its 1,000 entries, over 200 kB. | A ring of short digests: 34 bytes each |
+| 15 | The snapshot's settings | Kept: the session hands them out |
+| 12 | Maps with one large value, and room for eleven | Boxed |
+| 12 | The lab's own watcher | Its future no longer holds it three times |
+| 5 | An idle tail's ping, before it is needed | Made when it is |
+| 5 | The read buffer of rustls | Kept |
+
+With delays between sites, each of the lab's clients also had two read buffers of 64 KiB. They now read onto the stack.
+
 ## A join's time in the client: not halved
 
 The profile is flat. Of the lab's samples, the allocator has 9%, `memmove` 5%, SHA-256 4% and the kernel 20%. By callers, in a profile that itself overloaded the run, verifying the snapshot has 21%, the chain 5% and the lab's count of sockets 11%.
 `getrandom` is under 1%, so it stays: a generator in the process would keep state from which erased keys could be made again. Signing is about 3%, so fewer signatures would not halve it either.
-One eighth of the allocations were a copy of the settings for their digest.
+One eighth of the allocations were a copy of the settings for their digest, which is gone.
 
 ## Build flags
 

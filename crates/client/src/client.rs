@@ -94,7 +94,7 @@ struct Shared {
     dispatcher: Arc<Dispatcher>,
     unfounded: Mutex<Unfounded>,
     /// The newest card that any group has had of each server.
-    cards: Mutex<BTreeMap<PublicKey, Signed<Card>>>,
+    cards: Mutex<BTreeMap<PublicKey, Box<Signed<Card>>>>,
 }
 
 /// The charters of foundings that did not finish, by server, name and whether history is full.
@@ -161,7 +161,7 @@ impl Client {
         self.0.keyring.signing()
     }
 
-    pub(crate) fn cards(&self) -> MutexGuard<'_, BTreeMap<PublicKey, Signed<Card>>> {
+    pub(crate) fn cards(&self) -> MutexGuard<'_, BTreeMap<PublicKey, Box<Signed<Card>>>> {
         self.0.cards.lock()
     }
 

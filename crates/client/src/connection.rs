@@ -77,7 +77,7 @@ impl Connection {
     pub fn take_status(&mut self, group: &Group, status: Status) -> Result<(), Fault> {
         self.reply.expect_within(IDLE_STATUS_PERIOD);
         let ping = group.knowledge().directory.request(group.id());
-        self.pings = Some(spawn(ping_until_silent(self.link.only(self.reply.replica), ping)));
+        self.pings = Some(spawn(ping_until_silent(self.link.clone(), self.reply.replica, ping)));
         match (self.way, status) {
             (Way::Home, Status::CutOff) => return Err(Fault::CutOff),
             (Way::Home, Status::Check(wanted)) => group.challenged(wanted, self.reply.replica),
@@ -102,10 +102,12 @@ impl Connection {
 }
 
 /// A server may leave an idle tail without a frame for long, so it is asked once it has.
-async fn ping_until_silent(replica: Link, ping: Request) {
+async fn ping_until_silent(link: Arc<Link>, replica: usize, ping: Request) {
     loop {
         sleep(IDLE_STATUS_REPEAT + STATUS_PERIOD).await;
-        let call = replica.call(Route::Client, Lane::Live, ping.to_bytes());
+        // Boxed, because nearly every idle tail hears a status first.
+        let replica = Box::new(link.only(replica));
+        let call = Box::pin(replica.call(Route::Client, Lane::Live, ping.to_bytes()));
         if let Ok(Err(CallError::Net(_))) | Err(_) = timeout(PING_LIMIT, call).await {
             // Only the connection may be dead, and the server may have no other replica.
             return replica.close(None);

@@ -195,9 +195,10 @@ impl Directory {
     pub fn share_card(&mut self, client: &Client) {
         let Some(server) = self.chain.as_ref().map(|chain| chain.current().server) else { return };
         let mut cards = client.cards();
-        self.take(None, cards.get(&server), None);
-        if let Some(card) = self.card.as_ref().filter(|card| cards.get(&server) != Some(card)) {
-            cards.insert(server, card.clone());
+        let shared = cards.get(&server).map(Box::as_ref);
+        self.take(None, shared, None);
+        if let Some(card) = self.card.as_ref().filter(|card| shared != Some(card)) {
+            cards.insert(server, card.clone().into());
         }
     }
 

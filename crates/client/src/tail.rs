@@ -28,7 +28,7 @@ fn decode_received(received: Received) -> Result<Frame, End> {
 
 pub(crate) struct Tail {
     pub connection: Connection,
-    streams: BTreeMap<StreamId, Follower>,
+    streams: BTreeMap<StreamId, Box<Follower>>,
     /// The streams that ended with the reader's removal, each with its position.
     removals: BTreeMap<StreamId, u64>,
     /// Frames that have been taken in, and what came after them if it was no tail frame.
@@ -69,19 +69,20 @@ impl Tail {
         mode: TailMode,
         breaks: u64,
     ) -> Self {
-        let follower = |stream: &VerifiedStream| (stream.id(), Follower::new(stream, mode));
+        let follower =
+            |stream: &VerifiedStream| (stream.id(), Box::new(Follower::new(stream, mode)));
         let streams = snapshot.streams().iter().map(follower).collect();
         let (removals, signed, after) = Default::default();
         Self { connection, streams, removals, signed, after, breaks }
     }
 
     pub fn follower(&self, stream: StreamId) -> Option<&Follower> {
-        self.streams.get(&stream)
+        self.streams.get(&stream).map(Box::as_ref)
     }
 
     /// Whether it has brought all that a spot check has `shown`, and follows nothing else.
     pub fn has_reached(&self, shown: &Statement) -> bool {
-        let is_met = |head: &Head| match self.streams.get(&head.stream).map(Follower::tip) {
+        let is_met = |head: &Head| match self.streams.get(&head.stream).map(|it| it.tip()) {
             // A former authority can sign any number of commits, but none of its successor's.
             Some(tip) => tip.size() > head.position && tip.tenure() >= shown.tenure,
             // A head beyond the removal means that the reader has come back.

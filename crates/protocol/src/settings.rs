@@ -201,6 +201,13 @@ impl Settings {
         (&self.name, &self.topic, full_since, retention_s, keys_open, keys, ending)
     }
 
+    /// Encodes as these would if they had the keys of `other`.
+    pub(crate) fn with_keys_of<'a>(&'a self, other: &'a Self) -> impl Serialize {
+        let mut packed = self.packed();
+        packed.5 = BorrowedKeys(&other.keys);
+        packed
+    }
+
     fn unpacked(packed: Packed<String, Keys>) -> Self {
         let (name, topic, full_since, retention_s, keys_open, Keys(keys), ending) = packed;
         let (seal, added) = ending.split();

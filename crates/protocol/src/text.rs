@@ -200,10 +200,12 @@ impl Tagged for Settings {
     const TAG: Tag = Tag::Settings;
 
     fn digest(&self) -> Hash {
-        let mut stripped = self.namings.iter().any(Option::is_some).then(|| self.clone());
-        for (text, naming) in stripped.iter_mut().flat_map(Self::texts_mut) {
+        // A copy of all but the keys, which may be many.
+        let (name, topic, losses) = (self.name.clone(), self.topic.clone(), self.losses.clone());
+        let mut stripped = Self { name, topic, losses, keys: Default::default(), ..*self };
+        for (text, naming) in stripped.texts_mut() {
             naming.iter_mut().for_each(|it| it.cover.strip(text));
         }
-        hash(Self::TAG, stripped.as_ref().unwrap_or(self))
+        hash(Self::TAG, &stripped.with_keys_of(self))
     }
 }

@@ -23,7 +23,7 @@ use step::*;
 pub(crate) struct Router {
     has_home: bool,
     outage_limit: Ms,
-    routes: BTreeMap<Id, Route>,
+    routes: BTreeMap<Id, Box<Route>>,
     /// The home is silent or takes no calls, which is so for every group.
     away: Option<Detour>,
     /// The group that the one check of the home is under way for.
@@ -154,7 +154,7 @@ impl Router {
         };
         let is_at_home = self.has_home && self.away.or(route.detour).is_none();
         let way = if is_at_home && kind != Kind::Direct { Way::Home } else { Way::Direct };
-        route.requests.insert(id, Request::new(step, kind, limit, way, due));
+        route.requests.insert(id, Request::new(step, kind, limit, way, due).into());
         // The server that is called may be a former authority, and the home may know.
         route.wants_check |= kind != Kind::Reopen;
     }

@@ -62,7 +62,7 @@ pub(super) struct Search {
 
 #[derive(Default)]
 pub(super) struct Route {
-    pub requests: BTreeMap<Id, Request>,
+    pub requests: BTreeMap<Id, Box<Request>>,
     pub is_located: bool,
     /// For this group alone.
     pub detour: Option<Detour>,

@@ -147,8 +147,9 @@ impl Watcher {
         let background = world.tail_runtime.get().filter(|_| !world.sample.has_reader(user));
         let runtime = background.cloned().unwrap_or_else(tokio::runtime::Handle::current);
         let _ = self.member.seen.settled.set(runtime.clone());
+        let watcher = Box::new(self);
         runtime.spawn(world.tails.clone().track_future(async move {
-            self.hold(until, orders).await;
+            watcher.hold(until, orders).await;
             let online = &mut world.crowds.of(group).online;
             if online.get(&user).is_some_and(|current| current.same_channel(&sender)) {
                 online.swap_remove(&user);
@@ -156,7 +157,11 @@ impl Watcher {
         }));
     }
 
-    async fn hold(mut self, until: Option<Micros>, mut orders: mpsc::Receiver<PlannedReconnect>) {
+    async fn hold(
+        mut self: Box<Self>,
+        until: Option<Micros>,
+        mut orders: mpsc::Receiver<PlannedReconnect>,
+    ) {
         let world = self.member.world.clone();
         let is_slow = world.plan.slowness(self.member.user).is_some();
         let mut time_up = std::pin::pin!(async {
@@ -183,7 +188,7 @@ impl Watcher {
                 Some(order) = orders.recv() => {
                     let _work = world.work.token();
                     match Box::pin(self.drop_out(&order)).await {
-                        Some(again) => self = again,
+                        Some(again) => *self = again,
                         None => return,
                     }
                 }

@@ -33,6 +33,8 @@ use crate::scenario::{self, CutFrom};
 /// What a slow client's socket and the wire after it may hold.
 const SLOW_BUFFER_BYTES: u32 = 16 << 10;
 const BUFFER_BYTES: usize = 256 << 10;
+/// A tail keeps this for as long as it is open. The wire holds the rest of a snapshot meanwhile.
+const LIVE_BUFFER_BYTES: usize = 4 << 10;
 
 /// How many sockets one process has for clients and relays. Its other files are for its own use.
 pub fn sockets_max() -> usize {
@@ -297,7 +299,7 @@ impl Dial for Dialer {
     fn dial(
         &self,
         address: SocketAddr,
-        _: Lane,
+        lane: Lane,
     ) -> BoxFuture<'static, io::Result<Box<dyn ByteStream>>> {
         let network = &self.network;
         let id = network.addresses.owner(address.ip());
@@ -313,8 +315,11 @@ impl Dial for Dialer {
             let permit = network.take_sockets(1)?;
             let socket = network.note_lack(connect(address, &there, slow).await)?;
             let Some(back) = back else { return Ok(counted(socket, permit)) };
-            let (ours, theirs) =
-                tokio::io::duplex(if slow { SLOW_BUFFER_BYTES as usize } else { BUFFER_BYTES });
+            let (ours, theirs) = tokio::io::duplex(match lane {
+                _ if slow => SLOW_BUFFER_BYTES as usize,
+                Lane::Live => LIVE_BUFFER_BYTES,
+                _ => BUFFER_BYTES,
+            });
             tokio::spawn(join(theirs, socket, there, back));
             Ok(counted(ours, permit))
         })

@@ -1,11 +1,15 @@
 //! One direction of a TCP connection, with delay, loss, a shared rate, cuts and slow reading.
 
+use std::future::poll_fn;
+use std::mem::MaybeUninit;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
@@ -72,6 +76,18 @@ pub struct Wire {
     pub cuts: watch::Receiver<Vec<Cut>>,
 }
 
+/// Empty at the end. It reads onto the stack, so an idle wire keeps no buffer.
+fn poll_chunk(
+    from: &mut (impl AsyncRead + Unpin),
+    context: &mut Context,
+    bytes_max: usize,
+) -> Poll<Bytes> {
+    let mut space = [MaybeUninit::uninit(); CHUNK_BYTES];
+    let mut buffer = ReadBuf::uninit(&mut space[..bytes_max]);
+    let _ = ready!(Pin::new(from).poll_read(context, &mut buffer));
+    Poll::Ready(Bytes::copy_from_slice(buffer.filled()))
+}
+
 impl Wire {
     /// Whether it holds no byte up, unless it is cut or its reader is slow.
     pub fn is_instant(&self) -> bool {
@@ -96,11 +112,9 @@ impl Wire {
         let (sender, mut arriving) = mpsc::channel(in_flight);
         let mut cuts = self.cuts.clone();
         let send = async {
-            let mut buffer = Vec::with_capacity(chunk_bytes);
             loop {
-                buffer.clear();
-                let bytes = from.read_buf(&mut buffer).await.unwrap_or(0);
-                let chunk = (self.arrival(bytes), Bytes::copy_from_slice(&buffer));
+                let chunk = poll_fn(|context| poll_chunk(&mut from, context, chunk_bytes)).await;
+                let (bytes, chunk) = (chunk.len(), (self.arrival(chunk.len()), chunk));
                 if sender.send(chunk).await.is_err() || bytes == 0 {
                     std::future::pending::<()>().await;
                 }

@@ -1,31 +1,27 @@
 //! What commits that a reader has seen show about further ones, without the stream's whole state.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::past_settings::PastSettings;
+use super::recent::RecentEntries;
 use super::{Commit, Lie, VerifiedStream, ensure};
 use crate::limits::PAGE_SLOTS_MAX;
 use crate::{
-    Chain, Class, CommitId, Content, Entry, Hash, PublicKey, Role, Rules, Setting, StreamId, Tenure,
+    Chain, Class, CommitId, Content, Entry, PublicKey, Role, Rules, Setting, StreamId, Tenure,
 };
 
-/// Entries remembered, and moderators of one stream.
+/// Moderators of one stream, and those who were.
 const REMEMBERED_MAX: usize = PAGE_SLOTS_MAX as usize;
 
 /// The verifier holds each page and tail frame to a new one. A reader who keeps one holds them to
 /// each other too.
 #[derive(Default)]
 pub struct Hindsight {
-    /// The last entries seen, with their positions, and the order in which they go.
-    entries: HashMap<Seen, u64>,
-    order: VecDeque<Seen>,
+    entries: RecentEntries,
     rights: BTreeMap<StreamId, Rights>,
     deposed: BTreeMap<StreamId, Deposed>,
     settings: PastSettings,
 }
-
-/// A tenure, an entry hash and an author hash. A withheld slot stands only for the entry that has both.
-type Seen = (u32, Hash, Hash);
 
 /// Who may do what in a stream that has been seen from its start, with no gap.
 struct Rights {
@@ -106,16 +102,7 @@ impl Hindsight {
         if header.tenure != chain.current().number || is_by_authority {
             return Ok(());
         }
-        let seen = (header.tenure, header.entry, header.author);
-        if let Some(&position) = self.entries.get(&seen) {
-            return ensure(position == header.position, Lie::Entry);
-        }
-        if self.order.len() == REMEMBERED_MAX {
-            self.order.pop_front().map(|oldest| self.entries.remove(&oldest));
-        }
-        self.entries.insert(seen, header.position);
-        self.order.push_back(seen);
-        Ok(())
+        ensure(self.entries.first_position(header) == header.position, Lie::Entry)
     }
 
     fn check_right(&mut self, chain: &Chain, commit: &Commit) -> Result<(), Lie> {

@@ -11,6 +11,7 @@ mod own;
 mod past_settings;
 #[cfg(feature = "planted")]
 pub mod planted;
+mod recent;
 mod seal;
 mod snapshot;
 mod statement;
