@@ -39,11 +39,11 @@ pub fn forkers(error: Option<Error>) -> [u32; 2] {
 fn a_listing_from_another_history_is_refused() {
     run(async {
         let mut world = Federation::new(Policy::Full).await;
-        let ((user, group), images) = (reader(&world).await, back_up(&world));
+        let ((_user, group), images) = (reader(&world).await, back_up(&world));
         world.post(1).await;
         group.snapshot().await.unwrap();
         let attempts = group.counts().attempts;
-        group.member(world.stream, user.client.user()).await.unwrap();
+        group.list(world.stream, MapName::Roster, 1).next().await.unwrap();
         assert_eq!(group.counts().attempts, attempts + 1, "a known head needs no proof");
 
         restore(&world, &images).await;
@@ -51,6 +51,21 @@ fn a_listing_from_another_history_is_refused() {
         world.post(3).await;
         let listing = group.list(world.stream, MapName::Bans, 1).next().await;
         assert_eq!(forkers(listing.err()), [0, 0]);
+    });
+}
+
+#[test]
+fn a_row_from_another_history_is_refused() {
+    run(async {
+        let mut world = Federation::new(Policy::Full).await;
+        let ((user, group), images) = (reader(&world).await, back_up(&world));
+        world.post(1).await;
+        group.snapshot().await.unwrap();
+        restore(&world, &images).await;
+        forget(&mut world);
+        world.post(3).await;
+        let row = group.member(world.stream, user.client.user()).await;
+        assert_eq!(forkers(row.err()), [0, 0]);
     });
 }
 

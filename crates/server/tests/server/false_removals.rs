@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::StreamExt;
 use guildhall_client::{Error, Options, View};
-use guildhall_protocol::{Frame, Operation, Policy, Refusal, Statement, Window, decode_message};
+use guildhall_protocol::{
+    Frame, MapName, Operation, Policy, Refusal, Statement, Window, decode_message,
+};
 
 use crate::harness::*;
 use crate::held_heads::forkers;
@@ -83,7 +85,7 @@ fn heads_below_a_true_floor_cost_no_request() {
         let before = member.group.counts().attempts;
         member.group.resume(&View::default()).await.unwrap();
         member.group.send_text(id, "back").await.unwrap();
-        member.group.member(id, member.id).await.unwrap();
+        member.group.list(id, MapName::Roster, 1).next().await.unwrap();
         // The listing's head is checked by a read.
         assert_eq!(member.group.counts().attempts - before, 4);
     });
