@@ -21,6 +21,7 @@ use guildhall_protocol::{
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use crate::Authority;
@@ -127,7 +128,7 @@ impl Authority {
         if own != replica.config.key.public() {
             return Err(bad_request("the order names another server"));
         }
-        let _ticket = replica.admission.admit(vec![Load::Errands])?;
+        let ticket = replica.admission.admit(vec![Load::Errands])?;
         let view = replica.shard(group).confirmed_view().await?;
         // The chain of a handoff's copy is not in the directory.
         let held = view.stopped(group).map(|it| Known::from(it.tenure.chain.clone()));
@@ -159,13 +160,14 @@ impl Authority {
             }
             known.order = Some(Arc::new(order));
             replica.file(&known).await?;
-            let run = Run {
-                authority: self,
-                anyway: false,
-                is_owners: true,
-                witnesses: Mutex::default(),
-            };
-            match run.reopen(group).await {
+            // It outlives the call: once a witness has the record, no other server governs.
+            let (authority, (send, outcome)) = (self.clone(), oneshot::channel());
+            replica.spawn(async move {
+                let (authority, witnesses, _ticket) = (&authority, Mutex::default(), ticket);
+                let run = Run { authority, anyway: false, is_owners: true, witnesses };
+                let _ = send.send(run.reopen(group).await);
+            });
+            match outcome.await.or(Err(Problem::Unavailable))? {
                 Some(Reopening::NoAnswer | Reopening::Objections) => Err(Problem::Stopped)?,
                 Some(Reopening::OtherBranch | Reopening::Torn | Reopening::ChainFull) => {
                     Err(Problem::NotAllowed)?
@@ -309,10 +311,12 @@ impl Run<'_> {
         let witnesses = Vec::from_iter(others.map(|hint| self.witness(hint)));
         let card = (chain.current().server == replica.config.key.public()).then(|| replica.card());
         let request = Request::Declare { group, chain: chain.part(0, card) };
-        // The owner has given a copy's source up, so it is waited for only if nobody else answers.
-        let source =
-            copy.tenure.counterpart().filter(|_| copy.tenure.is_copy()).map(|it| it.server);
-        let is_awaited = |witness: &Witness| Some(witness.link.server()) != source;
+        // The owner has given up a copy's source, and any authority since. They are waited for only if
+        // nobody else answers.
+        let given_up = [copy.tenure.counterpart(), known.hint()].map(|it| Some(it?.server));
+        let is_awaited = |witness: &Witness| {
+            !copy.tenure.is_copy() || !given_up.contains(&Some(witness.link.server()))
+        };
         let mut awaited = witnesses.iter().filter(|it| is_awaited(it)).count();
         let mut answers = FuturesUnordered::new();
         for witness in &witnesses {

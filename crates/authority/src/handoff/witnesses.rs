@@ -73,17 +73,20 @@ impl LocalTenure {
                 }
             };
             let witnesses = witnesses_of(&cut.group, cut.time).filter(|hint| hint.server != own);
-            let target = cut.group.tenure.outgoing().map(|it| self.ask_for_chain(&it.target));
-            join(join_all(witnesses.map(hear)), join_all(target)).await;
+            let counterpart = cut.group.tenure.counterpart().map(|it| self.ask_for_chain(it));
+            join(join_all(witnesses.map(hear)), join_all(counterpart)).await;
         };
         let asked = inquiry.asked.lock().entry(self.id).or_default().clone();
         // Every request passes here, and should not carry the room for what so few of them do.
         Box::pin(asked.get_or_init(ask)).await;
     }
 
-    /// Also of a stopped group, whose members can then be sent on to where it is served.
+    /// Also of a stopped group, whose members can then be sent on to where it is served, and of a
+    /// standby's copy, which may have been restored from before its dismissal.
     fn may_be_behind(&self) -> bool {
-        let may_be = |it: &TenureState| it.governs() || matches!(it.phase, Phase::Halted(_));
+        let may_be = |it: &TenureState| {
+            it.governs() || matches!(it.phase, Phase::Halted(_) | Phase::Standby)
+        };
         self.glance().is_some_and(|cut| may_be(&cut.group.tenure))
     }
 

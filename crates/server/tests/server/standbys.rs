@@ -438,3 +438,44 @@ fn a_standby_that_is_restored_from_its_own_backup_follows_again() {
         assert!(said.contains(&"after the backup".into()));
     });
 }
+
+#[test]
+fn a_standby_that_is_restored_from_before_its_dismissal_erases_its_copy_again() {
+    run(async {
+        let it = Guarded::new().await;
+        let keeper = Keeper::new(&it.scene.world, "keeper", &it.standby);
+        keeper.back_up().await.unwrap();
+        it.scene.owner.set_standby(None).await.unwrap();
+        sleep(seconds(600)).await;
+        keeper.restore(&it.standby, &[0, 1, 2]).await;
+        sleep(seconds(30)).await;
+        assert!(!it.standby.is_in_phase(""));
+    });
+}
+
+#[test]
+fn a_standby_that_missed_a_handoff_rescues_at_the_first_order() {
+    run(async {
+        let it = Guarded::new().await;
+        it.standby.crash_all();
+        let second = it.scene.hand_off("second").await;
+        sleep(seconds(2)).await;
+        second.crash_all();
+        it.scene.first.crash_all();
+        it.standby.start_all().await;
+        timeout(seconds(3), it.scene.owner.rescue(None)).await.unwrap().unwrap();
+        assert_eq!(it.rescue().await.number, 2);
+    });
+}
+
+#[test]
+fn a_rescue_goes_on_when_its_owner_hangs_up() {
+    run(async {
+        let it = Guarded::new().await;
+        it.scene.first.crash_all();
+        let far = guildhall_testhost::Uplink { delay: ms(100), ..Default::default() };
+        it.scene.world.set_uplink(&it.home.config.replicas, far);
+        assert!(timeout(ms(150), it.scene.owner.rescue(None)).await.is_err());
+        within(seconds(5), "it serves", || it.standby.status(0).groups == 1).await;
+    });
+}
