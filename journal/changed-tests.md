@@ -375,3 +375,4 @@ Another model, which wrote none of these, read each against its commit.
 | Two tests of `net` take an HTTP/2 user (`07ea00bc`) | As strict for HTTP/2. They say nothing of the thin framing, which Rust's users now speak. |
 | The lab's `Timeline::waited` (`eabafbc7`) | It follows the scenarios' rule for a user's clock, and changes no gate. But it lowers the commit and tail figures of every scenario with an outage of a whole server, so those cannot be compared with earlier ones. |
 | What a rescue excuses (`eabafbc7`, `750371f2`) | A run with no rescue is judged as before, and an unordered loss excuses nothing. **Looser than its reason** for a user whose join or removal was lost: all their refusals and banned returns are excused, at any time. No planted fault tests it. Left. |
+| Two tests of listings call `list`, not `member` (`885f82dc`) | As strict: the same counts, and a new test has a row from another history. They no longer count the requests of `member`. |
