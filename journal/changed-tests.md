@@ -350,7 +350,7 @@ Another model, which wrote none of these, read each against its commit.
 | `Reordering` (`7919d86f`) | Stricter. The old attack is one of its four. |
 | `writes.test.ts` (`0a82b052`) | As strict for what was promised: a home sees no signature but the first. It would not notice a parcel that a home can open, which `Parcel`'s own test covers. |
 | `a_later_change_of_policy_is_no_warrant_for_a_floor` (`960ec270`) | Stricter, since it names the lie. The real entry is all that an authority can have. The case with no warrant is now only a vector, and has left this file. |
-| `losses::read_to` (`61d9c908`) | **Looser than its reason, and mended.** It took any commit among the notices as delivered, even a message, which no application would show. It now refuses that. |
+| `losses::read_to` (`61d9c908`) | **Looser than its reason, and mended.** It took any commit among the notices as delivered, even a message, which no application would show. It now refuses that. A second reader found that the mend only adds an assertion. A purge among the notices would still pass. |
 | K68 in `parcels.rs` (`c0962aef`) | As strict: each asserts exactly what its expected failure did. `docs/promises.md` argues both. |
 | K68 in `stranded.rs`, now in `lost_sources.rs` (`c0962aef`) | Stricter: the same story, under writes. |
 | K69 in `trust.test.ts`; `true_words`, `warrants::governed` (`536c2395`) | As strict. Each checks the same words or bytes, and `governed` a longer warrant. |

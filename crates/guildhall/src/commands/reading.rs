@@ -132,7 +132,18 @@ impl Screen {
             Event::Reachable(true) => note("the authority is in reach again"),
             Event::Reachable(false) => note("the authority is out of reach; waiting"),
             Event::Offers => note("there is news of your offers; see the command `offers`"),
-            Event::Commits { commits, .. } if output.json => json_lines(&commits),
+            Event::Commits { commits, notices, .. } if output.json => {
+                let (mut text, mut rest) = (String::new(), &commits[..]);
+                // As events, since a later full tail prints them as commits.
+                for notice in &notices {
+                    let earlier;
+                    (earlier, rest) = rest.split_at(rest.partition_point(|it| it.position() < notice.position()));
+                    text += &json_lines(earlier);
+                    let event = json!({ "event": "notice", "commit": commits::to_json(notice) });
+                    output::push_json(&mut text, &event);
+                }
+                text + &json_lines(rest)
+            }
             Event::Commits { stream, mut commits, notices, .. } => {
                 commits.extend(notices);
                 commits.sort_by_key(Commit::position);

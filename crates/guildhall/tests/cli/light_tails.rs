@@ -151,3 +151,19 @@ fn one_connection_serves_all_of_a_users_groups_in_the_background() {
         assert!(sessions.iter().all(|session| session.is_via_home()));
     });
 }
+
+#[test]
+fn a_light_tail_tells_a_script_of_settings_that_follow_a_skip() {
+    let world = World::new();
+    let server = world.server("first", 3);
+    let (owner, link) = world.guild(&server);
+    let reader = world.member("reader", &link);
+    reader.json("tail Guild --light --resume --no-follow");
+    world.member("skipped", &link);
+    owner.ok("settings Guild --topic news");
+    owner.ok("send Guild after");
+    let lines = reader.json("tail Guild --light --resume --no-follow");
+    let notice = lines.iter().position(|it| it["event"] == "notice").expect("it is told");
+    assert_eq!(lines[notice]["commit"]["kind"], "set");
+    assert_eq!(lines[notice + 1]["text"], "after");
+}
