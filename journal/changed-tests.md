@@ -376,3 +376,13 @@ Another model, which wrote none of these, read each against its commit.
 | The lab's `Timeline::waited` (`eabafbc7`) | It follows the scenarios' rule for a user's clock, and changes no gate. But it lowers the commit and tail figures of every scenario with an outage of a whole server, so those cannot be compared with earlier ones. |
 | What a rescue excuses (`eabafbc7`, `750371f2`) | A run with no rescue is judged as before, and an unordered loss excuses nothing. **Looser than its reason** for a user whose join or removal was lost: all their refusals and banned returns are excused, at any time. No planted fault tests it. Left. |
 | Two tests of listings call `list`, not `member` (`885f82dc`) | As strict: the same counts, and a new test has a row from another history. They no longer count the requests of `member`. |
+
+## Waiting circles, and uncertain losses
+
+Read by a model that wrote none of them.
+
+| Test | Verdict |
+|---|---|
+| The judge's exception for a waiting circle (`fb11ed04`) | **Looser than its reason, and still so.** Any timely `Close` in the user's name excuses the stay. It asks for no moderator, guard or last member, so a circle kept after a leave or the owner's ban would pass. |
+| The judge's privacy rules, while that circle waits | **Looser, and still so.** The stay never ends, so the rules on a stranger's write and on text sent out still count the kicked member. Their reads are checked against the group. |
+| `repeatLost` takes only certain entries (`1e3a0d3c`) | Looser than its reason: the last, settled pass filtered too. **That pass takes all again.** It also hid that the page called uncertain commits lost, and that TypeScript's manual lacked `isCertain`. The page now says "may have", with no test. |

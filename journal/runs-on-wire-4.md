@@ -34,3 +34,23 @@ The median is 11% over, so that target is just missed. The other scenarios, one 
 | `extra/long-tail-small.toml` | 33.2 | **54.6** | 1.5 requests. p99 around the switch: 276, and **1,620**. It misses two budgets. It was void with 0.4.0. |
 
 **Not traced.** Half a request more for each join in the last means that quiet groups still ask hints. Turns, names, cards and warrants were not timed singly, and nor were 0.4.0's other mends, which lie between these commits too.
+
+## With light tails, fronts and standbys
+
+At `930586bd`, on 32 quiet EPYC cores, with nothing beside it. Every run was valid and held every gate. `standby.toml` met every budget on seeds 1 to 5. The rest are single runs.
+
+| | Median join, ms | p99 around the switch | Requests for a join | Budgets missed |
+|---|---|---|---|---|
+| `stampede-direct.toml` | 22.7 | 76 | 2.0 | None. The median is still 1.7 times 0.3.0's, on another machine of the kind. |
+| `stampede-chat.toml` | 27.8 | 232 | 1.0 | Five |
+| `extra/long-tail-small.toml`, the groups that move | 56.4 | 3,044 | 1.5 | Two. It is worse than before, and took 19 cores. |
+
+**Why quiet groups ask hints.** A copy with 24 servers and no outage printed each question. It made 1.00 and 1.03 requests a join, so the guess that quiet groups lack vouches was wrong.
+
+| Cause | Done |
+|---|---|
+| The largest home is down for 30 s, and is nearly every group's witness. The calls to it then backed off to a minute, so joiners went on asking it after its return. | A witness that has answered once is called every period. A test shows it, but the scenario's figure did not move. |
+| A former server that is no home of the group is no witness, and old links name it | Left. It touches joiners at the new authority's own home. |
+
+In that copy the logs' threads took 54% of the servers' time. Every call for a vouch confirmed every log, so by reading no witness's log ever rests. One round now serves all calls in a second. That was not timed by itself, and the heartbeats remain.
+The p99 around the switch is still not traced.

@@ -108,7 +108,7 @@ await Promise.all(lives);
 await sleep(SETTLE_MS);
 for (const member of members) {
   if (!member.isFollowing) await member.resume();
-  await member.repeatLost();
+  await member.repeatLost(true);
   member.noteLastReader();
 }
 await shell.repeatLost();

@@ -116,10 +116,10 @@ export class User {
   }
 
   /** Repeats all that the client lists as lost. */
-  async repeatLost(): Promise<void> {
+  async repeatLost(isSettled = false): Promise<void> {
     await this.group.snapshot();
     // A further loss may be heard of during the snapshot. What is uncertain waits for the next.
-    for (const lost of this.group.lost().filter(({ isCertain }) => isCertain)) {
+    for (const lost of this.group.lost().filter(({ isCertain }) => isCertain || isSettled)) {
       const [{ stream, entry }, start] = [lost.addressed, now()];
       this.world.note({ kind: "listed", user: this.id, stream, position: Number(lost.position) });
       const result = await this.group.repeat(lost);

@@ -28,7 +28,8 @@ export class LostCommits {
     const names = all.slice(0, NAMED_MAX).flatMap((lost, at) => [at > 0 ? ", " : "", named(lost)]);
     const again = button("link", () => once(again, () => this.each(all, (it) => this.group.repeat(it))), "Send again");
     const dismiss = button("link", () => this.each(all, (it) => this.group.dismiss(it)), "Dismiss");
-    const words = [`The server has lost ${count(all.length, "commit")} of yours: `, ...names];
+    const has = all.every(({ isCertain }) => isCertain) ? "has" : "may have";
+    const words = [`The server ${has} lost ${count(all.length, "commit")} of yours: `, ...names];
     this.root.replaceChildren(
       element("p", "", ...words, all.length > NAMED_MAX ? ", and more. " : ". ", again, " ", dismiss),
     );
