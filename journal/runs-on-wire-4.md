@@ -54,3 +54,14 @@ At `930586bd`, on 32 quiet EPYC cores, with nothing beside it. Every run was val
 
 In that copy the logs' threads took 54% of the servers' time. Every call for a vouch confirmed every log, so by reading no witness's log ever rests. One round now serves all calls in a second. That was not timed by itself, and the heartbeats remain.
 The p99 around the switch is still not traced.
+
+`long-haul.toml` over real packets at 0.1% loss, in turn on the same kind of machine. Every gate held.
+
+| | 0.4.0, `065a8f4b` | `bdba160c` |
+|---|---|---|
+| Median, ms | 248, 248, 248 | 17.5, 18.4, 17.8 |
+| Calm p99 | 255, 255, 255 | 124, 158, 153 |
+| p99 around the switch | 562, 496, 420 | 178, 208, 235 |
+| Requests for a join, each by its own lab | 2.76 | 1.00 |
+
+That is level with `0ab9c1c9`. Its readers follow every commit, so light tails do not bear on it.
