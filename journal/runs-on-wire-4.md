@@ -65,3 +65,14 @@ The p99 around the switch is still not traced.
 | Requests for a join, each by its own lab | 2.76 | 1.00 |
 
 That is level with `0ab9c1c9`. Its readers follow every commit, so light tails do not bear on it.
+
+`full-house-small.toml` at `8e5efa09`, on 32 quiet cores. **All three runs are valid and hold every gate**, with 36,700 tails and 1.01 requests for a join. Every budget that is not listed was met. No profile was taken.
+
+| | Budget | Seed 32 | 33 | 34 |
+|---|---|---|---|---|
+| The rush's median, ms | | 134 | 148 | 109 |
+| Join p99 around the switch | 400 | **1,332** | **952** | **931** |
+| When calm | 300 | Met | **300.3** | Met |
+| When disturbed | 1,000 | **1,166** | Met | Met |
+| Calm again, s | 5 | **6.3** | **8.9** | **7.4** |
+| Processor seconds: authorities; homes; clients | | 225; 442; 489 | 202; 471; 470 | 199; 420; 480 |
