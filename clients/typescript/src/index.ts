@@ -8,15 +8,20 @@ export {
   NotMember,
   OtherBranch,
   OutcomeUnknown,
+  PartlyDone,
   Refused,
   Stopped,
   Unreachable,
   Withheld,
 } from "./client/errors.js";
 export type { Group } from "./client/group.js";
+export { HandoffFailed, HandoffUnknown } from "./client/handoff.js";
 export type { Lost } from "./client/losses.js";
 export { clearRaid, purgeAuthors, type Raid, raiders, retractAll } from "./client/moderation.js";
+export { ChainFull } from "./client/orders.js";
+export { NotRetracted } from "./client/retraction.js";
 export type { Event, Session, View } from "./client/session.js";
+export type { Standby } from "./client/standby.js";
 export { type Failure, Lie } from "./lie.js";
 export type { Call, Lane, Server, Transport } from "./net/transport.js";
 export { WebTransport } from "./net/web.js";
@@ -35,6 +40,18 @@ export type { Receipt } from "./verify/statement.js";
 export type { Verified } from "./verify/verified.js";
 export type { Addressed, Content, Entry, Head, Header, Rule, Setting } from "./wire/entries.js";
 export type { Offer, Problem, Refusal } from "./wire/frames.js";
-export type { Card, Hint } from "./wire/records.js";
+export type { Card, Charter, Hint } from "./wire/records.js";
 export type { MapName, TailMode, Window } from "./wire/requests.js";
-export type { Hash, Invite, InviteTerms, Key, Member, Profile, Role, Rules, Settings } from "./wire/state.js";
+export type {
+  Hash,
+  Invite,
+  InviteTerms,
+  Key,
+  Member,
+  Policy,
+  Profile,
+  Role,
+  Rules,
+  Settings,
+  Signed,
+} from "./wire/state.js";

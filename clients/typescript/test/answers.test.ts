@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { Chain } from "../src/verify/chain.js";
 import { verifyListing } from "../src/verify/listing.js";
-import { holdsOffers, verifyOffers } from "../src/verify/offers.js";
+import { verifyOffers } from "../src/verify/offers.js";
 import { verifyOwn } from "../src/verify/own.js";
 import { verifySeal } from "../src/verify/seal.js";
 import type { Commit } from "../src/verify/slots.js";
@@ -66,7 +66,7 @@ class Exchange {
       this.followed.set(state.head.stream, state);
       return { time: statement.value.time, commits: commits.map(commitShown), ...stateShown(state) };
     }
-    if (holdsOffers(frame)) {
+    if (frame.kind === "Verdicts" && frame.value.value.verdicts[0]?.kind === "Offers") {
       const { offers, next } = verifyOffers(this.chain, ask, frame);
       return { offers, next };
     }

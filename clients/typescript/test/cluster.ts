@@ -69,6 +69,7 @@ export async function startCluster() {
     /** The home's page with an invite to the demo's own group, as the demo prints it. */
     web,
     emberProcesses: processes.slice(0, 3),
+    frostProcesses: processes.slice(3, 6),
     hearthProcess: processes[6] ?? assert.fail("no home"),
     /** Founds a group on ember, and gives an invite to it. */
     async found(name: string, history = "since-join"): Promise<string> {

@@ -6,10 +6,11 @@ import { fits, LIMITS } from "../rules/limits.js";
 import { isValidHint, parseLink } from "../rules/link.js";
 import type { Phrase } from "../rules/phrase.js";
 import type { Note } from "../wire/keys.js";
-import type { Hint } from "../wire/records.js";
-import type { Hash } from "../wire/state.js";
+import type { Charter, Hint } from "../wire/records.js";
+import type { Hash, Key, Policy, Signed } from "../wire/state.js";
 import type { User } from "./directory.js";
 import { Dispatcher } from "./dispatcher.js";
+import { charterFor, genesisAt } from "./founding.js";
 import { Group } from "./group.js";
 import { SPARE_STEP_MS } from "./keys.js";
 import { Link, Links } from "./link.js";
@@ -62,6 +63,8 @@ const NUMBERS_BELIEVED = 1024;
 /** One user. It trusts their key and each group's id, and hands over only what it has verified. */
 export class Client {
   private readonly user: User;
+  /** The charters of foundings that failed, and may have begun. */
+  private readonly unfounded = new Map<string, Signed<Charter>>();
 
   constructor(private readonly options: Options) {
     const {
@@ -172,6 +175,39 @@ export class Client {
   private withGroups(groups: readonly Group[], notes: readonly Note[]): Recovered {
     const handle = notes.find((note) => note.kind === "Handle")?.value ?? null;
     return { client: this, groups: groupsOf(this.user, groups, notes), handle };
+  }
+
+  /**
+   * Founds a group that `server` governs and the user owns. If it fails, the next call with the same arguments finishes the
+   * same group. To do so after a restart, store a `charterFor` first, and repeat `chartered` and `group.create`.
+   */
+  async found(server: Server, name: string, history: Policy = "SinceJoin"): Promise<Group> {
+    if (!fits(name, LIMITS.streamNameBytes)) throw new RangeError(`a name has at most ${LIMITS.streamNameBytes} bytes`);
+    const founding = `${server.server} ${history} ${name}`;
+    const charter = this.unfounded.get(founding) ?? this.charterFor(server.server, history);
+    this.unfounded.delete(founding);
+    try {
+      const group = await this.chartered(server, charter);
+      await group.create(name, history);
+      return group;
+    } catch (error) {
+      this.unfounded.set(founding, charter);
+      throw error;
+    }
+  }
+
+  /** It founds one group at `server`, however often it is sent. It is no secret, and can be stored as JSON. */
+  charterFor(server: Key, history: Policy = "SinceJoin"): Signed<Charter> {
+    return charterFor(this.user, server, history);
+  }
+
+  /** The group that `charter` founds, or has founded. It is empty until `group.create`. */
+  async chartered(server: Server, charter: Signed<Charter>): Promise<Group> {
+    const { addresses } = server;
+    const { id, part } = await genesisAt(this.user, server, charter);
+    const group = this.group(id, addresses ? [{ server: server.server, addresses }] : []);
+    group.learn(part);
+    return group;
   }
 
   /** Joins by a pasted invite link. Throws `Refused` if that leaves the user outside the group. */

@@ -135,6 +135,15 @@ export class OutcomeUnknown extends Error {
   }
 }
 
+/** A call of several steps met its `cause` after one had taken effect. */
+export class PartlyDone extends Error {
+  override readonly name = "PartlyDone";
+
+  constructor(cause: Error) {
+    super(`only a part was done: ${cause.message}`, { cause });
+  }
+}
+
 /** The authority told two histories. If it signed both, `evidence` proves that to `verifyEvidence`. */
 export class Forked extends Error {
   override readonly name = "Forked";

@@ -35,6 +35,7 @@ import {
 } from "./errors.js";
 import { keepKeys, supplyKeys } from "./keys.js";
 import type { Lost } from "./losses.js";
+import { OwnerCalls } from "./owner-calls.js";
 import { GroupReader } from "./reader.js";
 import { repeat, surviving } from "./repeat.js";
 import { isAboutTime, Requester } from "./requester.js";
@@ -49,8 +50,8 @@ import { type Leaving, Writes } from "./writes.js";
 const CORRECTIONS_MAX = 5;
 
 /** One user's way into one group. The group-wide stream's id is `id`. */
-export class Group {
-  private readonly parts: GroupParts;
+export class Group extends OwnerCalls {
+  protected readonly parts: GroupParts;
   private readonly writes: Writes;
   /** Writes that are made together share the snapshot that sets the clock. */
   private readonly timing: Turns;
@@ -64,6 +65,7 @@ export class Group {
     hints: readonly Hint[],
     link: Pick<InviteLink, "tenure" | "last"> = { tenure: 0 },
   ) {
+    super();
     encode(Hash, id);
     for (const hint of hints) encode(Hint, hint);
     const directory = new Directory(user, id, (tenure) => servedAfter(this.parts, tenure).length > 0);
@@ -277,7 +279,7 @@ export class Group {
 
   /** Signs and commits any content. Throws `Refused`, `NotMember` or `OutcomeUnknown`. */
   async write(stream: Hash, content: Content): Promise<Receipt> {
-    if (content.kind === "Purge") return this.purge(stream, content);
+    if (content.kind === "Purge") return this.writePurge(stream, content);
     if (!takesTurn(content)) return this.writeSigned(this.sign(stream, content));
     for (let corrections = 0; ; corrections++) {
       // An earlier write may end the turn.
@@ -293,7 +295,7 @@ export class Group {
   }
 
   /** The fold takes no range that names a lost position. */
-  private async purge(stream: Hash, content: Content): Promise<Receipt> {
+  private async writePurge(stream: Hash, content: Content): Promise<Receipt> {
     try {
       return await this.writeSigned(this.sign(stream, content));
     } catch (error) {
@@ -301,7 +303,7 @@ export class Group {
       await this.read(stream, newest(0));
       const rest = surviving(this.parts.requester.losses, stream, content);
       if (!rest || String(encode(Content, rest)) === String(encode(Content, content))) throw error;
-      return this.purge(stream, rest);
+      return this.writePurge(stream, rest);
     }
   }
 

@@ -1,28 +1,23 @@
 // The user's keys in one group.
 
-import { hash } from "../rules/hashes.js";
 import type { Snapshot } from "../verify/snapshot.js";
-import { RECORD_VERSION } from "../wire/state.js";
 import { Refused } from "./errors.js";
+import { amend, chainAt } from "./orders.js";
 import type { GroupParts } from "./session.js";
-import { soleCall } from "./sole-call.js";
 import { never, race } from "./timing.js";
 
 /** How long a step is waited for, if the caller can do without it. */
 export const SPARE_STEP_MS = 2000;
 
 /** If the user owns the group, makes their recovery key the one that signs in its chain. */
-async function protectOwnership({ user, directory }: GroupParts): Promise<void> {
-  const { key, timeLimitMs } = user;
-  const [value, link, { group }] = [key.certificate?.recovery, directory.authority, directory];
+export async function protectOwnership(parts: GroupParts): Promise<void> {
+  const { user, directory } = parts;
+  const [value, link] = [user.key.certificate?.recovery, directory.authority];
   if (!value || !link || !user.protectsOwnership || directory.chain?.provisions.owner_key === value) return;
-  const latest = await soleCall(link, { kind: "Chain", group, ...directory.held }, "Chain", timeLimitMs);
-  const chain = directory.learn(latest.value, link.server);
-  if (chain.provisions.owner_key !== key.public) return;
-  const change = { kind: "OwnerKey", value } as const;
-  const amendment = key.first.signed(hash.amendment, { version: RECORD_VERSION, group, previous: chain.last, change });
-  const amended = await soleCall(link, { kind: "Amend", value: amendment }, "Chain", timeLimitMs);
-  if (directory.learn(amended.value, link.server).provisions.owner_key === key.public) throw new Refused("StaleChain");
+  const chain = await chainAt(parts, link);
+  if (chain.provisions.owner_key !== user.key.public) return;
+  const amended = await amend(parts, chain, { kind: "OwnerKey", value });
+  if (amended.provisions.owner_key === user.key.public) throw new Refused("StaleChain");
 }
 
 /** Supplies what `snapshot` shows to be missing, as after a loss or a change of owner. */

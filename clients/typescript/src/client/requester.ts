@@ -9,7 +9,6 @@ import { LIMITS } from "../rules/limits.js";
 import { firstAlone, Sealer } from "../rules/ordered.js";
 import { positionIn } from "../rules/positions.js";
 import type { Chain } from "../verify/chain.js";
-import { holdsOffers } from "../verify/offers.js";
 import { type Answer, verifyHeads, verifyReceipts, verifyVerdict } from "../verify/statement.js";
 import type { Addressed } from "../wire/entries.js";
 import { type Frame, type Refusal, refusalOf, toldNumber, toldTurn } from "../wire/frames.js";
@@ -104,20 +103,14 @@ export class Requester {
   ): Promise<Won<Reply<T>>> {
     const make = typeof wanted === "function" ? wanted : () => wanted;
     const { kind } = make();
-    const lane = kind === "Open" || kind === "Heads" ? "live" : "history";
+    const lane = ["Open", "Heads", "Homes", "HandOff"].includes(kind) ? "live" : "history";
     for (let clockRetries = 0; ; ) {
       const won = await this.exchange<Answer & ({ value: T } | { refusal: Refusal })>(lane, terms, (via) => {
         const { ask, request } = this.sign(make(), via, this.deadline());
         return {
           request,
           async verify(chain, frame) {
-            if (
-              frame.kind !== "Verdicts" ||
-              holdsOffers(frame) ||
-              frame.value.value.verdicts[0]?.kind === "Seal" ||
-              frame.value.value.verdicts[0]?.kind === "Own" ||
-              (kind === "Heads" && frame.value.value.verdicts.length === 0)
-            ) {
+            if (frame.kind !== "Verdicts" || frame.value.value.verdicts[0]?.kind !== "Refused") {
               const value = await verify(chain, ask, frame);
               return { statement: value.statement, value };
             }

@@ -4,11 +4,16 @@ import { Lie } from "../lie.js";
 import { PAUSE_MAX } from "../routing/step.js";
 import type { Frame } from "../wire/frames.js";
 import type { Request } from "../wire/requests.js";
-import { CallFailed, Declined, errorOf, Incompatible, Unreachable } from "./errors.js";
+import { CallFailed, causes, Declined, errorOf, Incompatible, isDeclined, Unreachable } from "./errors.js";
 import type { Link } from "./link.js";
 import { backoffMs, never, race, sleep } from "./timing.js";
 
-/** The answer, which is of that `kind`. Only a busy server is asked again. Throws `Declined` if it says no. */
+function unlessElecting(error: unknown): Frame {
+  if (!(error instanceof Unreachable && causes(error.errors).some((it) => isDeclined(it, "Unavailable")))) throw error;
+  return { kind: "Problem", value: { kind: "Busy", retry_after_ms: 0 } };
+}
+
+/** The answer, which is of that `kind`. Only a server that is busy or electing is asked again. Throws `Declined` if it says no. */
 export async function soleCall<Kind extends Frame["kind"]>(
   link: Link,
   request: Request,
@@ -18,7 +23,7 @@ export async function soleCall<Kind extends Frame["kind"]>(
   let cause: unknown = "no answer";
   const ask = async (signal: AbortSignal): Promise<Frame | null> => {
     for (let failures = 1; ; failures++) {
-      const { first } = await link.call(request, { signal });
+      const first = await link.call(request, { signal }).then(({ first }) => first, unlessElecting);
       if (first.kind === kind) return first;
       cause = first.kind === "Problem" ? errorOf(first.value) : new Lie("Shape");
       if (first.kind !== "Problem" || first.value.kind !== "Busy") return null;

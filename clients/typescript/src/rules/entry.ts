@@ -18,7 +18,7 @@ export function entryDigest(group: Hash, stream: Hash, entry: Omit<Entry, "signa
 export function circleOf(group: Hash, entry: Omit<Entry, "signature">): Hash {
   const id = hash.circle(entryDigest(group, ZERO, entry));
   if (entry.version < FORMAT_3 || entry.content.kind !== "Create") return id;
-  return `${id.slice(0, -8)}${MARK}${entry.content.history === "Full" ? "01" : "00"}`;
+  return marked(id, entry.content.history);
 }
 
 export function entryHash(group: Hash, { stream, entry }: Addressed): Hash {
@@ -155,6 +155,11 @@ export function isWellFormed(group: Hash, entry: Entry, at: { stream: Hash; posi
 
 /** Ends the salt of a charter or the id of a circle, and is followed by the first policy. */
 const MARK = "676833";
+
+/** A charter's salt or a circle's id, ending with the policy that the stream begins with. */
+export function marked(hex: string, history: Policy): string {
+  return `${hex.slice(0, -8)}${MARK}${history === "Full" ? "01" : "00"}`;
+}
 
 /** The policy that a stream began with, if its charter's salt or its id says so. */
 export function markedPolicy(hex: string): Policy | null {

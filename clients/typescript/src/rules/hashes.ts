@@ -15,7 +15,7 @@ import {
   OwnerChange,
   Succession,
 } from "../wire/records.js";
-import { Ask, Lookup, Registration, Submit } from "../wire/requests.js";
+import { Ask, Delivery, Endorsement, Lookup, Mandate, Registration, Submit } from "../wire/requests.js";
 import { Hash, Key, Roots, Salt, Settings, Signature, signed, ZERO } from "../wire/state.js";
 import { Vouch } from "../wire/vouches.js";
 import { native } from "./native.js";
@@ -73,6 +73,9 @@ export const hash = {
     33,
     list(option(struct({ start: u64, count: u64, withheld: list(pair(u64, u64)), skipped: list(pair(u64, u64)) }))),
   ),
+  endorsement: tagged(35, Endorsement),
+  mandate: tagged(36, Mandate),
+  delivery: tagged(37, Delivery),
   head: tagged(80, Head),
   heads: tagged(
     81,

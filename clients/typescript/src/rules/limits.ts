@@ -34,6 +34,9 @@ export const LIMITS = {
   overruledBytes: 16 << 10,
   /** Of a chain that is handed to a home with a request. */
   handedRecords: 32,
+  mandateHeads: 4096,
+  mandateStatements: 64,
+  mandateHomes: 4,
   hints: 8,
   addresses: 8,
   addressBytes: 255,

@@ -30,7 +30,7 @@ export interface Tenure {
 export type Contest = "Known" | "Longer" | "Wins" | "Loses" | "Undecided";
 
 /** The version of a charter that also gives the standing order. */
-const STANDING_CHARTER_VERSION = 2;
+export const STANDING_CHARTER_VERSION = 2;
 
 /** A second branch of a chain, with the proof that `signer` signed both where they part. There is none if
  * either has a loss there. */

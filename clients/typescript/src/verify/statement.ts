@@ -66,17 +66,22 @@ export function verifyReceipts(
   return verified({ statement, results });
 }
 
+/** An answer that has one verdict, and no heads. */
+export function soleVerdict(chain: Chain, ask: Ask, frame: Frame): Answer & { verdict: Verdict | undefined } {
+  check(frame.kind === "Verdicts", "Shape");
+  const statement = verifyAnswers(chain, hash.ask(ask), frame.value);
+  const { heads, verdicts } = statement.value;
+  check(heads.length === 0 && verdicts.length === 1, "Shape");
+  return { statement, verdict: verdicts[0] };
+}
+
 /** The one verdict on a whole `Ask`. */
 export function verifyVerdict(
   chain: Chain,
   ask: Ask,
   frame: Frame,
 ): Verified<Answer & { verdict: Extract<Verdict, { kind: "Refused" | "Handoff" }> }> {
-  check(frame.kind === "Verdicts", "Shape");
-  const statement = verifyAnswers(chain, hash.ask(ask), frame.value);
-  const { heads, verdicts } = statement.value;
-  const [verdict] = verdicts;
-  check(heads.length === 0 && verdicts.length === 1, "Shape");
+  const { statement, verdict } = soleVerdict(chain, ask, frame);
   check(verdict?.kind === "Refused" || verdict?.kind === "Handoff", "Shape");
   return verified({ statement, verdict });
 }

@@ -93,7 +93,7 @@ export const ClockFault = variants({
 });
 export type ClockFault = Infer<typeof ClockFault>;
 
-const HandoffOutcome = variants({
+export const HandoffOutcome = variants({
   Declined: {},
   Stalled: {},
   CopyFailed: {},
@@ -101,6 +101,7 @@ const HandoffOutcome = variants({
   NoRoom: {},
   Clocks: { value: ClockFault },
 });
+export type HandoffOutcome = Infer<typeof HandoffOutcome>;
 
 export const Verdict = variants({
   Committed: { value: Header },
@@ -190,6 +191,10 @@ export type Attestation = Infer<typeof Attestation>;
 export const Status = variants({ Waiting: {}, Idle: {}, UpstreamDown: {}, Check: { value: Attestation }, CutOff: {} });
 export type Status = Infer<typeof Status>;
 
+/** Bytes that only one key can have packed, and only one other can open. */
+export const Parcel = struct({ salt: Salt, bytes });
+export type Parcel = Infer<typeof Parcel>;
+
 const statement = signed(Statement);
 
 export const Frame = variants({
@@ -204,10 +209,11 @@ export const Frame = variants({
   Status: { value: Status },
   Offers: {},
   Attested: { value: signed(Attestation) },
-  Parcel: UNUSED,
+  Parcel: { value: Parcel },
   Vouch: UNUSED,
   Branches: UNUSED,
   Vault: { value: Vault },
+  Lag: { value: option(u32) },
 });
 export type Frame = Infer<typeof Frame>;
 

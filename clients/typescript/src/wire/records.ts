@@ -4,6 +4,7 @@ import { bool, bytes, type Infer, list, option, string, struct, u8, u32, u64, va
 import { Hash, Key, Salt, Signature, signed } from "./state.js";
 
 export const Charter = struct({ version: u8, owner: Key, server: Key, salt: Salt });
+export type Charter = Infer<typeof Charter>;
 export const Order = struct({ version: u8, group: Hash, previous: Hash, tenure: u32, server: Key });
 export const Succession = struct({ order: signed(Order), key: Key });
 export const OwnerChange = struct({ version: u8, group: Hash, previous: Hash, owner: Key });
@@ -33,6 +34,7 @@ export const Provision = variants({
   Standby: { value: option(Key) },
   OwnerKey: { value: Key },
 });
+export type Provision = Infer<typeof Provision>;
 export const Amendment = struct({ version: u8, group: Hash, previous: Hash, change: Provision });
 
 export const ChainRecord = variants({

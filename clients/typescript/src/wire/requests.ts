@@ -1,11 +1,11 @@
 // The formats of what a client sends.
 
-import { bytes, choice, type Infer, list, option, string, struct, UNUSED, u32, u64, variants } from "./bcs.js";
-import { Addressed } from "./entries.js";
-import { Attestation, Statement } from "./frames.js";
+import { choice, type Infer, list, option, string, struct, UNUSED, u32, u64, variants } from "./bcs.js";
+import { Addressed, Head } from "./entries.js";
+import { Attestation, Parcel, Statement } from "./frames.js";
 import { Certificate, Deposit, Recall, Unregistration } from "./keys.js";
-import { Amendment, ChainPart, Charter, Hint, Order } from "./records.js";
-import { Hash, Key, Salt, signed } from "./state.js";
+import { Amendment, ChainPart, ChainRecord, Charter, Hint, LossOrder, Order } from "./records.js";
+import { Hash, Key, Salt, Signature, signed } from "./state.js";
 
 export const Lookup = struct({
   user: Key,
@@ -28,7 +28,7 @@ export const Submit = struct({
   nonce: Salt,
   entries: list(Addressed),
   home: option(Hint),
-  sealed: option(struct({ from: Key, parcel: struct({ salt: Salt, bytes }) })),
+  sealed: option(struct({ from: Key, parcel: Parcel })),
 });
 export type Submit = Infer<typeof Submit>;
 
@@ -79,6 +79,24 @@ export type Ask = Infer<typeof Ask>;
 export const Relayed = variants({ Submit: { value: Submit }, Ask: { ask: signed(Ask), secret: Salt } });
 export type Relayed = Infer<typeof Relayed>;
 
+export const Endorsement = struct({ server: Key, group: Hash, chain: ChainPart });
+
+/** What the target of a handoff holds its source to. */
+export const MandateTerms = struct({ heads: list(Head), homes: list(Hint), statements: list(signed(Statement)) });
+export type MandateTerms = Infer<typeof MandateTerms>;
+
+export const Mandate = struct({
+  server: Key,
+  group: Hash,
+  records: list(ChainRecord),
+  attempt: u64,
+  terms: option(MandateTerms),
+});
+
+export const Delivery = struct({ server: Key, group: Hash, tenure: u32, parcel: option(Parcel) });
+
+const Cosignature = struct({ certificate: Certificate, signature: Signature });
+
 export const Request = variants({
   Chain: { group: Hash, known: u32, last: option(Hash) },
   Lookup: { value: signed(Lookup) },
@@ -90,17 +108,19 @@ export const Request = variants({
   ViaHome: { lookup: signed(Lookup), request: Relayed, time_left_ms: u32, chain: option(ChainPart) },
   Attest: { value: Salt },
   Reached: { value: signed(Attestation) },
-  Endorse: { value: signed(struct({ server: Key, group: Hash, chain: ChainPart })) },
-  Mandate: UNUSED,
-  Deliver: UNUSED,
+  Endorse: { value: signed(Endorsement) },
+  Mandate: { value: signed(Mandate) },
+  Deliver: { value: signed(Delivery) },
   Tell: UNUSED,
   Vouch: UNUSED,
   Declare: UNUSED,
-  Reopen: UNUSED,
+  Reopen: { chain: ChainPart, order: signed(LossOrder), cosignature: option(Cosignature) },
   Amend: { value: signed(Amendment) },
   Certify: { group: Hash, tenure: u32, user: Key, certificate: Certificate },
   Deposit: { value: signed(Deposit) },
   Recall: { value: signed(Recall) },
   Unregister: { value: signed(Unregistration) },
+  Appoint: { amendment: signed(Amendment), hint: Hint },
+  Lag: { word: signed(Endorsement), cosignature: option(Cosignature) },
 });
 export type Request = Infer<typeof Request>;

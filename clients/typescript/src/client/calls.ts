@@ -1,0 +1,203 @@
+// A member's and a moderator's calls, under the Rust client's names. Each is built on the few that `Group` has itself.
+
+import { circleOf } from "../rules/entry.js";
+import { SecretKey } from "../rules/keys.js";
+import { LIMITS } from "../rules/limits.js";
+import { formatLink, type InviteLink, isValidHint } from "../rules/link.js";
+import type { Range } from "../rules/positions.js";
+import type { Chain } from "../verify/chain.js";
+import type { Receipt } from "../verify/statement.js";
+import type { Content, Setting } from "../wire/entries.js";
+import type { ChainPart, Hint } from "../wire/records.js";
+import { type Hash, type Key, type Member, type Policy, type Profile, type Role, ZERO } from "../wire/state.js";
+import { errorForEntry, PartlyDone, Refused } from "./errors.js";
+import type { Group } from "./group.js";
+import { protectOwnership } from "./keys.js";
+import { latest } from "./orders.js";
+import { retraction } from "./retraction.js";
+import type { GroupParts } from "./session.js";
+import { never } from "./timing.js";
+
+export interface InviteOptions {
+  /** The default is 7 days. */
+  readonly validForS?: number;
+  /** How many it admits. The default is any number. */
+  readonly uses?: number;
+}
+
+export abstract class MemberCalls {
+  abstract readonly id: Hash;
+  protected abstract readonly parts: GroupParts;
+
+  /** Adds a server to those that are asked for the chain. */
+  addHint(hint: Hint): void {
+    if (!isValidHint(hint)) throw new RangeError("a hint has 1 to 8 addresses, each as host:port");
+    this.parts.directory.expect(0, [hint]);
+  }
+
+  /** Verifies a chain that came some other way, and keeps what is new. */
+  learn(part: ChainPart): Chain {
+    return this.parts.directory.learn(part);
+  }
+
+  /** The authority's time, in seconds since 1970. */
+  async time(): Promise<number> {
+    const { requester } = this.parts;
+    if (!requester.time.isKnown) await requester.learnTime(never());
+    return requester.time.guess();
+  }
+
+  /** One member's row, or null if they are proven not to be in the stream. Names are in the group-wide stream's. */
+  async member(this: Group, stream: Hash, user: Key): Promise<Member | null> {
+    return (await this.members(stream, [user])).get(user) ?? null;
+  }
+
+  /** Makes the first commit of a group that is `chartered`, unless an earlier call has. */
+  async create(this: Group, name: string, history: Policy = "SinceJoin"): Promise<void> {
+    const { user } = this.parts;
+    const profile = { name: user.name, home: user.home?.server ?? null };
+    await this.write(this.id, { kind: "Create", name, history, profile }).catch(async (error: unknown) => {
+      const isTaken = error instanceof Refused && error.refusal === "NoAccess";
+      if (!isTaken || (await this.snapshot()).streams.length === 0) throw error;
+    });
+    // The next session tries again.
+    await protectOwnership(this.parts).catch(() => {});
+  }
+
+  /** Creates a circle that the user owns, and gives its id. */
+  async createCircle(this: Group, name: string, history: Policy = "SinceJoin"): Promise<Hash> {
+    const { entry } = await this.sign(ZERO, { kind: "Create", name, history, profile: { name: "", home: null } });
+    const creation = { stream: circleOf(this.id, entry), entry };
+    const [result] = await this.submit([creation]);
+    if (typeof result === "string") throw errorForEntry(creation, result);
+    return creation.stream;
+  }
+
+  /** Publishes an invite to each of `streams`, and gives one link that holds them all. */
+  async invite(this: Group, streams: readonly Hash[] = [this.id], options: InviteOptions = {}): Promise<string> {
+    const { validForS = 7 * 86_400, uses = null } = options;
+    if (streams.length < 1 || streams.length > LIMITS.entries)
+      throw new RangeError(`a link invites to 1 to ${LIMITS.entries} streams`);
+    if (!(validForS > 0 && (uses ?? 1) > 0)) throw new RangeError("validForS and uses must be more than 0");
+    const found = await latest(this.parts);
+    const terms = { expires: Math.min((await this.time()) + Math.ceil(validForS), 2 ** 32 - 1), uses };
+    // A key for each stream, so that the group-wide stream shows no trace of a circle's.
+    const wideFirst = [...new Set(streams)].sort((a, b) => Number(b === this.id) - Number(a === this.id));
+    const keys = wideFirst.map((stream) => [stream, new SecretKey()] as const);
+    const writes = keys.map(([stream, key]) => this.write(stream, { kind: "Invite", key: key.public, terms }));
+    const failed = (await Promise.allSettled(writes)).filter((write) => write.status === "rejected");
+    if (failed[0]) throw failed.length < writes.length ? new PartlyDone(failed[0].reason) : failed[0].reason;
+    return linkWith(
+      this.parts,
+      found,
+      keys.map(([stream, key]) => [stream, key.exportSeed()]),
+    );
+  }
+
+  /** A fresh link to `invites` that are published already, as `parseLink` gives them. */
+  async link(invites: InviteLink["invites"]): Promise<string> {
+    return linkWith(this.parts, await latest(this.parts), invites);
+  }
+
+  /** Withdraws the invite whose public half is `key`, or the offer to that member. */
+  revoke(this: Group, stream: Hash, key: Key): Promise<Receipt> {
+    return this.write(stream, { kind: "Revoke", key });
+  }
+
+  /** Has that invite admit nobody for now, or admit again. */
+  pauseInvite(this: Group, stream: Hash, key: Key, isPaused: boolean): Promise<Receipt> {
+    return this.write(stream, { kind: "PauseInvite", key, is_paused: isPaused });
+  }
+
+  /** Sets how many that invite admits in a minute, or lifts the limit. */
+  rateInvite(this: Group, stream: Hash, key: Key, perMinute: number | null): Promise<Receipt> {
+    return this.write(stream, { kind: "RateInvite", key, per_minute: perMinute });
+  }
+
+  /** Offers a member of the group a place in a circle, for 30 days. They are in once they `accept`. */
+  add(this: Group, circle: Hash, user: Key): Promise<Receipt> {
+    return this.write(circle, { kind: "Offer", user });
+  }
+
+  accept(this: Group, circle: Hash): Promise<Receipt> {
+    return this.write(circle, { kind: "Accept" });
+  }
+
+  /** Turns an offer down. The circle's members see that. */
+  decline(this: Group, circle: Hash): Promise<Receipt> {
+    return this.write(circle, { kind: "Decline" });
+  }
+
+  /** Leaves a circle, or by the group-wide stream the whole group. */
+  leave(this: Group, stream: Hash): Promise<Receipt> {
+    return this.write(stream, { kind: "Leave" });
+  }
+
+  send(this: Group, stream: Hash, contentType: string, body: Body): Promise<Receipt> {
+    return this.write(stream, { kind: "Message", content_type: contentType, body });
+  }
+
+  /** Purges the user's own message, name or topic. Throws `NotRetracted` if `position` holds none. */
+  async retract(this: Group, stream: Hash, position: bigint): Promise<Receipt> {
+    return this.write(stream, await retraction(this, this.parts.user.key.public, stream, position));
+  }
+
+  /** Purges the messages in ascending, disjoint `ranges`. A range of one position also takes a name or topic in use. */
+  purge(this: Group, stream: Hash, ranges: readonly Range[]): Promise<Receipt> {
+    return this.write(stream, { kind: "Purge", ranges });
+  }
+
+  /** Removes a member of lower rank. */
+  kick(this: Group, stream: Hash, user: Key): Promise<Receipt> {
+    return this.write(stream, { kind: "Kick", user });
+  }
+
+  /** Removes a user and keeps them out. */
+  ban(this: Group, stream: Hash, user: Key): Promise<Receipt> {
+    return this.write(stream, { kind: "Ban", user });
+  }
+
+  unban(this: Group, stream: Hash, user: Key): Promise<Receipt> {
+    return this.write(stream, { kind: "Unban", user });
+  }
+
+  /** Makes a member a moderator or a plain member. */
+  setRole(this: Group, stream: Hash, user: Key, role: Role): Promise<Receipt> {
+    return this.write(stream, { kind: "SetRole", user, role });
+  }
+
+  /** Changes one of a stream's settings. */
+  set(this: Group, stream: Hash, value: Setting): Promise<Receipt> {
+    return this.write(stream, { kind: "Set", value });
+  }
+
+  /** Changes the user's name in this group. */
+  setName(this: Group, value: string): Promise<Receipt> {
+    return this.write(this.id, { kind: "SetName", value });
+  }
+
+  /** Names the client's home, or that it has none, as the user's in this group. */
+  setHome(this: Group): Promise<Receipt> {
+    return this.write(this.id, { kind: "SetHome", value: this.parts.user.home?.server ?? null });
+  }
+
+  /** Changes the user's name and home together. */
+  setProfile(this: Group, value: Profile): Promise<Receipt> {
+    return this.write(this.id, { kind: "SetProfile", value });
+  }
+}
+
+type Body = Extract<Content, { kind: "Message" }>["body"];
+
+/** Its hints are the authority, the user's home and `homes`. Those are told of every handoff, so it outlives the authority. */
+function linkWith(
+  { user, directory }: GroupParts,
+  { chain, homes }: { chain: Chain; homes: readonly Hint[] },
+  invites: InviteLink["invites"],
+): string {
+  const { group, current, last } = chain;
+  const authority = directory.card?.value.hint ?? directory.hints.find(({ server }) => server === current.server);
+  const all = [authority ?? [], user.homeHint ?? [], homes].flat();
+  const hints = all.filter((hint, at) => all.findIndex(({ server }) => server === hint.server) === at);
+  return formatLink({ group, tenure: current.number, hints: hints.slice(0, LIMITS.hints), invites, last });
+}

@@ -1,0 +1,77 @@
+// An owner's calls. Those that add to the chain take a keyring that is `unlocked`, once the recovery key signs there.
+
+import { hash } from "../rules/hashes.js";
+import type { Tenure } from "../verify/chain.js";
+import type { Receipt } from "../verify/statement.js";
+import type { Hash, Key } from "../wire/state.js";
+import { MemberCalls } from "./calls.js";
+import type { Group } from "./group.js";
+import { handOff } from "./handoff.js";
+import { protectOwnership } from "./keys.js";
+import { latest, type Named, nextRecord, ownerKey } from "./orders.js";
+import { finishHandoff } from "./parcels.js";
+import { reopen, setStandingOrder } from "./reopen.js";
+import { rescue, type Standby, setStandby, standby } from "./standby.js";
+
+export abstract class OwnerCalls extends MemberCalls {
+  /**
+   * Hands the group to `target`, and returns once that serves it, which takes as long as the copy. The client must reach
+   * `target`, which takes no copy that lacks a commit that this client has verified. If it governs already, its key is renewed.
+   */
+  handOff(target: Named): Promise<Tenure> {
+    return handOff(this.parts, target, "NewTenure");
+  }
+
+  /** A `handOff` that can be repeated: if `target` governs already, it gives that tenure. */
+  moveTo(target: Named): Promise<Tenure> {
+    return handOff(this.parts, target, "Move");
+  }
+
+  /** As `moveTo`, even if the copy lacks commits that this client has verified. Readers who hold those report a fork. */
+  moveDespiteLoss(target: Named): Promise<Tenure> {
+    return handOff(this.parts, target, "MoveDespiteLoss");
+  }
+
+  /** Finishes a handoff whose source has released the group and cannot reach `target`. `moveTo` does so by itself. */
+  finishHandoff(target: Named): Promise<boolean> {
+    return finishHandoff(this.parts, target);
+  }
+
+  /** Steps down to moderator in `stream`, and makes `user` its owner. */
+  async passOwnership(this: Group, stream: Hash, user: Key): Promise<Receipt> {
+    const chain = stream === this.id ? (await latest(this.parts)).chain : null;
+    const record =
+      chain && ownerKey(this.parts.user, chain).signed(hash.ownerChange, { ...nextRecord(chain), owner: user });
+    return this.write(stream, { kind: "PassOwnership", user, record });
+  }
+
+  /** Makes the user's recovery key the one that signs in the chain. `found` and each new session do so by themselves. */
+  protectOwnership(): Promise<void> {
+    return protectOwnership(this.parts);
+  }
+
+  /** Makes `server` the standby, which **reads every circle**, or dismisses the standby. Throws `Declined` if it will not. */
+  setStandby(server: Named | null): Promise<void> {
+    return setStandby(this.parts, server);
+  }
+
+  /** Asks the standby, if there is one, how far behind it is. A new owner should call this until it succeeds. */
+  standby(): Promise<Standby | null> {
+    return standby(this.parts);
+  }
+
+  /** Has the group go on from its standby's copy, by a declared loss. While the authority works, `moveTo` loses nothing. */
+  rescue(server?: Named): Promise<Tenure> {
+    return rescue(this.parts, server);
+  }
+
+  /** Has a stopped group go on from the copy that `server` holds, by default its last. One that is served is left alone. */
+  reopen(server?: Named): Promise<Tenure> {
+    return reopen(this.parts, server);
+  }
+
+  /** Gives or withdraws the order by which the group's server can declare a loss without the owner. New groups have it. */
+  setStandingOrder(isGiven: boolean): Promise<void> {
+    return setStandingOrder(this.parts, isGiven);
+  }
+}

@@ -1,0 +1,75 @@
+// The owner carries the end of a handoff between two servers that have lost contact.
+
+import { hash } from "../rules/hashes.js";
+import type { Frame, Parcel } from "../wire/frames.js";
+import { Unreachable } from "./errors.js";
+import type { Link } from "./link.js";
+import { knownChain, linkTo, type Named, ownerKey } from "./orders.js";
+import type { GroupParts } from "./session.js";
+import { never, race, sleep } from "./timing.js";
+
+/** How long one server waits for another. */
+export const SERVERS_WAIT_MS = 5000;
+/** Each carries about a thousand seals. Two servers that lie cannot keep the owner busy for ever. */
+const ROUNDS_MAX = 1024;
+
+/** The answer to `ask`, which is repeated if nobody served because a handoff had to be finished. */
+export async function onceFinished<T>(parts: GroupParts, target: Named, ask: () => Promise<T>): Promise<T> {
+  try {
+    return await ask();
+  } catch (error) {
+    if (error instanceof Unreachable && (await finishHandoff(parts, target))) return ask();
+    throw error;
+  }
+}
+
+export async function finishHandoff(parts: GroupParts, target: Named): Promise<boolean> {
+  const last = parts.directory.chain?.current;
+  return last?.server === target.server && carry(parts, last.number, target, never());
+}
+
+/** Returns once `target` has begun `tenure`, and carries what that takes. */
+export async function seeThrough(parts: GroupParts, tenure: number, target: Named, signal: AbortSignal): Promise<void> {
+  do await sleep(SERVERS_WAIT_MS, signal);
+  while (!(await carry(parts, tenure, target, signal)));
+}
+
+/** Whether `target` says that it awaits the rest of its copy. No release comes before that. */
+export async function hasPromised(parts: GroupParts, tenure: number, target: Named): Promise<boolean> {
+  return (await deliver(parts, linkTo(parts, target), tenure, null, never()))?.kind === "Parcel";
+}
+
+async function carry(parts: GroupParts, tenure: number, target: Named, signal: AbortSignal): Promise<boolean> {
+  const { user, directory } = parts;
+  const source = directory.chain?.tenures[tenure - 1]?.server;
+  if (!source) return false;
+  const card = user.cards.get(source)?.value;
+  const hints = [...(card ? [{ ...card.hint, web: card.web }] : []), ...directory.savedHints];
+  let brought: Parcel | null = null;
+  for (let round = 0; round < ROUNDS_MAX; round++) {
+    const holdings = await deliver(parts, linkTo(parts, target), tenure, brought, signal);
+    if (holdings?.kind === "Chain")
+      return directory.learn(holdings.value, target.server).tenures[tenure]?.server === target.server;
+    if (holdings?.kind !== "Parcel") break;
+    const fetched = await deliver(parts, user.links.to(source, hints), tenure - 1, holdings.value, signal);
+    if (fetched?.kind !== "Parcel") break;
+    brought = fetched.value;
+  }
+  return false;
+}
+
+/** Null if there is no answer. */
+async function deliver(
+  parts: GroupParts,
+  link: Link,
+  tenure: number,
+  parcel: Parcel | null,
+  signal: AbortSignal,
+): Promise<Frame | null> {
+  const chain = await knownChain(parts);
+  const delivery = { server: link.server, group: chain.group, tenure, parcel };
+  const request = { kind: "Deliver", value: ownerKey(parts.user, chain).signed(hash.delivery, delivery) } as const;
+  const call = (signal: AbortSignal) => [link.call(request, { signal }).catch(() => null)];
+  // The source first waits for the target.
+  return (await race(call, parts.user.timeLimitMs + SERVERS_WAIT_MS, signal))?.first ?? null;
+}

@@ -1,0 +1,81 @@
+// What an owner says about losses: the order to go on from a copy, and the standing order.
+
+import { hash } from "../rules/hashes.js";
+import type { Chain, Tenure } from "../verify/chain.js";
+import { encode, type Infer, list } from "../wire/bcs.js";
+import { ChainRecord, type LossOrder } from "../wire/records.js";
+import { type Key, RECORD_VERSION } from "../wire/state.js";
+import { Declined, isDeclined, Refused, Stopped } from "./errors.js";
+import type { Link } from "./link.js";
+import {
+  amend,
+  authorityOf,
+  chainAt,
+  cosign,
+  knownChain,
+  latest,
+  linkTo,
+  type Named,
+  owned,
+  ownerKey,
+} from "./orders.js";
+import { onceFinished } from "./parcels.js";
+import type { GroupParts } from "./session.js";
+import { soleCall } from "./sole-call.js";
+import { never } from "./timing.js";
+
+export async function reopen(parts: GroupParts, server?: Named): Promise<Tenure> {
+  if (server) parts.directory.expect(0, [server]);
+  try {
+    // If the source of a handoff still answers, its parcels lose nothing.
+    return await (server ? onceFinished(parts, server, () => serving(parts)) : serving(parts));
+  } catch {
+    const link = server ? linkTo(parts, server) : authorityOf(parts);
+    // It may show that the user has become the owner.
+    return orderLoss(parts, link, await chainAt(parts, link).catch(() => knownChain(parts)));
+  }
+}
+
+/** Orders the server at `link` to go on from its copy, and gives its tenure once that serves. */
+export async function orderLoss(parts: GroupParts, link: Link, chain: Chain, copy = chain): Promise<Tenure> {
+  const { user, directory } = parts;
+  const order = ownerKey(user, chain).signed(hash.lossOrder, lossOrderFor(chain, link.server, copy));
+  const [whole, cosignature] = [
+    { skipped: 0, records: chain.records, card: null },
+    cosign(user, hash.lossOrder(order.value)),
+  ];
+  const request = { kind: "Reopen", chain: whole, order, cosignature } as const;
+  const { value } = await soleCall(link, request, "Chain", user.timeLimitMs).catch((error: unknown) => {
+    // No witness has answered the server, which keeps the order for its operator.
+    throw isDeclined(error, "Stopped") ? new Stopped() : error;
+  });
+  // The server may hold a rival branch, or know of records that the order must come after.
+  const rival = chain.rival(value)?.chain;
+  if (rival && chain.contest(rival) !== "Wins" && !order.value.overrules) return orderLoss(parts, link, chain, rival);
+  const next = directory.learn(value, link.server);
+  if (next.last === chain.last) throw new Declined({ kind: "NotAllowed" });
+  return next.current.copied !== null && !chain.has(next.current.record)
+    ? serving(parts)
+    : orderLoss(parts, link, next);
+}
+
+/** A `copy` with commits of a rival branch can only go on along that branch, so its order overrules `chain`. */
+function lossOrderFor(chain: Chain, server: Key, copy: Chain): Infer<typeof LossOrder> {
+  const shared = chain.hashes.findIndex((ours, at) => ours !== (copy.hashes[at] ?? ours));
+  const order = { version: RECORD_VERSION, group: chain.group, after: chain.lastStrong, server, overrules: null };
+  if (shared < 0) return order;
+  const records = encode(list(ChainRecord), chain.records.slice(shared));
+  return { ...order, after: copy.lastStrong, overrules: { shared, records, owner: chain.owner, ...chain.provisions } };
+}
+
+async function serving(parts: GroupParts): Promise<Tenure> {
+  await parts.requester.learnTime(never());
+  return (await knownChain(parts)).current;
+}
+
+export async function setStandingOrder(parts: GroupParts, value: boolean): Promise<void> {
+  const chain = owned(parts.user, (await latest(parts)).chain);
+  if (chain.provisions.has_standing_order === value) return;
+  const amended = await amend(parts, chain, { kind: "StandingOrder", value });
+  if (amended.provisions.has_standing_order !== value) throw new Refused("StaleChain");
+}

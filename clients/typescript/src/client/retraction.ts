@@ -1,0 +1,50 @@
+// Finding what retracts one of the user's own texts.
+
+import { hash } from "../rules/hashes.js";
+import { isStripped } from "../rules/text.js";
+import type { Content } from "../wire/entries.js";
+import type { Hash, Key } from "../wire/state.js";
+import type { Group } from "./group.js";
+
+const REASONS = {
+  BelowFloor: "is from before you last joined, and holds no message or name of yours",
+  Lost: "was lost when the group went on from a copy",
+  PastHead: "is past the stream's head",
+  Withheld: "has been purged already",
+  NoMessage: "holds no message, name or topic",
+  NotOwn: "was written by someone else",
+};
+
+/** `retract` sent nothing. */
+export class NotRetracted extends Error {
+  override readonly name = "NotRetracted";
+
+  constructor(
+    readonly position: bigint,
+    readonly reason: keyof typeof REASONS,
+  ) {
+    super(`nothing was retracted: position ${position} ${REASONS[reason]}`);
+  }
+}
+
+export async function retraction(
+  group: Pick<Group, "read" | "own">,
+  user: Key,
+  stream: Hash,
+  position: bigint,
+): Promise<Content> {
+  const { page, member, state, numbering } = await group.read(stream, { kind: "From", start: position, count: 1 });
+  const refusal = (reason: NotRetracted["reason"]) => new NotRetracted(position, reason);
+  if (position < numbering.position(member.floor)) {
+    const [first] = await group.own(stream, numbering.index(position));
+    if (!first || numbering.position(first[0]) !== position) throw refusal("BelowFloor");
+    return { kind: "Retract", position, salt_hash: first[1] };
+  }
+  if (page[0]?.position !== position)
+    throw refusal(position > numbering.position(state.head.position) ? "PastHead" : "Lost");
+  const { entry } = page[0];
+  if (!entry || isStripped(entry)) throw refusal("Withheld");
+  if (entry.content.kind !== "Message" && !entry.annex.covers.some(Boolean)) throw refusal("NoMessage");
+  if (entry.author !== user) throw refusal("NotOwn");
+  return { kind: "Retract", position, salt_hash: hash.salt(entry.salt) };
+}

@@ -1,0 +1,73 @@
+// What an owner does with a standby: a server that keeps a copy, from which the group can be rescued.
+
+import { hash } from "../rules/hashes.js";
+import type { Chain, Tenure } from "../verify/chain.js";
+import type { Hint } from "../wire/records.js";
+import type { Key } from "../wire/state.js";
+import { Declined, Refused } from "./errors.js";
+import { confirmStay } from "./handoff.js";
+import { amend, chainAt, cosign, knownChain, latest, linkTo, type Named, owned } from "./orders.js";
+import { orderLoss, reopen } from "./reopen.js";
+import type { GroupParts } from "./session.js";
+import { soleCall } from "./sole-call.js";
+
+/** A standby's own word on its copy. */
+export interface Standby {
+  readonly server: Hint;
+  /** It has all that was saved until so many seconds ago. Null until its copy is first whole: it cannot rescue before that. */
+  readonly lagS: number | null;
+}
+
+export async function setStandby(parts: GroupParts, server: Named | null): Promise<void> {
+  const [{ user, directory }, { chain, homes }, value] = [parts, await latest(parts), server?.server ?? null];
+  const isWhereNamed = !server || `${homes[0]?.addresses}` === `${server.addresses}`;
+  if (owned(user, chain).provisions.standby === value && isWhereNamed) return;
+  const amended = await amend(parts, chain, { kind: "Standby", value }, server);
+  if (amended.last === chain.last) {
+    if (directory.card) await confirmStay(parts, chain, directory.card.value.hint);
+    if (server) throw new Declined({ kind: "NotAllowed" });
+  }
+  if (amended.provisions.standby !== value) throw new Refused("StaleChain");
+  if (server) directory.expect(0, [server]);
+}
+
+export async function standby(parts: GroupParts): Promise<Standby | null> {
+  const { user } = parts;
+  const { group, records, provisions } = owned(user, await knownChain(parts));
+  if (!provisions.standby) return null;
+  const server = await hintOf(parts, provisions.standby);
+  const chain = { skipped: 0, records, card: null };
+  const word = user.key.first.signed(hash.endorsement, { server: server.server, group, chain });
+  const request = { kind: "Lag", word, cosignature: cosign(user, hash.endorsement(word.value)) } as const;
+  return { server, lagS: (await soleCall(linkTo(parts, server), request, "Lag", user.timeLimitMs)).value };
+}
+
+export async function rescue(parts: GroupParts, named?: Named): Promise<Tenure> {
+  const { user, directory } = parts;
+  const server = named ?? (await hintOf(parts, rescuer(await knownChain(parts))));
+  directory.expect(0, [server]);
+  const [link, known] = [linkTo(parts, server), directory.chain];
+  // The standby may know that it has been named, or that this user has become the owner.
+  const isEnough = known?.owner === user.key.public && rescuer(known) === server.server;
+  const chain = owned(user, isEnough ? known : await chainAt(parts, link));
+  if (chain.provisions.standby === server.server) return orderLoss(parts, link, chain);
+  // It serves already, or an earlier rescue or a handoff has stopped halfway.
+  if (chain.current.server === server.server) return reopen(parts, server);
+  throw new Refused("NoSuchTarget");
+}
+
+/** The standby, or the one that has rescued the group already. */
+function rescuer({ provisions, current, records }: Chain): Key | null {
+  const changes = records.flatMap((record) => (record.kind === "Amendment" ? [record.amendment.value.change] : []));
+  const wasStandby = changes.some(({ kind, value }) => kind === "Standby" && value === current.server);
+  return provisions.standby ?? (current.copied !== null && wasStandby ? current.server : null);
+}
+
+/** From this client's hints, or else from the authority. */
+async function hintOf(parts: GroupParts, server: Key | null): Promise<Hint> {
+  if (!server) throw new Refused("NoSuchTarget");
+  const isOwn = (hint: Hint) => hint.server === server;
+  const hint = parts.directory.hints.find(isOwn) ?? (await latest(parts)).homes.find(isOwn);
+  if (!hint) throw new Refused("StaleChain");
+  return hint;
+}
