@@ -10,3 +10,20 @@ authorities take turns on the same cores, no packet is lost, and 16 servers stan
 
 The smallest set of machines for the first is about 30, with `extra/full-house-fifth.toml`. That also shows what a reader and a server cost a machine,
 which sizes the set for the second.
+
+## A fifth, at `495baf05`
+
+27 machines with 132 cores, on the ordinary network, seed 41 ([report](runs/full-house-fifth-27-495baf05.txt)). Each machine was sampled every second, and profiled at 49 Hz.
+Every gate held. **The guess that one machine had made it look worse was wrong: it had made it look better.** The p99 around the switch was 2,267 ms, and joins at the largest home then took 13 to 21 s.
+
+| When | What the machines showed |
+|---|---|
+| Before the switch, with 1,000 joins and 2,000 returns a second | A join's p99 was 205 ms |
+| The copy, 13.7 s | The target's log leader sent 100 MB/s, which is all that its link carries, and used three of its eight cores |
+| For 6 s after the switch | Each new replica used over six cores on its live threads, mostly to decode and hash stored slots, and sent 50 to 80 MB/s. The largest home's one trunk took in up to 90 MB/s. |
+| 40 s later, with no joins | Still three cores and 25 MB/s each. A front took in as much as it sent, so it shared nothing. The tails' lag had a p99 of 31 s. |
+
+The lab left the authorities' replicas all eight cores, where the scenario gives them six, because it kept four for clients that those machines do not play. That is mended.
+
+The second question needs the whole size even before this is mended, since what gives way ahead of the switch, and in the lab itself, is independent of it.
+A machine of four cores carried 6,500 readers at 60%, so the smallest set is about 100 machines.

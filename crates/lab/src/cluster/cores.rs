@@ -7,7 +7,7 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use crate::network::ReplicaId;
 use crate::plan::{Plan, ServerNumber, Share};
 
-/// With fewer cores than this left over, nothing is pinned.
+/// With fewer cores than this left over for clients and other servers, nothing is pinned.
 const SHARED_CORES_MIN: usize = 4;
 /// Roughly what a pager spends on one slot.
 const PAGED_SLOT_S: f64 = 4e-6;
@@ -41,7 +41,9 @@ impl Cores {
         let replicas = here.iter().filter_map(|id| Some(((id.server, id.replica), own_cores(id)?)));
         let wanted: usize = replicas.clone().map(|(_, cores)| cores).sum();
         let (mut pinned, mut shortage) = (HashMap::new(), None);
-        if wanted > 0 && wanted + SHARED_CORES_MIN > count {
+        let only_watches = share == Share::NOTHING && replicas.clone().count() == here.len();
+        let left_min = if only_watches { 1 } else { SHARED_CORES_MIN };
+        if wanted > 0 && wanted + left_min > count {
             shortage =
                 Some(format!("replicas were not pinned: they want {wanted} of {count} cores"));
         } else if wanted > 0 {

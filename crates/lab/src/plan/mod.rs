@@ -52,7 +52,7 @@ pub struct Arrival {
 pub type UserRanges = [(UserNumber, UserNumber); 4];
 
 /// One process's part of the clients' work.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Share {
     pub index: u32,
     pub count: u32,
