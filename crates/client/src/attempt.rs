@@ -17,6 +17,9 @@ use crate::group::Group;
 use crate::question::{Question, Routing, Setback};
 use crate::router::{Event, Id, News, Way};
 
+/// When the question is given up. The bytes of a long reply put that off, so it is asked each time.
+type Deadline<'a> = &'a (dyn Fn() -> Option<Instant> + Sync);
+
 pub(crate) struct Attempt<'a> {
     group: &'a Group,
     pub way: Way,
@@ -63,7 +66,7 @@ impl<'a> Attempt<'a> {
     pub async fn run<Q: Question>(
         &self,
         question: &Mutex<&mut Q>,
-        deadline: Option<Instant>,
+        deadline: Deadline<'_>,
     ) -> Result<(Q::Answer, Arc<Link>, Reply), Setback> {
         loop {
             match self.ask(question, deadline).await {
@@ -76,7 +79,7 @@ impl<'a> Attempt<'a> {
     async fn ask<Q: Question>(
         &self,
         question: &Mutex<&mut Q>,
-        deadline: Option<Instant>,
+        deadline: Deadline<'_>,
     ) -> Result<(Q::Answer, Arc<Link>, Reply), Setback> {
         let (group, client) = (self.group, self.group.client());
         let (asked, link) = match (self.way, client.home()) {
@@ -98,7 +101,7 @@ impl<'a> Attempt<'a> {
         }
         let routing = question.lock().routing();
         let wanted = self.request.map(|_| group.wanted(self.way, routing)).unwrap_or_default();
-        let body = self.encode(request, wanted, deadline)?;
+        let body = self.encode(request, wanted, deadline())?;
         let is_history = matches!(routing, Routing::History | Routing::Gap);
         let lane = if is_history { Lane::History } else { Lane::Live };
         let hedge = match self.request {
@@ -130,7 +133,7 @@ impl<'a> Attempt<'a> {
         // A redirect is no answer, and shows a later tenure by itself.
         if self.request.is_some() && frame.statement().is_some() {
             group.take_staples(&link, self.way, routing, staples);
-            group.corroborate(self.way, routing, deadline).await;
+            group.corroborate(self.way, routing, deadline()).await;
         }
         if is_direct && self.request.is_some() {
             client.dispatcher().until_home_is_heard(group.route()).await;

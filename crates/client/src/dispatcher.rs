@@ -85,6 +85,12 @@ impl Dispatcher {
         Ticket { dispatcher: self.clone(), group, request, inbox }
     }
 
+    /// When `request` fails, as things stand.
+    pub fn deadline(&self, group: Id, request: Id) -> Option<Instant> {
+        let deadline = self.state.lock().router.deadline(group, request)?;
+        self.epoch.checked_add(Duration::from_millis(deadline))
+    }
+
     pub fn tell(self: &Arc<Self>, group: Id, event: Event) {
         let state = &mut *self.state.lock();
         let (now, random) = (millis(self.epoch.elapsed()), u16::from_le_bytes(self.random.bytes()));

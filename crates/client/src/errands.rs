@@ -85,7 +85,7 @@ impl Group {
     pub(crate) async fn try_way(&self, way: Way, deadline: Instant) -> Outcome {
         let attempt = Attempt::new(self, way, None);
         let probe = &mut TimeProbe;
-        let outcome = timeout_at(deadline, attempt.run(&probe.into(), Some(deadline))).await;
+        let outcome = timeout_at(deadline, attempt.run(&probe.into(), &|| Some(deadline))).await;
         let signs = attempt.signs.into_inner();
         let Some(link) = signs.link else { return Outcome::Failed };
         let (outcome, fault) = match outcome {

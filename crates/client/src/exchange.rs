@@ -7,7 +7,6 @@ use futures::{FutureExt, select_biased};
 use guildhall_protocol::Problem;
 use guildhall_protocol::verify::Lie;
 use parking_lot::Mutex;
-use tokio::time::Instant;
 
 use crate::attempt::Attempt;
 use crate::connection::Connection;
@@ -70,14 +69,14 @@ impl<'a> Exchange<'a> {
             // An order takes as long as its copy does.
             Routing::Patient => (Kind::Direct, None),
         };
-        let deadline = limit.and_then(|limit| Instant::now().checked_add(limit));
         let request = self.home.request.expect("it is no errand");
         group.run_errands();
         group.announce_change();
         let dispatcher = group.client().dispatcher();
         let mut ticket = dispatcher.begin(group.route(), request, kind, limit.map(millis));
         let (question, mut last) = (Mutex::new(question), &self.home);
-        let call = |attempt| Box::pin(Attempt::run(attempt, &question, deadline)).fuse();
+        let deadline = || dispatcher.deadline(group.route(), request);
+        let call = |attempt| Box::pin(Attempt::run(attempt, &question, &deadline)).fuse();
         let (mut home, mut direct) = (Fuse::terminated(), Fuse::terminated());
         loop {
             let (attempt, outcome) = select_biased! {

@@ -58,6 +58,10 @@ impl Router {
         (step.decisions, step.wake)
     }
 
+    pub fn deadline(&self, group: Id, request: Id) -> Option<Ms> {
+        self.routes.get(&group)?.requests.get(&request)?.deadline()
+    }
+
     fn is_away(&self, route: &Route) -> bool {
         self.away.or(route.detour).is_some()
     }

@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use guildhall_client::{Event, GroupState, View};
-use guildhall_protocol::{Policy, Request};
+use guildhall_protocol::{Operation, Policy, Request, Window};
 use guildhall_testhost::Uplink;
 use guildhall_trunk::Up;
 
@@ -192,5 +192,39 @@ fn a_join_that_is_sent_again_for_a_handoff_does_not_share_the_connection_of_its_
             assert_eq!(scene.world.usage(address).handshakes - before, 1);
         };
         tokio::join!(scene.join(&user), overtake);
+    });
+}
+
+/// K391.
+#[test]
+fn a_page_that_is_asked_for_again_has_the_time_that_its_first_answer_earned() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, second) = (scene.home("home").await, scene.site("second").await);
+        let user = scene.resident(&home).await;
+        drop(scene.join(&user).await);
+        let last = scene.repeat(scene.stream, &"x".repeat(50_000), 10).await;
+        let phone = [user.node.address()];
+        let link = |bits_per_s| Uplink { bits_per_s: Some(bits_per_s), ..Uplink::default() };
+        scene.world.set_uplink(&phone, link(170_000));
+        second.each(|node| scene.world.cut(node.address(), phone[0]));
+        let (limit, began) = (user.group.client().options().time_limit, Instant::now());
+        let overtake = async {
+            sleep(seconds(1)).await;
+            scene.owner.hand_off(&second.hint()).await.unwrap();
+            user.group.locate().await.unwrap();
+            let meter = home.meter();
+            let time_left = |it: &Called| match it.request()? {
+                Request::ViaHome { time_left_ms, .. } => Some(ms(time_left_ms.into())),
+                _ => None,
+            };
+            let reads = || meter.calls(|it| matches!(it.operation(), Some(Operation::Read(_))));
+            within(limit * 2, "a second read", || !reads().is_empty()).await;
+            let (spent, left) = (began.elapsed(), time_left(&reads()[0]).unwrap());
+            assert!(spent > limit && left > limit / 2, "{spent:?}, {left:?}");
+            scene.world.set_uplink(&phone, link(10_000_000));
+        };
+        let read = user.group.read(scene.stream, Window::From { start: last - 9, count: 10 });
+        assert_eq!(tokio::join!(read, overtake).0.unwrap().page.len(), 10);
     });
 }
