@@ -16,8 +16,9 @@ use crate::{Error, Group};
 pub struct Standby {
     /// The server.
     pub server: Hint,
-    /// It has all that was saved until this long ago, in whole seconds. While nothing is written that
-    /// rises to 10 s. `None` until its copy is first whole: it cannot rescue the group before that.
+    /// It has all that was saved until this long ago, in whole seconds. While the group-wide stream is
+    /// quiet that rises to 10 s, whatever circles do. `None` until its copy is first whole: it
+    /// cannot rescue the group before that.
     pub lag: Option<Duration>,
 }
 

@@ -33,6 +33,14 @@ impl Group {
     pub fn last_beat(&self, time: Time) -> Time {
         time.saturating_sub(time.wrapping_add(self.id().group.0[0].into()) % BEAT_S)
     }
+
+    /// Of a standby's copy, for the owner: a time before which it lacks nothing. A hidden circle may
+    /// have caused the last cut, so this is the last that the timer or the group-wide stream caused.
+    pub fn shown_cut(&self) -> Option<Time> {
+        let cut = self.tenure.last_cut()?;
+        let written = self.group_wide().map_or(0, |stream| stream.tip().time());
+        Some(self.last_beat(cut).max(if written <= cut { written } else { 0 }))
+    }
 }
 
 impl TenureState {

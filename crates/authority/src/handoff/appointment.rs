@@ -157,7 +157,7 @@ impl Authority {
         {
             return Err(Problem::NotAllowed.into());
         }
-        let cut = copy.and_then(|it| it.tenure.last_cut());
+        let cut = copy.and_then(|it| it.shown_cut());
         Ok(Frame::Lag(cut.map(|cut| shard.log.now().saturating_sub(cut))))
     }
 }

@@ -155,6 +155,16 @@ impl Twin {
         self.record("an old entry of a circle that was left", at, &self.wire, &replay).await;
     }
 
+    /// Comes right after the hidden writes, since other probes write too.
+    pub async fn ask_for_the_lag(&self) {
+        let chain = self.scene.owner.chain().unwrap();
+        let Some(server) = chain.provisions().standby else { return };
+        let (group, chain) = (chain.group(), chain.part(0, None));
+        let word = key_of("owner").sign(guildhall_protocol::Endorsement { server, group, chain });
+        let request = Request::Lag { word, cosignature: None };
+        self.record("the lag", (&self.second, 0), &self.wire, &request).await;
+    }
+
     async fn probe_the_standby(&self, replica: usize) {
         let (chain, outsider) = (self.scene.owner.chain().unwrap(), key_of("outsider"));
         let Some(server) = chain.provisions().standby else { return };

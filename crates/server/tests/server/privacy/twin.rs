@@ -117,6 +117,7 @@ pub async fn transcript(
         twin.at(second).await;
         twin.hide(hidden).await;
         twin.at(second + 1).await;
+        twin.ask_for_the_lag().await;
         twin.open_tails().await;
         twin.at(second + 2).await;
         twin.show(step).await;
