@@ -27,3 +27,15 @@ The lab left the authorities' replicas all eight cores, where the scenario gives
 
 The second question needs the whole size even before this is mended, since what gives way ahead of the switch, and in the lab itself, is independent of it.
 A machine of four cores carried 6,500 readers at 60%, so the smallest set is about 100 machines.
+
+## The whole, at `495baf05`
+
+100 machines with 424 cores, seed 42 ([report](runs/full-house-100-495baf05.txt)). **It failed gates 6, 10 and 11** ([K460](K460-a-switch-swamps-the-new-authority.md)). The lab itself held, with 251,193 tails.
+
+| When | What the machines showed |
+|---|---|
+| Until the switch, at 73 s | With up to 220,000 tails, the rush, the returns and the copy, a join's p99 in each five seconds was 194 to 266 ms. A front used under a core. |
+| The source's links | With no joins its three replicas sent about 50 MB/s together. During the returns one sent 100, its link's limit, and another 55. |
+| The copy, 59 s | The source waited 47 s for the target, whose one applying thread was full on each replica. The leader sent its followers about 3 GB. |
+| From the switch on | The three largest homes never recovered. The p99 around the switch was 17,322 ms. |
+| The killed leader | Needed 7 s from its start until it served |
