@@ -11,7 +11,7 @@ runs marked *older*. Those are of `a4da056` and `10f3af4`, whose pages, copies a
 cargo build --release -p guildhall -p guildhall-lab
 ```
 
-`scripts/measure-history` needs Python 3.11. It runs a scenario in [the lab](lab.md) and prints its
+`scripts/measure-history` needs Python 3.11. It runs a scenario in [the lab](../../docs/lab.md) and prints its
 figures. `--commits` replaces the history's length, and `--busy-at S` shows which threads use the cores.
 Fifty million commits take 90 s to build and 11 GB of disk, and 11 GB more for a refill.
 
@@ -52,7 +52,7 @@ scripts/measure-history scenarios/deep-history.toml [--commits 5000000] --inspec
 
 After the run, this starts the authority again and acts as the group's owner. The audit, the export and
 the purge cover the group-wide stream, which is a fifth of the history. These runs are older, and
-[calls.md](calls.md) has the present audit and export, on shorter streams.
+[calls.md](calls-before-0.2.0.md) has the present audit and export, on shorter streams.
 
 | | Target | 5 million | 50 million |
 |---|---|---|---|
@@ -70,7 +70,7 @@ the purge cover the group-wide stream, which is a fifth of the history. These ru
 
 Restarts are timed three times each, with no load. A marker sent just before the purge was in the
 replicas' files then, and in none afterwards. The two storage designs are compared in
-[the journal](../journal/history-store.md).
+[the journal](../history-store.md).
 
 ## Copying a history under load
 
@@ -104,7 +104,7 @@ A copy runs at the speed of the target's cores. Its replicas share the signature
 writes it to its log and to its packs. A refill does all its own hashing, and fills its two cores.
 
 An older refill of 50 million commits took 145 s and 539 MiB, with a join p99 of **86** ms, for a reason that has not
-been found. A handoff of that many between distant machines is in [many-machines.md](many-machines.md).
+been found. A handoff of that many between distant machines is in [many-machines.md](../../docs/many-machines.md).
 
 ## A million members
 
@@ -121,5 +121,5 @@ These runs are older.
 | Join p99 in a run with `--roster`, ms | 9.6 | 10.5 | 1.09 |
 
 With `--roster`, `guildhall roster` pages all 1,000,512 rows during the joins and checks them against the
-root, at the speed given in [calls.md](calls.md). A replica peaks at 582 MiB. Its disk holds 226 bytes a commit
+root, at the speed given in [calls.md](calls-before-0.2.0.md). A replica peaks at 582 MiB. Its disk holds 226 bytes a commit
 beyond the messages, counting the roster and the server's accounts.
