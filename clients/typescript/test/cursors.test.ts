@@ -20,9 +20,9 @@ import { PinnedTransport } from "../src/net/pinned.js";
 import { type Cluster, startCluster } from "./cluster.js";
 import { shown, vectors } from "./vectors.js";
 
-function progress(value: [number, number] | number | null): Progress {
+function progress(value: [number, number] | { left: [number, number] } | null): Progress {
   if (Array.isArray(value)) return { commits: BigInt(value[0]), messages: BigInt(value[1]) };
-  return value === null ? undefined : BigInt(value);
+  return value ? { ...(progress(value.left) as Cursor), isLeft: true } : undefined;
 }
 
 for (const { name, mode, before, range, has, counted, after, delivered } of vectors("cursors").steps) {
@@ -48,7 +48,7 @@ for (const { name, floor, first, joined, end, cursor, resumed, screen, left, kin
       joined: BigInt(joined),
       end: BigInt(end),
     };
-    const found = startOf(admission, progress(cursor ?? left), resumed, BigInt(screen));
+    const found = startOf(admission, progress(cursor ?? (left && { left })), resumed, BigInt(screen));
     assert.deepEqual([found.kind, shown([found.cursor.commits, found.cursor.messages])], [kind, start]);
   });
 }
@@ -221,6 +221,41 @@ test("a return to the whole history repeats nothing, in one session or after a r
   next.close();
   assert.equal(app.positions.get(group.id)?.at(-1), kicked + 1n);
 });
+
+for (const mode of ["Messages", "Heads"] as const) {
+  for (const history of ["full", "since-join"]) {
+    test(`what a session of ${mode} skipped before a removal comes after a return: ${history}`, limit, async () => {
+      const { client, group, session, link, enter, kick, post } = await scene(history);
+      session.close();
+      const light = await group.resume({ mode });
+      const first = await post(group.id, 1);
+      (await new Client({ key: new SecretKey(), transport: pinned }).group(group.id, link.hints).join(link)).close();
+      await post(group.id, 3);
+      const kicked = await kick(group.id);
+      const [delivered, noticed]: [bigint[], bigint[]] = [[], []];
+      const take = (event: Event) => {
+        if (event.kind !== "Commits") return;
+        delivered.push(...event.commits.map(({ position }) => position));
+        noticed.push(...event.notices.map(({ position }) => position));
+      };
+      for await (const event of light) take(event);
+      assert.deepEqual(noticed, [kicked]);
+      const early = delivered.length;
+      await enter(group.id);
+      for await (const event of await client.restore(group.save()).resume()) {
+        take(event);
+        if (event.kind === "CaughtUp") break;
+      }
+      const all = Array.from({ length: 7 }, (_, offset) => first + BigInt(offset));
+      if (history === "full")
+        assert.deepEqual(
+          delivered.sort((a, b) => Number(a - b)),
+          all,
+        );
+      else assert.deepEqual(delivered.slice(early), [kicked + 1n]);
+    });
+  }
+}
 
 test("a return skips no stay that was not delivered, be it the first or a later one", limit, async () => {
   const { client, group, session, app, circle, enter, kick, post } = await scene("full");

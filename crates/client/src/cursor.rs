@@ -15,13 +15,13 @@ pub const LEFT_STREAMS_MAX: usize = 1024;
 /// Applications store this in any serde format, positional ones too, so its shape stays that of
 /// format 1: a map from stream to position. The position is `messages`. Where `commits` is less,
 /// it is in a second row, under the stream's id with every bit inverted. A stream that was left has
-/// a second row too, under its [`mark`], which holds its place in the order of leaving.
+/// one more row, under its [`mark`], which holds its place in the order of leaving.
 /// Release 0.4.0 kept a time under the id of zeros, which is passed over as a mark is.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Cursors {
     streams: BTreeMap<StreamId, Cursor>,
     /// In the order of leaving. None of them is in `streams`.
-    left: Vec<(StreamId, u64)>,
+    left: Vec<(StreamId, Cursor)>,
 }
 
 impl Cursors {
@@ -44,7 +44,7 @@ impl Cursors {
         match progress {
             Progress::Unread => {}
             Progress::At(cursor) => drop(self.streams.insert(stream, cursor)),
-            Progress::Left(next) => self.left.push((stream, next)),
+            Progress::Left(cursor) => self.left.push((stream, cursor)),
         }
         self.left.drain(..self.left.len().saturating_sub(LEFT_STREAMS_MAX));
     }
@@ -95,13 +95,11 @@ fn mark(mut stream: StreamId) -> StreamId {
 impl Serialize for Cursors {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut rows = BTreeMap::new();
-        for (&stream, &Cursor { commits, messages }) in &self.streams {
+        for (stream, Cursor { commits, messages }) in self.iter().chain(self.left.iter().copied()) {
             rows.insert(stream, messages);
             rows.extend((commits < messages).then_some((inverted(stream), commits)));
         }
-        for (order, &(stream, next)) in (0..).zip(&self.left) {
-            rows.extend([(stream, next), (mark(stream), order)]);
-        }
+        rows.extend(self.left.iter().map(|(stream, _)| mark(*stream)).zip(0..));
         rows.serialize(serializer)
     }
 }
@@ -113,7 +111,7 @@ impl<'de> Deserialize<'de> for Cursors {
         for (&stream, &messages) in rows.iter().filter(|(id, _)| mark(**id) != **id) {
             let commits = rows.get(&inverted(stream)).copied().unwrap_or(messages);
             if rows.contains_key(&mark(stream)) {
-                cursors.left.push((stream, messages));
+                cursors.left.push((stream, Cursor { commits, messages }.sane()));
             } else if commits <= messages {
                 cursors.streams.insert(stream, Cursor { commits, messages });
             }
@@ -132,10 +130,11 @@ fn the_streams_that_were_left_last_are_kept_and_stored_in_order() {
         id[24..].copy_from_slice(&number.to_le_bytes());
         StreamId(id)
     };
+    let left = |commits| Progress::Left(Cursor { commits, messages: 2 * commits });
     let mut cursors = Cursors::default();
-    (0..=LEFT_STREAMS_MAX as u64).for_each(|it| cursors.set(id(it), Progress::Left(it)));
+    (0..=LEFT_STREAMS_MAX as u64).for_each(|it| cursors.set(id(it), left(it)));
     cursors.set(id(5000), Progress::At(Cursor { commits: 1, messages: 2 }));
     let stored: Cursors = decode(&encode(&cursors)).unwrap();
-    assert_eq!([0, 1].map(|it| stored.progress(id(it))), [Progress::Unread, Progress::Left(1)]);
+    assert_eq!([0, 1].map(|it| stored.progress(id(it))), [Progress::Unread, left(1)]);
     assert_eq!((stored.streams, stored.left), (cursors.streams, cursors.left));
 }

@@ -143,7 +143,7 @@ impl Delivery {
                 self.queue(Event::StreamAdded(stream), stream, Move::Place(cursor));
             }
         }
-        if is_read { cursor.commits } else { admission.end }
+        if is_read { cursor.start(self.mode) } else { admission.end }
     }
 
     /// Queues what a reader in `mode` has from `start` up to `head`.
@@ -187,11 +187,11 @@ impl Delivery {
                     let undue = commits.extract_if(.., |it| {
                         !before.delivers(after, it.position(), is_counted(it))
                     });
-                    notices.extend(undue.filter(|it| !is_counted(it) && !it.is_skippable()));
+                    notices.extend(undue.filter(|it| !is_counted(it)));
                     Progress::At(after)
                 }
                 (Move::Pass(..), _) => unreachable!("only commits are passed"),
-                (Move::Drop, _) => Progress::Left(self.cursor(stream)?.messages),
+                (Move::Drop, _) => Progress::Left(self.cursor(stream)?),
             };
             Some(self.step(stream, after))
         });

@@ -21,8 +21,9 @@ pub enum Event {
         head: Head,
         /// The commits.
         commits: Vec<Commit>,
-        /// In a light session, the changes of settings among them that follow a skip. They are
-        /// not in `commits`, since a later full session delivers them in their turn.
+        /// In a light session, the changes of settings and the user's own comings and goings that
+        /// follow a skip. They are not in `commits`, since a later full session delivers them in
+        /// their turn.
         notices: Vec<Commit>,
         /// How they came.
         origin: Origin,

@@ -219,7 +219,7 @@ impl Group {
     /// Puts back the last [`Cursor::messages`] of a stream whose cursor went with the user's
     /// removal. If they return, it goes on from there.
     pub fn restore_left(&self, stream: StreamId, next: u64) {
-        self.knowledge().cursors.set(stream, Progress::Left(next));
+        self.knowledge().cursors.set(stream, Progress::Left(Cursor::at(next)));
     }
 
     /// Forgets every read position, so that the next session starts with first screens. A session

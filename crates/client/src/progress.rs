@@ -96,27 +96,26 @@ pub(crate) fn page_mode(mode: TailMode, is_resumed: bool) -> TailMode {
 pub(crate) enum Progress {
     Unread,
     At(Cursor),
-    /// The user's removal was told, and no message from this position on was delivered.
-    Left(u64),
+    /// The user's removal was told. If they return, the stream goes on from here.
+    Left(Cursor),
 }
 
 impl Progress {
     /// With nothing delivered from `position` on.
     pub fn capped(self, position: u64) -> Self {
-        match self {
-            Self::Unread => self,
-            Self::At(cursor) => Self::At(cursor.capped(position)),
-            Self::Left(next) => Self::Left(next.min(position)),
-        }
+        self.map(|next| next.min(position))
     }
 
     /// With each lost position moved on to its loss slot.
     pub fn renumbered(self, numbering: &Numbering) -> Self {
-        let position = |next| numbering.position(numbering.index(next));
+        self.map(|next| numbering.position(numbering.index(next)))
+    }
+
+    fn map(self, change: impl Fn(u64) -> u64) -> Self {
         match self {
             Self::Unread => self,
-            Self::At(cursor) => Self::At(cursor.map(position)),
-            Self::Left(next) => Self::Left(position(next)),
+            Self::At(cursor) => Self::At(cursor.map(change)),
+            Self::Left(cursor) => Self::Left(cursor.map(change)),
         }
     }
 
@@ -142,8 +141,7 @@ impl Progress {
     fn position(self) -> Option<Cursor> {
         match self {
             Self::Unread => None,
-            Self::At(cursor) => Some(cursor),
-            Self::Left(next) => Some(Cursor::at(next)),
+            Self::At(cursor) | Self::Left(cursor) => Some(cursor),
         }
     }
 
@@ -152,9 +150,10 @@ impl Progress {
         match (self, other) {
             (Self::Unread, it) | (it, Self::Unread) => it,
             (Self::At(one), Self::At(other)) => Self::At(one.furthest(other)),
-            (Self::Left(one), Self::Left(other)) => Self::Left(one.max(other)),
-            (Self::At(cursor), Self::Left(next)) | (Self::Left(next), Self::At(cursor)) => {
-                if cursor.messages > next { Self::At(cursor) } else { Self::Left(next) }
+            (Self::Left(one), Self::Left(other)) => Self::Left(one.furthest(other)),
+            (Self::At(cursor), Self::Left(left)) | (Self::Left(left), Self::At(cursor)) => {
+                let both = cursor.furthest(left);
+                if cursor.messages > left.messages { Self::At(both) } else { Self::Left(both) }
             }
         }
     }
@@ -177,8 +176,8 @@ mod tests {
     }
 
     fn progress(value: &Value) -> Progress {
-        match value.as_u64() {
-            Some(next) => Progress::Left(next),
+        match value.get("left") {
+            Some(left) => Progress::Left(cursor(left)),
             None if value.is_null() => Progress::Unread,
             None => Progress::At(cursor(value)),
         }
@@ -208,11 +207,11 @@ mod tests {
 
     #[test]
     fn with_no_base_the_order_and_the_repeats_of_merges_do_not_matter() {
-        let cursors = (0..4).flat_map(|messages| {
-            (0..=messages).map(move |commits| Progress::At(Cursor { commits, messages }))
-        });
-        let all =
-            Vec::from_iter(cursors.chain((0..4).map(Progress::Left)).chain([Progress::Unread]));
+        let cursors = (0..4)
+            .flat_map(|messages| (0..=messages).map(move |commits| Cursor { commits, messages }));
+        let all = Vec::from_iter(
+            cursors.flat_map(|it| [Progress::At(it), Progress::Left(it)]).chain([Progress::Unread]),
+        );
         for (&one, &other) in all.iter().flat_map(|one| all.iter().map(move |other| (one, other))) {
             let both = one.merged(Progress::Unread, other);
             assert_eq!(both, other.merged(Progress::Unread, one));

@@ -336,11 +336,7 @@ impl Session {
             head.position = stream.numbering().position(head.position);
         }
         let start = self.cursors.insert(head.stream, head.position + 1);
-        // A removal in the tail ends the stream. One in a gap does not: the user has come back since.
-        let is_last = origin == Origin::Tail
-            && commits.last().is_some_and(|commit| self.removes_user(commit));
         let start = start.unwrap_or(head.position + 1);
-        let mode = if is_last { TailMode::Full } else { mode };
         self.delivery.deliver(start, head, commits, origin, mode);
     }
 

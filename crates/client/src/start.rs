@@ -43,8 +43,8 @@ impl Start {
                 Self::Returned(cursor.raised(floor).capped(end))
             }
             Progress::At(cursor) => Self::Continued(cursor.raised(floor).capped(end)),
-            Progress::Left(next) if next > end => Self::Entered(Cursor::at(joined)),
-            Progress::Left(next) => Self::Entered(Cursor::at(next.max(floor))),
+            Progress::Left(cursor) if cursor.messages > end => Self::Entered(Cursor::at(joined)),
+            Progress::Left(cursor) => Self::Entered(cursor.raised(floor)),
             Progress::Unread if is_resumed => Self::Entered(Cursor::at(screen.min(first))),
             Progress::Unread => Self::First(Cursor::at(screen)),
         }
@@ -71,7 +71,7 @@ fn streams_start_as_the_vectors_say() {
             pair.map(|[commits, messages]| Cursor { commits, messages })
         };
         let [floor, joined, end, screen] = ["floor", "joined", "end", "screen"].map(number);
-        let left = case["left"].as_u64().map_or(Progress::Unread, Progress::Left);
+        let left = cursor("left").map_or(Progress::Unread, Progress::Left);
         let progress = cursor("cursor").map_or(left, Progress::At);
         let first = case["first"].as_u64().unwrap_or(joined);
         let (admission, is_resumed) =

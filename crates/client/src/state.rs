@@ -69,7 +69,8 @@ impl GroupState {
         left: impl IntoIterator<Item = (StreamId, u64)>,
     ) -> Self {
         let mut cursors = Cursors::default();
-        left.into_iter().for_each(|(stream, next)| cursors.set(stream, Progress::Left(next)));
+        left.into_iter()
+            .for_each(|(stream, next)| cursors.set(stream, Progress::Left(Cursor::at(next))));
         read.into_iter().for_each(|(stream, it)| cursors.set(stream, Progress::At(it.sane())));
         Self { cursors, ..self }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use guildhall_client::{Error, Event, Group, Session, View};
+use guildhall_client::{Error, Event, Group, Origin, Session, View};
 use guildhall_protocol::{StreamId, TailMode};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
@@ -21,6 +21,8 @@ struct App {
     handle: Group,
     progress: Progress,
     delivered: BTreeMap<StreamId, Delivered>,
+    /// The same for the streams that the user is out of. A return goes on from there.
+    left: BTreeMap<StreamId, Delivered>,
     /// Where the open session must go on in each stream.
     cursors: BTreeMap<StreamId, u64>,
     /// No later than the request behind the latest snapshot, and so behind what follows it.
@@ -30,8 +32,8 @@ struct App {
 pub async fn run(cast: Arc<Cast>, group: usize, user: usize, progress: Progress) {
     let (Stage { dice, record, .. }, link) = (&*cast.stage, &cast.groups[group].link);
     let handle = cast.users[user].client.invited(link);
-    let (delivered, cursors) = Default::default();
-    let mut app = App { cast: cast.clone(), handle, progress, delivered, cursors, opened: 0 };
+    let (delivered, left, cursors) = Default::default();
+    let mut app = App { cast: cast.clone(), handle, progress, delivered, left, cursors, opened: 0 };
     let mut is_member = false;
     loop {
         dice.pause(50..2000).await;
@@ -107,10 +109,14 @@ impl App {
                 self.opened = began;
                 record.see(&self.handle, began, Seen::Snapshot(snapshot.streams().to_vec()));
             }
-            Event::Commits { stream, head, commits, .. } => {
+            Event::Commits { stream, head, commits, mut notices, origin } => {
+                // A page has every message, whatever the tail's mode.
+                let is_page = origin != Origin::Tail && !commits.is_empty();
+                let mode =
+                    if is_page && mode == TailMode::Heads { TailMode::Messages } else { mode };
                 let from = self.cursors.insert(stream, head.position + 1);
                 reach(stream, head.position + 1);
-                let runs = match self.delivered.get_mut(&stream).zip(from) {
+                let mut runs = match self.delivered.get_mut(&stream).zip(from) {
                     Some((delivered, from)) => delivered.take(mode, from, head, commits),
                     None => {
                         let cursor =
@@ -119,6 +125,10 @@ impl App {
                         vec![Seen::Delivery { mode, from, head, commits }]
                     }
                 };
+                // The judge wants to see a removal told. It is still owed to a later full session.
+                if let Some(Seen::Delivery { commits, .. }) = runs.last_mut() {
+                    commits.extend(notices.pop_if(|it| it.position() == head.position));
+                }
                 runs.into_iter().for_each(|run| record.see(&self.handle, self.opened, run));
             }
             Event::CaughtUp => {
@@ -137,10 +147,21 @@ impl App {
                         self.cursors.entry(stream).and_modify(|next| *next = floor.max(*next));
                         self.delivered.entry(stream).and_modify(|got| got.raise_to(floor));
                     }
-                    None => drop((self.cursors.remove(&stream), self.delivered.remove(&stream))),
+                    None => {
+                        self.cursors.remove(&stream);
+                        self.left.extend(self.delivered.remove_entry(&stream));
+                    }
                 }
             }
-            Event::StreamAdded(_) => record.count("session: added to a stream"),
+            Event::StreamAdded(stream) => {
+                record.count("session: added to a stream");
+                let shown = session.snapshot().stream(stream);
+                if let Some((mut got, shown)) = self.left.remove(&stream).zip(shown) {
+                    got.raise_to(shown.member().floor);
+                    self.cursors.insert(stream, got.start(mode));
+                    self.delivered.insert(stream, got);
+                }
+            }
             Event::Offers => record.count("session: told of offers"),
             Event::Lost { .. } => record.violate(Rule::Saved, "a loss was declared".into()),
             Event::Reachable(true) => {}

@@ -2,20 +2,20 @@
 // which are the ones that are saved, follow those and whatever other processes have saved.
 
 import type { Hash } from "../wire/state.js";
-import { type Cursor, merged, type Progress, rewound, smaller } from "./progress.js";
+import { type Cursor, left, merged, type Progress, rewound, smaller } from "./progress.js";
 
 /** How many streams that the user has left are remembered. The one that was left first makes way. */
 const LEFT_STREAMS_MAX = 1024;
 
 export interface SavedCursors {
   readonly cursors: readonly (readonly [Hash, Cursor])[];
-  readonly left: readonly (readonly [Hash, bigint])[];
+  readonly left: readonly (readonly [Hash, Cursor])[];
 }
 
 export class Cursors {
   private readonly streams = new Map<Hash, Cursor>();
   /** In the order of leaving. */
-  private readonly left = new Map<Hash, bigint>();
+  private readonly left = new Map<Hash, NonNullable<Progress>>();
 
   /** Whether the group has been read before, so that a stream with no cursor is a new one. It outlasts a removal. */
   get isResumed(): boolean {
@@ -38,9 +38,9 @@ export class Cursors {
   set(stream: Hash, progress: Progress): void {
     if (progress === this.progress(stream)) return;
     this.left.delete(stream);
-    if (typeof progress === "object") this.streams.set(stream, progress);
+    if (progress && !progress.isLeft) this.streams.set(stream, progress);
     else this.streams.delete(stream);
-    if (typeof progress !== "bigint") return;
+    if (!progress?.isLeft) return;
     this.left.set(stream, progress);
     const [first] = this.left.keys();
     if (first && this.left.size > LEFT_STREAMS_MAX) this.left.delete(first);
@@ -55,8 +55,8 @@ export class Cursors {
 export class SessionCursors extends Cursors {
   constructor(private readonly kept: Cursors) {
     super();
-    const { cursors, left } = kept.saved();
-    for (const [stream, progress] of [...left, ...cursors]) this.set(stream, progress);
+    const saved = kept.saved();
+    for (const [stream, progress] of [...saved.left, ...saved.cursors]) this.set(stream, progress);
   }
 
   move(stream: Hash, after: Progress): void {
@@ -91,10 +91,10 @@ export class GroupCursors {
   }
 
   /** Takes on what another process has read. */
-  merge({ cursors, left }: SavedCursors): void {
+  merge(saved: SavedCursors): void {
     if (this.isCleared) return;
     const { kept } = this;
-    for (const [stream, read] of [...left, ...cursors]) {
+    for (const [stream, read] of [...saved.left.map(([id, at]) => [id, left(at)] as const), ...saved.cursors]) {
       const limit = this.rewinds.get(stream);
       kept.set(stream, merged(undefined, kept.progress(stream), limit === undefined ? read : rewound(read, limit)));
     }

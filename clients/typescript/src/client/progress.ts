@@ -13,8 +13,12 @@ import type { TailMode } from "../wire/requests.js";
 export const Cursor = struct({ commits: u64, messages: u64 });
 export type Cursor = Infer<typeof Cursor>;
 
-/** A number is the last `messages` of a stream from which the user's removal was told. An unread stream has nothing. */
-export type Progress = Cursor | bigint | undefined;
+/** With `isLeft` once the user's removal was told. If they return, it goes on from there. An unread stream has nothing. */
+export type Progress = (Cursor & { readonly isLeft?: true }) | undefined;
+
+export function left(cursor: Cursor): Progress {
+  return { ...cursor, isLeft: true };
+}
 
 export function cursorAt(next: bigint): Cursor {
   return { commits: next, messages: next };
@@ -72,14 +76,17 @@ export function raised({ commits, messages }: Cursor, position: bigint): Cursor 
 
 /** `progress`, with nothing delivered from `position` on. */
 export function rewound(progress: Progress, position: bigint): Progress {
-  return typeof progress === "bigint" ? smaller(progress, position) : progress && capped(progress, position);
+  return progress && { ...progress, ...capped(progress, position) };
 }
 
 /** `progress`, with each lost position moved on to its loss slot. */
 export function renumbered(progress: Progress, numbering: Numbering): Progress {
-  if (typeof progress === "bigint") return numbering.renumbered(progress);
   return (
-    progress && { commits: numbering.renumbered(progress.commits), messages: numbering.renumbered(progress.messages) }
+    progress && {
+      ...progress,
+      commits: numbering.renumbered(progress.commits),
+      messages: numbering.renumbered(progress.messages),
+    }
   );
 }
 
@@ -93,23 +100,20 @@ export function merged(base: Progress, ours: Progress, theirs: Progress): Progre
 }
 
 function isSame(one: Progress, other: Progress): boolean {
-  if (typeof one !== "object" || typeof other !== "object") return one === other;
-  return one.commits === other.commits && one.messages === other.messages;
+  return one?.commits === other?.commits && one?.messages === other?.messages && one?.isLeft === other?.isLeft;
 }
 
 function isBehind(ours: Progress, base: Progress): boolean {
   // A stream that was left may have been forgotten for want of room.
-  if (ours === undefined || base === undefined) return typeof base === "object";
-  const position = (it: Cursor | bigint) => (typeof it === "bigint" ? cursorAt(it) : it);
-  return position(ours).commits < position(base).commits || position(ours).messages < position(base).messages;
+  if (!ours || !base) return base !== undefined && !base.isLeft;
+  return ours.commits < base.commits || ours.messages < base.messages;
 }
 
 /** With all that either has delivered. Only a cursor that is past a removal outlasts it. */
 function furthest(one: Progress, other: Progress): Progress {
-  if (one === undefined || other === undefined) return one ?? other;
-  if (typeof one === "bigint") return typeof other === "bigint" ? larger(one, other) : furthest(other, one);
-  if (typeof other === "bigint") return one.messages > other ? one : other;
-  return { commits: larger(one.commits, other.commits), messages: larger(one.messages, other.messages) };
+  if (!one || !other) return one ?? other;
+  const both = { commits: larger(one.commits, other.commits), messages: larger(one.messages, other.messages) };
+  return [one, other].some((it) => it.isLeft && it.messages === both.messages) ? left(both) : both;
 }
 
 export function smaller(one: bigint, other: bigint): bigint {

@@ -25,7 +25,7 @@ const proven = {
   unused: u32,
   silences: list(pair(Key, Silence)),
 };
-const Saved = struct({ ...proven, losses: SavedLosses });
+const Saved = struct({ ...proven, left: list(pair(Hash, Cursor)), losses: SavedLosses });
 /** Written by release 0.4.0. */
 const Version4 = struct(proven);
 const NO_LOSSES: SavedLosses = { numberings: [], aside: [], own: [] };
@@ -53,7 +53,7 @@ export function readSaved(text: string): Saved {
   try {
     const bytes = base64urlnopad.decode(text.trim());
     if (bytes[0] === VERSION) return decode(Saved, bytes.subarray(1));
-    if (bytes[0] === 4) return { ...decode(Version4, bytes.subarray(1)), losses: NO_LOSSES };
+    if (bytes[0] === 4) return fromVersion4(decode(Version4, bytes.subarray(1)));
     if (bytes[0] === 3) return withoutStatements(decode(Version3, bytes.subarray(1)));
     if (bytes[0] === 2) {
       const old = decode(Version2, bytes.subarray(1));
@@ -64,7 +64,7 @@ export function readSaved(text: string): Saved {
       // It did not say who signed each head, which at the latest was its chain's last tenure.
       const tenure = old.chain.records.filter(({ kind }) => kind === "Handoff").length;
       const heads = old.heads.map((head) => ({ ...head, tenure }));
-      const cursors = old.cursors.map(([stream, next]): [Hash, Cursor] => [stream, cursorAt(next)]);
+      const cursors = cursorsAt(old.cursors);
       return withoutStatements({ ...old, heads, receipts: [], cursors, isResumed: cursors.length > 0, left: [] });
     }
   } catch {
@@ -74,5 +74,13 @@ export function readSaved(text: string): Saved {
 }
 
 function withoutStatements(old: Infer<typeof Version3>): Saved {
-  return { ...old, own: old.receipts.map(({ id }) => id), statements: [], silences: [], losses: NO_LOSSES };
+  return fromVersion4({ ...old, own: old.receipts.map(({ id }) => id), statements: [], silences: [], unused: 0 });
+}
+
+function fromVersion4(old: Infer<typeof Version4>): Saved {
+  return { ...old, left: cursorsAt(old.left), losses: NO_LOSSES };
+}
+
+function cursorsAt(positions: readonly (readonly [Hash, bigint])[]): [Hash, Cursor][] {
+  return positions.map(([stream, next]) => [stream, cursorAt(next)]);
 }

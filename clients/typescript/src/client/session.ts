@@ -17,7 +17,7 @@ import type { GroupCursors, SessionCursors } from "./cursors.js";
 import type { Directory, User } from "./directory.js";
 import { Declined, Forked, Full, Incompatible, Refused, Unreachable } from "./errors.js";
 import type { Terms, Won } from "./exchange.js";
-import { type Cursor, cursorAfter, cursorAt, isDue, pageMode, renumbered, smaller } from "./progress.js";
+import { type Cursor, cursorAfter, cursorAt, isDue, left, pageMode, renumbered, smaller } from "./progress.js";
 import type { GroupReader } from "./reader.js";
 import type { Reply, Requester } from "./requester.js";
 import { SpotChecks } from "./spot-check.js";
@@ -36,8 +36,8 @@ export type Event =
       readonly stream: Hash;
       readonly commits: readonly Commit[];
       /**
-       * In a light session, the changes of settings among them that follow a skip. They are not in `commits`, since a
-       * later full session delivers them in their turn.
+       * In a light session, the changes of settings and the user's own comings and goings that follow a skip. They are
+       * not in `commits`, since a later full session delivers them in their turn.
        */
       readonly notices: readonly Commit[];
       /** The position after the last that the session has now passed. */
@@ -432,13 +432,14 @@ export class Follower {
     this.parts.requester.losses.notePurges(commits);
     const isCounted = ({ header }: Commit) => header.class === "Message" || header.class === "Purge";
     const due = new Set(commits.filter((commit) => isDue(before, after, commit.position, isCounted(commit))));
-    const notices = commits.filter((commit) => !due.has(commit) && !isCounted(commit) && !commit.isSkippable);
+    const notices = commits.filter((commit) => !due.has(commit) && !isCounted(commit));
     return { kind: "Commits", stream, commits: [...due], notices, end: position + 1n, state };
   }
 
   private remove(stream: Hash): Event {
     this.followed.delete(stream);
-    this.cursors.move(stream, this.cursors.get(stream)?.messages ?? this.cursors.progress(stream));
+    const cursor = this.cursors.progress(stream);
+    this.cursors.move(stream, cursor && left(cursor));
     return { kind: "StreamRemoved", stream };
   }
 
@@ -507,12 +508,11 @@ export class Follower {
       ];
       this.followed.set(stream, state);
       reader.hold({ ...state.head, tenure: statement.value.tenure, statement }, from, commits);
-      // A removal in the tail ends the stream, so nothing is left to a later session.
       const removal = commits.find(({ entry }) => entry && shutOutBy(entry) === user.key.public);
       if (this.wouldSkip(stream, start)) return;
       if (removal) {
         const last = commits.slice(0, commits.indexOf(removal) + 1);
-        yield () => this.deliver("Full", last, state, start, removal);
+        yield () => this.deliver(this.mode, last, state, start, removal);
         this.spotChecks.noteRemoval(headOfCommit(removal));
         yield () => this.remove(stream);
       } else if (start <= position) yield () => this.deliver(this.mode, commits, state, start, { stream, position });

@@ -1,7 +1,7 @@
 // Where a session starts a stream. `docs/protocol.md` has the rule, and `vectors/starts.json` holds both clients to it.
 
 import { indexOf } from "../rules/positions.js";
-import { type Cursor, capped, cursorAt, larger, type Progress, raised, smaller } from "./progress.js";
+import { type Cursor, capped, cursorAt, type Progress, raised, smaller } from "./progress.js";
 
 /** The user's place in a stream, by a snapshot. `end` is the position after the head. */
 export interface Admission {
@@ -25,13 +25,13 @@ export function startOf(
   isResumed: boolean,
   screen: bigint,
 ): Start {
-  if (typeof progress === "object") {
+  if (progress && !progress.isLeft) {
     // A cursor at 0 has delivered nothing that a hole could follow.
     const isHole = indexOf(progress.commits) > 0n && progress.commits < floor;
     return { kind: isHole ? "Returned" : "Continued", cursor: capped(raised(progress, floor), end) };
   }
-  if (progress !== undefined)
-    return { kind: "Entered", cursor: cursorAt(progress > end ? joined : larger(progress, floor)) };
+  if (progress)
+    return { kind: "Entered", cursor: progress.messages > end ? cursorAt(joined) : raised(progress, floor) };
   if (isResumed) return { kind: "Entered", cursor: cursorAt(smaller(screen, first)) };
   return { kind: "First", cursor: cursorAt(screen) };
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use guildhall_client::{Cursor, Event, Group, GroupState, Selection, View};
-use guildhall_protocol::{Policy, StreamId, decode, encode};
+use guildhall_protocol::{Policy, StreamId, TailMode, decode, encode};
 use guildhall_testhost::{Node, run};
 use tokio::time::sleep;
 
@@ -155,6 +155,37 @@ fn a_return_to_the_whole_history_repeats_nothing_although_no_cursor_is_left() {
         group.clear_cursors();
         assert_eq!(positions(&unread(&group).await, world.stream), span(0..=last));
     });
+}
+
+#[test]
+fn what_a_light_session_skipped_before_a_removal_comes_after_a_return_from_the_new_floor_on() {
+    for (mode, policy) in [TailMode::Messages, TailMode::Heads]
+        .into_iter()
+        .flat_map(|mode| [(mode, Policy::Full), (mode, Policy::SinceJoin)])
+    {
+        run(async move {
+            let world = Federation::new(policy).await;
+            let group = world.member(false).await.1.group().clone();
+            let mut light = group.resume(&View { tail: Some(mode), ..NO_TAIL }).await.unwrap();
+            let first = world.post(1).await;
+            world.member(false).await;
+            world.post(3).await;
+            let kicked = world.owner.kick(world.stream, group.client().user()).await.unwrap();
+            let events = until(&mut light, is_removal).await;
+            let Event::Commits { notices, .. } = &events[events.len() - 2] else { panic!() };
+            assert_eq!(notices.last().map(|it| it.position()), Some(kicked.position()));
+
+            let group = restarted(&group);
+            let later = catch_up(&mut group.join(&world.link, &NO_TAIL).await.unwrap()).await;
+            let [mut early, later] = [events, later].map(|it| positions(&it, world.stream));
+            if policy == Policy::SinceJoin {
+                return assert_eq!(later, [kicked.position() + 1]);
+            }
+            early.extend(later);
+            early.sort();
+            assert_eq!(early, span(first..=kicked.position() + 1));
+        });
+    }
 }
 
 #[test]

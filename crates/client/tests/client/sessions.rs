@@ -271,7 +271,8 @@ fn a_users_own_removal_comes_once_although_they_return_to_the_whole_history() {
             if let Some(mut session) = session {
                 // The application stops before it gets `StreamRemoved`.
                 events.extend(reach(&mut session, world.stream, kicked).await);
-                assert_eq!(positions(&events, world.stream).last(), Some(&kicked), "{mode:?}");
+                let Some(Event::Commits { notices, .. }) = events.last() else { panic!() };
+                assert_eq!(notices.last().map(|it| it.position()), Some(kicked), "{mode:?}");
             }
             events.extend(catch_up(&mut group.join(&world.link, &light).await.unwrap()).await);
             let last = world.post(1).await;

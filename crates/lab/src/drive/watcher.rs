@@ -157,7 +157,9 @@ impl Watcher {
     fn take(&mut self, event: Event) {
         match event {
             Event::Snapshot(snapshot) => self.take_snapshot(&snapshot),
-            Event::Commits { stream, head, commits, origin, .. } => {
+            Event::Commits { stream, head, mut commits, mut notices, origin } => {
+                // The judge wants to see a removal told.
+                commits.extend(notices.pop_if(|it| it.position() == head.position));
                 self.take_commits(stream, head, &commits, origin)
             }
             Event::CaughtUp => {
