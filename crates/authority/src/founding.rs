@@ -40,6 +40,7 @@ impl Authority {
         };
         let mut founded = self.founded_by(charter.clone()).await?;
         if founded.is_none() {
+            self.replica.shards[log].view().check_user(charter.value.owner)?;
             let _memory = self.replica.memory.book_founding().await?;
             let _booking = self.replica.space.book(Floor::Additions, COMMAND_BYTES).await?;
             let known = Known::from(chain);

@@ -6,6 +6,7 @@
 mod access;
 mod assemblies;
 mod authority;
+mod blocks;
 mod cards;
 mod certificates;
 mod debts;

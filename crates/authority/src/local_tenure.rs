@@ -151,6 +151,9 @@ impl LocalTenure {
     /// The answer for a tenure that is not here. A caller who names another than the chain has, or
     /// one later than this server's own, may be on a rival branch that only this server can disown.
     fn unheld(&self) -> Reply {
+        if let Err(deleted) = self.shard().view().check_undeleted(self.id) {
+            return deleted.into();
+        }
         if self.follows_halted() {
             return Problem::Stopped.into();
         }
@@ -206,6 +209,7 @@ impl LocalTenure {
         let salt = self.shard().state.salt();
         loop {
             let cut = self.writable().await?;
+            self.shard().view().check_authors(self.id.group, &writes)?;
             if cut.group.is_too_soon(&writes, cut.time) {
                 tokio::time::sleep(RETURN_PAUSE).await;
                 continue;

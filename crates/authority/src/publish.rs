@@ -67,6 +67,7 @@ impl LocalTenure {
         (stream, user): (StreamId, PublicKey),
         from: u64,
     ) -> Option<Arc<Batch>> {
+        self.check_blocks(user).ok()?;
         self.batch(cut, cut.grant(user, stream)?.starting_at(from)?, from, None).await
     }
 
@@ -138,14 +139,14 @@ impl Publisher for LocalTenure {
     }
 
     fn ending(&self) -> Option<Ending> {
-        let governs = self.glance().is_some_and(|cut| cut.group.tenure.governs());
         let end = || self.replica().chain_after(self.id).map_or(End::Renew, End::Moved);
-        (!governs).then(|| Ending::Group(end()))
+        (!self.shard().view().publishes(self.id)).then(|| Ending::Group(end()))
     }
 
     fn access(&self, user: PublicKey, home: Option<PublicKey>) -> Option<Access> {
         let cut = self.signing()?;
-        let grants = cut.check_relay(user, home).map(|()| cut.grants(user)).unwrap_or_default();
+        let may_read = cut.check_relay(user, home).is_ok() && self.check_blocks(user).is_ok();
+        let grants = if may_read { cut.grants(user) } else { Vec::new() };
         let offers = if grants.is_empty() { None } else { cut.offers_digest(user) };
         let grants = grants.iter().map(Grant::terms).collect();
         Some(Access { tenure: self.id.number, grants, offers })
@@ -153,6 +154,7 @@ impl Publisher for LocalTenure {
 
     fn may_read(&self, user: PublicKey, home: PublicKey, stream: StreamId, from: u64) -> bool {
         let cut = self.signing().filter(|cut| cut.check_relay(user, Some(home)).is_ok());
+        let cut = cut.filter(|_| self.check_blocks(user).is_ok());
         // Whoever was removed and has come back since has a later join.
         cut.and_then(|cut| cut.grant(user, stream)).is_some_and(|it| it.terms().joined < from)
     }

@@ -42,7 +42,10 @@ impl Authority {
         let held = BTreeSet::from_iter(held.map(|group| group.id().group));
         let may_need = |known: &&Arc<Known>| {
             let was_here = known.chain.tenures().iter().any(|tenure| tenure.server == own);
-            (was_here || !views[0].accounts.is_empty()) && !all.contains(&known.chain.group())
+            let is_deleted = views.iter().any(|it| it.check_undeleted(known.tenure()).is_err());
+            (was_here || !views[0].accounts.is_empty())
+                && !is_deleted
+                && !all.contains(&known.chain.group())
         };
         let known = views.iter().flat_map(|view| view.directory.values()).filter(may_need);
         let groups = Vec::from_iter(known.map(|known| known.chain.group()));

@@ -89,6 +89,7 @@ impl LocalTenure {
         }
 
         let (cut, written) = self.commit(recent, joins).await?;
+        self.check_reader(&cut, &ask.value)?;
         cut.check_asker(&ask.value, relay).map_err(|refusal| cut.refuse(claim.digest, refusal))?;
 
         let grants = cut.grants(user);
@@ -190,6 +191,7 @@ impl LocalTenure {
             self.shard().state.page_beat().await;
         }
         let cut = self.current().await?;
+        self.check_reader(&cut, &ask.value)?;
         let grant = |stream| {
             let grant = cut.check_asker(&ask.value, relay);
             let grant = grant.and_then(|()| cut.grant(user, stream).ok_or(Refusal::NoAccess));

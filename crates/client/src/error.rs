@@ -6,8 +6,8 @@ use guildhall_host::NetError;
 use guildhall_protocol::limits::CHAIN_RECORDS_MAX;
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
-    Addressed, Evidence, HandoffOutcome, Mismatch, Problem, PublicKey, Refusal, ReplayError,
-    StreamId, WIRE_VERSION,
+    Addressed, Block, Blocked, Evidence, HandoffOutcome, Mismatch, Problem, PublicKey, Quota,
+    Refusal, ReplayError, StreamId, WIRE_VERSION,
 };
 
 use crate::CallError;
@@ -75,6 +75,12 @@ pub enum Error {
     /// The server takes nothing that only adds. Reads, removals and purges go on.
     #[error("server {server:.12} is full; ask its operator for more room")]
     Full { server: PublicKey },
+    /// The server's operator has blocked the group or the user, or deleted the group.
+    #[error("server {server:.12} declined: {block}; {}", after_block(block.what))]
+    Blocked { server: PublicKey, block: Block },
+    /// The user, or their address, has used up a quota of the server's.
+    #[error("server {server:.12} declined: {quota}; {}", after_quota(*quota))]
+    OverQuota { server: PublicKey, quota: Quota },
     /// The chain has no room for another handoff or change of the group's owner.
     #[error(
         "the group has had its {} handoffs and changes of owner, which is the limit; found a new group",
@@ -137,6 +143,8 @@ impl Error {
                 | Self::Incompatible { .. }
                 | Self::Stopped { .. }
                 | Self::Full { .. }
+                | Self::Blocked { .. }
+                | Self::OverQuota { .. }
         )
     }
 
@@ -215,6 +223,23 @@ fn after_refusal(refusal: Refusal) -> &'static str {
         InvitePaused => "try again later, or ask a moderator",
         GroupClosed => "members can still read it, retract what they wrote, and leave",
         HandoffUnderWay => "try again when it has ended",
+    }
+}
+
+fn after_block(what: Blocked) -> &'static str {
+    match what {
+        Blocked::Group => "its owner can hand it to another server",
+        Blocked::DeletedGroup => "ask its owner whether it goes on elsewhere",
+        Blocked::User => "ask its operator",
+    }
+}
+
+fn after_quota(quota: Quota) -> &'static str {
+    match quota {
+        Quota::Bytes { .. } => "try again then",
+        Quota::Length { .. } => "send less at once, or wait until you have been a member for a day",
+        Quota::Circles { .. } => "pass one on, or wait until you have been a member for a day",
+        Quota::Registrations { .. } => "try again then, or ask its operator for a token",
     }
 }
 
@@ -375,6 +400,8 @@ impl From<Incident> for Error {
             Fault::Problem(Problem::Busy { .. }) => Self::Busy { server },
             Fault::Problem(Problem::Stopped) => Self::Stopped { server },
             Fault::Problem(Problem::Full) => Self::Full { server },
+            Fault::Problem(Problem::Blocked(block)) => Self::Blocked { server, block },
+            Fault::Problem(Problem::OverQuota(quota)) => Self::OverQuota { server, quota },
             Fault::Problem(problem)
                 if !matches!(problem, Problem::UnknownGroup | Problem::Unavailable) =>
             {

@@ -176,10 +176,18 @@ impl<'a> Exchange<'a> {
         }
         // Once the chain is known, a hint's lie is not what stands in the way.
         let mut telling = if authority.is_some() { ways } else { tried.clone() };
-        // Nobody else can say for the authority that it is full or stopped.
+        // Nobody else can say for the authority that it is full or stopped, or what its operator allows.
         telling.retain(|it| {
             Some(it.server) == authority
-                || !matches!(it.fault, Fault::Problem(Problem::Full | Problem::Stopped))
+                || !matches!(
+                    it.fault,
+                    Fault::Problem(
+                        Problem::Full
+                            | Problem::Stopped
+                            | Problem::Blocked(_)
+                            | Problem::OverQuota(_)
+                    )
+                )
         });
         match Error::summing_up(telling) {
             Error::Unreachable { .. } => Error::Unreachable { tried },

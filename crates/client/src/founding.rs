@@ -40,6 +40,21 @@ impl Group {
 impl Client {
     /// Claims `handle` at the user's home.
     pub async fn register(&self, handle: &str) -> Result<(), Error> {
+        self.register_by(handle, Request::Register).await
+    }
+
+    /// The same, with a `token` from the home's operator. A repeat does not use it again.
+    pub async fn register_with_token(&self, handle: &str, token: &str) -> Result<(), Error> {
+        let token = token.to_owned();
+        self.register_by(handle, |registration| Request::RegisterWithToken { registration, token })
+            .await
+    }
+
+    async fn register_by(
+        &self,
+        handle: &str,
+        request: impl FnOnce(Signed<Registration>) -> Request,
+    ) -> Result<(), Error> {
         let link = self.account().ok_or(Error::NoHome)?;
         let (user, home) = (self.user(), link.server());
         let registration = self.key().sign(Registration {
@@ -48,7 +63,7 @@ impl Client {
             handle: handle.into(),
             certificate: self.keyring().credential(),
         });
-        match self.call(link, &Request::Register(registration)).await? {
+        match self.call(link, &request(registration)).await? {
             Frame::Done => Ok(()),
             _ => Err(Error::Lied { server: home, lie: Lie::Shape }),
         }

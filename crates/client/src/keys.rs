@@ -73,7 +73,11 @@ impl Group {
     /// Has the group take the client's keys, whether the user is in it or has left. It also names the
     /// client's home again, which a new key clears, and [protects](Self::protect_ownership) an owner.
     pub async fn announce_keys(&self) -> Result<(), Error> {
-        let may_read = self.present_key().await?;
+        let may_read = match self.present_key().await {
+            // It is deleted. One that is only blocked still takes a key.
+            Err(Error::Blocked { .. }) => return Ok(()),
+            presented => presented?,
+        };
         let home = self.client().profile().home;
         let home = home.filter(|_| self.client().keyring().keys().number > 0);
         let as_member = async {
@@ -88,7 +92,10 @@ impl Group {
             Ok(())
         };
         match as_member.await {
-            Err(Error::NotMember) => Ok(()),
+            Err(Error::NotMember | Error::Blocked { .. }) => Ok(()),
+            Err(Error::OutcomeUnknown { cause, .. }) if matches!(*cause, Error::Blocked { .. }) => {
+                Ok(())
+            }
             Err(error) => Err(error),
             Ok(()) => self.protect_ownership().await,
         }

@@ -99,6 +99,13 @@ impl From<Error> for Failure {
                 format!("{}, and gave no receipt for the write", Self::from(*cause).cause),
             )
             .next("ask its operator for more room, or a moderator to purge history"),
+            Error::OutcomeUnknown { cause, .. } if matches!(*cause, Error::Blocked { .. } | Error::OverQuota { .. }) => {
+                let cause = Self::from(*cause);
+                let text = format!("the write got no receipt: {}", cause.cause);
+                Self { kind: Kind::OutcomeUnknown, cause: text, ..cause }
+            }
+            Error::Blocked { block, .. } if block.what == guildhall_protocol::Blocked::DeletedGroup => failure(Kind::Refused)
+                .next("ask its owner whether it goes on elsewhere; to give it up: guildhall group forget GROUP"),
             Error::OutcomeUnknown { cause, .. } => {
                 let can_be_read = !matches!(*cause, Error::Stopped { .. } | Error::Incompatible { .. });
                 let cause = Self::from(*cause);

@@ -51,6 +51,10 @@ impl View {
                 self.appoint(tenure, (amendment, standby), salt, changes)
             }
             Command::Register { user, handle } => Some(self.register(user, handle)),
+            Command::RegisterWithToken { user, handle, token } => {
+                self.register_with_token((user, handle), token)
+            }
+            Command::Admin(step) => Some(self.admin_step(step, changes)),
             Command::Deposit(vault) => Some(self.deposit(&vault)),
             Command::Unregister { user, handle, key } => Some(self.unregister(user, &handle, key)),
             Command::Halt { tenure, halt } => self.halt(tenure, halt, changes),

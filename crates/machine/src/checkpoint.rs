@@ -2,7 +2,7 @@
 //!
 //! | Table | Header | Rows |
 //! |---|---|---|
-//! | Root | The format, the log's mark, the time, the mandates, the ticks and the lineage | Tenures, the directory, offers, accounts, vaults |
+//! | Root | The format, the log's mark, the time, the mandates, the ticks and the lineage | Tenures, the directory, offers, accounts, vaults, rulings |
 //! | Tenure | Its state, with the key | Its streams, its refusals, its homes |
 //! | Stream | The head, the settings and the open block | Roster, bans, invites, purged ranges, warrants, turns, slots with names, meters |
 //!
@@ -50,8 +50,9 @@ type RootChanges = (
     Rows<GroupId, (u32, u64)>,
     Rows<String, PublicKey>,
 );
-/// What follows those since format 4.
-type VaultRows = Rows<PublicKey, Arc<guildhall_protocol::Vault>>;
+/// What follows those since format 4: the vaults and the rulings.
+type LaterRows =
+    (Rows<PublicKey, Arc<guildhall_protocol::Vault>>, Rows<crate::Subject, crate::Ruling>);
 /// The streams, the refusals, and the homes.
 type TenureChanges<Name = PublicKey, Home = Arc<HomeRow>> =
     (Rows<StreamId, ()>, RefusalRows, Rows<Name, Home>);
@@ -128,7 +129,7 @@ fn load_from(
 ) -> Result<(View, Vec<u8>), StoreError> {
     let store = &*archive.store;
     let bare = |changes: Vec<RootChanges>| {
-        Vec::from_iter(changes.into_iter().map(|it| (it, VaultRows::new())))
+        Vec::from_iter(changes.into_iter().map(|it| (it, LaterRows::default())))
     };
     let (header, changes): ((Root, Mandates, (Ticks, crate::Lineage, u64)), _) = match root
         .first_chunk()
@@ -145,7 +146,7 @@ fn load_from(
         _ => table::load(store, ROOT.space)?,
     };
     let (Root { format, mark, time }, mandates, (ticks, lineage, closures)) = header;
-    let (changes, vaults): (Vec<_>, Vec<_>) = changes.into_iter().collect();
+    let (changes, (vaults, rulings)): (Vec<_>, (Vec<_>, Vec<_>)) = changes.into_iter().collect();
     let (tenures, directory, offers, handles): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
         changes.into_iter().collect();
     let mut groups = OrdMap::new();
@@ -166,6 +167,7 @@ fn load_from(
         lineage,
         accounts: Arc::new(OrdMap::from_iter(fold(handles)).into()),
         vaults: (fold(vaults).collect(), closures).into(),
+        rulings: fold(rulings).collect(),
         ..View::default()
     };
     Ok((view, mark))

@@ -120,6 +120,14 @@ pub enum Command {
         standby: Option<(Hint, guildhall_protocol::Signature)>,
         salt: Salt,
     },
+    /// Carries out a decision of the operator's.
+    Admin(crate::AdminStep),
+    /// [`Self::Register`], if the token with this digest is live.
+    RegisterWithToken {
+        user: PublicKey,
+        handle: String,
+        token: Hash,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -25,6 +25,7 @@ pub struct Outline {
     pub mandates: Mandates,
     pub ticks: Arc<Ticks>,
     pub vaults: crate::Vaults,
+    pub rulings: crate::Rulings,
     pub lineage: crate::Lineage,
 }
 
@@ -46,6 +47,7 @@ impl Outline {
             mandates: view.mandates.clone(),
             ticks: view.ticks.clone(),
             vaults: view.vaults.clone(),
+            rulings: view.rulings.clone(),
             lineage: view.lineage.clone(),
         }
     }
@@ -66,6 +68,7 @@ impl Outline {
             mandates: self.mandates,
             ticks: self.ticks,
             vaults: self.vaults,
+            rulings: self.rulings,
             lineage: self.lineage,
             accounts,
             ..View::default()

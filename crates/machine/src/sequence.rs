@@ -77,6 +77,7 @@ impl View {
         if self.rules().has(Rule::Ancestry) {
             self.lineage.count_write(&salt);
         }
+        self.check_authors(id.group, &writes).ok()?;
         let tells_homes = self.rules().has(Rule::HomesAreTold);
         let mut sequencer =
             self.sequencer(id, salt, changes).filter(|it| it.group.tenure.takes_writes())?;

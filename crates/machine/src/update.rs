@@ -60,6 +60,7 @@ impl Update {
             offers: changed(&old.offers, &new.offers)?,
             accounts: Arc::new(changed(old.accounts.handles(), new.accounts.handles())?.into()),
             vaults: (changed(old.vaults.rows(), new.vaults.rows())?, closures).into(),
+            rulings: changed(&old.rulings, &new.rulings)?,
             ..new.clone()
         };
         Some((part, erased))
@@ -84,8 +85,9 @@ impl Update {
             Arc::make_mut(&mut kept.accounts).insert(*user, handle.clone());
         }
         part.vaults.rows().values().for_each(|vault| kept.vaults.insert(vault.clone()));
-        let View { groups, directory, offers, accounts, vaults, .. } = kept;
-        View { groups, directory, offers, accounts, vaults, ..part }
+        kept.rulings.extend(part.rulings.clone());
+        let View { groups, directory, offers, accounts, vaults, rulings, .. } = kept;
+        View { groups, directory, offers, accounts, vaults, rulings, ..part }
     }
 }
 
@@ -110,6 +112,7 @@ impl View {
     fn has_lost(&self, old: &Group) -> bool {
         let (id, chain) = (old.id(), &old.tenure.chain);
         !self.groups.contains_key(&id)
+            && self.check_undeleted(id).is_ok()
             && self
                 .directory
                 .get(&id.group)

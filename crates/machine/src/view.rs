@@ -26,6 +26,7 @@ pub struct View {
     /// Only the first log has any.
     pub accounts: Arc<Accounts>,
     pub vaults: crate::Vaults,
+    pub rulings: crate::Rulings,
     pub ticks: Arc<Ticks>,
     pub lineage: crate::Lineage,
     /// Rises whenever text or a key must leave the disk. Not replicated.

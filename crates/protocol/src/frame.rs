@@ -208,6 +208,15 @@ pub enum Problem {
     /// The server has no room for what only adds, or the caller has used their part of its reserve.
     #[error("the server is full")]
     Full,
+    /// The operator has blocked the group or the user.
+    #[error("{0}")]
+    Blocked(crate::Block),
+    /// The caller has used up a quota of their own.
+    #[error("{0}")]
+    OverQuota(crate::Quota),
+    /// A registration's token admits nobody.
+    #[error("the token is not valid: it is unknown, expired, revoked or used up")]
+    BadToken,
 }
 
 /// A stream's commit at one position.

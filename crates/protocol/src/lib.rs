@@ -42,6 +42,7 @@ mod owed;
 mod parcel;
 mod past;
 mod phrase;
+mod policy;
 mod positions;
 mod refusal;
 mod request;
@@ -109,6 +110,7 @@ pub use owed::Owed;
 pub use parcel::{Delivery, Parcel};
 pub use past::Past;
 pub use phrase::{Phrase, PhraseError};
+pub use policy::{Block, Blocked, Quota};
 pub use positions::{Numbering, index_of};
 pub use refusal::Refusal;
 pub use request::{

@@ -115,3 +115,5 @@ pub const IDLE_STATUS_PERIOD: Duration = Duration::from_secs(30);
 pub const IDLE_STATUS_REPEAT: Duration = Duration::from_secs(6);
 /// Owners of a circle in a line, each of whom first had it from the one before.
 pub const CIRCLE_OWNERS_MAX: usize = 32;
+/// An operator's reason for a block.
+pub const REASON_BYTES_MAX: usize = 200;

@@ -84,6 +84,8 @@ pub enum Request {
     Appoint { amendment: Signed<crate::Amendment>, hint: Hint },
     /// From the owner, to the standby: file this chain, and say how far behind the copy is.
     Lag { word: Signed<Endorsement>, cosignature: Option<crate::Cosignature> },
+    /// As [`Self::Register`], with a token that the home's operator has made.
+    RegisterWithToken { registration: Signed<Registration>, token: String },
 }
 
 /// What a home carries. Its tenure is the least that may answer.
@@ -401,7 +403,8 @@ impl Request {
                 .or_else(|| stripped(&submit.entries));
         }
         match self {
-            Self::Register(Signed { value, .. }) => {
+            Self::Register(Signed { value, .. })
+            | Self::RegisterWithToken { registration: Signed { value, .. }, .. } => {
                 over(value.handle.len(), LABEL_BYTES_MAX, "bytes of handle")
             }
             Self::Mandate(Signed { value, .. }) => {

@@ -262,7 +262,6 @@ fn wake_tails(hubs: &Hubs<TenureId>, fanout: &Fanout, view: &View, changes: &Cha
         last = last.filter(|(last, _)| last == id).or_else(|| Some((*id, hubs.get(id))));
         last.iter().flat_map(|(_, hub)| hub).for_each(|hub| hub.committed(*stream));
     }
-    let ended = |id: &&TenureId| !view.groups.get(*id).is_some_and(|group| group.tenure.governs());
-    let ended = changes.phases.iter().filter(ended);
+    let ended = changes.phases.iter().filter(|id| !view.publishes(**id));
     ended.filter_map(|id| hubs.get(id)).for_each(|hub| hub.check_ending());
 }

@@ -1,6 +1,6 @@
 //! Accounts: their registration, their vaults and their closing.
 
-use guildhall_machine::{Command, Outcome};
+use guildhall_machine::{Command, Outcome, token_digest};
 use guildhall_protocol::{
     Claim, Deposit, Frame, GroupId, Problem, PublicKey, Recall, Registration, Signed,
     Unregistration,
@@ -10,8 +10,13 @@ use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
 use crate::Server;
 
 impl Server {
-    /// Gives a user an account, if the operator lets them have one.
-    pub(crate) async fn register(&self, registration: Signed<Registration>) -> Answer<Frame> {
+    /// Gives a user an account, if the operator lets them have one. A token that is given must be
+    /// live even where none is needed, since it has spared them their address's quota.
+    pub(crate) async fn register(
+        &self,
+        registration: Signed<Registration>,
+        token: Option<String>,
+    ) -> Answer<Frame> {
         let claims = registration.claims();
         let Registration { user, home, handle, .. } = registration.value;
         if handle.is_empty()
@@ -23,25 +28,34 @@ impl Server {
         }
         let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
         self.check_signed(home, claims).await?;
+        let (log, token) = (&self.replica.shards[0], token.as_deref().map(token_digest));
+        if token.is_some() || log.view().check_user(user).is_err() {
+            log.confirmed_view().await?.check_user(user)?;
+        }
         let book = async {
-            self.replica
-                .config
-                .registrations
-                .admits(&user)
-                .then_some(())
-                .ok_or(Problem::NotAllowed)?;
+            match token {
+                Some(token) if log.view().is_live_token(token, log.log.now()) => {}
+                Some(_) => return Err(Problem::BadToken),
+                None if self.replica.config.registrations.admits(&user) => {}
+                None => return Err(Problem::NotAllowed),
+            }
             self.replica.memory.check_account()?;
             self.replica.space.book(Floor::Additions, COMMAND_BYTES).await
         };
         let booking = book.await;
         if let Err(problem) = booking {
             // A repeat adds nothing, so it needs neither the operator's leave nor room.
-            let view = self.replica.shards[0].confirmed_view().await?;
+            let view = log.confirmed_view().await?;
             let is_repeat = view.accounts.handles().get(&handle) == Some(&user);
             return Ok(is_repeat.then_some(Frame::Done).ok_or(problem)?);
         }
-        match self.replica.shards[0].propose(&Command::Register { user, handle }).await? {
+        let command = match token {
+            Some(token) => Command::RegisterWithToken { user, handle, token },
+            None => Command::Register { user, handle },
+        };
+        match log.propose(&command).await? {
             Outcome::Done => Ok(Frame::Done),
+            Outcome::NotNow => Err(Problem::BadToken.into()),
             _ => Err(Problem::HandleTaken.into()),
         }
     }
@@ -55,8 +69,8 @@ impl Server {
         if view.after_deposit(&added)?.is_none() {
             return Ok(Frame::Done);
         }
-        // With no room, a vault still takes a later certificate.
-        let room = self.replica.memory.check_vault();
+        // With no room, or for a blocked user, a vault still takes a later certificate.
+        let room = view.check_user(added.user).and_then(|()| self.replica.memory.check_vault());
         if let Err(problem) = &room {
             (added.notes, added.groups) = (Vec::new(), Vec::new());
             let held = view.vaults.rows().get(&added.user);

@@ -25,7 +25,7 @@ impl Directory for Logs {
     }
 
     fn has_account(&self, user: &PublicKey) -> bool {
-        self.0.shards[0].view().accounts.has(user)
+        self.0.shards[0].view().is_home_of(user)
     }
 
     fn confirm_group(&self, group: GroupId) -> BoxFuture<'_, Result<(), Problem>> {

@@ -112,7 +112,10 @@ impl ServesUsers for Server {
                 Box::pin(self.authority.lag(word, cosignature)).await?
             }
             Request::Lookup(lookup) => self.home.lookup(lookup).await?,
-            Request::Register(registration) => Box::pin(self.register(registration)).await?,
+            Request::Register(registration) => Box::pin(self.register(registration, None)).await?,
+            Request::RegisterWithToken { registration, token } => {
+                Box::pin(self.register(registration, Some(token))).await?
+            }
             Request::Deposit(signed) => Box::pin(self.deposit(signed)).await?,
             Request::Recall(signed) => Box::pin(self.recall(signed)).await?,
             Request::Unregister(signed) => Box::pin(self.unregister(signed)).await?,

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 
 use futures::future::select_all;
 use futures::{Stream, StreamExt, stream};
-use guildhall_machine::{View, diff};
+use guildhall_machine::{Subject, View, diff};
 use guildhall_protocol::limits::STATUS_PERIOD;
 use guildhall_protocol::{Card, Signed};
 use guildhall_replica::{Answer, Notice, Replica, one};
@@ -35,7 +35,7 @@ impl Server {
             }
             FrontRequest::ConfirmAccounts(mut users) => {
                 let view = replica.shards[0].confirmed_view().await?;
-                users.retain(|user| view.accounts.has(user));
+                users.retain(|user| view.is_home_of(user));
                 Update::Accounts(users)
             }
             FrontRequest::Hear { speaker, group, part } => {
@@ -110,9 +110,14 @@ impl Watch {
             let view = views.borrow_and_update().clone();
             if !view.directory.ptr_eq(&sent.directory)
                 || !Arc::ptr_eq(&view.accounts, &sent.accounts)
+                || !view.rulings.ptr_eq(&sent.rulings)
             {
                 let (directory, accounts) = (view.directory.clone(), view.accounts.clone());
-                let old = std::mem::replace(sent, View { directory, accounts, ..View::default() });
+                let rulings = view.rulings.clone();
+                let old = std::mem::replace(
+                    sent,
+                    View { directory, accounts, rulings, ..View::default() },
+                );
                 updates.extend(self.replica.host.threads.read(move || between(&old, &view)).await);
             }
         }
@@ -126,14 +131,17 @@ impl Watch {
     }
 }
 
-/// No chain is ever dropped.
+/// No chain is ever dropped. To a front, a blocked account is none.
 fn between(old: &View, new: &View) -> Vec<Update> {
     let chains =
         Vec::from_iter(diff(&old.directory, &new.directory).filter_map(|it| it.2.cloned()));
-    let handles = || diff(old.accounts.handles(), new.accounts.handles());
-    let users = Vec::from_iter(handles().filter_map(|it| it.2.copied()));
-    let gone =
-        Vec::from_iter(handles().filter_map(|it| it.1.copied()).filter(|it| !new.accounts.has(it)));
+    let handles = diff(old.accounts.handles(), new.accounts.handles());
+    let ruled = diff(&old.rulings, &new.rulings).filter_map(|(subject, ..)| match subject {
+        Subject::BlockedUser(user) => Some(user),
+        _ => None,
+    });
+    let changed = handles.flat_map(|(_, old, new)| old.into_iter().chain(new)).chain(ruled);
+    let (users, gone): (Vec<_>, Vec<_>) = changed.copied().partition(|it| new.is_home_of(it));
     let filed = chains.chunks(CHAINS_MAX).map(|it| Update::Filed(it.to_vec()));
     let users = users.chunks(ACCOUNTS_MAX).map(|it| Update::Accounts(it.to_vec()));
     let gone = gone.chunks(ACCOUNTS_MAX).map(|it| Update::Unregistered(it.to_vec()));

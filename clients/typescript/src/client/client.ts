@@ -15,6 +15,7 @@ import { Group } from "./group.js";
 import { SPARE_STEP_MS } from "./keys.js";
 import { Link, Links } from "./link.js";
 import type { Session, View } from "./session.js";
+import type { Request } from "../wire/requests.js";
 import { soleCall } from "./sole-call.js";
 import { deposit, each, groupsOf, noteOf, recall, unregister } from "./vault.js";
 
@@ -98,8 +99,8 @@ export class Client {
     };
   }
 
-  /** Registers the user at their home. Throws `Declined` if the handle is taken or the home says no. */
-  async register(handle: string): Promise<void> {
+  /** Registers the user at their home, with any `token` from its operator. Throws `Declined` if the home says no. */
+  async register(handle: string, token?: string): Promise<void> {
     const { key, home, dispatcher, timeLimitMs } = this.user;
     if (!home) throw new RangeError("the client has no home");
     const value = key.signed(hash.registration, {
@@ -108,7 +109,8 @@ export class Client {
       handle,
       certificate: key.credential,
     });
-    await soleCall(home, { kind: "Register", value }, "Done", timeLimitMs);
+    const request: Request = token ? { kind: "RegisterWithToken", registration: value, token } : { kind: "Register", value };
+    await soleCall(home, request, "Done", timeLimitMs);
     dispatcher.tellAll({ type: "Mended" });
   }
 

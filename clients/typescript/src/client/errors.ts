@@ -1,7 +1,7 @@
 import { Lie } from "../lie.js";
 import type { Failure } from "../routing/step.js";
 import type { Addressed } from "../wire/entries.js";
-import type { Problem, Refusal } from "../wire/frames.js";
+import type { Block, Problem, Quota, Refusal } from "../wire/frames.js";
 import { WIRE_VERSION } from "../wire/state.js";
 
 /** No server gave a true answer in time. `errors` says what each address did, with any `Lie` as its cause. */
@@ -73,12 +73,52 @@ export function errorForEntry(entry: Addressed, refusal: Refusal): Refused | Not
 
 /** A server's own, unsigned no. */
 export class Declined extends Error {
-  override readonly name = "Declined";
+  override readonly name: string = "Declined";
 
   constructor(readonly problem: Problem) {
     super(
       `the server declined: ${problem.kind}${problem.kind === "BadRequest" ? ` ${JSON.stringify(problem.value.slice(0, 200))}` : ""}`,
     );
+  }
+}
+
+const BLOCKED: Record<Block["what"], string> = {
+  Group: "blocked this group, which its owner can hand to another server",
+  DeletedGroup: "deleted this group",
+  User: "blocked your key",
+};
+
+/** The server's operator has blocked the group or the user, or deleted the group. The `reason` is their own text. */
+export class Blocked extends Declined {
+  override readonly name = "Blocked";
+
+  constructor(readonly block: Block) {
+    super({ kind: "Blocked", value: block });
+    const reason = block.reason && `, and says ${JSON.stringify(block.reason.slice(0, 200))}`;
+    this.message = `the server's operator has ${BLOCKED[block.what]}${reason}`;
+  }
+}
+
+function describeQuota(quota: Quota): string {
+  switch (quota.kind) {
+    case "Bytes":
+      return `you have written all that you may in this group, and have room in ${quota.retry_after_s} s`;
+    case "Length":
+      return `you may write at most ${quota.bytes_max} bytes at once in this group`;
+    case "Circles":
+      return `you own as many circles as you may in this group, which is ${quota.most}`;
+    case "Registrations":
+      return `your address has registered too often, and may again in ${quota.retry_after_s} s`;
+  }
+}
+
+/** The user, or their address, has used up a quota of the server's. */
+export class OverQuota extends Declined {
+  override readonly name = "OverQuota";
+
+  constructor(readonly quota: Quota) {
+    super({ kind: "OverQuota", value: quota });
+    this.message = describeQuota(quota);
   }
 }
 
@@ -98,6 +138,8 @@ export class Incompatible extends Error {
 const MISMATCH = /^format version (\d{1,3}) is not supported; this release speaks version (?!\1\b)(\d{1,3})(;|$)/;
 
 export function errorOf(problem: Problem): Declined | Incompatible {
+  if (problem.kind === "Blocked") return new Blocked(problem.value);
+  if (problem.kind === "OverQuota") return new OverQuota(problem.value);
   const version = problem.kind === "BadRequest" && MISMATCH.exec(problem.value)?.[2];
   return version ? new Incompatible(Number(version)) : new Declined(problem);
 }
@@ -202,7 +244,8 @@ export function failureOf(errors: readonly Error[]): Failure {
 export function errorFor(errors: readonly Error[], believed: readonly Error[] = []): Error {
   if (causes(believed).some((cause) => isDeclined(cause, "Stopped"))) return new Stopped();
   if (causes(believed).some((cause) => isDeclined(cause, "Full"))) return new Full();
-  return incompatibility(errors) ?? new Unreachable(errors);
+  const byPolicy = causes(believed).find((cause) => cause instanceof Blocked || cause instanceof OverQuota);
+  return byPolicy ?? incompatibility(errors) ?? new Unreachable(errors);
 }
 
 /** The version error among `errors`, unless some server might yet help. */

@@ -26,6 +26,8 @@ import {
   Behind,
   errorForEntry,
   Full,
+  Blocked,
+  OverQuota,
   Incompatible,
   OtherBranch,
   OutcomeUnknown,
@@ -367,7 +369,7 @@ export class Group extends OwnerCalls {
     sent: readonly Addressed[],
   ): Promise<(Receipt | Refusal)[]> {
     const results = await this.writes.submit(signed, leaving).catch((error: unknown) => {
-      const isUnsigned = [Unreachable, Stopped, Incompatible, Full].some((kind) => error instanceof kind);
+      const isUnsigned = [Unreachable, Stopped, Incompatible, Full, Blocked, OverQuota].some((kind) => error instanceof kind);
       throw sent.length > 0 && isUnsigned && error instanceof Error ? new OutcomeUnknown(sent, error) : error;
     });
     for (const result of results)

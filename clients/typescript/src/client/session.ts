@@ -15,7 +15,7 @@ import type { TailMode, Window } from "../wire/requests.js";
 import type { Hash } from "../wire/state.js";
 import type { GroupCursors, SessionCursors } from "./cursors.js";
 import type { Directory, User } from "./directory.js";
-import { Declined, Forked, Full, Incompatible, Refused, Unreachable } from "./errors.js";
+import { Blocked, Declined, Forked, Full, Incompatible, Refused, Unreachable } from "./errors.js";
 import type { Terms, Won } from "./exchange.js";
 import { type Cursor, cursorAfter, cursorAt, isDue, left, pageMode, renumbered, smaller } from "./progress.js";
 import type { GroupReader } from "./reader.js";
@@ -529,5 +529,5 @@ function endOf({ state, numbering }: StreamView): bigint {
 function isFinal(cause: unknown): boolean {
   // `NoAccess` comes from a gap in a stream that the user has just left, and the next snapshot says so.
   if (cause instanceof Refused) return cause.refusal !== "NoAccess";
-  return [Incompatible, Full, Forked].some((kind) => cause instanceof kind);
+  return [Incompatible, Full, Blocked, Forked].some((kind) => cause instanceof kind);
 }

@@ -11,7 +11,7 @@ import { encode } from "../wire/bcs.js";
 import { Addressed } from "../wire/entries.js";
 import type { Refusal } from "../wire/frames.js";
 import type { Hash } from "../wire/state.js";
-import { Full, Unreachable } from "./errors.js";
+import { Full, OverQuota, Unreachable } from "./errors.js";
 
 /** Requests under way, which is also how often the authority may have to check one entry. */
 const REQUESTS_MAX = 16;
@@ -156,7 +156,7 @@ export class Writes {
       this.windowBytes = Math.min(Math.max(carriedBytes, WINDOW.leastBytes), WINDOW.mostBytes);
     } catch (error) {
       if (cancel.signal.aborted) return;
-      if (!(error instanceof Full)) this.fail(this.overdue(since) ?? writes, error);
+      if (!(error instanceof Full || error instanceof OverQuota)) this.fail(this.overdue(since) ?? writes, error);
       else if (writes.length === 1) this.fail(writes, error);
       // A full server still takes removals, but not beside a message.
       else for (const write of writes) write.metFull = true;

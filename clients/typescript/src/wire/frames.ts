@@ -170,6 +170,17 @@ export const Step = variants({
 });
 export type Step = Infer<typeof Step>;
 
+export const Block = struct({ what: choice("Group", "DeletedGroup", "User"), reason: string });
+export type Block = Infer<typeof Block>;
+
+export const Quota = variants({
+  Bytes: { retry_after_s: u32 },
+  Length: { bytes_max: u32 },
+  Circles: { most: u32 },
+  Registrations: { retry_after_s: u32 },
+});
+export type Quota = Infer<typeof Quota>;
+
 export const Problem = variants({
   Busy: { retry_after_ms: u32 },
   Unavailable: {},
@@ -180,6 +191,9 @@ export const Problem = variants({
   BadRequest: { value: string },
   Stopped: {},
   Full: {},
+  Blocked: { value: Block },
+  OverQuota: { value: Quota },
+  BadToken: {},
 });
 export type Problem = Infer<typeof Problem>;
 

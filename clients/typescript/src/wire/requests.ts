@@ -122,5 +122,6 @@ export const Request = variants({
   Unregister: { value: signed(Unregistration) },
   Appoint: { amendment: signed(Amendment), hint: Hint },
   Lag: { word: signed(Endorsement), cosignature: option(Cosignature) },
+  RegisterWithToken: { registration: signed(Registration), token: string },
 });
 export type Request = Infer<typeof Request>;

@@ -4,7 +4,7 @@
 use guildhall_flow::CALL_LIMIT;
 use guildhall_host::Lane;
 use guildhall_machine::{Directory, Vaults, diff};
-use guildhall_protocol::{Frame, Hint, PublicKey, Request};
+use guildhall_protocol::{Frame, Hint, Problem, PublicKey, Request};
 use guildhall_replica::Replica;
 
 use super::queues::{Payment, Queues};
@@ -58,7 +58,9 @@ pub async fn submit(
     if let Some(Frame::Chain(part)) = &answer {
         replica.learn(id.group, part);
     }
+    // Only a deleted group answers that it is blocked.
+    let is_taken = matches!(answer, Some(Frame::Done | Frame::Problem(Problem::Blocked(_))));
     // A later one may have come during the call.
-    let is_paid = due().is_none_or(|now| now == sent && answer == Some(Frame::Done));
+    let is_paid = due().is_none_or(|now| now == sent && is_taken);
     Some(if is_paid { Payment::Settled } else { Payment::Refused })
 }

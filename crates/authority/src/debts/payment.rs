@@ -60,7 +60,10 @@ async fn announce_card(local: &LocalTenure, authority: &Hint, link: &Peer) -> Op
     }
     let request = PeerRequest::Card { tenure, card: replica.card() };
     Some(match local.authority.call_peer(link, request).await? {
-        Heard::Peer(PeerFrame::Yes) => Payment::Settled,
+        // Only a deleted group turns a card away so.
+        Heard::Peer(PeerFrame::Yes) | Heard::Client(Frame::Problem(Problem::Blocked(_))) => {
+            Payment::Settled
+        }
         Heard::Client(Frame::Problem(Problem::Busy { .. } | Problem::Unavailable)) => return None,
         Heard::Client(Frame::Chain(part)) => {
             replica.learn(tenure.group, &part);

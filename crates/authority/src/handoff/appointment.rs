@@ -109,6 +109,7 @@ impl Authority {
         if claimed.provisions().standby != Some(replica.config.key.public()) {
             return Err(bad_request("the chain names another standby"));
         }
+        shard.view().check_group(group).or(Err(Problem::NotAllowed))?;
         let tenure = TenureId::current(&claimed).next();
         let answer = || {
             let copy = shard.view().groups.get(&tenure)?.clone();

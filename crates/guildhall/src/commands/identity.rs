@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use guildhall_client::{Client, Error};
-use guildhall_protocol::{GroupId, Hint};
+use guildhall_protocol::{GroupId, Hint, Problem};
 use serde_json::json;
 
 use super::keys::KeyCommand;
@@ -25,6 +25,9 @@ pub enum IdentityCommand {
         /// Also your name in the groups that you join
         #[arg(value_parser = values::label)]
         handle: String,
+        /// A token from the server's operator, if it needs one
+        #[arg(long, env = "GUILDHALL_TOKEN", hide_env_values = true)]
+        token: Option<String>,
     },
     /// Close your account at your home, which frees your handle. You stay in your groups, with no home
     Unregister,
@@ -52,6 +55,9 @@ pub enum HomeCommand {
         /// Your handle there [default: your present one]
         #[arg(long, value_parser = values::label)]
         handle: Option<String>,
+        /// A token from the server's operator, if it needs one
+        #[arg(long, env = "GUILDHALL_TOKEN", hide_env_values = true)]
+        token: Option<String>,
         /// Has no effect: a change of home leaves your names alone
         #[arg(long = "as", value_name = "NAME", hide = true)]
         name: Option<String>,
@@ -64,16 +70,18 @@ impl IdentityCommand {
     pub async fn run(self, account: &mut Account) -> Outcome {
         match self {
             Self::Key(command) => command.run(account).await,
-            Self::Register { server, handle } => {
+            Self::Register { server, handle, token } => {
                 account.ensure_key()?;
                 account.hold_home(Hold::Change);
-                settle(account, Some(Home { server, handle })).await.map(|()| account.prompt())
+                settle(account, Some(Home { server, handle }), token)
+                    .await
+                    .map(|()| account.prompt())
             }
             Self::Unregister => {
                 account.hold_home(Hold::Change);
                 let home = account.store.home()?.ok_or(Error::NoHome)?;
                 account.client(None)?.unregister(&home.handle).await?;
-                settle(account, None).await.map_err(|it| {
+                settle(account, None, None).await.map_err(|it| {
                     it.next(
                         "your account is closed; tell the other groups later: guildhall home clear",
                     )
@@ -83,17 +91,17 @@ impl IdentityCommand {
                 let (value, line) = describe_home(account.store.home()?);
                 account.output.emit(value, line)
             }
-            Self::Home(HomeCommand::Change { server, handle, .. }) => {
+            Self::Home(HomeCommand::Change { server, handle, token, .. }) => {
                 account.hold_home(Hold::Change);
                 let handle = handle.or(account.store.home()?.map(|home| home.handle));
                 let missing =
                     || Failure::usage("you have no handle yet").next("add --handle HANDLE");
                 let home = Home { server, handle: handle.ok_or_else(missing)? };
-                settle(account, Some(home)).await
+                settle(account, Some(home), token).await
             }
             Self::Home(HomeCommand::Clear) => {
                 account.hold_home(Hold::Change);
-                settle(account, None).await
+                settle(account, None, None).await
             }
             Self::Name { group, name } => {
                 let visit = account.visit_named(&group).await?;
@@ -115,10 +123,20 @@ fn describe_home(home: Option<Home>) -> (serde_json::Value, String) {
 }
 
 /// Moves to `home`. Repeating it finishes a move that some group missed.
-async fn settle(account: &mut Account, home: Option<Home>) -> Outcome {
+async fn settle(account: &mut Account, home: Option<Home>, token: Option<String>) -> Outcome {
     let client = account.client_at(home.clone(), None)?;
     if let Some(home) = &home {
-        client.register(&home.handle).await?;
+        let registered = match token {
+            Some(token) => client.register_with_token(&home.handle, &token).await,
+            None => client.register(&home.handle).await,
+        };
+        registered.map_err(|error| match error {
+            Error::Declined { problem: Problem::NotAllowed, .. } => Failure::from(error).next(
+                "ask its operator for a token, and add --token TOKEN, or to add your key \
+                 (`guildhall key show`) under [allow]",
+            ),
+            error => error.into(),
+        })?;
     }
     let former = account.store.home()?.map(|former| former.server);
     if let Some(former) = &former {

@@ -202,5 +202,6 @@ fn root_changes(old: Option<&View>, new: &View) -> Vec<u8> {
         rows(&old.offers, &new.offers),
         rows(old.accounts.handles(), new.accounts.handles()),
         rows(old.vaults.rows(), new.vaults.rows()),
+        rows(&old.rulings, &new.rulings),
     ))
 }

@@ -82,6 +82,15 @@ pub fn requests() -> Vec<Request> {
             handle: "ada".into(),
             certificate: None,
         })),
+        Request::RegisterWithToken {
+            registration: key("ada").sign(Registration {
+                user,
+                home,
+                handle: "ada".into(),
+                certificate: None,
+            }),
+            token: "00ff".into(),
+        },
         Request::Found(genesis.charter.clone()),
         Request::Witness { group, chain, statement: Some(moved.statement(None, vec![], vec![])) },
         via_home(Relayed::Ask { ask: key("ada").sign(ask), secret: [3; 16] }),
@@ -119,6 +128,14 @@ fn frames() -> Vec<Frame> {
         Problem::NotAllowed,
         Problem::Stopped,
         Problem::Full,
+        Problem::Blocked(Block { what: Blocked::Group, reason: "why".into() }),
+        Problem::Blocked(Block { what: Blocked::DeletedGroup, reason: String::new() }),
+        Problem::Blocked(Block { what: Blocked::User, reason: String::new() }),
+        Problem::OverQuota(Quota::Bytes { retry_after_s: 7 }),
+        Problem::OverQuota(Quota::Length { bytes_max: 4096 }),
+        Problem::OverQuota(Quota::Circles { most: 2 }),
+        Problem::OverQuota(Quota::Registrations { retry_after_s: 60 }),
+        Problem::BadToken,
         Problem::BadRequest("why".into()),
     ];
     let answered = [
