@@ -1,6 +1,9 @@
 # K119: a member could count hidden circles by filling the group
 
-**Partly fixed.** Found by the tester of the limits, a model, on real processes, with a control that passed.
+**Fixed for one member, and a stated limit for a crowd of keys.** A member now stops at [quotas of their own](quotas.md), which follow the server's memory and lie far below the group's share.
+With 2 MiB and 0, 3 or 20 hidden circles, they make the same number and get the same answer: `the_room_that_is_left_does_not_tell_how_many_circles_are_hidden`. What follows is the earlier, partial fix, which still blurs what a crowd can learn.
+
+Found by the tester of the limits, a model, on real processes, with a control that passed.
 
 **How it showed.** A member makes circles until `Full`: 16,336 with no hidden circle, 16,333 with 3, and 16,299 with 37. It came with [K52](K52-one-user-filled-the-memory.md)'s fix.
 A member who stays at the limit needs no like server: she sees each hidden circle go.

@@ -1,15 +1,15 @@
 export { Client, type Options, type Recovered, type Untold } from "./client/client.js";
 export {
+  Blocked,
   Declined,
   errorForEntry,
   Forked,
   Full,
-  Blocked,
-  OverQuota,
   Incompatible,
   NotMember,
   OtherBranch,
   OutcomeUnknown,
+  OverQuota,
   PartlyDone,
   Refused,
   Stopped,
@@ -41,8 +41,8 @@ export type { Snapshot, StreamState, StreamView } from "./verify/snapshot.js";
 export type { Receipt } from "./verify/statement.js";
 export type { Verified } from "./verify/verified.js";
 export type { Addressed, Content, Entry, Head, Header, Rule, Setting } from "./wire/entries.js";
-export type { Card, Charter, Hint } from "./wire/records.js";
 export type { Block, Offer, Problem, Quota, Refusal } from "./wire/frames.js";
+export type { Card, Charter, Hint } from "./wire/records.js";
 export type { MapName, TailMode, Window } from "./wire/requests.js";
 export type {
   Hash,

@@ -66,6 +66,9 @@ export async function startCluster() {
     lines,
     as,
     owner,
+    /** Runs `guildhall admin` at that server. */
+    admin: (server: string, ...command: string[]) =>
+      owner("admin", ...command, "--config", join(directory, server, "guildhall.toml")),
     /** The home's page with an invite to the demo's own group, as the demo prints it. */
     web,
     emberProcesses: processes.slice(0, 3),

@@ -146,6 +146,7 @@ impl LocalTenure {
             writes.extend(outcome.is_none().then_some(write));
             known.push(outcome);
         }
+        let _quotas = self.replica().book_quotas((&recent.group, recent.time), &writes)?;
         let parts = parts_of_text(writes.iter().map(|write| &write.addressed));
         let _held =
             self.replica().admission.admit(vec![Load::GroupWrites(self.id.group); parts])?;

@@ -99,6 +99,7 @@ async fn start(directory: &Path, replicas: usize) -> Result<Hint> {
             registrations: Allow::Anyone,
             groups: Allow::Anyone,
             handoffs: Allow::Nobody,
+            quotas: guildhall_server::MemberQuotas::NONE,
         };
         let identity = Identity::new(key.seed());
         async move {

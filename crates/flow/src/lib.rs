@@ -6,6 +6,7 @@ mod periods;
 mod quotas;
 mod rota;
 mod rtt;
+mod tallies;
 mod turns;
 mod window;
 
@@ -14,6 +15,7 @@ pub use bulk_window::{BulkWindow, FRAGMENT_BYTES_MIN};
 pub use periods::{CALL_LIMIT, RETRY_MAX, SWEEP_PERIOD, UPKEEP_PERIOD, WAIT_LIMIT};
 pub use quotas::{Quota, Quotas};
 pub use rtt::{Rtt, TIMEOUT_MIN};
+pub use tallies::Tallies;
 pub use turns::{Turn, Turns};
 pub use window::{Admitted, Flow, Room, Window};
 

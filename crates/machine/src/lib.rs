@@ -8,8 +8,10 @@
 #![allow(missing_docs, reason = "a part of guildhall-server, which may change in any release")]
 
 mod accounts;
+mod admin;
 mod ancestry;
 mod apply;
+mod charges;
 mod checked;
 mod checkpoint;
 mod circles;
@@ -58,6 +60,7 @@ mod vaults;
 mod view;
 
 pub use ancestry::{Ancestry, Keeper, Process, Span, process_of};
+pub use charges::{Charge, ENTRY_BYTES, charge, content_bytes, removes};
 pub use checked::{Checked, Flaw, Hashed, Run};
 pub use checkpoint::{Saved, load, remove_unused, salvage, save, spaces_of_stream, unused};
 pub use command::{

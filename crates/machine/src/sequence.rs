@@ -154,10 +154,16 @@ impl Sequencer<'_> {
             return Written::Refused(refusal);
         }
         let sender = Sender::of(self.group.id().group, &write.addressed);
-        match form.and_then(|()| self.write_new(write)) {
+        let charge = crate::charge(self.group.id().group, signed);
+        let written = match form.and_then(|()| self.write_new(write)) {
             Ok(header) => Written::New(header),
             Err(refusal) => Written::Refused(self.settle(sender, (deadline, entry), refusal)),
-        }
+        };
+        // A refused entry has taken room in the log too. But unless its refusal is kept, whoever has
+        // relayed it could have it counted again and again.
+        let is_settled = !matches!(written, Written::Refused(refusal) if !refusal.is_final());
+        self.changes.charges.extend(charge.filter(|_| is_settled));
+        written
     }
 
     /// Makes `refusal` final and returns it, or else returns a refusal that is not final.

@@ -47,6 +47,8 @@ pub struct Changes {
     pub phases: BTreeSet<TenureId>,
     /// Tenures that have begun, or have news of a home.
     pub homes: BTreeSet<TenureId>,
+    /// Each entry that was judged for the first time.
+    pub charges: Vec<crate::Charge>,
     /// The whole view was replaced, so changes were missed.
     pub reset: bool,
 }

@@ -56,6 +56,8 @@ pub struct Config {
     pub groups: Allow,
     /// Owners, or outgoing servers, who may hand groups in.
     pub handoffs: Allow,
+    /// What one member may use in one group.
+    pub quotas: crate::MemberQuotas,
 }
 
 impl Config {

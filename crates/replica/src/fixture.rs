@@ -20,5 +20,6 @@ pub fn config() -> Config {
         registrations: Allow::Nobody,
         groups: Allow::Nobody,
         handoffs: Allow::Anyone,
+        quotas: Default::default(),
     }
 }

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use futures::future::{join_all, try_join_all};
 use guildhall_flow::UPKEEP_PERIOD;
 use guildhall_host::Host;
-use guildhall_machine::TenureId;
-use guildhall_protocol::{Card, GroupId, Signed};
-use guildhall_serving::{Notice, Serving};
+use guildhall_machine::{Group, TenureId, Write};
+use guildhall_protocol::{Card, GroupId, Problem, Quota, Signed, Time};
+use guildhall_serving::{Load, Notice, Serving};
 use guildhall_tail::Trunks;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::broadcast;
@@ -17,6 +17,7 @@ use crate::disk::Volumes;
 use crate::fitness::Finding;
 use crate::memory::Memory;
 use crate::open::{open_shard, open_store, survey};
+use crate::quotas::{QuotaBooking, Terms};
 use crate::shard::Shard;
 use crate::space::Space;
 use crate::unfiled::Unfiled;
@@ -54,6 +55,26 @@ fn sign_card(config: &Config, serial: u64) -> Signed<Card> {
 }
 
 impl Replica {
+    /// Lets in a request's entries, whose signatures hold, by their authors' quotas. `at` has the group's time.
+    pub fn book_quotas(
+        &self,
+        at: (&Group, Time),
+        writes: &[Write],
+    ) -> Result<Vec<QuotaBooking<'_>>, Problem> {
+        let shard = self.shard(at.0.id().group);
+        let (quotas, memory_bytes) = (self.config.quotas, self.memory.least_bytes());
+        let terms = Terms { quotas, memory_bytes, view: &shard.view(), now: shard.log.now(), at };
+        shard.state.authors.book(&terms, writes).map_err(|quota| {
+            let is_circles = matches!(quota, Quota::Circles { .. });
+            self.admission.note_refusal(if is_circles {
+                Load::MemberCircles
+            } else {
+                Load::MemberBytes
+            });
+            Problem::OverQuota(quota)
+        })
+    }
+
     /// Tells each of the group's homes that has a trunk here which server `id` is about to hand to.
     pub fn announce(&self, id: TenureId, successor: &Signed<Card>) {
         if let Some(group) = self.shard(id.group).view().groups.get(&id) {

@@ -63,6 +63,7 @@ pub struct ShardState {
     pub comparison: Comparison,
     pub(crate) cuts: Cuts,
     pub usage: Usage,
+    pub authors: crate::quotas::Authors,
     pub disk_calls: Arc<Calls>,
     pub chores: Chores,
     /// The last repair of a damaged value failed.
@@ -100,6 +101,7 @@ impl ShardState {
             cuts: Cuts::default(),
             process: OnceLock::new(),
             usage: Usage::default(),
+            authors: Default::default(),
             disk_calls: Arc::default(),
             chores: Chores::default(),
             is_unmended: AtomicBool::new(false),
@@ -156,6 +158,7 @@ impl ShardState {
 
     /// Only the log's machine publishes.
     pub fn publish(&self, view: Arc<View>, changes: Changes) {
+        self.authors.count(&changes.charges, view.time);
         // Under the lock, so that whoever sees the view has been told whose access it changes.
         let mut old = view;
         let footprint = self.footprint().after(&self.view(), &old);

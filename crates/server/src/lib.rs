@@ -4,6 +4,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `server`, `operate`, `status` | Starting and stopping, and what an operator asks and sees |
+//! | [`admin`] | The operator's lists, blocks, deletions and tokens |
 //! | `dispatch`, `users` | Where a call goes, and what its caller hears meanwhile |
 //! | `directory`, `accounts`, `vouching` | The replica's logs as its home reads them, and the requests that only they can answer |
 //! | `front`, `fronts` | A [`Front`], and what a replica gives one |
@@ -12,6 +13,7 @@
 //! | [`legacy`] | Upgrades files from before 0.4.0 |
 
 mod accounts;
+pub mod admin;
 mod directory;
 mod dispatch;
 mod front;
@@ -34,7 +36,8 @@ pub use guildhall_machine::planted;
 pub use guildhall_replica::fuzzing;
 pub use guildhall_replica::peer::Dependents;
 pub use guildhall_replica::{
-    Allow, Build, Config, DiskStatus, Mismatches, OpenError, Unfit, backup, legacy, seed,
+    Allow, Build, Config, DiskStatus, MemberQuotas, Mismatches, OpenError, Unfit, backup, legacy,
+    seed,
 };
 pub use operate::ConfirmTimeError;
 pub use server::Server;

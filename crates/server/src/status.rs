@@ -124,7 +124,7 @@ pub struct GroupStatus {
 }
 
 impl GroupStatus {
-    fn of(group: &Arc<Group>) -> Option<Self> {
+    pub(crate) fn of(group: &Arc<Group>) -> Option<Self> {
         let tenure = &group.tenure;
         let phase = match &tenure.phase {
             Phase::Serving => return None,

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use guildhall_host::NetError;
+pub use guildhall_machine::content_bytes;
 use guildhall_protocol::limits::READS_MAX;
-use guildhall_protocol::{Addressed, Content, GroupId, Problem, PublicKey, StreamId, encode};
+use guildhall_protocol::{Addressed, GroupId, Problem, PublicKey, StreamId};
 use parking_lot::Mutex;
 
 use crate::answer::{Answer, Reply};
@@ -101,6 +102,12 @@ pub enum Load {
     AccountMemory,
     /// One group's history, which the replica's `space` counts and refuses likewise.
     GroupDisk,
+    /// What one member has written lately. Like the next two, it is a quota, and refuses with `OverQuota`.
+    MemberBytes,
+    /// The circles that one member owns.
+    MemberCircles,
+    /// Registrations from one address.
+    AddressRegistrations,
 }
 
 impl Load {
@@ -166,14 +173,10 @@ impl Load {
             Self::ChainMemory => ("chain_memory", usize::MAX, 0),
             Self::AccountMemory => ("account_memory", usize::MAX, 0),
             Self::GroupDisk => ("group_disk", usize::MAX, 0),
+            Self::MemberBytes => ("member_bytes", usize::MAX, 0),
+            Self::MemberCircles => ("member_circles", usize::MAX, 0),
+            Self::AddressRegistrations => ("address_registrations", usize::MAX, 0),
         }
-    }
-}
-
-pub fn content_bytes(content: &Content) -> usize {
-    match content {
-        Content::Message { body, .. } => body.len(),
-        content => encode(content).len(),
     }
 }
 
@@ -255,6 +258,9 @@ impl Admission {
             Load::ChainMemory,
             Load::AccountMemory,
             Load::GroupDisk,
+            Load::MemberBytes,
+            Load::MemberCircles,
+            Load::AddressRegistrations,
         ];
         for load in by_stream.into_iter().chain(by_key).chain(by_reader).chain(queues).chain(shared)
         {

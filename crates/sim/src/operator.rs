@@ -152,6 +152,7 @@ impl Operator {
             registrations: Allow::Anyone,
             groups: Allow::Anyone,
             handoffs: Allow::Anyone,
+            quotas: Default::default(),
         }
     }
 

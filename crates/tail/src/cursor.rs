@@ -14,6 +14,8 @@ pub(crate) struct Cursor {
     /// The stream's size when the last tenure granted it. An earlier tenure's word must not carry
     /// the reader past that, or their removal could lie behind them.
     pub granted_size: u64,
+    /// Where the feed ended when the reader lost the stream. One who is blocked has no removal to stop at.
+    pub revoked_at: Option<u64>,
     mode: TailMode,
     listener: Arc<Listener>,
     /// All before this is to be sent, although the feed would hold it back.
@@ -28,6 +30,7 @@ impl Cursor {
             feed,
             position,
             granted_size: position,
+            revoked_at: None,
             mode,
             listener,
             hastened_to: 0,

@@ -7,15 +7,16 @@ import { isValidHint, parseLink } from "../rules/link.js";
 import type { Phrase } from "../rules/phrase.js";
 import type { Note } from "../wire/keys.js";
 import type { Charter, Hint } from "../wire/records.js";
+import type { Request } from "../wire/requests.js";
 import type { Hash, Key, Policy, Signed } from "../wire/state.js";
 import type { User } from "./directory.js";
 import { Dispatcher } from "./dispatcher.js";
+import { Blocked, OutcomeUnknown } from "./errors.js";
 import { charterFor, genesisAt } from "./founding.js";
 import { Group } from "./group.js";
 import { SPARE_STEP_MS } from "./keys.js";
 import { Link, Links } from "./link.js";
 import type { Session, View } from "./session.js";
-import type { Request } from "../wire/requests.js";
 import { soleCall } from "./sole-call.js";
 import { deposit, each, groupsOf, noteOf, recall, unregister } from "./vault.js";
 
@@ -109,7 +110,9 @@ export class Client {
       handle,
       certificate: key.credential,
     });
-    const request: Request = token ? { kind: "RegisterWithToken", registration: value, token } : { kind: "Register", value };
+    const request: Request = token
+      ? { kind: "RegisterWithToken", registration: value, token }
+      : { kind: "Register", value };
     await soleCall(home, request, "Done", timeLimitMs);
     dispatcher.tellAll({ type: "Mended" });
   }
@@ -170,7 +173,11 @@ export class Client {
       () => null,
       (error: unknown) => error,
     );
-    await each(groups, (group) => group.announceKeys().catch((error: unknown) => void untold.set(group.id, error)));
+    // A blocked group takes a key before it says so, and a deleted one needs none.
+    const isBlocked = (error: unknown) => (error instanceof OutcomeUnknown ? error.cause : error) instanceof Blocked;
+    await each(groups, (group) =>
+      group.announceKeys().catch((error: unknown) => isBlocked(error) || untold.set(group.id, error)),
+    );
     return { home: await home, groups: untold };
   }
 

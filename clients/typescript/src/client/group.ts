@@ -24,13 +24,13 @@ import { GroupCursors } from "./cursors.js";
 import { Directory, type User } from "./directory.js";
 import {
   Behind,
+  Blocked,
   errorForEntry,
   Full,
-  Blocked,
-  OverQuota,
   Incompatible,
   OtherBranch,
   OutcomeUnknown,
+  OverQuota,
   Refused,
   Stopped,
   Unreachable,
@@ -369,7 +369,9 @@ export class Group extends OwnerCalls {
     sent: readonly Addressed[],
   ): Promise<(Receipt | Refusal)[]> {
     const results = await this.writes.submit(signed, leaving).catch((error: unknown) => {
-      const isUnsigned = [Unreachable, Stopped, Incompatible, Full, Blocked, OverQuota].some((kind) => error instanceof kind);
+      const isUnsigned = [Unreachable, Stopped, Incompatible, Full, Blocked, OverQuota].some(
+        (kind) => error instanceof kind,
+      );
       throw sent.length > 0 && isUnsigned && error instanceof Error ? new OutcomeUnknown(sent, error) : error;
     });
     for (const result of results)

@@ -86,7 +86,7 @@ impl Authority {
         {
             return Err(bad_request("the amendment is not the owner's, or names another server"));
         }
-        check_admission(config, &claimed)?;
+        check_admission(&self.replica, &claimed)?;
         self.verified(group, records).await?;
         Ok(PeerFrame::Consent(amendment.consent(&config.key)))
     }

@@ -9,14 +9,16 @@ use guildhall_protocol::verify::check_statement;
 use guildhall_protocol::{
     Chain, ChainError, Frame, Head, Mandate, Order, Problem, Signed, Terms, Time,
 };
-use guildhall_replica::{Answer, COMMAND_BYTES, Config, Floor, Load, Shard, bad_request};
+use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, Replica, Shard, bad_request};
 use tokio::time::timeout;
 
 use crate::{Authority, LocalTenure};
 
 /// Ends the request unless the operator lets the group of `chain` come here.
-pub(super) fn check_admission(config: &Config, chain: &Chain) -> Answer<()> {
-    let source = chain.current().server;
+pub(super) fn check_admission(replica: &Replica, chain: &Chain) -> Answer<()> {
+    let (config, source) = (&replica.config, chain.current().server);
+    let view = replica.shard(chain.group()).view();
+    view.check_member(chain.group(), chain.owner()).or(Err(Problem::NotAllowed))?;
     // Renewing a tenure key brings no new group in, and must work on a closed server too.
     let is_renewal = source == config.key.public();
     let is_admitted = config.handoffs.admits(&chain.owner()) || config.handoffs.admits(&source);
@@ -69,7 +71,7 @@ impl Authority {
             }
             return Ok(Frame::Done);
         };
-        check_admission(&replica.config, &claimed)?;
+        check_admission(replica, &claimed)?;
         let bytes = COMMAND_BYTES + 2 * terms.all_heads().count() * size_of::<Head>();
         let _booking = replica.space.book(Floor::Copies, bytes).await?;
         let now = shard.log.now();

@@ -73,7 +73,7 @@ pub async fn offer(
     {
         return Err(bad_request("the offer is not the authority's, on its owner's order"));
     }
-    check_admission(config, &claimed)?;
+    check_admission(&authority.replica, &claimed)?;
     check_time(&authority.tenure(id), caller)?;
     let _booking =
         authority.replica.space.book(Floor::Copies, records.len() * COMMAND_BYTES).await?;

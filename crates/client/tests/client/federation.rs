@@ -54,6 +54,7 @@ pub fn config(name: &str, replicas: usize, replica: usize) -> Config {
         registrations: Allow::Anyone,
         groups: Allow::Anyone,
         handoffs: Allow::Anyone,
+        quotas: Default::default(),
     }
 }
 

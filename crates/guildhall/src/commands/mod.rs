@@ -1,5 +1,6 @@
 //! The command line. A doc comment on an argument or a command is its `--help`.
 
+mod admin;
 mod audit;
 mod backup;
 mod founding;
@@ -93,6 +94,8 @@ enum Command {
     /// Set a server up, confirm its time or the state of its disks, or reopen its held groups
     #[command(subcommand)]
     Server(server::ServerCommand),
+    /// As a server's operator: list, block and delete accounts and groups, and make tokens
+    Admin(admin::Admin),
     /// Run one replica of a server, until SIGTERM
     Serve(Serve),
     /// Rewrite a stopped replica's files from before 0.4.0, after comparing them with the other two's
@@ -173,6 +176,7 @@ impl Arguments {
             Command::Demo(demo) => demo.run(output.until_closed()).await,
             Command::Evidence(command) => command.run(output),
             Command::Server(command) => command.run(output),
+            Command::Admin(admin) => admin.run(output),
             Command::Serve(serve) => {
                 let outcome = serve.run().await;
                 // Until it has ended, the replica holds its directories and may hold a lead.

@@ -31,7 +31,8 @@ impl Reopen {
         output.note("Asking each held group's other servers. If you interrupt this, repeat it.");
         let next = "start all three replicas, and see `guildhall status`, on a replica's host";
         let order = operator::Order::Reopen { anyway: self.anyway };
-        let reopen = |port, key: &_| operator::give::<Vec<(GroupId, Reopening)>>(port, key, order);
+        let reopen =
+            |port, key: &_| operator::give::<Vec<(GroupId, Reopening)>>(port, key, order.clone());
         let (_, mut groups) = self.recipient.first_to_take("nothing was reopened", next, reopen)?;
         groups.sort_by_key(|(group, _)| *group);
         let mut steps = BTreeMap::<_, usize>::new();

@@ -54,10 +54,10 @@ pub struct ConfirmTime {
 #[derive(clap::Args)]
 pub struct Recipient {
     /// The server's config file
-    #[arg(long, value_name = "FILE", default_value = FILE_NAME)]
+    #[arg(long, global = true, value_name = "FILE", default_value = FILE_NAME)]
     config: PathBuf,
     /// The replica to tell, which tells the others [default: the first that takes it]
-    #[arg(long, value_name = "N")]
+    #[arg(long, global = true, value_name = "N")]
     replica: Option<usize>,
 }
 

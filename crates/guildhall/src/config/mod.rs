@@ -1,6 +1,7 @@
 //! A server's config file, which is the same on every replica.
 
 mod draft;
+mod quotas;
 #[cfg(test)]
 mod tests;
 mod values;
@@ -38,6 +39,8 @@ pub struct Config {
     pub allow_private_addresses: Option<bool>,
     #[serde(default)]
     pub allow: Allowed,
+    #[serde(default)]
+    pub quotas: quotas::Quotas,
     #[serde(default)]
     web: Web,
     #[serde(rename = "replica")]

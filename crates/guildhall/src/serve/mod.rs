@@ -1,5 +1,6 @@
 //! `guildhall serve`: runs one replica, or one front.
 
+pub mod admin;
 mod first_start;
 mod front;
 mod listeners;
@@ -224,5 +225,6 @@ pub fn server_config(config: &Config, replica: usize, key: SecretKey) -> guildha
         registrations: allow(&config.allow.registrations),
         groups: allow(&config.allow.groups),
         handoffs: allow(&config.allow.handoffs),
+        quotas: config.quotas.of_members(),
     }
 }

@@ -262,7 +262,7 @@ async fn settle(
 }
 
 /// Work that the operator asks of a serving replica, and whose outcome they wait for.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Order {
     /// Have the held groups go on.
     Reopen { anyway: bool },
@@ -270,10 +270,12 @@ pub enum Order {
     Retire,
     /// Erase a stopped copy.
     Drop { group: GroupId },
+    /// List, block or delete accounts or groups, or keep tokens.
+    Admin(super::admin::AdminOrder),
 }
 
 impl Order {
-    fn digest(self, time: Time) -> Hash {
+    fn digest(&self, time: Time) -> Hash {
         hash(Tag::Server, &("order", self, time))
     }
 }
@@ -291,6 +293,7 @@ async fn obey(
         }
         Order::Retire => server.retirement().await.map(|it| json!(it)).or(Err(unserved)),
         Order::Drop { group } => server.drop_stopped(group).await.map(|()| Value::Null),
+        Order::Admin(order) => order.obey(server).await.ok_or(unserved),
     };
     outcome.map(Json).map_err(|why| (StatusCode::CONFLICT, format!("{why}\n")))
 }

@@ -12,7 +12,7 @@ use crate::balancer::balance;
 use crate::fixture::{World, assert_consecutive, edit_config, eventually, start};
 
 /// Adds a table to the config. Returns its address, and that for browsers.
-fn add_front(server: &LocalServer) -> (SocketAddr, SocketAddr) {
+pub fn add_front(server: &LocalServer) -> (SocketAddr, SocketAddr) {
     // No other test binds or calls from this address, so the ports stay free.
     let bound = [(); 3].map(|()| TcpListener::bind("127.0.7.1:0").unwrap());
     let [address, operator, web] = bound.map(|it| it.local_addr().unwrap());

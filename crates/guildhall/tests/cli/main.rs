@@ -1,5 +1,6 @@
 //! The built program, run as a user would run it, against real server processes.
 
+mod administration;
 mod backups;
 mod balancer;
 mod dead_connections;
@@ -23,6 +24,7 @@ mod operating;
 mod operator_port;
 mod outages;
 mod profiles;
+mod quotas;
 mod released;
 mod restored_twice;
 mod resuming;

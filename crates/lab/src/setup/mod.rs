@@ -202,6 +202,7 @@ impl Setup<'_> {
             registrations: Allow::Anyone,
             groups: Allow::Anyone,
             handoffs: Allow::Anyone,
+            quotas: Default::default(),
         }
     }
 }

@@ -89,7 +89,7 @@ impl Memory {
         Problem::Full
     }
 
-    fn least_bytes(&self) -> u64 {
+    pub(crate) fn least_bytes(&self) -> u64 {
         self.replica_bytes.iter().map(|bytes| bytes.load(Ordering::Relaxed)).min().unwrap_or(0)
     }
 

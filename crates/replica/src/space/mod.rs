@@ -15,8 +15,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use guildhall_flow::CALL_LIMIT;
 use guildhall_host::Host;
+pub(crate) use guildhall_machine::removes;
 use guildhall_machine::{Group, Write};
-use guildhall_protocol::{Content, GroupId, Problem, PublicKey, Role, Rule, Setting};
+use guildhall_protocol::{GroupId, Problem, PublicKey, Role};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -281,28 +282,4 @@ impl Space {
             refusals: self.refusals.load(Ordering::Relaxed),
         }
     }
-}
-
-/// Whether the content takes away text, a member, a right or a way in.
-pub(crate) fn removes(content: &Content) -> bool {
-    matches!(
-        content,
-        Content::Leave
-            | Content::Kick { .. }
-            | Content::Ban { .. }
-            | Content::SetRole { role: Role::Member, .. }
-            | Content::Revoke { .. }
-            | Content::Decline
-            | Content::PauseInvite { is_paused: true, .. }
-            | Content::RateInvite { per_minute: Some(_), .. }
-            | Content::Set(Setting::Rule(
-                Rule::ReadOnly(true)
-                    | Rule::SlowS(1..)
-                    | Rule::NoCircles(true)
-                    | Rule::Closed(true)
-            ))
-            | Content::Retract { .. }
-            | Content::Purge { .. }
-            | Content::Set(Setting::RetentionS(Some(_)))
-    )
 }

@@ -10,6 +10,7 @@ use guildhall_testhost::World;
 use crate::full_disks::is_full;
 use crate::harness::*;
 use crate::many_circles::make;
+use crate::quotas::{quota_met, scene_with_quotas};
 
 const MIB: u64 = 1 << 20;
 
@@ -306,7 +307,7 @@ fn assert_that_the_room_tells_nothing(memory_bytes: u64) {
         .map(|hidden| Vec::from_iter((0..6).map(|seed| room_beside(hidden, hidden * 6 + seed))));
     assert!(!three.contains(&0));
     let is_told = three.iter().max() < none.iter().min();
-    assert!(!is_told, "K119: a member counted 3 hidden circles: {none:?}, and then {three:?}");
+    assert!(!is_told, "a crowd of keys counted 3 hidden circles: {none:?}, and then {three:?}");
 }
 
 #[test]
@@ -315,8 +316,30 @@ fn the_room_that_is_left_does_not_tell_of_fewer_circles_than_it_varies_by() {
 }
 
 #[test]
-#[should_panic(expected = "K119: a member counted 3 hidden circles")]
 fn the_room_that_is_left_does_not_tell_how_many_circles_are_hidden() {
+    let ends = [0, 3, 20].map(|hidden| {
+        run(async move {
+            let scene = scene_with_quotas(hidden).await;
+            shrink(&scene.first, 2 * MIB).await;
+            for _ in 0..hidden {
+                scene.member().await.group.create_circle("hidden", Policy::Full).await.unwrap();
+            }
+            let (wire, mallory, mut made) = (scene.wire(None), scene.member().await, 0);
+            loop {
+                match quota_met(&scene, 0, circles(&wire, &mallory, 1)).await {
+                    None => made += 1,
+                    Some(quota) => break (made, quota),
+                }
+            }
+        })
+    });
+    assert!(ends[0].0 > 0 && ends == [ends[0]; 3], "{ends:?}");
+}
+
+/// A stated limit. With no quotas, one key stands for many.
+#[test]
+#[should_panic(expected = "a crowd of keys counted 3 hidden circles")]
+fn enough_keys_to_fill_the_group_can_tell_how_much_is_hidden() {
     assert_that_the_room_tells_nothing(2 * MIB);
 }
 

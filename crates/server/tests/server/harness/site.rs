@@ -33,6 +33,8 @@ pub fn config(name: &str, replicas: usize) -> Config {
         registrations: Allow::Anyone,
         groups: Allow::Anyone,
         handoffs: Allow::Anyone,
+        // One key then stands for a crowd, in the tests of the limits that lie behind these.
+        quotas: guildhall_server::MemberQuotas::NONE,
     }
 }
 
