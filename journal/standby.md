@@ -19,7 +19,7 @@ Only the chosen options were built, so the other verdicts rest on reading.
 | Hold the requests back until the last | Unbounded replicated state, which must itself obey purges |
 | **Take no such request; set the copy aside, and make another** | Rare, and always rescuable. It costs a second copy's time and disk. The new copy must have the old one's group-wide head. |
 
-During a catch-up some streams are ahead of others, so a rescue just then can keep a commit without its cause in another stream.
+That left a catch-up torn between streams, so a copy now [folds only whole cuts](whole-cuts.md).
 
 **The owner's heads.** A handoff compares them as the copy passes. A standby's copy is past them already, so they count as missing until the target has read and found them.
 

@@ -1,11 +1,13 @@
 //! Cuts what a receiver lacks of a group into requests.
 
+mod cuts;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use guildhall_machine::history::{Archive, Reach, ReadError, Reader};
 use guildhall_machine::{Group, Phase, diff};
-use guildhall_protocol::StreamId;
+use guildhall_protocol::{Positions, StreamId};
 
 use crate::{Part, part};
 
@@ -28,52 +30,50 @@ pub type Sizes = BTreeMap<StreamId, u64>;
 #[derive(Clone)]
 pub struct Pass {
     group: Arc<Group>,
-    /// How many slots it leaves at the end of each stream.
-    short_by: u64,
     /// A later view, from which it reads, so that nothing is sent that has been purged since.
     pub read_from: Option<Arc<Group>>,
-    /// Streams with more to send, by how many slots that is. The longest goes first, so that it
-    /// is not left to finish alone.
-    left: BTreeSet<(u64, StreamId)>,
+    /// Streams with more to send, by how many slots that is, and where those end. The longest goes
+    /// first, so that it is not left to finish alone.
+    left: BTreeSet<(u64, StreamId, u64)>,
 }
 
 impl Pass {
-    fn of(group: Arc<Group>, short_by: u64, mut left: BTreeSet<(u64, StreamId)>) -> Self {
-        left.retain(|(count, _)| *count > 0);
-        Self { group, short_by, read_from: None, left }
+    fn of(group: Arc<Group>, left: impl IntoIterator<Item = (StreamId, Positions)>) -> Self {
+        let left = left.into_iter().filter(|(_, positions)| !positions.is_empty());
+        let left = left.map(|(id, Positions { start, end })| (end - start, id, end)).collect();
+        Self { group, read_from: None, left }
     }
 
     pub fn new(group: Arc<Group>, sizes: &Sizes) -> Self {
         // What else a released group's target lacks has gone ahead, whatever it says now.
         let most = if matches!(group.tenure.phase, Phase::Released { .. }) { 1 } else { u64::MAX };
         let left = group.streams.iter().map(|(id, stream)| {
-            (stream.size().saturating_sub(sizes.get(id).copied().unwrap_or(0)).min(most), *id)
+            let held = sizes.get(id).copied().unwrap_or(0);
+            (*id, held.max(stream.size().saturating_sub(most))..stream.size())
         });
-        Self::of(group.clone(), 0, left.collect())
+        Self::of(group.clone(), left)
     }
 
     /// Of the streams in `starts` alone.
     pub fn of_streams(group: Arc<Group>, starts: &Sizes) -> Self {
-        let left = starts.iter().filter_map(|(id, start)| {
-            Some((group.streams.get(id)?.size().saturating_sub(*start), *id))
-        });
-        Self::of(group.clone(), 0, left.collect())
+        let left = starts
+            .iter()
+            .filter_map(|(id, start)| Some((*id, *start..group.streams.get(id)?.size())));
+        Self::of(group.clone(), left)
     }
 
     /// Of what a released group has between `sizes` and its seals.
     pub fn before_seals(group: Arc<Group>, sizes: &Sizes) -> Self {
-        let left = group.streams.iter().map(|(id, stream)| {
-            ((stream.size() - 1).saturating_sub(sizes.get(id).copied().unwrap_or(0)), *id)
-        });
-        Self::of(group.clone(), 1, left.collect())
+        let left = group.streams.iter();
+        let left = left.map(|(id, it)| (*id, sizes.get(id).copied().unwrap_or(0)..it.size() - 1));
+        Self::of(group.clone(), left)
     }
 
     /// Of what `group` has added since `sent`, an earlier view. It looks only at streams that differ.
     pub fn after(group: Arc<Group>, sent: &Group) -> Self {
-        let left = diff(&sent.streams, &group.streams).filter_map(|(id, old, new)| {
-            Some((new?.size() - old.map_or(0, |old| old.size()), *id))
-        });
-        Self::of(group.clone(), 0, left.collect())
+        let left = diff(&sent.streams, &group.streams)
+            .filter_map(|(id, old, new)| Some((*id, old.map_or(0, |old| old.size())..new?.size())));
+        Self::of(group.clone(), left)
     }
 
     pub fn is_done(&self) -> bool {
@@ -84,18 +84,17 @@ impl Pass {
     pub fn next(&self, archive: &Archive, reach: Reach) -> Result<(Vec<Part>, Self), ReadError> {
         let (mut rest, mut parts, mut bytes) = (self.clone(), Vec::new(), 0);
         while bytes < CHUNK_BYTES
-            && let Some((count, id)) = rest.left.pop_last()
+            && let Some((count, id, end)) = rest.left.pop_last()
         {
             let stream = &self.group.streams[&id];
             let later = self.read_from.as_ref().and_then(|later| later.streams.get(&id));
             let reader = Reader::new(later.unwrap_or(stream), archive, reach);
-            let end = stream.size() - self.short_by;
             let part = part(&reader, id, end - count..end, CHUNK_BYTES - bytes)?;
             bytes += weight(std::slice::from_ref(&part));
             let unsent = count - part.0.slots.count();
             parts.push(part);
             if unsent > 0 {
-                rest.left.insert((unsent, id));
+                rest.left.insert((unsent, id, end));
                 break;
             }
         }

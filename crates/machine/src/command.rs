@@ -249,7 +249,7 @@ pub enum NextStep {
     Activate(Handoff),
     /// It is whole at the heads with this digest, will be kept, and takes more.
     Promise(Hash),
-    /// A standby's heads must have this digest. They are all that was saved before `time`.
+    /// The heads with this digest are a whole cut, with all that was saved before `time`.
     Cut {
         heads: Hash,
         time: Time,

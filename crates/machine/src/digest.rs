@@ -59,6 +59,8 @@ impl Digest {
                 rows.extend(
                     (!matches!(standby, (None, None))).then(|| row("standby", id, standby)),
                 );
+                let backlog = tenure.backlog.bytes();
+                rows.extend((backlog > 0).then(|| row("backlog", id, backlog)));
                 rows.extend(tenure.incoming().map(|_| row("awaited", id, tenure.awaited.rows())));
             }
             let homes = [old, new].map(|group| group.map_or(&no_homes, |it| &it.homes.rows));

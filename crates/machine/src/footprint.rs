@@ -85,6 +85,7 @@ impl Group {
                 .map_or(0, |copy| REQUEST_BYTES + u64::from(copy.is_promised()) * REMAINDER_BYTES)
             + self.circles.user_count() as u64 * USER_BYTES
             + of_refusals(self.tenure.refusals.rows().len())
+            + self.tenure.backlog.footprint()
             + self.tenure.awaited.rows() as u64 * SMALL_ROW_BYTES
     }
 }

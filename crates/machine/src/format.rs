@@ -43,6 +43,8 @@ pub(crate) enum Rule {
     /// A tenure keeps the runs of its history, and which former servers may hold a copy. The log
     /// keeps its lineage.
     Ancestry,
+    /// A promised copy folds only whole cuts.
+    WholeCuts,
 }
 
 impl Rule {
@@ -52,7 +54,7 @@ impl Rule {
         match self {
             CountedRefusals | Limits | StrictImports => 2,
             Heirs | OffersEndWithStays | LinksSpentTogether | HomesAreTold | HaltsEnd | Dating => 3,
-            Ancestry | EarlySeals | HomesInStream | Turns => 4,
+            Ancestry | EarlySeals | HomesInStream | Turns | WholeCuts => 4,
         }
     }
 }

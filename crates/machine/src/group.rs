@@ -11,6 +11,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::ancestry::Ancestry;
+use super::backlog::Backlog;
 use super::circles::Circles;
 use super::dating::Dating;
 use super::homes::{HomeRows, Homes};
@@ -76,6 +77,8 @@ pub struct TenureState {
     pub(super) noticed_standby: Option<Hint>,
     /// If this is a standby's copy, in whatever phase.
     pub following: Option<Following>,
+    /// Empty, unless this is a copy that is [kept whole](Group::is_kept_whole).
+    pub backlog: Backlog,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -195,6 +198,7 @@ impl TenureState {
             ancestry: Ancestry::default(),
             noticed_standby: None,
             following: None,
+            backlog: Backlog::default(),
         }
     }
 
@@ -358,7 +362,11 @@ impl Group {
 
     /// Stands for one commit of each stream.
     pub(super) fn digest_of(&self, commit: impl Fn(&Stream) -> CommitId) -> Hash {
-        let heads: Vec<_> = self.streams.values().map(|stream| commit(stream)).collect();
+        self.digest_of_heads(self.streams.values().map(|stream| commit(stream)).collect())
+    }
+
+    /// The same, of `heads` in the order of their streams.
+    pub fn digest_of_heads(&self, heads: Vec<CommitId>) -> Hash {
         hash(Tag::Server, &("heads", self.id().group, heads))
     }
 

@@ -11,11 +11,13 @@ mod accounts;
 mod admin;
 mod ancestry;
 mod apply;
+mod backlog;
 mod charges;
 mod checked;
 mod checkpoint;
 mod circles;
 mod command;
+mod cuts;
 mod dating;
 mod demands;
 mod diff;
@@ -60,12 +62,14 @@ mod vaults;
 mod view;
 
 pub use ancestry::{Ancestry, Keeper, Process, Span, process_of};
+pub use backlog::Backlog;
 pub use charges::{Charge, ENTRY_BYTES, charge, content_bytes, removes};
 pub use checked::{Checked, Flaw, Hashed, Run};
 pub use checkpoint::{Saved, load, remove_unused, salvage, save, spaces_of_stream, unused};
 pub use command::{
     Command, Foretold, HomeStep, NextStep, Outcome, SourceStep, TargetStep, Write, Written,
 };
+pub use cuts::BACKLOG_BYTES_MAX;
 pub use dating::{Dating, MISDATED_MAX, Misdated};
 pub use diff::diff;
 pub use digest::{Digest, period};

@@ -136,7 +136,8 @@ impl View {
         }
         let slot = |stream: &StreamId| Some((*stream, group.loss_slot(*stream, &chain)?));
         let slots = group.streams.keys().map(slot).collect::<Option<Vec<_>>>()?;
-        // One stream of a copy may be ahead of another, so it can lack a join or half of a removal.
+        group.take_backlog();
+        // A copy that format 3 has left may be between two cuts, and lack a join or half of a removal.
         let users = group.tenure.is_copy().then(|| group.circles.users()).into_iter().flatten();
         let outsiders = BTreeSet::from_iter(users.filter(|it| group.member(it).is_none()).copied());
         let latest = group.group_wide().map_or(self.time, |stream| stream.tip().time());

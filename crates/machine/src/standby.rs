@@ -1,12 +1,12 @@
 //! A standby: the authority's record and notice of it, and the copy that it keeps.
 //!
 //! The copy lies where a handoff's would, under the next tenure's number, and takes the same imports.
-//! From its first cut on it can always be rescued. So it outlasts a handoff that fails, and it takes no
-//! withheld slot without its purge. If one must come first, a new copy is made beside it.
+//! From its first cut on it can always be rescued. So it outlasts a handoff that fails, and it folds
+//! only [whole cuts](crate::cuts). If the next is too far on, a new copy is made beside it.
 
 use std::sync::Arc;
 
-use guildhall_protocol::limits::LINK_HOMES_MAX;
+use guildhall_protocol::limits::{DEADLINE_S_MAX, LINK_HOMES_MAX};
 use guildhall_protocol::{
     Amendment, Chain, Content, GroupId, Hint, PublicKey, Record, Salt, SecretKey, Signature,
     Signed, StreamId, Time,
@@ -16,6 +16,7 @@ use super::{
     Awaited, Changes, Demands, Following, Group, Keeper, Known, NextStep, Outcome, Phase, TenureId,
     TenureState, View,
 };
+use crate::history::Stream;
 
 /// A group in which nothing happens sends its standby a cut this often.
 const BEAT_S: Time = 10;
@@ -40,6 +41,36 @@ impl Group {
         let cut = self.tenure.last_cut()?;
         let written = self.group_wide().map_or(0, |stream| stream.tip().time());
         Some(self.last_beat(cut).max(if written <= cut { written } else { 0 }))
+    }
+
+    /// Whether the source of this standby's copy can have erased `circle` by the log's time `now`: it
+    /// is spent here too, or can have been emptied since the last cut and kept as long as it must be.
+    fn may_lose(&self, circle: &Stream, now: Time) -> bool {
+        let is_behind = self.tenure.last_cut() <= now.checked_sub(DEADLINE_S_MAX);
+        !circle.tip().is_group_wide()
+            && (is_behind
+                || circle.state().roster.is_empty()
+                || self.may_erase(circle, self.time(now)))
+    }
+
+    /// Whether `copy` has all that this one has, but for circles that [can be gone](Self::may_lose).
+    fn is_outgrown_by(&self, copy: &Self, now: Time) -> bool {
+        self.streams.iter().all(|(id, own)| match copy.streams.get(id) {
+            Some(new) => new.size() >= own.size(),
+            None => self.may_lose(own, now),
+        })
+    }
+
+    /// It costs only the circle's own rows.
+    fn erase_circle(&mut self, id: StreamId) {
+        Arc::make_mut(&mut self.tenure).backlog.remove(&id);
+        let blank = Arc::new(Stream::new(self.tenure.space(id), self.id().group, id, 0));
+        if let Some(circle) = self.streams.insert(id, blank) {
+            let users = circle.state().roster.iter().map(|(user, _)| *user).collect();
+            self.index_imported((id, None), users, usize::MAX);
+            self.circles.remove(id, circle.state());
+        }
+        self.streams.remove(&id);
     }
 }
 
@@ -154,9 +185,10 @@ impl View {
     }
 
     /// Gives the copy `from` the names, the chain, the key and the phase of `new`. Its streams stay
-    /// where they are stored.
+    /// where they are stored, and its backlog goes.
     fn rename(&mut self, from: TenureId, new: TenureState, changes: &mut Changes) {
         let Some(mut copy) = self.groups.remove(&from) else { return };
+        self.erasures += u64::from(!Arc::make_mut(&mut copy).take_backlog().is_empty());
         let tenure = Arc::make_mut(&mut Arc::make_mut(&mut copy).tenure);
         (tenure.id, tenure.arrival) = (new.id, new.arrival);
         (tenure.chain, tenure.key, tenure.phase) = (new.chain, new.key, new.phase);
@@ -166,9 +198,7 @@ impl View {
 
     /// Drops a copy and its key. Of a standby's whole copy it drops only what a handoff has added.
     pub(super) fn discard(&mut self, id: TenureId, changes: &mut Changes) {
-        let Some(copy) =
-            self.group_mut(id).filter(|it| it.tenure.last_cut().is_some() && it.sealed == 0)
-        else {
+        let Some(copy) = self.group_mut(id).filter(|it| it.tenure.last_cut().is_some()) else {
             return self.erase(id, changes);
         };
         let tenure = Arc::make_mut(&mut copy.tenure);
@@ -179,15 +209,17 @@ impl View {
         self.erase_if_dismissed(id.group, changes);
     }
 
-    /// Keeps a whole copy as it is, so that its source makes another. `None` during a handoff, whose
-    /// passes can name a purge that is only a moment ahead of them.
-    pub(super) fn set_aside(&mut self, id: TenureId, changes: &mut Changes) -> Option<Outcome> {
-        let tenure = &self.groups.get(&id)?.tenure;
-        matches!(tenure.phase, Phase::Standby).then_some(())?;
-        tracing::warn!(group = %id.group, "a standby's copy is too far behind a purge, and is made anew");
-        let spare = TenureState::of_standby(id.spare(), tenure.arrival, tenure.chain.clone());
-        self.rename(id, spare, changes);
-        Some(Outcome::Rejected)
+    /// Keeps a whole copy as it is, so that its source makes another.
+    pub(super) fn set_aside(
+        &mut self,
+        Group { tenure, .. }: &Group,
+        changes: &mut Changes,
+    ) -> Outcome {
+        tracing::warn!(group = %tenure.id.group, "a standby's copy is too far from a whole cut, and is made anew");
+        let spare =
+            TenureState::of_standby(tenure.id.spare(), tenure.arrival, tenure.chain.clone());
+        self.rename(tenure.id, spare, changes);
+        Outcome::Rejected
     }
 
     /// Takes `copy`, a standby's after an import. `None` if it does not end where a cut says.
@@ -197,17 +229,19 @@ impl View {
         then: NextStep,
         changes: &mut Changes,
     ) -> Option<Outcome> {
+        let spare = self.groups.get(&copy.id().spare());
+        let has_all = || spare.is_none_or(|spare| spare.is_outgrown_by(&copy, self.time));
         match then {
             NextStep::Wait => {}
             NextStep::Cut { heads, time }
-                if copy.is_whole(&heads, false) && !copy.lacks_awaited() =>
+                if copy.is_whole(&heads, false) && !copy.lacks_awaited() && has_all() =>
             {
                 let tenure = Arc::make_mut(&mut copy.tenure);
                 tenure.refusals.forget_before(time);
                 tenure.following.as_mut()?.cut = tenure.last_cut().max(Some(time));
                 self.erase(copy.id().spare(), changes);
             }
-            // A long pass has named later purges. The next brings them.
+            // It is from before the chain's last record, or a first copy still lacks a purge.
             NextStep::Cut { heads, .. } if copy.heads_digest() == heads => {}
             _ => return None,
         }
@@ -215,17 +249,14 @@ impl View {
         Some(Outcome::Done)
     }
 
-    /// A standby may have missed all of a circle's last commits, so this is the source's word.
+    /// `None` unless this is a standby's copy, and all of `circles` can be gone.
     pub(super) fn erase_circles(&mut self, id: TenureId, circles: &[StreamId]) -> Option<Outcome> {
+        let now = self.time;
         let copy =
             self.group_mut(id).filter(|it| it.tenure.following.is_some() && it.sealed == 0)?;
-        let mut streams = copy.streams.clone();
-        circles
-            .iter()
-            .filter(|it| **it != id.group.stream())
-            .for_each(|it| drop(streams.remove(it)));
-        *copy =
-            Group::with_streams(copy.tenure.clone(), streams).with_homes(copy.homes.rows.clone());
+        let mut held = circles.iter().filter_map(|circle| copy.streams.get(circle));
+        held.all(|circle| copy.may_lose(circle, now)).then_some(())?;
+        circles.iter().for_each(|circle| copy.erase_circle(*circle));
         self.erasures += 1;
         Some(Outcome::Done)
     }

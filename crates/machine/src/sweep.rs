@@ -17,7 +17,7 @@ use crate::history::Stream;
 const ROWS_MAX: u64 = 512;
 
 impl Group {
-    fn may_erase(&self, circle: &Stream, now: Time) -> bool {
+    pub(crate) fn may_erase(&self, circle: &Stream, now: Time) -> bool {
         let state = circle.state();
         let emptied = state.settings.closed.map_or(circle.tip().time(), |closing| closing.time);
         let has_waited = |seconds| emptied.saturating_add(seconds) < now;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Buf;
 use guildhall_protocol::limits::CIRCLES_MAX;
 use guildhall_protocol::{
-    Chain, Class, Content, Handoff, Order, PublicKey, Record, Role, SecretKey, Slots, Time,
+    Chain, Class, Content, Entry, Handoff, Order, PublicKey, Record, Role, SecretKey, Slots, Time,
 };
 
 use super::format::Rule;
@@ -29,6 +29,14 @@ pub(super) const COPIES_MAX: usize = 1024;
 enum Fault {
     #[error(transparent)]
     Import(Box<dyn std::error::Error>),
+    #[error("a slot does not follow the one before")]
+    Link,
+    #[error("too much has come with no whole cut")]
+    Backlog,
+    #[error("someone is removed from a circle who does not go from the group")]
+    Removal,
+    #[error("a seal has come without the activation")]
+    EarlySeal,
     #[error("a seal does not name the server that follows it")]
     Seal,
     #[error("something other than a seal follows the heads that were ready")]
@@ -186,46 +194,118 @@ impl View {
             TargetStep::Foretold(rows) if held.is_unfinished_copy() => self.foretell(id, &rows),
             TargetStep::Import { runs, then } => {
                 // Only this clone is changed, so a command that fails leaves nothing.
-                let (mut group, mut bytes) = ((**held).clone(), 0);
-                for checked in &runs {
-                    match self.import_run(&mut group, checked)? {
-                        Ok(imported) => bytes += imported,
-                        Err(fault) => return Some(self.reject(group, fault, changes)),
-                    }
+                let group = (**held).clone();
+                let may_wait = matches!(then, NextStep::Wait | NextStep::Cut { .. })
+                    && group.is_kept_whole()
+                    && self.rules().has(Rule::WholeCuts);
+                match may_wait || !group.tenure.backlog.is_empty() {
+                    true => self.import_whole(group, runs, then, changes),
+                    false => self.import(group, &runs, then, changes),
                 }
-                let lacks_purge = |it: &Checked| {
-                    group.streams.get(&it.run.stream).is_some_and(|it| !it.is_settled())
-                };
-                if group.tenure.last_cut().is_some() && runs.iter().any(lacks_purge) {
-                    return self.set_aside(id, changes);
-                }
-                let outcome = match group.tenure.incoming().cloned() {
-                    Some(incoming) => self.finish_import(group, incoming, then, changes)?,
-                    None => self.finish_cut(group, then, changes)?,
-                };
-                if matches!(outcome, Outcome::Done) {
-                    *self.unsaved_copies.entry(id).or_default() += bytes;
-                }
-                Some(outcome)
             }
             _ => None,
         }
     }
 
+    /// Adds `runs` to the backlog, and imports that if it has become [a whole cut](crate::cuts).
+    fn import_whole(
+        &mut self,
+        mut group: Group,
+        runs: Vec<Checked>,
+        then: NextStep,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
+        let (id, final_heads) =
+            (group.id(), group.tenure.incoming().and_then(Incoming::final_heads));
+        for checked in runs {
+            let size = group.received(&checked.run.stream);
+            if self.new_slots(&checked.run, size)?.0.is_empty() {
+                continue;
+            }
+            if final_heads.is_some() && !group.is_due_seal(&checked.run) {
+                return Some(self.reject(group, Fault::Late, changes));
+            }
+            if group.receive(checked).is_none() {
+                return Some(self.reject(group, Fault::Link, changes));
+            }
+        }
+        if group.has_received_cut(&then) {
+            // It goes even if it fails, so it is folded only once.
+            self.group_mut(id)?.take_backlog();
+            let runs = Vec::from_iter(group.take_backlog().runs().cloned());
+            return self.import(group, &runs, then, changes);
+        }
+        let is_standbys = matches!(group.tenure.phase, Phase::Standby);
+        match then {
+            // A handoff's passes overlap, so one may have overtaken another's end. A standby's do not.
+            NextStep::Cut { heads, .. } if is_standbys && group.received_digest() != heads => {
+                return None;
+            }
+            NextStep::Promise(_) => return None,
+            NextStep::Wait | NextStep::Cut { .. } => {}
+            NextStep::Ready(heads) if final_heads == Some(heads) => {}
+            _ => return Some(self.reject(group, Fault::Unfinished, changes)),
+        }
+        Some(match group.has_room_for_backlog() {
+            true => {
+                self.groups.insert(id, Arc::new(group));
+                Outcome::Done
+            }
+            false if is_standbys => self.set_aside(&group, changes),
+            false => self.reject(group, Fault::Backlog, changes),
+        })
+    }
+
+    /// Folds `runs` into `group`, and takes the step.
+    fn import(
+        &mut self,
+        mut group: Group,
+        runs: &[Checked],
+        then: NextStep,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
+        let (id, sealed, mut bytes) = (group.id(), group.sealed, 0);
+        if group.tenure.last_cut().is_some() && group.has_removal_without_cause(runs) {
+            return Some(self.reject(group, Fault::Removal, changes));
+        }
+        for checked in runs {
+            match self.import_run(&mut group, checked)? {
+                Ok(imported) => bytes += imported,
+                Err(fault) => return Some(self.reject(group, fault, changes)),
+            }
+        }
+        let is_kept = group.is_kept_whole() || !matches!(then, NextStep::Wait);
+        let are_early = is_kept && !matches!(then, NextStep::Activate(_));
+        if group.sealed > sealed && are_early && self.rules().has(Rule::WholeCuts) {
+            return Some(self.reject(group, Fault::EarlySeal, changes));
+        }
+        let outcome = match group.tenure.incoming().cloned() {
+            Some(incoming) => self.finish_import(group, incoming, then, changes)?,
+            None => self.finish_cut(group, then, changes)?,
+        };
+        if matches!(outcome, Outcome::Done) {
+            *self.unsaved_copies.entry(id).or_default() += bytes;
+        }
+        Some(outcome)
+    }
+
+    /// What `run` adds to a stream of `size`. `None` if it does not begin where that ends.
+    fn new_slots(&mut self, run: &Run, size: u64) -> Option<Slots> {
+        let new = run.slots.slice(size.checked_sub(run.start)?, u64::MAX);
+        // Slots that come again may have been purged since they first came.
+        self.erasures += u64::from(run.start < size);
+        // Another run got in first, so this one's facts may be of slots that are not held.
+        let is_overtaken = run.start < size && self.rules().has(Rule::StrictImports);
+        (new.0.is_empty() || !is_overtaken).then_some(new)
+    }
+
     /// Adds what is new of a run to `group`, and returns how many bytes that is. `None` if the run
     /// does not begin where its stream ends.
     fn import_run(&mut self, group: &mut Group, checked: &Checked) -> Option<Result<usize, Fault>> {
-        let Run { stream, start, ref slots, .. } = checked.run;
-        let size = group.streams.get(&stream).map_or(0, |held| held.size());
-        let new = slots.slice(size.checked_sub(start)?, u64::MAX);
-        // Slots that come again may have been purged since they first came.
-        self.erasures += u64::from(start < size);
+        let (stream, size) = (checked.run.stream, group.received(&checked.run.stream));
+        let new = self.new_slots(&checked.run, size)?;
         if new.0.is_empty() {
             return Some(Ok(0));
-        }
-        // Another run got in first, so this one's facts may be of slots that are not held.
-        if start < size && self.rules().has(Rule::StrictImports) {
-            return None;
         }
         let imported =
             group.import_awaited(checked, &new, self.time, &mut self.erasures).and_then(|users| {
@@ -312,8 +392,7 @@ impl View {
         // Release 0.3.0 could send them first, and had released the group by then.
         let allows_seals = incoming.is_promised() && self.rules().has(Rule::EarlySeals);
         let fits = match &then {
-            NextStep::Wait => true,
-            NextStep::Cut { .. } => return None,
+            NextStep::Wait | NextStep::Cut { .. } => true,
             NextStep::Ready(heads) => incoming
                 .final_heads()
                 .map_or_else(|| group.is_whole(heads, allows_seals), |ready| ready == *heads),
@@ -331,7 +410,7 @@ impl View {
         if !fits {
             return Some(self.reject(group, Fault::Unfinished, changes));
         }
-        if !matches!(then, NextStep::Wait) && incoming.ready.is_none() {
+        if !matches!(then, NextStep::Wait | NextStep::Cut { .. }) && incoming.ready.is_none() {
             if group.lacks_awaited() {
                 // The runs are taken without the step. The source's next request is newer than the demands.
                 if std::mem::take(&mut Arc::make_mut(&mut group.tenure).awaited.has_grown) {
@@ -401,6 +480,15 @@ impl TenureState {
 }
 
 impl Group {
+    /// Whether `run` is just the seal with which one of the copy's streams comes to this server.
+    fn is_due_seal(&self, Run { stream, start, slots, .. }: &Run) -> bool {
+        let own = self.tenure.server_of(self.id().number);
+        let is_seal = |entry: &Entry| matches!(entry.content, Content::Seal { server, .. } if Some(server) == own);
+        self.streams.get(stream).is_some_and(|held| held.size() == *start)
+            && slots.count() == 1
+            && slots.iter().flatten().any(|slot| slot.entry().is_some_and(is_seal))
+    }
+
     /// As [`Self::import`], stopping at each of the owner's heads to compare it.
     fn import_awaited(
         &mut self,

@@ -147,6 +147,8 @@ pub enum PeerFrame {
         succession: Signed<Succession>,
         card: Signed<Card>,
         sizes: Vec<(StreamId, u64)>,
+        /// It folds only whole cuts: it has promised, or is the standby.
+        is_whole: bool,
     },
     /// The new tenure's signature over the digest of the final heads, which are safe on a quorum.
     Ready {

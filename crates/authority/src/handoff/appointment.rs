@@ -117,7 +117,7 @@ impl Authority {
                 && copy.tenure.chain.last() == claimed.last();
             is_due.then(|| PeerFrame::Following {
                 attempt: copy.tenure.arrival,
-                sizes: copy.streams.iter().map(|(id, stream)| (*id, stream.size())).collect(),
+                sizes: copy.received_sizes(),
                 is_whole: copy.tenure.last_cut().is_some(),
             })
         };

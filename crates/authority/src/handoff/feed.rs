@@ -67,6 +67,7 @@ impl Feed {
         courier.patience.note_progress();
         let held = sizes.into_iter().collect();
         let mut sender = Sender::new((local, attempt), courier.clone(), held, self.requests_max);
+        sender.is_kept_whole = is_whole;
         let send = async {
             self.send_dates(&courier, attempt).await?;
             if !is_whole {
@@ -125,7 +126,7 @@ impl Feed {
                 last = Some((group.clone(), group.last_beat(time)));
                 sender.pass(group, then, true).await?;
                 sender.finish().await?;
-                self.failures = 0;
+                (self.failures, sender.is_kept_whole) = (0, true);
             }
             sleep_until(began + CUT_PERIOD).await;
         }

@@ -13,7 +13,7 @@ use guildhall_machine::{
     Checked, Command, Group, Hashed, Incoming, NextStep, Outcome, TargetStep, TenureId, View,
     footprint,
 };
-use guildhall_protocol::{Problem, PublicKey, StreamId};
+use guildhall_protocol::{Problem, PublicKey};
 use guildhall_replica::peer::{PeerFrame, ReplicaRequest, call_replica};
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, MemoryBooking};
 use tokio::time::{sleep, timeout};
@@ -94,7 +94,7 @@ impl Import<'_> {
             .is_some_and(|it| !self.follows(&it, &Marks::new()));
         if is_early && matches!(self.then, NextStep::Wait) && self.pass_to_leader().await {
             let is_held = |group: &Group, _: &Marks| {
-                self.runs.iter().all(|it| it.end() <= size(group, it.run().stream))
+                self.runs.iter().all(|it| it.end() <= group.received(&it.run().stream))
             };
             return Ok(self.until(is_held).await?.map_or(Outcome::NotNow, |_| Outcome::Done));
         }
@@ -148,7 +148,7 @@ impl Import<'_> {
     fn follows(&self, group: &Group, marks: &Marks) -> bool {
         let is_proposed = |mark| marks.contains(&(self.local.id, mark));
         let follows = |hashed: &Hashed| {
-            let (run, held) = (hashed.run(), size(group, hashed.run().stream));
+            let (run, held) = (hashed.run(), group.received(&hashed.run().stream));
             run.start <= held
                 || is_proposed(Mark::End(run.stream, run.start))
                     && !hashed.cites_any(held..run.start)
@@ -247,16 +247,8 @@ impl Import<'_> {
     async fn beyond(&self, group: Arc<Group>) -> Answer<Vec<Checked>> {
         let runs = self.runs.clone();
         let read = move |archive: &_, reach| {
-            let beyond = |hashed: &Hashed| {
-                let held = group.streams.get(&hashed.run().stream);
-                hashed.beyond(held.map(Arc::as_ref), archive, reach)
-            };
-            runs.iter().map(beyond).collect()
+            runs.iter().map(|hashed| group.news_in(hashed, archive, reach)).collect()
         };
         Ok(self.local.shard().state.read(read).await?)
     }
-}
-
-fn size(group: &Group, stream: StreamId) -> u64 {
-    group.streams.get(&stream).map_or(0, |held| held.size())
 }

@@ -74,8 +74,9 @@ fn holdings(local: &LocalTenure) -> Frame {
     let (tenure, replica) = (&held.tenure, local.replica());
     match tenure.incoming() {
         Some(incoming) if incoming.ready.is_some() => {
-            let open = held.streams.iter().filter(|(_, it)| it.tip().tenure() < tenure.id.number);
-            let sizes = open.map(|(id, stream)| (*id, stream.size())).take(STREAMS_MAX + 1);
+            let open =
+                held.received_sizes().into_iter().filter(|(id, _)| !held.has_received_seal(id));
+            let sizes = open.take(STREAMS_MAX + 1);
             let holdings: Holdings = (!incoming.is_promised(), sizes.collect());
             let source = tenure.chain.current().key;
             pack(local, &held, source, &encode_versioned(&holdings), HOLDINGS_BYTES)

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use guildhall_copy::{CHUNK_BYTES, Part, Pass, RUN_BYTES, Sizes, weight};
+use guildhall_machine::history::{Archive, Reach, ReadError};
 use guildhall_machine::{Group, NextStep, Phase, Refusals, Run, diff};
 use guildhall_protocol::{HandoffOutcome, Slots, StreamId, Time};
 use guildhall_replica::COPY_PIECES_MAX;
@@ -48,6 +49,8 @@ pub struct Sender {
     requests_max: usize,
     /// A pass in bulk that has more to send than this ends the attempt.
     pub pass_bytes_max: usize,
+    /// The target folds only whole cuts, so each pass ends with one, and a long one has several.
+    pub is_kept_whole: bool,
     /// Other replicas send the rest of this pass.
     is_shared: bool,
     /// What the target said that it has, and then the view that the last pass sent.
@@ -83,6 +86,7 @@ impl Sender {
             courier,
             requests_max,
             pass_bytes_max: usize::MAX,
+            is_kept_whole: false,
             is_shared: false,
             held,
             sent,
@@ -111,7 +115,7 @@ impl Sender {
     /// Sends a fellow's share of a pass, which is the streams in `starts`, and waits for its end.
     pub async fn send_share(&mut self, group: Arc<Group>, starts: &Sizes) -> Result<(), Failure> {
         self.is_shared = true;
-        self.send(Pass::of_streams(group, starts), NextStep::Wait, true).await?;
+        self.send(Pass::of_streams(group, starts), NextStep::Wait, true, &mut 0).await?;
         self.finish().await.map(drop)
     }
 
@@ -151,11 +155,26 @@ impl Sender {
                 self.launch(request, cargo, is_bulk).await?;
             }
         }
-        let pass = match self.sent.replace(group.clone()) {
+        let mut pass = match self.sent.replace(group.clone()) {
             Some(sent) => Pass::after(group.clone(), &sent),
             None => Pass::new(group.clone(), &std::mem::take(&mut self.held)),
         };
-        let bytes = self.send(pass, then, is_bulk).await?;
+        let mut bytes = 0;
+        while self.is_kept_whole && !matches!(then, NextStep::Activate(_)) {
+            let whole = pass.clone();
+            let split = self.read(is_bulk, move |archive, reach| whole.split(archive, reach));
+            let Some((first, cut, rest)) = split.await? else { break };
+            self.send(first, cut, is_bulk, &mut bytes).await?;
+            self.until_fewer_than(1).await?;
+            pass = rest;
+        }
+        let then = match then {
+            NextStep::Wait if self.is_kept_whole => {
+                NextStep::Cut { heads: group.heads_digest(), time: 0 }
+            }
+            then => then,
+        };
+        self.send(pass, then, is_bulk, &mut bytes).await?;
         self.is_shared = false;
         self.views.push_back((self.numbers.1, group));
         self.forget_views();
@@ -178,42 +197,51 @@ impl Sender {
         }
     }
 
+    /// Adds the size of the slots to `bytes`.
     async fn send(
         &mut self,
         mut pass: Pass,
         then: NextStep,
         is_bulk: bool,
-    ) -> Result<usize, Failure> {
+        bytes: &mut usize,
+    ) -> Result<(), Failure> {
         let (tenure, attempt) = (self.local.id.next(), self.attempt);
         let has_step = !matches!(then, NextStep::Wait);
-        let (mut bytes, mut is_done) = (0, pass.is_done() && !has_step && is_bulk);
+        let mut is_done = pass.is_done() && !has_step && is_bulk;
         while !is_done {
             // A step fails if a slot names a purge beyond the pass's own heads.
             pass.read_from =
                 self.local.glance().map(|cut| cut.group).filter(|_| is_bulk && !has_step);
-            let next = move |archive: &_, reach| pass.next(archive, reach);
-            let (state, began) = (&self.local.shard().state, Instant::now());
-            let read =
-                if is_bulk { state.read_for_copy(next).await } else { state.read(next).await };
-            self.waits.reads += began.elapsed();
             let mut runs: Vec<Part>;
-            (runs, pass) = read.map_err(again)?;
-            bytes += runs.iter().map(|(run, _)| run.slots.0.len()).sum::<usize>();
-            if is_bulk && bytes > self.pass_bytes_max {
+            (runs, pass) =
+                self.read(is_bulk, move |archive, reach| pass.next(archive, reach)).await?;
+            *bytes += runs.iter().map(|(run, _)| run.slots.0.len()).sum::<usize>();
+            if is_bulk && *bytes > self.pass_bytes_max {
                 tracing::warn!(group = %tenure.group, "writes outrun the link to a handoff's target");
                 return Err(Failure::Final(HandoffOutcome::Stalled));
             }
             is_done = pass.is_done();
             let ends = runs.iter().map(|(run, _)| (run.stream, run.start + run.slots.count()));
-            let cargo =
-                Cargo { ends: ends.collect(), bytes: weight(&runs), has_step: is_done && has_step };
+            let is_answered = is_done && has_step && !matches!(then, NextStep::Cut { .. });
+            let cargo = Cargo { ends: ends.collect(), bytes: weight(&runs), has_step: is_answered };
             let then = if is_done { then.clone() } else { NextStep::Wait };
-            if cargo.has_step {
+            if is_done && has_step {
                 self.follow_the_rest(&mut runs).await?;
             }
             self.launch(PeerRequest::Copy { tenure, attempt, runs, then }, cargo, is_bulk).await?;
         }
-        Ok(bytes)
+        Ok(())
+    }
+
+    async fn read<T: Send + 'static>(
+        &mut self,
+        is_bulk: bool,
+        read: impl Fn(&Archive, Reach) -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let (state, began) = (&self.local.shard().state, Instant::now());
+        let read = if is_bulk { state.read_for_copy(read).await } else { state.read(read).await };
+        self.waits.reads += began.elapsed();
+        read.map_err(again)
     }
 
     fn is_confirmed(&self, view: usize) -> bool {
@@ -358,7 +386,7 @@ impl Sender {
         }
         self.unconfirmed_bytes -= bytes;
         if let PeerFrame::Promised { time_limit } = answer {
-            self.promise = Some(time_limit);
+            (self.promise, self.is_kept_whole) = (Some(time_limit), true);
         }
         self.answer = has_step.then_some(answer).or(self.answer.take());
         Ok(())

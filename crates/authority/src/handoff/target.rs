@@ -55,7 +55,8 @@ pub async fn offer(
             incoming(view, id, attempt, caller).map(|(group, incoming)| PeerFrame::Accepted {
                 succession: incoming.succession.clone(),
                 card: authority.replica.card(),
-                sizes: group.streams.iter().map(|(id, stream)| (*id, stream.size())).collect(),
+                sizes: group.received_sizes(),
+                is_whole: group.is_kept_whole(),
             });
         accepted.or(view.has_activated(id).then_some(PeerFrame::Yes))
     };
@@ -142,7 +143,7 @@ async fn verify(
     let threads = &local.replica().host.threads;
     match then {
         _ if bytes <= INLINE_BYTES => all(),
-        NextStep::Wait if bytes > CHUNK_BYTES / 2 => threads.bulk(all).await,
+        NextStep::Wait | NextStep::Cut { .. } if bytes > CHUNK_BYTES / 2 => threads.bulk(all).await,
         // The group is frozen or about to be, so these do not queue behind a checkpoint.
         _ => threads.read(all).await,
     }
@@ -167,7 +168,8 @@ pub async fn copy(
         |view: &View| incoming(view, id, attempt, caller).is_some_and(|(_, it)| it.ready.is_none());
     let is_late =
         matches!(then, NextStep::Activate(_)) && local.authority.promises.is_old(shard, id);
-    if is_late || !matches!(then, NextStep::Wait) && is_unpromised(&shard.view()) {
+    let is_step = !matches!(then, NextStep::Wait | NextStep::Cut { .. });
+    if is_late || is_step && is_unpromised(&shard.view()) {
         heed_homes(local, attempt, WITNESS_WAIT).await?;
         find_passed_heads(local, attempt).await?;
     }
@@ -191,7 +193,7 @@ pub async fn copy(
         Import { local, source: caller, attempt, runs: runs.into(), then, bytes, is_remainder };
     let outcome = import.land().await?;
     let then = import.then;
-    if !matches!(then, NextStep::Wait) {
+    if is_step {
         let (has_seals, landed) = (matches!(then, NextStep::Activate(_)), came.elapsed() - checked);
         tracing::debug!(group = %id.group, has_seals, bytes, ?checked, ?landed, "took a step of a handoff");
     }

@@ -49,6 +49,10 @@ pub fn save(
             let is_heir = |it: &&Arc<Group>| it.tenure.stored_as == old.tenure.stored_as;
             let heir = view.held(old.id().group).find(is_heir);
             saver.remove_lost(old, heir);
+            if !old.tenure.backlog.is_empty() {
+                // Its header holds text, which no later purge would reach there.
+                saver.saved.to_erase.insert(spaces_of_tenure(old.id(), old.tenure.arrival)[0]);
+            }
         }
     }
     let (last, empty) = (Some(last).filter(|_| !rewrite), OrdMap::new());

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Buf;
 use guildhall_protocol::{
     EntryHashes, GroupId, Hash, Header, Opening, Slot, Slots, StreamId, Tag, Tip, decode, hash,
     tree,
@@ -27,6 +28,16 @@ pub struct Links(BTreeMap<u64, BlockLink>);
 
 fn digest(opening: &Opening) -> Hash {
     hash(Tag::Server, &("opening", opening))
+}
+
+/// The part of `slots`, which begin at `start`, that lies in each block.
+pub(super) fn by_block(start: u64, slots: &Slots) -> impl Iterator<Item = Slots> + use<> {
+    let (mut rest, mut room) = (slots.clone(), BLOCK_SLOTS - start % BLOCK_SLOTS);
+    std::iter::from_fn(move || {
+        let piece = rest.slice(0, std::mem::replace(&mut room, BLOCK_SLOTS));
+        rest.0.advance(piece.0.len());
+        (!piece.0.is_empty()).then_some(piece)
+    })
 }
 
 impl Links {
@@ -63,6 +74,17 @@ impl Links {
                 links.0.insert(position, link);
             }
         }
+    }
+
+    /// Where `slots` take `tip`, if they link. It hashes only those that it does not cover.
+    pub(crate) fn follow(&self, mut tip: Tip, slots: &Slots) -> Option<Tip> {
+        for piece in by_block(tip.size(), slots) {
+            match self.after(&tip.opening()).filter(|_| piece.count() == BLOCK_SLOTS) {
+                Some(link) => tip = Tip::open(tip.group(), tip.stream(), &link.to).ok()?,
+                None => tip.append_all(&piece)?,
+            }
+        }
+        Some(tip)
     }
 
     /// The link of the block that begins with `opening`.

@@ -232,7 +232,12 @@ impl Script<'_> {
             group.tenure.incoming().is_none_or(|incoming| incoming.ready.is_some())
         });
         if self.target.group().is_some() || was_ready {
-            assert!(self.target.describe(&self.sent) == before, "a failed command left a trace");
+            // A cut that fails takes with it all that had waited for it.
+            let unchanged = [before, earlier.without_backlog().describe(&self.sent)];
+            assert!(
+                unchanged.contains(&self.target.describe(&self.sent)),
+                "a failed command left a trace"
+            );
         } else {
             // The copy was dropped. The script goes on as if the command had not been sent.
             self.target = earlier;

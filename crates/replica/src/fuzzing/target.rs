@@ -67,8 +67,11 @@ impl Target {
             let hashed = Hashed::verified(self.id.group, vec![part], self.time + AHEAD_S)
                 .map(|mut all| all.remove(0));
             let hashed = hashed.map_err(|flaw| flaw.to_string())?;
-            let held = self.group().and_then(|group| group.streams.get(&hashed.run().stream));
-            Ok(hashed.beyond(held.map(Arc::as_ref), &self.archive, Reach::Bulk).unwrap())
+            let checked = match self.group() {
+                Some(group) => group.news_in(&hashed, &self.archive, Reach::Bulk),
+                None => hashed.beyond(None, &self.archive, Reach::Bulk),
+            };
+            Ok(checked.unwrap())
         };
         let runs = parts.into_iter().map(check).collect::<Result<_, String>>()?;
         let step = TargetStep::Import { runs, then };
@@ -85,6 +88,13 @@ impl Target {
         let hashes = addressed.entry.hashes(self.id.group, addressed.stream);
         let writes = vec![Write { addressed, hashes, cited: None }];
         format!("{:?}", self.apply(&Command::Write { tenure: self.id, writes, salt: [0; 16] }))
+    }
+
+    pub fn without_backlog(mut self) -> Self {
+        if let Some(group) = self.view.groups.get_mut(&self.id) {
+            Arc::make_mut(&mut Arc::make_mut(group).tenure).backlog = <_>::default();
+        }
+        self
     }
 
     /// This replica after a checkpoint and a restart.

@@ -353,6 +353,7 @@ fn a_copy_that_an_earlier_release_sealed_before_it_was_ready_is_served() {
         source.seal(SERVER);
         if are_seals_early {
             // A target of 0.3.0 let this into its log.
+            target.view.replay_as(3);
             assert!(target.takes(source.parts(), NextStep::Wait));
         }
         let mut target = target.restarted();

@@ -497,8 +497,8 @@ fn a_source_ends_an_attempt_in_which_the_target_changes_its_key() {
         let order = key_of("owner").sign(scene.owner.chain().unwrap().order(second.key()));
         let other = server.sign(Succession { order, key: key_of("dead").public() });
         let rekey = move |frame: bytes::Bytes| match Heard::from_prefixed(&frame) {
-            Some(Heard::Peer(PeerFrame::Accepted { card, sizes, .. })) => {
-                PeerFrame::Accepted { succession: other.clone(), card, sizes }.to_bytes()
+            Some(Heard::Peer(PeerFrame::Accepted { card, sizes, is_whole, .. })) => {
+                PeerFrame::Accepted { succession: other.clone(), card, sizes, is_whole }.to_bytes()
             }
             _ => frame,
         };

@@ -260,7 +260,7 @@ fn a_standby_that_is_far_behind_a_purge_can_rescue_at_every_moment_of_catching_u
             part(scene, &scene.first, &it.standby);
             sleep(seconds(60)).await;
             let purged = scene.say("purged").await;
-            scene.repeat(scene.stream, &"x".repeat(4000), 500).await;
+            scene.repeat(scene.stream, &"x".repeat(20_000), 500).await;
             scene.owner.purge(scene.stream, vec![purged..purged + 1; 1]).await.unwrap();
             scene.world.heal();
             let began = Instant::now();
@@ -278,6 +278,51 @@ fn a_standby_that_is_far_behind_a_purge_can_rescue_at_every_moment_of_catching_u
             it.rescue().await;
             let has_all = history(&scene.owner, scene.stream).await.len() > 700;
             assert!(has_all != is_interrupted && !it.standby.is_in_phase(""));
+        });
+    }
+}
+
+#[test]
+fn a_rescue_at_any_moment_of_a_long_catch_up_keeps_the_cause_of_each_commit() {
+    const ROUNDS: usize = 40;
+    // The source is lost after so much of the catch-up. The standby restarts in the middle of the last.
+    for (lost_after_mb, restarts) in [(1, false), (5, false), (11, false), (5, true)] {
+        run(async {
+            let it = Guarded::new().await;
+            let (scene, circle) = (&it.scene, it.scene.circle(&[]).await);
+            sleep(seconds(1)).await;
+            part(scene, &scene.first, &it.standby);
+            for _ in 0..ROUNDS {
+                scene.owner.send_text(circle, "cause").await.unwrap();
+                scene.repeat(scene.stream, &"x".repeat(50_000), 6).await;
+                scene.say("effect").await;
+                sleep(seconds(1)).await;
+            }
+            scene.world.set_uplink(&it.standby.config.replicas, link_of(50_000_000));
+            scene.world.heal();
+            let (meter, began) = (it.standby.meter(), Instant::now());
+            while meter.bytes_since(began, |_| true) < lost_after_mb * 1_000_000 {
+                assert!(
+                    began.elapsed() < seconds(60) && it.standby.is_in_phase("standby: following")
+                );
+                sleep(ms(5)).await;
+            }
+            if restarts {
+                part(scene, &scene.first, &it.standby);
+                it.standby.settle().await;
+                it.standby.crash_all();
+                scene.world.heal();
+                it.standby.start_all().await;
+                sleep(seconds(60)).await;
+            }
+            it.rescue().await;
+            let count = async |stream, text: &str| {
+                texts(&history(&scene.owner, stream).await).iter().filter(|it| *it == text).count()
+            };
+            let (causes, effects) =
+                (count(circle, "cause").await, count(scene.stream, "effect").await);
+            assert!((effects..=effects + 1).contains(&causes), "{causes} causes of {effects}");
+            assert_eq!((effects > 0, effects == ROUNDS), (lost_after_mb > 1, restarts));
         });
     }
 }

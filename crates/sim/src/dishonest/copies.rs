@@ -324,7 +324,7 @@ mod tests {
             let succession = signer.sign(Succession { order: order.clone(), key: key.public() });
             let card =
                 target.sign(Card { hint: hint.clone(), serial, name: "target".into(), web: None });
-            PeerFrame::Accepted { succession, card, sizes: Vec::new() }.to_bytes()
+            PeerFrame::Accepted { succession, card, sizes: Vec::new(), is_whole: false }.to_bytes()
         };
         let (order, source) = (order.clone(), hint.clone());
         let offer = PeerRequest::Offer { attempt: 2, records: Vec::new(), order, source };

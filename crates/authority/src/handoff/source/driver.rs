@@ -155,8 +155,10 @@ impl Driver {
         let records = records[..records.len() - usize::from(is_released)].to_vec();
         let (order, source) = (self.attempt.order.clone(), self.local.replica().config.hint());
         let request = PeerRequest::Offer { attempt: self.number, records, order, source };
-        let (succession, card, sizes) = match self.call(request).await? {
-            PeerFrame::Accepted { succession, card, sizes } => (succession, card, sizes),
+        let (succession, card, sizes, is_whole) = match self.call(request).await? {
+            PeerFrame::Accepted { succession, card, sizes, is_whole } => {
+                (succession, card, sizes, is_whole)
+            }
             PeerFrame::Yes => return Ok(Done::Begun),
             _ => return Err(declined),
         };
@@ -173,7 +175,8 @@ impl Driver {
         let done =
             Done::Accepted { is_recorded: recorded.is_some(), has_nothing: sizes.is_empty() };
         let (names, held) = ((self.local.clone(), self.number), sizes.into_iter().collect());
-        self.sender = Some(Sender::new(names, self.courier.clone(), held, requests_max));
+        let sender = Sender::new(names, self.courier.clone(), held, requests_max);
+        self.sender.insert(sender).is_kept_whole = is_whole;
         self.accepted = Some((succession, card));
         Ok(done)
     }
@@ -209,7 +212,7 @@ impl Driver {
     async fn send_pass(&mut self, fellows: &[usize]) -> Result<Done, Failure> {
         let (local, attempt, group) = (self.local.clone(), self.number, self.group.clone());
         let sender = self.sender()?;
-        let shares = match sender.held() {
+        let shares = match sender.held().filter(|_| !sender.is_kept_whole) {
             Some(held) => shares::divide(&local, group.clone(), held, fellows).await?,
             None => Vec::new(),
         };

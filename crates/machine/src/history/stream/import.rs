@@ -2,14 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Buf;
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{
     Chain, Due, Entry, Facts, Owed, Refusal, ReplayError, Slot, Slots, Time, Tip, Warrants, decode,
 };
 
 use super::{Stream, entry_hash, note_purge};
-use crate::history::links::{BlockLink, Links};
+use crate::history::links::{BlockLink, Links, by_block};
 use crate::history::{BLOCK_SLOTS, Block};
 
 /// Why recorded slots cannot be appended.
@@ -38,10 +37,7 @@ impl Stream {
         now: Time,
         mut each: impl FnMut(&Entry),
     ) -> Result<(), ImportError> {
-        let mut rest = slots.clone();
-        while !rest.0.is_empty() {
-            let piece = rest.slice(0, BLOCK_SLOTS - self.size() % BLOCK_SLOTS);
-            rest.0.advance(piece.0.len());
+        for piece in by_block(self.size(), slots) {
             let mut read = |owed: &mut Owed, position, encoded: &[u8]| {
                 let slot: Slot = decode(encoded).or(Err(ImportError::Malformed))?;
                 owed.read(position, &slot)?;

@@ -73,6 +73,7 @@ pub fn acceptance(order: Signed<Order>) -> PeerFrame {
         succession: key.sign(Succession { order, key: key_of("tenure").public() }),
         card: key.sign(Card { hint, serial: 1, name: "mock".into(), web: None }),
         sizes: Vec::new(),
+        is_whole: false,
     }
 }
 

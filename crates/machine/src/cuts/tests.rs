@@ -1,0 +1,192 @@
+//! A source that is lost, or lies, between two requests of a copy.
+
+use std::sync::Arc;
+
+use guildhall_protocol::limits::DEADLINE_S_MAX;
+use guildhall_protocol::{
+    Content, Entry, Handoff, Hash, Hint, Ledger, Policy, Slot, Slots, StreamId, Succession, Tag,
+    Time, hash,
+};
+
+use crate::fixture::*;
+use crate::*;
+
+const NOW: Time = 1_000_000;
+
+/// A source's streams, and a target that has promised to take them.
+struct Pair {
+    streams: std::collections::BTreeMap<StreamId, (Ledger, Vec<Slot>)>,
+    circle: StreamId,
+    target: View,
+    now: Time,
+}
+
+fn id() -> TenureId {
+    TenureId::current(&chain()).next()
+}
+
+fn wide() -> StreamId {
+    id().group.stream()
+}
+
+impl Pair {
+    fn new() -> Self {
+        let (streams, target) = Default::default();
+        let mut pair = Self { streams, circle: StreamId::ZERO, target, now: NOW };
+        let (name, history, profile) = ("stream".into(), Policy::Full, <_>::default());
+        let create = Content::Create { name, history, profile };
+        pair.commit(OWNER, wide(), create.clone());
+        pair.circle = pair.commit(OWNER, StreamId::ZERO, create);
+        let order = key(OWNER).sign(chain().order(key(SERVER).public()));
+        let succession = key(SERVER).sign(Succession { order, key: key(STRANGER).public() });
+        let source = Hint { server: key(SERVER).public(), addresses: Vec::new() };
+        let incoming = Incoming { source, succession, ready: None };
+        pair.step(TargetStep::Accept { known: chain().into(), key: key(STRANGER), incoming });
+        assert!(pair.send(&[(wide(), 0), (pair.circle, 0)], NextStep::Promise(pair.heads())));
+        pair
+    }
+
+    /// The same with a standby's whole copy.
+    fn with_standby(is_in_handoff: bool) -> Self {
+        let mut pair = Self::new();
+        let tenure = Arc::make_mut(&mut pair.target.group_mut(id()).unwrap().tenure);
+        let source = tenure.source().unwrap().clone();
+        tenure.following = Some(Following { source, cut: Some(NOW) });
+        if !is_in_handoff {
+            tenure.phase = Phase::Standby;
+        }
+        pair
+    }
+
+    fn commit(&mut self, who: u8, stream: StreamId, content: Content) -> StreamId {
+        let group = id().group;
+        let entry = Entry::sign(&key(who), group, stream, [0; 16], NOW, content);
+        let stream = if stream == StreamId::ZERO { entry.circle(group) } else { stream };
+        let new = || (Ledger::start(group, stream, 0), Vec::new());
+        let (ledger, slots) = self.streams.entry(stream).or_insert_with(new);
+        let hashes = entry.hashes(group, stream);
+        slots.push(ledger.commit(&chain(), entry, &hashes, NOW, None).unwrap().0);
+        stream
+    }
+
+    fn say(&mut self, stream: StreamId) {
+        self.commit(
+            OWNER,
+            stream,
+            Content::Message { content_type: "text/plain".into(), body: vec![1].into() },
+        );
+    }
+
+    fn seal(&mut self, stream: StreamId) {
+        let (tip, server) = (self.streams[&stream].0.tip(), key(SERVER).public());
+        let seal = Content::Seal { position: tip.size(), previous: tip.previous(), server };
+        self.commit(TENURE, stream, seal);
+    }
+
+    fn heads(&self) -> Hash {
+        let heads = Vec::from_iter(self.streams.values().map(|it| it.0.tip().previous()));
+        hash(Tag::Server, &("heads", id().group, heads))
+    }
+
+    fn cut(&self) -> NextStep {
+        NextStep::Cut { heads: self.heads(), time: self.now }
+    }
+
+    fn step(&mut self, step: TargetStep) -> bool {
+        let command = Command::Target { tenure: id(), attempt: 1, step };
+        matches!(self.target.apply(self.now, command, &mut Changes::default()), Outcome::Done)
+    }
+
+    /// Sends each of these streams from a position on.
+    fn send(&mut self, starts: &[(StreamId, usize)], then: NextStep) -> bool {
+        let run = |&(stream, start): &(StreamId, usize)| {
+            let slots = Slots::from_iter(&self.streams[&stream].1[start..]);
+            let run = Run { stream, born: 0, start: start as u64, slots };
+            Checked { run, links: <_>::default(), cited: <_>::default() }
+        };
+        self.step(TargetStep::Import { runs: starts.iter().map(run).collect(), then })
+    }
+
+    /// The heads that a reopening would go on from.
+    fn kept(&self) -> Result<Hash, NoCopy> {
+        self.target.copy_for(&chain()).map(|copy| copy.heads_digest())
+    }
+}
+
+#[test]
+fn a_promised_copy_can_be_reopened_while_a_purge_is_on_its_way() {
+    let mut pair = Pair::new();
+    let before = pair.heads();
+    pair.say(wide());
+    let slot = &mut pair.streams.get_mut(&wide()).unwrap().1[1];
+    let hashes = slot.entry().unwrap().hashes(id().group, wide());
+    *slot = Slot::Withheld { time: NOW, author: hashes.author, entry: hashes.entry, purge: 2 };
+    assert!(pair.send(&[(wide(), 1)], NextStep::Wait));
+    assert_eq!(pair.kept(), Ok(before));
+    assert!(pair.send(&[], pair.cut()));
+    assert_eq!(pair.kept(), Ok(before));
+
+    pair.commit(OWNER, wide(), Content::Purge { ranges: Vec::from_iter(Some(1..2)) });
+    assert!(pair.send(&[(wide(), 2)], pair.cut()));
+    assert_eq!(pair.kept(), Ok(pair.heads()));
+}
+
+#[test]
+fn a_ready_copy_can_be_reopened_until_its_last_seal_has_come() {
+    let mut pair = Pair::new();
+    let (before, circle) = (pair.heads(), pair.circle);
+    assert!(pair.send(&[], NextStep::Ready(before)));
+    [wide(), circle].into_iter().for_each(|stream| pair.seal(stream));
+    assert!(pair.send(&[(wide(), 1)], NextStep::Wait));
+    assert_eq!(pair.kept(), Ok(before));
+    assert!(pair.send(&[], NextStep::Ready(before)), "a source that begins again asks again");
+
+    let succession = pair.target.groups[&id()].tenure.incoming().unwrap().succession.clone();
+    let activate = NextStep::Activate(Handoff::release(succession, &key(TENURE)));
+    assert!(!pair.send(&[], activate.clone()) && pair.send(&[(circle, 1)], activate));
+    assert!(pair.target.has_activated(id()));
+}
+
+#[test]
+fn no_step_lets_half_of_the_seals_spoil_a_standbys_copy() {
+    for step in 0..4 {
+        let mut pair = Pair::with_standby(true);
+        let before = pair.heads();
+        pair.seal(wide());
+        let steps =
+            [NextStep::Wait, pair.cut(), NextStep::Ready(before), NextStep::Promise(before)];
+        pair.send(&[(wide(), 1)], steps[step].clone());
+        assert_eq!(pair.kept(), Ok(before), "{step}");
+        assert!(pair.step(TargetStep::Discard { even_ready: true }));
+        assert_eq!(pair.kept(), Ok(before), "{step}");
+    }
+}
+
+#[test]
+fn a_standby_keeps_a_circle_that_its_source_calls_erased_or_empties_with_no_cause() {
+    let mut pair = Pair::with_standby(false);
+    let (before, circle) = (pair.heads(), pair.circle);
+    pair.step(TargetStep::Erased(vec![circle]));
+    assert_eq!(pair.kept(), Ok(before));
+    pair.commit(TENURE, circle, Content::Removal { user: key(OWNER).public() });
+    pair.send(&[(circle, 1)], pair.cut());
+    assert_eq!(pair.kept(), Ok(before));
+}
+
+#[test]
+fn a_standby_erases_a_circle_that_it_has_seen_emptied() {
+    let mut pair = Pair::with_standby(false);
+    let circle = pair.commit(OWNER, pair.circle, Content::Leave);
+    assert!(pair.send(&[(circle, 1)], pair.cut()) && pair.step(TargetStep::Erased(vec![circle])));
+    pair.streams.remove(&circle);
+    assert_eq!(pair.kept(), Ok(pair.heads()));
+}
+
+#[test]
+#[should_panic(expected = "K470: the circle is gone")]
+fn a_source_that_has_been_silent_for_minutes_cannot_call_a_circle_erased_either() {
+    let mut pair = Pair::with_standby(false);
+    pair.now += DEADLINE_S_MAX;
+    pair.step(TargetStep::Erased(vec![pair.circle]));
+    assert_eq!(pair.kept(), Ok(pair.heads()), "K470: the circle is gone");
+}
