@@ -18,6 +18,7 @@ import { SPARE_STEP_MS } from "./keys.js";
 import { Link, Links } from "./link.js";
 import type { Session, View } from "./session.js";
 import { soleCall } from "./sole-call.js";
+import type { Store } from "./store.js";
 import { deposit, each, groupsOf, noteOf, recall, unregister } from "./vault.js";
 
 export interface Options {
@@ -228,6 +229,15 @@ export class Client {
 
   group(id: Hash, hints: readonly Hint[] = []): Group {
     return new Group(this.user, id, hints);
+  }
+
+  /** The group that `store` has, or else the one that `fresh` founds or joins. It is kept there from now on. */
+  async open(store: Store, fresh: () => Group | Promise<Group>): Promise<Group> {
+    const saved = await store.read();
+    const group = saved === null ? await fresh() : this.restore(saved);
+    group.keepIn(store);
+    if (saved === null) await group.persist();
+    return group;
   }
 
   /** A group as `Group.save` left it. */

@@ -46,13 +46,22 @@ export class Cursors {
     if (first && this.left.size > LEFT_STREAMS_MAX) this.left.delete(first);
   }
 
+  rewind(stream: Hash, position: bigint): void {
+    this.set(stream, rewound(this.progress(stream), position));
+  }
+
   saved(): SavedCursors {
     return { cursors: [...this.streams], left: [...this.left] };
   }
 }
 
-/** A copy of the group's, which follow each move. */
+/** A copy of the group's, which follow once the application has handled what moved it. */
 export class SessionCursors extends Cursors {
+  /** Where each stream was when the group's last followed it, if it has moved since. */
+  private readonly bases = new Map<Hash, Progress>();
+  /** The commit that the application has got to within an event. The group's cursor stays before it. */
+  handling: { readonly stream: Hash; readonly position: bigint } | null = null;
+
   constructor(private readonly kept: Cursors) {
     super();
     const saved = kept.saved();
@@ -60,8 +69,24 @@ export class SessionCursors extends Cursors {
   }
 
   move(stream: Hash, after: Progress): void {
-    this.kept.set(stream, merged(this.progress(stream), this.kept.progress(stream), after));
+    if (!this.bases.has(stream)) this.bases.set(stream, this.progress(stream));
     this.set(stream, after);
+  }
+
+  confirm(): void {
+    const { bases, handling, kept } = this;
+    for (const [stream, base] of bases) {
+      const isPartial = handling?.stream === stream;
+      const handled = isPartial ? rewound(this.progress(stream), handling.position) : this.progress(stream);
+      kept.set(stream, merged(base, kept.progress(stream), handled));
+      if (isPartial) bases.set(stream, handled);
+      else bases.delete(stream);
+    }
+  }
+
+  override rewind(stream: Hash, position: bigint): void {
+    super.rewind(stream, position);
+    if (this.bases.has(stream)) this.bases.set(stream, rewound(this.bases.get(stream), position));
   }
 }
 
@@ -74,9 +99,15 @@ export class GroupCursors {
   private readonly rewinds = new Map<Hash, bigint>();
 
   openSession(): SessionCursors {
+    this.confirm();
     this.isCleared = false;
     this.session = new SessionCursors(this.kept);
     return this.session;
+  }
+
+  /** Counts the last event as handled. */
+  confirm(): void {
+    this.session?.confirm();
   }
 
   /** An open session goes on with its own, or it would repeat itself. */
@@ -87,7 +118,7 @@ export class GroupCursors {
   /** Has `stream` delivered again from `position`. */
   rewind(stream: Hash, position: bigint): void {
     this.rewinds.set(stream, smaller(position, this.rewinds.get(stream) ?? position));
-    for (const cursors of [this.kept, this.session]) cursors?.set(stream, rewound(cursors.progress(stream), position));
+    for (const cursors of [this.kept, this.session]) cursors?.rewind(stream, position);
   }
 
   /** Takes on what another process has read. */

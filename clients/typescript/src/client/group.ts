@@ -1,9 +1,10 @@
-import { NO_TURN, saltNotBefore, signEntry, takesTurn, tightensHistory } from "../rules/entry.js";
+import { authorHash, NO_TURN, saltNotBefore, signEntry, takesTurn, tightensHistory } from "../rules/entry.js";
 import { hash } from "../rules/hashes.js";
 import { SecretKey } from "../rules/keys.js";
 import { contentFits, LIMITS } from "../rules/limits.js";
 import type { InviteLink } from "../rules/link.js";
 import type { Row } from "../rules/map.js";
+import { type Marker, mergeMarkers } from "../rules/markers.js";
 import { indexOf } from "../rules/positions.js";
 import { newest } from "../rules/window.js";
 import type { Chain } from "../verify/chain.js";
@@ -37,6 +38,7 @@ import {
 } from "./errors.js";
 import { keepKeys, supplyKeys } from "./keys.js";
 import type { Lost } from "./losses.js";
+import { Outbox } from "./outbox/outbox.js";
 import { OwnerCalls } from "./owner-calls.js";
 import { GroupReader } from "./reader.js";
 import { repeat, surviving } from "./repeat.js";
@@ -44,6 +46,7 @@ import { isAboutTime, Requester } from "./requester.js";
 import { GroupRouter } from "./router.js";
 import { readSaved, writeSaved } from "./saved.js";
 import { Follower, type GroupParts, type Session, type View } from "./session.js";
+import { Keeper, type Store } from "./store.js";
 import { never } from "./timing.js";
 import { Turns } from "./turns.js";
 import { type Leaving, Writes } from "./writes.js";
@@ -54,7 +57,11 @@ const CORRECTIONS_MAX = 5;
 /** One user's way into one group. The group-wide stream's id is `id`. */
 export class Group extends OwnerCalls {
   protected readonly parts: GroupParts;
+  /** Writes that outlast outages and restarts. */
+  readonly outbox: Outbox;
   private readonly writes: Writes;
+  /** @internal How far the user has read, on this device or another. See `Client.inbox`. */
+  markers: readonly Marker[] = [];
   /** Writes that are made together share the snapshot that sets the clock. */
   private readonly timing: Turns;
   /** Ends with the last write that takes a turn. */
@@ -84,8 +91,14 @@ export class Group extends OwnerCalls {
       user.timeLimitMs,
     );
     const cursors = new GroupCursors();
-    this.parts = { user, directory, requester, reader: new GroupReader(requester, cursors), cursors };
-    directory.crossed = (old, next) => this.parts.reader.crossLoss(old, next);
+    const keeper = new Keeper({ merge: (stored) => this.merge(stored), write: () => this.saveHandled() });
+    const reached = () => this.outbox.hasten();
+    this.parts = { user, directory, requester, reader: new GroupReader(requester, cursors), cursors, keeper, reached };
+    this.outbox = new Outbox(this, this.parts);
+    directory.crossed = (old, next) => {
+      this.parts.reader.crossLoss(old, next);
+      this.outbox.hasten();
+    };
   }
 
   static restore(user: User, text: string): Group {
@@ -97,11 +110,31 @@ export class Group extends OwnerCalls {
     reader.restore(saved);
     group.parts.requester.losses.merge(saved.losses);
     cursors.merge(saved);
+    group.outbox.saved.merge(saved.outbox);
+    group.markers = saved.markers;
     return group;
   }
 
-  /** What to store between runs: the chain, the verified heads, receipts, how far events were delivered, and the user's own last entries. No key. */
+  /** What to store between runs: the chain, the verified heads, receipts, how far events were delivered, the outbox, and the user's own last entries. No key. */
   save(): string {
+    this.parts.cursors.confirm();
+    return this.saveHandled();
+  }
+
+  /** Has `persist`, the outbox and a session's `texts` keep the state in `store`. Whatever waits in the outbox is sent. */
+  keepIn(store: Store): void {
+    this.parts.keeper.store = store;
+    this.outbox.wake();
+  }
+
+  /** Merges what is in the store, and puts `save()` in its place. Calls that overlap share a write. */
+  persist(): Promise<void> {
+    this.parts.cursors.confirm();
+    return this.parts.keeper.persist();
+  }
+
+  /** An event that the application may still be handling does not count as delivered in this. */
+  private saveHandled(): string {
     const { directory, reader, cursors } = this.parts;
     return writeSaved({
       group: this.id,
@@ -111,6 +144,8 @@ export class Group extends OwnerCalls {
       ...reader.saved(),
       ...cursors.saved(),
       losses: this.parts.requester.losses.saved(),
+      outbox: this.outbox.saved.all(),
+      markers: this.markers,
     });
   }
 
@@ -122,6 +157,9 @@ export class Group extends OwnerCalls {
   merge(text: string): void {
     const saved = readSaved(text);
     if (saved.group !== this.id) throw new RangeError("that is another group's saved state");
+    this.outbox.saved.merge(saved.outbox);
+    this.outbox.start();
+    this.markers = mergeMarkers(this.markers, saved.markers);
     try {
       if (saved.chain.records.length > 0) this.parts.directory.learn(saved.chain);
     } catch (error) {
@@ -236,9 +274,12 @@ export class Group extends OwnerCalls {
   /**
    * Those of the user's last 256 commits, within 64 KiB, that a declared loss has taken as far as this client has heard.
    * They come in the order to `repeat` them in: messages last, so that bans and purges close their doors first.
+   * The outbox repeats its own, so those are left out.
    */
   lost(): Lost[] {
-    return this.chain ? this.parts.requester.losses.lost(this.chain) : [];
+    const repeated = new Set(this.outbox.saved.all().map((item) => item.authorHash));
+    const lost = this.chain ? this.parts.requester.losses.lost(this.chain) : [];
+    return lost.filter(({ addressed }) => !repeated.has(authorHash(addressed.entry)));
   }
 
   /**

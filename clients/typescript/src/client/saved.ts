@@ -1,6 +1,7 @@
 // What `Group.save` writes.
 
 import { base64urlnopad } from "@scure/base";
+import { Marker } from "../rules/markers.js";
 import { vouched } from "../verify/statement.js";
 import { bool, decode, encode, type Infer, list, pair, struct, u8, u32, u64 } from "../wire/bcs.js";
 import { Head } from "../wire/entries.js";
@@ -9,6 +10,7 @@ import { ChainPart, Hint } from "../wire/records.js";
 import { Hash, Key, signed } from "../wire/state.js";
 import { Silence } from "./corroboration.js";
 import { SavedLosses } from "./losses.js";
+import { SavedItems } from "./outbox/items.js";
 import { Cursor, cursorAt } from "./progress.js";
 import { Held } from "./receipts.js";
 
@@ -25,7 +27,13 @@ const proven = {
   unused: u32,
   silences: list(pair(Key, Silence)),
 };
-const Saved = struct({ ...proven, left: list(pair(Hash, Cursor)), losses: SavedLosses });
+const Saved = struct({
+  ...proven,
+  left: list(pair(Hash, Cursor)),
+  losses: SavedLosses,
+  outbox: SavedItems,
+  markers: list(Marker),
+});
 /** Written by release 0.4.0. */
 const Version4 = struct(proven);
 const NO_LOSSES: SavedLosses = { numberings: [], aside: [], own: [] };
@@ -78,7 +86,7 @@ function withoutStatements(old: Infer<typeof Version3>): Saved {
 }
 
 function fromVersion4(old: Infer<typeof Version4>): Saved {
-  return { ...old, left: cursorsAt(old.left), losses: NO_LOSSES };
+  return { ...old, left: cursorsAt(old.left), losses: NO_LOSSES, outbox: [], markers: [] };
 }
 
 function cursorsAt(positions: readonly (readonly [Hash, bigint])[]): [Hash, Cursor][] {

@@ -17,11 +17,14 @@ import type { GroupCursors, SessionCursors } from "./cursors.js";
 import type { Directory, User } from "./directory.js";
 import { Blocked, Declined, Forked, Full, Incompatible, Refused, Unreachable } from "./errors.js";
 import type { Terms, Won } from "./exchange.js";
+import { newestOf } from "./newest.js";
 import { type Cursor, cursorAfter, cursorAt, isDue, left, pageMode, renumbered, smaller } from "./progress.js";
 import type { GroupReader } from "./reader.js";
 import type { Reply, Requester } from "./requester.js";
 import { SpotChecks } from "./spot-check.js";
 import { type Start, startOf } from "./start.js";
+import type { Keeper } from "./store.js";
+import { type Text, textsOf } from "./texts.js";
 import { backoffMs, sleep, within } from "./timing.js";
 
 /** Of each stream's gap, with the snapshot. The rest is paged, since a snapshot is of no use until all of it has come. */
@@ -44,6 +47,8 @@ export type Event =
       readonly end: bigint;
       readonly state: StreamState;
     }
+  /** With `newestFirst`, the newest messages of a long gap, ahead of it. They come again as `Commits`, in their turn. */
+  | { readonly kind: "Newest"; readonly stream: Hash; readonly commits: readonly Commit[] }
   /** Everything up to the last snapshot has been delivered. */
   | { readonly kind: "CaughtUp" }
   /** The user has left it, or the next snapshot has it as `disputed`. */
@@ -70,6 +75,8 @@ export interface View {
   readonly screen?: number;
   /** `Messages` skips comings and goings with proof, and `Heads` all but first screens. The default is `Full`. */
   readonly mode?: TailMode;
+  /** Shows the last `screen` messages of each long gap before any is filled. It costs one request for each. */
+  readonly newestFirst?: boolean;
   /** Closes the session, also while it is being opened. */
   readonly signal?: AbortSignal;
 }
@@ -80,6 +87,9 @@ export interface GroupParts {
   readonly requester: Requester;
   readonly reader: GroupReader;
   readonly cursors: GroupCursors;
+  readonly keeper: Keeper;
+  /** Is told that a session has reached the authority. */
+  reached(): void;
   /** Those of the open session. */
   spotChecks?: SpotChecks;
 }
@@ -88,6 +98,11 @@ export interface GroupParts {
 export interface Session extends AsyncIterable<Event> {
   /** What the session opened with. Its `refusals` tell which of a link's circles were not joined. */
   readonly snapshot: Snapshot;
+  /**
+   * Only the text messages, in place of the events. Each counts as delivered once the next is asked for, and the group's
+   * `Store` is kept up to date. So after a crash the last few come again, and none is missed.
+   */
+  texts(): AsyncIterable<Text>;
   /** Makes the next spot check at once. */
   spotCheck(): void;
   /** Opens the tail again at once, for an application that knows its connection may be dead. */
@@ -115,6 +130,7 @@ export class Follower {
   private readonly cursors: SessionCursors;
   private readonly mode: TailMode;
   private readonly screen: Window;
+  private readonly isNewestFirst: boolean;
   private readonly followed = new Map<Hash, StreamState>();
   private opened: Opened | null = null;
   /** The last snapshot's first screens of messages. */
@@ -136,6 +152,7 @@ export class Follower {
     for (const [stream, { messages }] of this.cursors.saved().cursors) this.delivered.set(stream, messages);
     this.mode = view.mode ?? "Full";
     this.screen = (this.mode === "Full" ? newest : newestMessages)(view.screen ?? 50);
+    this.isNewestFirst = (view.newestFirst ?? false) && this.mode !== "Heads";
     this.spotChecks = new SpotChecks(parts, () => this.wake());
     parts.spotChecks = this.spotChecks;
     reader.tailing = true;
@@ -169,6 +186,7 @@ export class Follower {
       return ask((stream) => ({ ...this.windowOf(stream), count: 0 }));
     });
     this.opened = opened;
+    this.parts.reached();
     this.announcedTenure ??= opened.value.chain.current.number;
     if (this.round.signal.aborted) opened.hangUp();
     this.screens.clear();
@@ -204,10 +222,12 @@ export class Follower {
     if (!isResumed) {
       const starts = streams.map((view) => [view.state.head.stream, this.start(view).cursor] as const);
       for (const [stream, cursor] of starts) this.cursors.move(stream, cursor);
+      this.cursors.confirm();
     }
     const events = this.handOver(this.events(first, isResumed));
     return {
       snapshot: first.value.answer,
+      texts: () => textsOf(events, this.cursors, this.parts.keeper),
       spotCheck: () => this.spotChecks.hasten(),
       reconnect: () => {
         this.parts.user.links.transport.forgetConnections?.();
@@ -260,6 +280,7 @@ export class Follower {
     for await (const pending of events) {
       if (this.closed.signal.aborted) return;
       yield typeof pending === "function" ? pending() : pending;
+      this.cursors.confirm();
     }
   }
 
@@ -357,6 +378,8 @@ export class Follower {
       return { kind: "Snapshot", snapshot };
     };
     yield* this.announce();
+    const gaps = starts.filter(({ kind }) => this.isNewestFirst && kind !== "First");
+    yield* newestOf(gaps, this.screen.count, this.parts.reader, this.round.signal);
     for (const { view, cursor } of starts) {
       const [{ state, numbering }, screen] = [view, this.screens.get(view.state.head.stream)];
       let next = this.nextOf(cursor);

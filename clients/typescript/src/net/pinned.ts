@@ -1,4 +1,4 @@
-// The Node transport. Only it and its dialler import from Node. It is exported as "guildhall/node".
+// The Node transport.
 
 import { once } from "node:events";
 import * as http2 from "node:http2";

@@ -1,0 +1,176 @@
+// One round of the outbox: find out what became of the entries that have left, sign the next, store them, send them.
+//
+// The store always has the only signing of an item that can still land. So a crash at any moment, or a second process,
+// doubles nothing.
+
+import { authorHash, circleOf, entryDigest } from "../../rules/entry.js";
+import { LIMITS } from "../../rules/limits.js";
+import { positionIn } from "../../rules/positions.js";
+import type { Commit } from "../../verify/slots.js";
+import type { Snapshot, StreamView } from "../../verify/snapshot.js";
+import type { Addressed } from "../../wire/entries.js";
+import { type Hash, ZERO } from "../../wire/state.js";
+import type { Group } from "../group.js";
+import { smaller } from "../progress.js";
+import type { GroupParts } from "../session.js";
+import { type Item, type Items, isWaiting, type Waiting } from "./items.js";
+import { afterRefusal, afterSearch, batchLength, UNSIGNED } from "./rules.js";
+
+const isSigned = ({ addressed }: Waiting) => addressed.entry.deadline !== UNSIGNED;
+const isCreation = ({ addressed }: Waiting) => addressed.entry.content.kind === "Create";
+
+export function unsigned({ stream, entry }: Addressed): Addressed {
+  return { stream, entry: { ...entry, deadline: UNSIGNED } };
+}
+
+function byStream(items: readonly Waiting[]): Waiting[][] {
+  const streams = new Set(items.map(({ stream }) => stream));
+  return [...streams].map((stream) => items.filter((item) => item.stream === stream));
+}
+
+function viewOf({ streams }: Snapshot, stream: Hash | undefined): StreamView | undefined {
+  return streams.find(({ state }) => state.head.stream === stream);
+}
+
+/** Waits for all, so that no round overlaps the next. */
+async function all(tasks: readonly Promise<void>[]): Promise<void> {
+  await Promise.allSettled(tasks);
+  await Promise.all(tasks);
+}
+
+export class Courier {
+  constructor(
+    private readonly group: Group,
+    private readonly parts: GroupParts,
+    private readonly items: Items,
+  ) {}
+
+  get hasWork(): boolean {
+    return this.items.all().some((item) => this.mayBeLost(item) || isWaiting(item));
+  }
+
+  async round(): Promise<void> {
+    const { group, items } = this;
+    if (this.waiting().some(isSigned) || items.all().some((item) => this.mayBeLost(item))) await this.review();
+    const { requester, reader, keeper } = this.parts;
+    const isPlaced = (item: Waiting) => isCreation(item) || reader.heads.has(item.stream);
+    if (!requester.time.isKnown || !this.waiting().every(isPlaced)) await group.snapshot();
+    const deadline = requester.deadline();
+    for (const item of this.batches().flat()) if (!isSigned(item)) this.sign(item, deadline);
+    const batches = this.batches();
+    await keeper.persist();
+    // What the merge has replaced is another process's to send, or is for the next round.
+    await all(batches.map((batch) => this.send(batch.filter((item) => items.get(item.id) === item))));
+    await keeper.persist();
+  }
+
+  private mayBeLost({ status }: Item): boolean {
+    return status.kind === "Sent" && this.group.chain?.continues(status.record) === false;
+  }
+
+  private waiting(): Waiting[] {
+    return this.items.all().filter(isWaiting);
+  }
+
+  private batches(): Waiting[][] {
+    const length = (queue: Waiting[]) => batchLength(queue.map(({ addressed }) => addressed.entry.deadline));
+    return byStream(this.waiting()).map((queue) => queue.slice(0, Math.min(length(queue), LIMITS.entries)));
+  }
+
+  private sign(item: Waiting, deadline: number): void {
+    const [{ id, chain }, { key }, { content, annex }] = [this.group, this.parts.user, item.addressed.entry];
+    const signer = key.signerOf(content, false);
+    const entry = { ...item.addressed.entry, deadline, annex: { ...annex, signer } };
+    const stream = isCreation(item) ? circleOf(id, entry) : item.stream;
+    const signature = key.sign(entryDigest(id, stream, entry));
+    const head = this.parts.reader.heads.get(stream);
+    const tenure = head && chain?.tenures[head.tenure];
+    const known = tenure ? positionIn(tenure, head.position) : 0n;
+    const since = item.signings > 0 ? smaller(item.since, known) : known;
+    const addressed = { stream, entry: { ...entry, signature } };
+    this.items.change(item, { stream, addressed, since, signings: item.signings + 1 });
+  }
+
+  private async send(batch: readonly Waiting[]): Promise<void> {
+    if (batch.length === 0) return;
+    // If a loss comes meanwhile, the next round finds out on which side of it each commit lies.
+    const record = this.group.chain?.current.record ?? ZERO;
+    const results = await this.group.submit(batch.map(({ addressed }) => addressed));
+    for (const [at, item] of batch.entries()) {
+      const result = results[at] ?? "Unsettled";
+      if (typeof result !== "string") {
+        this.items.change(item, { status: { kind: "Sent", record, position: result.position }, addressed: null });
+      } else if (afterRefusal(result) === "Sign") {
+        this.items.change(item, { addressed: unsigned(item.addressed) });
+      } else if (afterRefusal(result) === "Fail") {
+        // Those bytes could land if the user joined.
+        const addressed = result === "NotMember" ? item.addressed : unsigned(item.addressed);
+        this.items.change(item, { status: { kind: "Refused", refusal: result }, addressed });
+      }
+    }
+  }
+
+  private async review(): Promise<void> {
+    await this.parts.keeper.persist();
+    const { directory } = this.parts;
+    const { breaks } = directory;
+    const snapshot = await this.group.snapshot();
+    // A snapshot from before a loss says nothing of what is there now.
+    if (breaks !== directory.breaks) return this.review();
+    this.takeBackLost(snapshot);
+    await all(byStream(this.waiting().filter(isSigned)).map((queue) => this.search(queue, snapshot)));
+  }
+
+  private takeBackLost(snapshot: Snapshot): void {
+    const [{ chain }, { losses }] = [this.group, this.parts.requester];
+    if (!chain) return;
+    const kept = new Map(losses.lost(chain).map((lost) => [authorHash(lost.addressed.entry), lost]));
+    for (const item of this.items.all()) {
+      const { status, stream } = item;
+      if (status.kind !== "Sent" || !this.mayBeLost(item)) continue;
+      const lost = kept.get(item.authorHash);
+      if (lost) {
+        losses.dismiss(lost);
+        this.items.change(item, { status: { kind: "Waiting" }, addressed: lost.addressed });
+      } else {
+        const isThere = chain.has(status.record) && viewOf(snapshot, stream)?.numbering.has(status.position) !== false;
+        this.items.change(item, { status: isThere ? { ...status, record: chain.current.record } : { kind: "Lost" } });
+      }
+    }
+  }
+
+  private async search(queue: readonly Waiting[], snapshot: Snapshot): Promise<void> {
+    const view = viewOf(snapshot, queue[0]?.stream);
+    const found = view ? await this.commitsOf(queue, view) : new Map<Hash, Commit>();
+    // Leaving and coming back meanwhile would have hidden pages without a word.
+    const after = view && (await this.group.read(view.state.head.stream, { kind: "From", start: 0n, count: 0 }));
+    for (const item of queue) {
+      const commit = found.get(item.authorHash);
+      const record = commit && this.group.chain?.tenures[commit.header.tenure]?.record;
+      if (record) {
+        const { stream, entry, position, header } = commit;
+        if (entry) this.parts.requester.losses.noteOwn(record, position, header.time, item.addressed);
+        this.items.change(item, { stream, status: { kind: "Sent", record, position }, addressed: null });
+        continue;
+      }
+      const isWhole = after ? after.numbering.position(after.member.floor) <= item.since : isCreation(item);
+      const step = afterSearch(item.addressed.entry.deadline, snapshot.statement.value.time, isWhole);
+      if (step === "Keep") continue;
+      const status = step === "Fail" ? ({ kind: "Unknown" } as const) : item.status;
+      this.items.change(item, { status, addressed: unsigned(item.addressed) });
+    }
+  }
+
+  /** By their author hashes. */
+  private async commitsOf(queue: readonly Waiting[], { state }: StreamView): Promise<Map<Hash, Commit>> {
+    const entries = queue.map(({ addressed }) => addressed.entry);
+    const [wanted, found] = [new Set(queue.map((item) => item.authorHash)), new Map<Hash, Commit>()];
+    const latest = Math.max(...entries.map(({ deadline }) => deadline));
+    const pages = entries.every(({ content }) => content.kind === "Message") ? "messages" : "pages";
+    for await (const page of this.group[pages](state.head.stream, queue.map(({ since }) => since).reduce(smaller))) {
+      for (const commit of page) if (wanted.has(commit.header.author)) found.set(commit.header.author, commit);
+      if (found.size === wanted.size || page.some(({ header }) => header.time > latest)) break;
+    }
+    return found;
+  }
+}

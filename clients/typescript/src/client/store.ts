@@ -1,0 +1,40 @@
+// Keeping a group's state in the application's storage.
+
+/** Where one group's state is kept between runs. `FileStore`, from "guildhall/node", is one. */
+export interface Store {
+  read(): Promise<string | null>;
+  /**
+   * Durably replaces what is stored by what `change` makes of it. No other process's update may come between the two:
+   * an IndexedDB transaction ensures that, and `localStorage` does not.
+   */
+  update(change: (stored: string | null) => string): Promise<void>;
+}
+
+interface State {
+  merge(stored: string): void;
+  write(): string;
+}
+
+export class Keeper {
+  store: Store | null = null;
+  /** As this process last wrote it, so that it need not be merged. */
+  private written: string | null = null;
+  private last: Promise<unknown> = Promise.resolve();
+  /** The update that has yet to begin, which all who ask meanwhile share. */
+  private next: Promise<void> | null = null;
+
+  constructor(private readonly state: State) {}
+
+  persist(): Promise<void> {
+    this.next ??= this.last.then(() => {
+      this.next = null;
+      return this.store?.update((stored) => {
+        if (stored !== null && stored !== this.written) this.state.merge(stored);
+        this.written = this.state.write();
+        return this.written;
+      });
+    });
+    this.last = this.next.catch(() => {});
+    return this.next;
+  }
+}
