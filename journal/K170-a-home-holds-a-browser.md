@@ -1,10 +1,16 @@
 # K170: a home can keep a browser from the authority
 
-**Open, and no fix was tried.** Found by a second reader, a model, among the promises, where it had been written as an exception. Shown against mock servers only.
+**Narrowed.** A link of version 3 ends with the web address on the authority's card. The TypeScript client asks there for the chain when its home fails it, and then calls the address that the card itself has.
+The page waits 3 s for its registration, and lets it go on beside the join. It no longer asks for the chain before it joins, which saves every visit a round trip.
+
+**What remains.** A browser cannot reach an authority with no web listener. A newcomer is also held if the server that the link names has since gone for good.
+
+The link's address is unsigned, so it stands for no server. Had it been filed under the authority's key, whoever wrote a link would have been sent the user's signed reads, and could have relayed them and read the answers.
+It is no witness either, so a join whose home works makes no request there. The members' homes could be named too, which would cover a server that has gone, but the answer to `Homes` has no web addresses.
+
+ Found by a second reader, a model, among the promises, where it had been written as an exception. Shown against mock servers only.
 
 **Cause.** A browser can call only web addresses, and a link's hints have none. It learns the authority's from the card that comes with the chain, and a newcomer can ask only their home for that.
 So a silent home leaves them with `Unreachable`. An authority with no web listener cannot be reached by a browser at all.
 
-**Left to try.** Web addresses in links, which is a new format of link.
-
-**Test.** The expected failure in `clients/typescript/test/browsers.test.ts`. Its control, a client that can call any address, gets through.
+**Tests.** `clients/typescript/test/browsers.test.ts`, which also shows that a link with no web address still ends in `Unreachable`. In Chromium, against real servers: `web/test/outages.test.ts` and `trust.test.ts`.

@@ -1,20 +1,36 @@
 // A client that can call only web addresses, against mock servers in virtual time.
 
 import assert from "node:assert/strict";
+import { test } from "node:test";
 import { Client, type Transport, Unreachable } from "../src/index.js";
-import { knownBug } from "./known.js";
+import { decodeMessage } from "../src/wire/bcs.js";
+import { Request } from "../src/wire/requests.js";
 import { type Answer, authority, chainFrame, home, id, scene } from "./scene.js";
 
-knownBug("K170: the home kept a browser from the authority")(
-  "a newcomer's browser finds the authority although its home is silent",
-  async (context) => {
-    const source: Answer = (address) => (address[0] === "h" ? null : chainFrame(0));
-    const { key, transport, settled } = await scene(context, () => null, {}, source);
-    const locate = (transport: Transport) =>
-      settled(new Client({ key, transport, home: { ...home, web: "h1" } }).group(id, [authority]).locate());
-    assert.ok(!((await locate(transport)) instanceof Error));
-    const found = await locate({ ...transport, addresses: ({ web }) => (web ? [web] : []) });
-    assert.ok(!(found instanceof Unreachable), "K170: the home kept a browser from the authority");
-    assert.ok(!(found instanceof Error));
-  },
-);
+test("a newcomer's browser finds the chain although its home is silent, and tells a link's address nothing", async (context) => {
+  const source: Answer = (address) => (address[0] === "h" ? null : chainFrame(0));
+  const { key, transport: any, settled } = await scene(context, () => null, {}, source);
+  const asked = new Set<string>();
+  const transport: Transport = {
+    addresses: ({ web }) => (web ? [web] : []),
+    call(call) {
+      if (call.address === "w1") asked.add(decodeMessage(Request, call.body.subarray(1)).kind);
+      return any.call(call);
+    },
+  };
+  const invited = (web: string | null) =>
+    new Client({ key, transport, home: { ...home, web: "h1" } }).invited({
+      group: id,
+      tenure: 0,
+      hints: [authority],
+      invites: [],
+      last: id,
+      web,
+    });
+  assert.ok((await settled(invited(null).locate())) instanceof Unreachable);
+  const group = invited("w1");
+  assert.ok(!((await settled(group.locate())) instanceof Error));
+  // No card names that address.
+  assert.ok((await settled(group.snapshot())) instanceof Unreachable);
+  assert.deepEqual([...asked], ["Chain"]);
+});

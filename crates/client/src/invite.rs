@@ -98,6 +98,7 @@ impl Group {
             hints,
             invites,
             last: directory.wanted.or(directory.last()),
+            web: directory.card.as_ref().and_then(|card| card.value.web.clone()),
         }
     }
 }

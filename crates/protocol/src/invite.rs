@@ -12,8 +12,8 @@ use crate::{
     DecodeError, GroupId, Hash, PublicKey, SecretKey, StreamId, Tag, bounded, encode, hash,
 };
 
-/// The versions of invite links, which outlive releases: without and with a record's hash at the end.
-const LINK_VERSIONS: [u8; 2] = [1, 2];
+/// The versions of invite links, which outlive releases: each adds one field at the end.
+const LINK_VERSIONS: [u8; 3] = [1, 2, 3];
 const SCHEME: &str = "guildhall:";
 const CHECK_BYTES: usize = 4;
 const LINK_BYTES_MAX: usize = 64 << 10;
@@ -85,6 +85,10 @@ pub struct InviteLink {
     /// good enough either. Links of release 0.2.0 and before have none.
     #[serde(default)]
     pub last: Option<Hash>,
+    /// Where a browser, which can call no hint, may ask for the chain. Nobody has signed it, so it
+    /// is asked for nothing else. Only a link with `last` has one.
+    #[serde(default)]
+    pub web: Option<String>,
 }
 
 /// Text that is not an invite link or a server's address.
@@ -125,10 +129,12 @@ fn other_version(digits: &str) -> Option<u8> {
 
 impl InviteLink {
     fn digits(&self) -> String {
-        let Self { group, tenure, hints, invites, last } = self;
-        let version = LINK_VERSIONS[usize::from(last.is_some())];
+        let Self { group, tenure, hints, invites, last, web } = self;
+        let web = last.and(web.as_ref());
+        let version = LINK_VERSIONS[usize::from(last.is_some()) + usize::from(web.is_some())];
         let mut bytes = encode(&(version, group, tenure, hints, invites));
         bytes.extend(last.iter().flat_map(|last| last.0));
+        bytes.extend(web.iter().flat_map(encode));
         bytes.extend(check(&bytes));
         BASE64URL_NOPAD.encode(&bytes)
     }
@@ -136,15 +142,15 @@ impl InviteLink {
     /// The link that `bytes` start with, if its checksum turns out to be right.
     fn at_start(bytes: &[u8]) -> Option<Self> {
         let room = &mut { usize::MAX };
-        let ((group, tenure, hints, invites), last) = match bytes.split_first()? {
-            (&version, body) if version == LINK_VERSIONS[0] => {
-                (decode_prefix(body, room).ok()?.0, None)
-            }
-            (_, body) => {
-                decode_prefix(body, room).map(|((start, last), _)| (start, Some(last))).ok()?
-            }
-        };
-        Some(Self { group, tenure, hints, invites, last })
+        let (&version, body) = bytes.split_first()?;
+        let ((group, tenure, hints, invites), last, web) = match version {
+            1 => decode_prefix(body, room).map(|(start, _)| (start, None, None)),
+            2 => decode_prefix(body, room).map(|((start, last), _)| (start, Some(last), None)),
+            _ => decode_prefix(body, room)
+                .map(|((start, last, web), _)| (start, Some(last), Some(web))),
+        }
+        .ok()?;
+        Some(Self { group, tenure, hints, invites, last, web })
     }
 }
 
@@ -178,6 +184,7 @@ impl FromStr for InviteLink {
         }
         let fits = link.hints.len() <= HINTS_MAX
             && link.hints.iter().all(Hint::within_limits)
+            && link.web.as_ref().is_none_or(|web| web.len() <= ADDRESS_BYTES_MAX)
             && link.invites.len() <= ENTRIES_MAX;
         fits.then_some(link).ok_or(LinkError::TooLarge)
     }

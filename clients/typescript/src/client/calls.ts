@@ -199,5 +199,12 @@ function linkWith(
   const authority = directory.card?.value.hint ?? directory.hints.find(({ server }) => server === current.server);
   const all = [authority ?? [], user.homeHint ?? [], homes].flat();
   const hints = all.filter((hint, at) => all.findIndex(({ server }) => server === hint.server) === at);
-  return formatLink({ group, tenure: current.number, hints: hints.slice(0, LIMITS.hints), invites, last });
+  return formatLink({
+    group,
+    tenure: current.number,
+    hints: hints.slice(0, LIMITS.hints),
+    invites,
+    last,
+    web: directory.card?.value.web ?? null,
+  });
 }

@@ -3,7 +3,7 @@ import { hash } from "../rules/hashes.js";
 import { KeyError, Keyring } from "../rules/keyring.js";
 import type { SecretKey } from "../rules/keys.js";
 import { fits, LIMITS } from "../rules/limits.js";
-import { isValidHint, parseLink } from "../rules/link.js";
+import { type InviteLink, isValidHint, parseLink } from "../rules/link.js";
 import type { Phrase } from "../rules/phrase.js";
 import type { Note } from "../wire/keys.js";
 import type { Charter, Hint } from "../wire/records.js";
@@ -223,8 +223,13 @@ export class Client {
   /** Joins by a pasted invite link. Throws `Refused` if that leaves the user outside the group. */
   async join(pasted: string, view?: View): Promise<{ group: Group; session: Session }> {
     const link = parseLink(pasted);
-    const group = new Group(this.user, link.group, [], link);
+    const group = this.invited(link);
     return { group, session: await group.join(link, view) };
+  }
+
+  /** The group of a link, with no request yet. */
+  invited(link: InviteLink): Group {
+    return new Group(this.user, link.group, link.hints, link);
   }
 
   group(id: Hash, hints: readonly Hint[] = []): Group {

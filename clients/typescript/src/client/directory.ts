@@ -10,7 +10,7 @@ import { Chain, verifyCard } from "../verify/chain.js";
 import type { Verified } from "../verify/verified.js";
 import type { Card, ChainPart, Hint } from "../wire/records.js";
 import type { Lookup, Request } from "../wire/requests.js";
-import type { Hash, Key, Signed } from "../wire/state.js";
+import { type Hash, type Key, type Signed, ZERO } from "../wire/state.js";
 import type { Silence } from "./corroboration.js";
 import type { Dispatcher } from "./dispatcher.js";
 import { Behind, errorFor, OtherBranch } from "./errors.js";
@@ -42,6 +42,8 @@ export class Directory {
   readonly silences = new Map<Key, Silence>();
   chain: Chain | null = null;
   hints: readonly Hint[] = [];
+  /** A link's address for browsers. */
+  private web: string | null = null;
   /** A chain must reach this tenure to be of use. */
   private leastTenure = 0;
   /** Nor is it of use while it lacks this record, which a link names. */
@@ -69,7 +71,8 @@ export class Directory {
   ) {}
 
   /** Takes no chain that is older than `link`, or on another branch. */
-  want({ tenure, last = null }: Pick<InviteLink, "tenure" | "last">): void {
+  want({ tenure, last = null, web = null }: Pick<InviteLink, "tenure" | "last" | "web">): void {
+    this.web = web;
     [this.leastTenure, this.wanted] = [tenure, last && this.chain?.has(last) ? null : last];
   }
 
@@ -199,12 +202,18 @@ export class Directory {
   async locate(): Promise<Chain> {
     const { home } = this.user;
     const errors: Error[] = [];
-    for (const link of [...(home ? [home] : []), ...this.sourceLinks()]) {
+    for (const link of [...(home ? [home] : []), ...this.searchLinks()]) {
       const failed = await this.askOnce(link);
       if (failed.length === 0 && this.usable) return this.usable;
       errors.push(...failed);
     }
     throw errorFor(errors);
+  }
+
+  /** Whom to ask for the chain. A link's web address stands for no server, so it gets no signed request and no say. */
+  searchLinks(): Link[] {
+    const web = this.user.links.to(ZERO, [{ server: ZERO, web: this.web }]);
+    return [...this.sourceLinks(), ...(web.addresses.length > 0 ? [web] : [])];
   }
 
   sourceLinks(): Link[] {

@@ -106,7 +106,7 @@ export class Errands {
     const { signal } = this.renew();
     const inUse = router.authority?.addresses.join();
     const sources = [
-      ...directory.sourceLinks().filter((it) => it.addresses.join() !== inUse),
+      ...directory.searchLinks().filter((it) => it.addresses.join() !== inUse),
       ...(user.home ? [user.home] : []),
     ];
     const [link, began] = [sources[index], performance.now()];

@@ -72,7 +72,7 @@ export class Group extends OwnerCalls {
     user: User,
     readonly id: Hash,
     hints: readonly Hint[],
-    link: Pick<InviteLink, "tenure" | "last"> = { tenure: 0 },
+    link: Pick<InviteLink, "tenure" | "last" | "web"> = { tenure: 0 },
   ) {
     super();
     encode(Hash, id);

@@ -2,7 +2,7 @@
 
 import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { base64urlnopad } from "@scure/base";
-import { encode, type Infer, list, pair, Reader, struct, u8, u32 } from "../wire/bcs.js";
+import { encode, type Infer, list, pair, Reader, string, struct, u8, u32 } from "../wire/bcs.js";
 import { Hint } from "../wire/records.js";
 import { Hash } from "../wire/state.js";
 import { hash } from "./hashes.js";
@@ -12,13 +12,13 @@ const Start = struct({ group: Hash, tenure: u32, hints: list(Hint), invites: lis
 
 /**
  * `invites` pairs each stream with its invite's secret seed. `last` is the hash of the chain's last record when the
- * link was made. Links of release 0.2.0 and before have none.
+ * link was made. Links of release 0.2.0 and before have none. `web` is where a browser may ask for the chain.
  */
-export type InviteLink = Infer<typeof Start> & { readonly last?: Hash | null };
+export type InviteLink = Infer<typeof Start> & { readonly last?: Hash | null; readonly web?: string | null };
 
 const Body = pair(u8, Start);
-/** Without and with `last` at the end. */
-const LINK_VERSIONS = [1, 2];
+/** The second adds `last` at the end, and the third `web`. */
+const LINK_VERSIONS = [1, 2, 3];
 const SCHEME = "guildhall:";
 const CHECKSUM_BYTES = 4;
 
@@ -42,7 +42,9 @@ function digitsOf(body: Uint8Array): string {
 }
 
 export function formatLink(link: InviteLink): string {
-  return SCHEME + digitsOf(concatBytes(encode(Body, [link.last ? 2 : 1, link]), hexToBytes(link.last ?? "")));
+  const { last, web = null } = link;
+  const added = last ? [encode(Hash, last), ...(web === null ? [] : [encode(string, web)])] : [];
+  return SCHEME + digitsOf(concatBytes(encode(Body, [1 + added.length, link]), ...added));
 }
 
 /** Finds the link in pasted text, which may be wrapped, quoted or part of a URL. */
@@ -63,6 +65,7 @@ export function parseLink(text: string): InviteLink {
   if (link.hints.length > LIMITS.hints || !link.hints.every(isValidHint) || link.invites.length > LIMITS.entries) {
     throw new LinkError("TooLarge");
   }
+  if (!fits(link.web ?? "", LIMITS.addressBytes)) throw new LinkError("TooLarge");
   return link;
 }
 
@@ -70,7 +73,7 @@ function linkAtStart(bytes: Uint8Array): InviteLink | null {
   try {
     const reader = new Reader(bytes);
     const [version, start] = Body.read(reader);
-    return { ...start, last: version === 1 ? null : Hash.read(reader) };
+    return { ...start, last: version === 1 ? null : Hash.read(reader), web: version < 3 ? null : string.read(reader) };
   } catch {
     return null;
   }

@@ -31,7 +31,14 @@ impl World {
         let invites =
             streams.map(|stream| (self.stream_id(*stream), self.keys.invite(*stream).clone()));
         let last = self.governance[group as usize].read().chain.tenure(tenure).map(|it| it.record);
-        InviteLink { group: self.group_id(group), tenure, hints, invites: invites.collect(), last }
+        InviteLink {
+            group: self.group_id(group),
+            tenure,
+            hints,
+            invites: invites.collect(),
+            last,
+            web: None,
+        }
     }
 
     /// The tenure and the hints of a link from `back` handoffs ago.

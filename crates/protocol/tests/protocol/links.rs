@@ -17,6 +17,7 @@ pub fn link() -> InviteLink {
         hints: vec![hint()],
         invites,
         last: Some(group.chain.last()),
+        web: Some("https://one.example".into()),
     }
 }
 
@@ -37,7 +38,7 @@ fn wrapped(text: &str, width: usize, between: &str) -> String {
 pub fn pastes() -> Vec<(String, Option<&'static str>)> {
     let text = link().to_string();
     let digits = text.strip_prefix("guildhall:").unwrap();
-    let mut later = encode(&(3u8, "a format to come"));
+    let mut later = encode(&(4u8, "a format to come"));
     later.extend_from_slice(&hash(Tag::Link, &later).0[..4]);
     let addressed = |address: &str| {
         let hints = vec![Hint { addresses: vec![address.into()], ..hint() }];
@@ -61,6 +62,7 @@ pub fn pastes() -> Vec<(String, Option<&'static str>)> {
         (text.to_lowercase(), Some("Damaged")),
         (format!("guildhall:{}", BASE64URL_NOPAD.encode(&later)), Some("Version")),
         (InviteLink { hints: vec![hint(); 9], ..link() }.to_string(), Some("TooLarge")),
+        (InviteLink { web: Some("w".repeat(256)), ..link() }.to_string(), Some("TooLarge")),
         addressed("no-port.example"),
         addressed("one.example:65536"),
         addressed("one.example:+80"),
@@ -111,10 +113,11 @@ proptest! {
         (width, between) in (10usize..100, "[ \r\n\t>\u{a0}\u{200b}]{0,3}"),
         (tenure, host) in (any::<u32>(), "[a-z]{1,9}"),
         last in any::<Option<[u8; 32]>>(),
+        web in proptest::option::of("https://[a-z]{1,9}"),
     ) {
         let hints = vec![Hint { server: PublicKey::ZERO, addresses: vec![format!("{host}:1")] }];
         let invites = vec![(StreamId::ZERO, key(&host))];
-        let link = InviteLink { group: GroupId::ZERO, tenure, hints, invites, last: last.map(Hash) };
+        let link = InviteLink { group: GroupId::ZERO, tenure, hints, invites, last: last.map(Hash), web: last.and(web) };
         let text = wrapped(&link.to_string(), width, &between);
         prop_assert_eq!(parse(&format!("{before}{text}{after}")), Ok(encode(&link)));
     }
