@@ -1,6 +1,11 @@
 # K69: The page trusts the server that sends its code
 
-**Open. No fix is possible within a page.** Found by a model that read the manual. The loss of the key was on an earlier list of faults.
+**Closed for a page that is hosted apart. That a page trusts the host of its code is a limit.** `guildhall page` writes the page as static files, with the home's key and address in `v1/server`.
+The home then sends no code and holds no storage, and all else that it says is verified. The page carries its own content security policy, and refuses to run in a frame, since a static host may send no headers.
+
+Two other ways to name the home were weighed. Fetching its key from the home makes the page's start depend on the home, which K170 rules out. Naming it in the URL lets whoever writes a link choose the user's home.
+
+ Found by a model that read the manual. The loss of the key was on an earlier list of faults.
 
 ## How it shows
 
@@ -31,9 +36,9 @@ A browser may drop a site's storage, and with it the only copy of the key. The p
 "the browser is asked to keep the key for good", in `web/test/drafts.test.ts`. A browser may refuse, and the page does not say so. The user then needs a new invite once the key is dropped.
 No test shows that, and nothing was tried in Safari.
 
-## Expected failures
+## Tests
 
-Both are in `web/test/trust.test.ts`, where the browser's interception stands in for the home.
+Both were expected failures in which the home changed the script. In `web/test/trust.test.ts` they now run on a page that is hosted apart, and the home changes what it still sends: its answers, and its own page.
 
 - "a home cannot take its user's key"
 - "a home cannot show a message that nobody wrote as checked"

@@ -1,56 +1,43 @@
 // The way in: from the URL's fragment, or the form, to an open group.
 
-import { Forked, type InviteLink, type Keyring, parseLink, Refused, Stopped } from "guildhall";
+import { Forked, type InviteLink, parseLink, Refused, Stopped, Unreachable } from "guildhall";
 import { Checks } from "./checks.js";
-import { byId, element, ignoreRepeatedClicks, quoted, short } from "./dom.js";
+import { byId, element, ignoreRepeatedClicks, nameField, quoted, short } from "./dom.js";
 import { Hall } from "./hall.js";
-import { Account, loadKey } from "./keyring.js";
+import { Account, type Home } from "./keyring.js";
 import { Keys } from "./keys.js";
+import { showMe } from "./me.js";
 import { clearProblem, showProblem } from "./problems.js";
 import { outlast } from "./retry.js";
-import { askToKeep, KeptGroup, loadGroups, loadName, saveName } from "./storage.js";
-
-interface Home {
-  readonly server: string;
-  readonly addresses: readonly string[];
-  readonly name: string;
-}
+import { askToKeep, KeptGroup, loadGroup, loadGroups, loadName, saveName } from "./storage.js";
 
 const VIEW = { mode: "Messages" } as const;
 const checks = new Checks();
 
+/** Whoever serves the page names the home. A server names itself. */
 async function fetchHome(): Promise<Home> {
-  const response = await fetch("v1/server");
-  if (!response.ok) throw new Error("this server does not say who it is");
-  return response.json();
-}
-
-function showMe(key: Keyring, home: Home): void {
-  const name = element("strong", "", quoted(loadName() || "You"));
-  // In a group, this shows the name that the group has.
-  name.dataset.key = key.public;
-  byId("me").replaceChildren(name, element("small", "", short(key.public), " at home on ", quoted(home.name)));
+  const response = await fetch("v1/server").catch(() => null);
+  if (response?.status === 404) throw new Error("this copy of the page names no home: it lacks the file v1/server");
+  const home = response?.ok && (await response.json().catch(() => null));
+  if (!home) throw new Unreachable([]);
+  return { ...home, web: home.web ?? new URL(".", location.href).href };
 }
 
 /** Joins by the link, or returns to a group that this browser knows. */
-async function enter(key: Keyring, home: Home, name: string, id: string, link: InviteLink | null): Promise<void> {
-  const account = new Account(home);
-  const client = account.client(name);
-  saveName(name);
-  showMe(key, home);
-  const kept = new KeptGroup(client, id);
+async function enter(account: Account, keys: Keys, id: string, link: InviteLink | null): Promise<void> {
+  const client = account.client(loadName());
+  const kept = new KeptGroup(client, id, link);
   const { group } = kept;
   // Messages are not stored, so each visit starts with the newest. They must still descend from the stored heads.
   group.clearCursors();
   checks.set("invite", "passed", short(id), link ? " from your invite" : " from your last visit");
 
-  const register = () => account.register(client);
   const open = async () => {
     checks.set("chain", "running", "Asking your home");
-    await register();
-    checks.showChain(await group.locate(link ?? undefined), group);
+    await account.registerUnlessSilent(client);
     checks.set("snapshot", "running", link ? "Joining" : "Resuming");
-    return link ? group.join(link, VIEW) : group.resume(VIEW);
+    const opening = link ? group.join(link, VIEW) : group.resume(VIEW);
+    return opening.finally(() => group.chain && checks.showChain(group.chain, group));
   };
   try {
     const session = await outlast(open, (error) =>
@@ -58,16 +45,23 @@ async function enter(key: Keyring, home: Home, name: string, id: string, link: I
     );
     clearProblem();
     askToKeep();
+    kept.name = session.snapshot.streams[0]?.state.settings.name;
+    kept.setEnd(null);
     // The next visit tries again.
     account.list(client, group).catch(() => {});
 
     // The invite has done its work, and should not stay in the address bar.
     history.replaceState(null, "", `#${id}`);
     byId("welcome").hidden = true;
-    await new Hall(kept, key.public, checks, register).follow(session);
+    showMe(account.home, keys, group);
+    await new Hall(kept, client.keyring.public, checks, () => account.register(client)).follow(session);
   } catch (error) {
     // The group may have given up a former authority's heads, which must not stop the next visit too.
     if (error instanceof Forked) kept.save();
+    if (link || !(error instanceof Refused && error.refusal === "NoAccess")) throw error;
+    // The authority gives all outsiders one answer, so only this browser can know of a ban.
+    if (kept.end === "banned") throw new Refused("Banned");
+    kept.setEnd("out");
     throw error;
   }
 }
@@ -78,16 +72,18 @@ function fail(error: unknown): void {
   showProblem(error);
 }
 
-function welcome(key: Keyring, home: Home, fragment: string): void {
+function welcome(account: Account, keys: Keys, fragment: string): void {
   const invite = byId<HTMLTextAreaElement>("invite");
-  const name = byId<HTMLInputElement>("name");
+  const name = nameField(byId<HTMLInputElement>("name"));
   const join = byId<HTMLButtonElement>("join-button");
   byId("welcome").hidden = false;
   name.value = loadName();
-  const groups = loadGroups().map((group) =>
-    Object.assign(element("a", "", "Return to ", quoted(group.name)), { href: `#${group.id}` }),
+  const groups = loadGroups().filter(({ end }) => !end);
+  const links = groups.map(({ id, name }) =>
+    Object.assign(element("a", "", element("span", "unseen", "Return to "), quoted(name)), { href: `#${id}` }),
   );
-  byId("groups").replaceChildren(...groups.map((link) => element("li", "", link)));
+  byId("groups").replaceChildren(...links.map((link) => element("li", "", link)));
+  if (groups.length > 0) byId("greeting").textContent = "Welcome back";
 
   byId("join").addEventListener("submit", async (event) => {
     event.preventDefault();
@@ -95,7 +91,8 @@ function welcome(key: Keyring, home: Home, fragment: string): void {
     join.disabled = true;
     try {
       const link = parseLink(invite.value);
-      await enter(key, home, name.value.trim(), link.group, link);
+      saveName(name.value.trim());
+      await enter(account, keys, link.group, link);
     } catch (error) {
       byId("invite-field").hidden = false;
       fail(error);
@@ -103,14 +100,33 @@ function welcome(key: Keyring, home: Home, fragment: string): void {
     join.disabled = false;
   });
 
+  /** A join does not change a member's name, so they are not asked for one. */
+  const fitForm = () => {
+    name.disabled = groups.some(({ id }) => id === groupOf(invite.value));
+    byId("name-field").hidden = name.disabled;
+  };
+  invite.addEventListener("input", fitForm);
+
   if (!fragment) return;
+  // A bookmark, in a browser that has lost its data.
+  if (/^[0-9a-f]{64}$/.test(fragment))
+    throw new Error("this browser does not know that group. Restore from your phrase, or join by an invite");
   checks.set("invite", "running");
   const link = parseLink(fragment);
   checks.set("invite", "passed", short(link.group), " from your invite");
   invite.value = fragment;
+  fitForm();
   byId("invite-field").hidden = true;
-  byId("greeting").textContent = "You are invited";
-  name.focus();
+  byId("greeting").textContent = name.disabled ? "You are in this group already" : "You are invited";
+  (name.disabled ? join : name).focus();
+}
+
+function groupOf(pasted: string): string | null {
+  try {
+    return parseLink(pasted).group;
+  } catch {
+    return null;
+  }
 }
 
 /** Some programs percent-encode a link as they pass it on. */
@@ -121,21 +137,24 @@ function readFragment(): string {
 }
 
 async function start(): Promise<void> {
+  // Only a header can forbid frames, and a host of static files may send none.
+  if (top !== self) throw new Error("this page does not run inside another");
   addEventListener("hashchange", () => location.reload());
   ignoreRepeatedClicks();
-  const key = loadKey();
-  const home = await fetchHome();
-  showMe(key, home);
-  new Keys(new Account(home));
-  const fragment = readFragment();
-  if (!loadGroups().some(({ id }) => id === fragment)) return welcome(key, home, fragment);
+  const account = new Account(
+    await outlast(fetchHome, () => showProblem("this site cannot be reached. The page keeps trying")),
+  );
+  clearProblem();
+  const [keys, fragment] = [new Keys(account), readFragment()];
+  showMe(account.home, keys);
+  if (!loadGroup(fragment)) return welcome(account, keys, fragment);
   try {
-    await enter(key, home, loadName(), fragment, null);
+    await enter(account, keys, fragment, null);
   } catch (error) {
     if (!(error instanceof Refused && byId("hall").hidden)) throw error;
     checks.set("snapshot", "waiting", "Refused");
     showProblem(error);
-    welcome(key, home, "");
+    welcome(account, keys, "");
   }
 }
 

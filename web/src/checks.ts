@@ -30,6 +30,7 @@ export class Checks {
   set(check: Check, state: State, ...detail: (Node | string)[]): void {
     const line = this.lines.get(check);
     line?.setAttribute("class", state);
+    if (check === "tail") byId("details").className = `pill mark ${state}`;
     line?.replaceChildren(
       element("strong", "", TITLES[check], element("span", "unseen", `: ${state}. `)),
       element("small", "", ...detail),

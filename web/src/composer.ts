@@ -25,6 +25,7 @@ export class Composer {
     form.addEventListener("submit", (event) => {
       event.preventDefault();
       if (this.box.value.trim()) this.submit();
+      this.focus();
     });
   }
 

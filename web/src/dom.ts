@@ -39,7 +39,48 @@ export function byId<Found extends HTMLElement = HTMLElement>(id: string): Found
 
 /** Someone else's words, kept from turning the direction of the text around them. */
 export function quoted(text: string): HTMLElement {
-  return element("bdi", "", text);
+  return element("bdi", "", inOrder(text));
+}
+
+/** Without the unseen characters that make "gnp.exe" read "exe.png". Hebrew and Arabic need none. */
+export function inOrder(text: string): string {
+  return text.replace(/\p{Bidi_Control}/gu, "");
+}
+
+/** The first character that leaves a mark, if there is one. */
+export function firstVisible(text: string): string | undefined {
+  return /[^\s\p{Cc}\p{M}\p{Default_Ignorable_Code_Point}\u2800]/u.exec(text)?.[0];
+}
+
+/** Has `field` refuse a name that would look blank. */
+export function nameField(field: HTMLInputElement): HTMLInputElement {
+  field.required = true;
+  field.addEventListener("input", () =>
+    field.setCustomValidity(firstVisible(field.value) ? "" : "Type a name that can be seen."),
+  );
+  return field;
+}
+
+export function initialOf(name: string): string {
+  return firstVisible(name)?.toUpperCase() ?? "";
+}
+
+export function avatar(key: string, name: string): HTMLElement {
+  const made = element("span", "avatar", initialOf(name));
+  made.style.setProperty("--hue", String(Number.parseInt(key.slice(0, 4), 16) % 360));
+  made.dataset.key = key;
+  made.ariaHidden = "true";
+  return made;
+}
+
+/** A line that the user can close. */
+export function banner(...words: (Node | string)[]): HTMLElement {
+  const close = Object.assign(
+    button("close", () => line.remove()),
+    { ariaLabel: "Close" },
+  );
+  const line = element("p", "banner", element("span", "", ...words), close);
+  return line;
 }
 
 /** The start of a key or a hash, with all of it on hover. */

@@ -1,6 +1,7 @@
 // A group on screen: it turns a session's events into streams, and the composer's text into entries.
 
 import {
+  type Chain,
   type Commit,
   type Event,
   type Group,
@@ -13,6 +14,7 @@ import {
   type StreamState,
   type StreamView,
 } from "guildhall";
+import { Actions, type Place } from "./actions.js";
 import type { Checks } from "./checks.js";
 import { Composer } from "./composer.js";
 import { byId, count, nextTask, quoted } from "./dom.js";
@@ -46,12 +48,14 @@ export class Hall {
   private readonly notices = new Notices();
   private readonly group: Group;
   private readonly context: RowContext;
+  private readonly actions: Actions;
   private readonly composer: Composer;
   private readonly outbox: Outbox;
   private readonly liveness: Liveness;
   /** Changes only by the user's choice, so it may be a stream that they have been removed from. */
   private selected: Hash;
   private verifiedCommits = 0;
+  private isBanned = false;
   private caughtUp = false;
 
   constructor(
@@ -62,9 +66,18 @@ export class Hall {
   ) {
     const { group } = kept;
     this.group = group;
-    this.people = new People(group);
+    this.people = new People(group, (user) =>
+      this.notices.show(user, this.people.label(user), " has replaced their key."),
+    );
+    this.actions = new Actions(group, (circle) => this.select(circle));
     this.selected = group.id;
-    this.context = { me, checks, people: this.people, retract: (commit) => this.retract(commit) };
+    this.context = {
+      me,
+      checks,
+      people: this.people,
+      serverOf: (tenure) => group.chain?.tenures[tenure]?.server,
+      retract: (commit) => this.retract(commit),
+    };
     this.composer = new Composer(group.id, (stream, text) => this.send(stream, text));
     this.liveness = new Liveness(checks, register);
     this.outbox = new Outbox(group, {
@@ -79,6 +92,8 @@ export class Hall {
   /** Runs until the user is in no stream. */
   async follow(session: Session): Promise<void> {
     byId("hall").hidden = false;
+    const { open } = this.kept;
+    if (session.snapshot.streams.some(({ state }) => state.head.stream === open)) this.select(open);
     this.composer.focus();
     if (session.snapshot.refusals.some((refusal) => refusal && refusal !== "AlreadyMember")) {
       this.notices.show("invite", "Part of this invite is no longer good.");
@@ -103,7 +118,11 @@ export class Hall {
     }
     this.composer.close();
     offers.root.remove();
-    this.notices.show(this.group.id, "You are no longer a member of this group.");
+    this.kept.setEnd(this.isBanned ? "banned" : "out");
+    this.notices.show(
+      this.group.id,
+      this.isBanned ? "You have been banned from this group." : "You are no longer a member of this group.",
+    );
   }
 
   private handle(event: Event): void {
@@ -129,22 +148,20 @@ export class Hall {
         break;
       case "Handoff":
         checks.showChain(event.chain, group);
-        if (event.chain.current.copied !== null) {
-          const copied = new Date(event.chain.current.copied * 1000).toLocaleString();
-          this.notices.show(
-            "handoff",
-            `The group has gone on from a copy. What was saved after ${copied} may be lost.`,
-          );
-          break;
-        }
-        this.notices.show(
-          "handoff",
-          "The group was just handed to ",
-          checks.server(event.chain.current.server),
-          ". The owner and both servers signed for it.",
-        );
+        this.notices.show("handoff", ...this.describeMove(event.chain));
         break;
     }
+  }
+
+  private describeMove({ current: { copied, server }, tenures }: Chain): (Node | string)[] {
+    if (copied !== null)
+      return [
+        `The group has gone on from a copy. What was saved after ${new Date(copied * 1000).toLocaleString()} may be lost.`,
+      ];
+    const name = this.checks.server(server);
+    if (tenures.at(-2)?.server === server)
+      return ["The group's server, ", name, ", has a new key. The owner signed for it."];
+    return ["The group was just handed to ", name, ". The owner and both servers signed for it."];
   }
 
   private open({ state, member: row, numbering }: StreamView): void {
@@ -155,7 +172,7 @@ export class Hall {
     if (id === this.group.id) {
       this.people.holdTo(state.edits);
       if (isRenumbered) this.people.refresh();
-      this.people.setName(this.context.me, member.profile.name);
+      this.people.setRow(this.context.me, row);
     }
     if (known?.timeline.member.joined === member.joined) {
       this.setState(known, state);
@@ -195,7 +212,9 @@ export class Hall {
 
   private setState(stream: Stream, state: StreamState): void {
     const isRecounted = stream.state.members !== state.members;
+    const isRuled = stream.state.settings.rules !== state.settings.rules;
     stream.state = state;
+    if (isRuled) this.drawActions();
     if (isRecounted && state.head.stream === this.selected) this.drawMembers();
     // The group's roster has the names.
     if ([this.group.id, this.selected].includes(state.head.stream)) stream.roster.follow(state);
@@ -210,6 +229,8 @@ export class Hall {
     if (id === this.group.id) {
       this.people.holdTo(state.edits);
       this.people.notePurges(commits);
+      const last = commits.at(-1)?.entry?.content;
+      this.isBanned = last?.kind === "Ban" && last.user === this.context.me;
     }
     this.outbox.saw(commits);
     stream.timeline.append(commits, end);
@@ -224,6 +245,10 @@ export class Hall {
 
   private select(id: Hash): void {
     this.selected = id;
+    this.kept.open = id;
+    this.kept.saveSoon();
+    // One that ended the session is about every stream.
+    if (this.liveness.isFollowing) clearProblem();
     this.composer.show(id);
     for (const [other, { timeline }] of this.streams) timeline.root.hidden = other !== id;
     const stream = this.streams.get(id);
@@ -238,6 +263,21 @@ export class Hall {
     const stream = this.streams.get(this.selected);
     byId("members").replaceChildren(...(stream?.roster.rows(stream.state.members) ?? []));
     this.people.draw();
+    this.drawActions();
+  }
+
+  private drawActions(): void {
+    const place = (id: Hash): Place | undefined => {
+      const stream = this.streams.get(id);
+      return (
+        stream && {
+          id,
+          settings: stream.state.settings,
+          role: stream.roster.roleOf(this.context.me) ?? stream.timeline.member.role,
+        }
+      );
+    };
+    this.actions.draw(place(this.group.id), place(this.selected));
   }
 
   /** Draws one stream alone, since a user may be in a thousand busy ones. */
@@ -250,6 +290,7 @@ export class Hall {
       const { name, topic } = state.settings;
       document.title = `${name} · Guildhall`;
       byId("title").replaceChildren(quoted(name));
+      byId("topic").replaceChildren(...(topic ? [quoted(topic)] : []));
       byId("subtitle").replaceChildren(
         `${this.selected === this.group.id ? "Group" : "Circle"} of ${count(state.members, "member")}`,
         ...(topic ? [" · ", quoted(topic)] : []),

@@ -11,6 +11,7 @@ import {
   type Untold,
   WebTransport,
 } from "guildhall";
+import { outlast } from "./retry.js";
 import { KeptGroup, loadGroups } from "./storage.js";
 
 interface Stored {
@@ -54,12 +55,19 @@ function throwIfUntold({ home, groups }: Untold): void {
   if (home) throw home;
 }
 
-/** The user's account at the server of this page. */
+export interface Home extends Server {
+  readonly name: string;
+}
+
+/** How long a visit waits for its registration. */
+const REGISTRATION_MS = 3000;
+
+/** The user's account at the home that this page names. */
 export class Account {
   private readonly options: { readonly home: Server; readonly transport: WebTransport };
 
-  constructor(home: Server) {
-    this.options = { home: { ...home, web: new URL(".", location.href).href }, transport: new WebTransport() };
+  constructor(readonly home: Home) {
+    this.options = { home, transport: new WebTransport() };
   }
 
   client(name = ""): Client {
@@ -71,6 +79,12 @@ export class Account {
     await client.register(handleOf(client)).catch((error: unknown) => {
       if (!(error instanceof Declined && error.problem.kind === "HandleTaken")) throw error;
     });
+  }
+
+  /** A silent home must not keep the user from their group, so the registration then goes on beside the visit. */
+  async registerUnlessSilent(client: Client): Promise<void> {
+    const patience = new Promise((resolve) => setTimeout(resolve, REGISTRATION_MS));
+    await Promise.race([outlast(() => this.register(client)), patience]);
   }
 
   /** Has the home list `group` and all others for the phrase, unless it has. */

@@ -3,7 +3,8 @@
 import { type Event, type Session, Stopped, Unreachable } from "guildhall";
 import type { Checks } from "./checks.js";
 import { byId } from "./dom.js";
-import { explain, isSaid, lieIn, showProblem } from "./problems.js";
+import { explain, isSaid, showProblem } from "./problems.js";
+import { lieIn } from "./retry.js";
 
 const WAITS = { receipt: "Waiting for a receipt", tail: "Waiting for a message that is saved" };
 const OUTAGE = "This group cannot be reached. It will catch up by itself.";
@@ -61,6 +62,10 @@ export class Liveness {
       if (isSaid(event.cause, "NotRegistered")) void this.registerAgain();
     } else return;
     this.draw();
+  }
+
+  get isFollowing(): boolean {
+    return !this.ended.signal.aborted;
   }
 
   /** Throws while a new message would be saved in another history than the one on screen. */

@@ -1,16 +1,16 @@
-// The banner above the timeline. Each subject has one line in it, until that is outdated or the user clicks it away.
+// The banners above the timeline. Each subject has one, until that is outdated or the user closes it.
 
-import { byId, element } from "./dom.js";
+import { banner, byId } from "./dom.js";
 
 export class Notices {
   private readonly lines = new Map<string, HTMLElement>();
 
   show(subject: string, ...words: (Node | string)[]): void {
     this.drop(subject);
-    const line = element("span", "", ...words);
-    line.addEventListener("click", () => this.drop(subject));
+    const line = banner(...words);
     this.lines.set(subject, line);
-    byId("notice").append(line);
+    // A small screen has room for only one.
+    byId("notice").prepend(line);
   }
 
   drop(subject: string): void {

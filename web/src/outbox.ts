@@ -74,6 +74,7 @@ export class Outbox {
     this.messages.add(message);
     byId("outbox").append(row);
     this.enqueue(message);
+    row.scrollIntoView({ block: "nearest" });
   }
 
   /** A message that the tail shows is saved, whether or not its receipt came, and even if it has been purged. */

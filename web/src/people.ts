@@ -1,11 +1,17 @@
 // What the group's members call themselves.
 
-import { type Commit, type Group, type Key, Refused } from "guildhall";
-import { element, nextTask, quoted, short } from "./dom.js";
+import { type Commit, type Group, type Key, type Member, Refused } from "guildhall";
+import { avatar, element, firstVisible, initialOf, nextTask, quoted, short } from "./dom.js";
 import { showProblem } from "./problems.js";
 import { outlast } from "./retry.js";
 
+/** The state forgets who leaves, so their names are looked for among so many of the newest commits. */
+const FORMER_COMMITS = 500;
+
 export class People {
+  /** How often each member has replaced their key. */
+  private readonly keyNumbers = new Map<Key, number>();
+  private readonly former = new Set<Key>();
   private readonly names = new Map<Key, string>();
   /** Those whose names are known or asked for, since any row can last have changed. */
   private readonly current = new Set<Key>();
@@ -15,7 +21,10 @@ export class People {
   private edits: bigint | null = null;
   private isDrawn = true;
 
-  constructor(private readonly group: Group) {}
+  constructor(
+    private readonly group: Group,
+    private readonly onNewKey: (user: Key) => void,
+  ) {}
 
   /** A name is only a label, so the key always goes with it. */
   label(key: Key): HTMLElement {
@@ -27,15 +36,26 @@ export class People {
   knownLabel(key: Key): HTMLElement {
     const label = element("span", "who", quoted(this.nameOf(key)), " ", short(key));
     label.dataset.key = key;
+    label.classList.toggle("former", this.former.has(key));
     return label;
   }
 
   avatar(key: Key): HTMLElement {
-    const avatar = element("span", "avatar", this.initialOf(key));
-    avatar.style.setProperty("--hue", String(Number.parseInt(key.slice(0, 4), 16) % 360));
-    avatar.dataset.key = key;
-    avatar.ariaHidden = "true";
-    return avatar;
+    return avatar(key, this.nameOf(key));
+  }
+
+  /** Words that show only while the user's key is later than that with `number`. */
+  keyTag(user: Key, number: number, words: string): HTMLElement {
+    const tag = element("small", "tag");
+    Object.assign(tag.dataset, { signer: user, number, words });
+    tag.title = "A key is replaced when a device is lost or stolen.";
+    this.drawTag(tag);
+    return tag;
+  }
+
+  private drawTag(tag: HTMLElement): void {
+    const { signer = "", number, words = "" } = tag.dataset;
+    if (!tag.textContent && (this.keyNumbers.get(signer) ?? 0) > Number(number)) tag.textContent = words;
   }
 
   /** Takes the group-wide stream's `edits`. After a change, each name is kept until it is next shown. Joins make none. */
@@ -47,6 +67,8 @@ export class People {
   /** Takes new commits of the group-wide stream. A name that is purged must not stay on screen. */
   notePurges(commits: readonly Commit[]): void {
     if (commits.some(({ header, changesRoster }) => header.class === "Purge" && changesRoster)) this.refresh();
+    // A former member's name is in no roster.
+    else if (this.former.size > 0 && commits.some(({ entry }) => entry?.content.kind === "Purge")) this.refresh();
   }
 
   /** Asks for every name on screen again. */
@@ -55,9 +77,17 @@ export class People {
     for (const { dataset } of document.querySelectorAll<HTMLElement>("[data-key]")) this.want(dataset.key ?? "");
   }
 
-  setName(key: Key, name: string): void {
+  setRow(key: Key, row: Member): void {
     this.current.add(key);
-    this.names.set(key, name);
+    this.note(key, row);
+  }
+
+  private note(key: Key, { profile, keys }: Member): void {
+    const known = this.keyNumbers.get(key) ?? keys.number;
+    this.former.delete(key);
+    this.names.set(key, profile.name);
+    this.keyNumbers.set(key, Math.max(known, keys.number));
+    if (keys.number > known) this.onNewKey(key);
     this.isDrawn = false;
   }
 
@@ -78,7 +108,14 @@ export class People {
       this.wanted.clear();
       try {
         const rows = await outlast(() => this.group.members(this.group.id, users));
-        for (const user of users) this.names.set(user, rows.get(user)?.profile.name ?? "");
+        for (const [user, row] of rows) this.note(user, row);
+        this.draw();
+        const gone = users.filter((user) => !rows.has(user));
+        const names = gone.length > 0 ? await outlast(() => this.recentNames()) : null;
+        for (const user of gone) {
+          this.former.add(user);
+          this.names.set(user, names?.get(user) ?? "");
+        }
         this.isDrawn = false;
         this.draw();
       } catch (error) {
@@ -89,6 +126,22 @@ export class People {
     this.isAsking = false;
   }
 
+  /** A name that was purged is empty here too. */
+  private async recentNames(): Promise<Map<Key, string>> {
+    const names = new Map<Key, string>();
+    const { page } = await this.group.read(this.group.id, {
+      kind: "Before",
+      end: 2n ** 64n - 1n,
+      count: FORMER_COMMITS,
+    });
+    for (const { author, content } of page.flatMap(({ entry }) => entry ?? [])) {
+      if (content.kind === "Join" || content.kind === "Create") names.set(author, content.profile.name);
+      else if (content.kind === "SetProfile") names.set(author, content.value.name);
+      else if (content.kind === "SetName") names.set(author, content.value);
+    }
+    return names;
+  }
+
   /** Brings the names on screen up to date. */
   draw(): void {
     if (this.isDrawn) return;
@@ -96,16 +149,15 @@ export class People {
     for (const shown of document.querySelectorAll<HTMLElement>("[data-key]")) {
       const key = shown.dataset.key ?? "";
       const name = shown.querySelector("bdi");
-      const text = name ? this.nameOf(key) : this.initialOf(key);
+      const text = name ? this.nameOf(key) : initialOf(this.nameOf(key));
+      shown.classList.toggle("former", this.former.has(key));
       if ((name ?? shown).textContent !== text) (name ?? shown).textContent = text;
     }
+    for (const tag of document.querySelectorAll<HTMLElement>("[data-signer]")) this.drawTag(tag);
   }
 
   private nameOf(key: Key): string {
-    return this.names.get(key) || "someone";
-  }
-
-  private initialOf(key: Key): string {
-    return ([...this.nameOf(key)][0] ?? "").toUpperCase();
+    const name = this.names.get(key) ?? "";
+    return firstVisible(name) ? name : "someone";
   }
 }

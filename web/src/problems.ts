@@ -3,15 +3,15 @@ import {
   Forked,
   Full,
   Incompatible,
-  Lie,
   OutcomeUnknown,
   type Refusal,
   Refused,
   Stopped,
   Unreachable,
 } from "guildhall";
-import { button, byId } from "./dom.js";
+import { banner, button, byId } from "./dom.js";
 import { loadKey } from "./keyring.js";
+import { lieIn } from "./retry.js";
 
 const REFUSALS: Partial<Record<Refusal, string>> = {
   InviteInvalid:
@@ -20,11 +20,6 @@ const REFUSALS: Partial<Record<Refusal, string>> = {
   Banned: "You are banned from this group.",
   NoAccess: "You are not a member here. To come in, you need an invite.",
 };
-
-export function lieIn(error: unknown): Lie | undefined {
-  const causes = error instanceof Unreachable ? error.errors.map(({ cause }) => cause) : [error];
-  return causes.find((cause) => cause instanceof Lie);
-}
 
 /** Whether one of the servers that were tried in vain answered with this kind of problem. */
 export function isSaid(error: unknown, kind: string): boolean {
@@ -63,10 +58,9 @@ export function explain(error: unknown): string {
 }
 
 export function showProblem(error: unknown): void {
-  const box = byId("problem");
-  box.replaceChildren(explain(error));
   const evidence = error instanceof Forked && error.evidence;
-  if (evidence) box.append(button("link", () => download(evidence), "Save the evidence"));
+  const save = evidence ? button("link", () => download(evidence), "Save the evidence") : "";
+  byId("problem").replaceChildren(banner(explain(error), save && " ", save));
 }
 
 /** Runs a write for the buttons in `controls`, which take no other press unless it fails. */

@@ -1,8 +1,12 @@
-import { Stopped, Unreachable } from "guildhall";
-import { lieIn } from "./problems.js";
+import { Lie, Stopped, Unreachable } from "guildhall";
 
 /** Tries begin at least this far apart. */
 const PAUSE_MS = 2000;
+
+export function lieIn(error: unknown): Lie | undefined {
+  const causes = error instanceof Unreachable ? error.errors.map(({ cause }) => cause) : [error];
+  return causes.find((cause) => cause instanceof Lie);
+}
 
 /** Runs `ask` until some server answers it, through a hold too, which a reopening ends. One that lies ends that, since the user should know. */
 export async function outlast<T>(ask: () => Promise<T>, onOutage = (_: Error) => {}): Promise<T> {

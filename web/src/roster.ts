@@ -50,10 +50,21 @@ export class Roster {
     if (state.members <= LISTED_MAX) void this.load(state);
   }
 
+  roleOf(user: Key): Role | undefined {
+    return this.roles.get(user);
+  }
+
   rows(members: bigint): HTMLElement[] {
     const listed = this.shown();
     const rows = listed.map(([key, role]) =>
-      element("li", "", this.people.knownLabel(key), role === "Member" ? "" : element("small", "", role.toLowerCase())),
+      element(
+        "li",
+        "",
+        this.people.avatar(key),
+        this.people.knownLabel(key),
+        this.people.keyTag(key, 0, "new key"),
+        role === "Member" ? "" : element("small", "role", role.toLowerCase()),
+      ),
     );
     const rest = members - BigInt(listed.length);
     return rest > 0n && listed.length > 0 ? [...rows, element("li", "more", `and ${count(rest, "other")}`)] : rows;
@@ -65,9 +76,9 @@ export class Roster {
 
   private async list(): Promise<Map<Key, Role>> {
     const roles = new Map<Key, Role>();
-    for await (const [key, { role, profile }] of this.group.list(this.stream, "Roster")) {
-      if (this.stream === this.group.id) this.people.setName(key, profile.name);
-      if (roles.set(key, role).size >= ROWS_MAX) break;
+    for await (const [key, row] of this.group.list(this.stream, "Roster")) {
+      if (this.stream === this.group.id) this.people.setRow(key, row);
+      if (roles.set(key, row.role).size >= ROWS_MAX) break;
     }
     return roles;
   }

@@ -2,7 +2,7 @@
 
 import type { Commit, Content, Key, Rule, Setting } from "guildhall";
 import type { Checks } from "./checks.js";
-import { button, count, element, quoted } from "./dom.js";
+import { button, count, element, inOrder, quoted } from "./dom.js";
 import type { People } from "./people.js";
 import { once } from "./problems.js";
 
@@ -10,17 +10,25 @@ export interface RowContext {
   readonly me: Key;
   readonly people: People;
   readonly checks: Checks;
+  serverOf(tenure: number): Key | undefined;
   retract(commit: Commit): Promise<void>;
 }
 
 type Words = (Node | string)[];
 
+const RUN_S = 300;
 const CLOCK = new Intl.DateTimeFormat(undefined, { timeStyle: "short" });
 const CALENDAR = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "medium" });
 
+const DAY = new Intl.DateTimeFormat(undefined, { dateStyle: "full" });
+
+export function dayOf({ header }: Commit): string {
+  return DAY.format(header.time * 1000);
+}
+
 function row(className: string, { position, id, header }: Commit, ...children: Words): HTMLElement {
   const time = header.time * 1000;
-  const stamp = element("span", "stamp", `${CLOCK.format(time)} · #${position}`);
+  const stamp = element("span", "stamp", CLOCK.format(time), element("span", "", ` · #${position}`));
   stamp.title = `${CALENDAR.format(time)}\nCommit ${id}\nTenure ${header.tenure}`;
   return element("li", className, ...children, stamp);
 }
@@ -35,6 +43,8 @@ export function commitRow(commit: Commit, context: RowContext): HTMLElement {
   const { author, content } = commit.entry;
   const { people, checks } = context;
   if (content.kind === "Seal") {
+    if (context.serverOf(commit.header.tenure) === content.server)
+      return row("event", commit, element("p", "", checks.server(content.server), " took a new key for this group"));
     const words = [
       ` Tenure ${commit.header.tenure} sealed this stream. It goes on under `,
       checks.server(content.server),
@@ -45,15 +55,31 @@ export function commitRow(commit: Commit, context: RowContext): HTMLElement {
     return row("event", commit, element("p", "", ...describe(content, people.label(author), context)));
 
   const text = /^text\//i.test(content.content_type)
-    ? element("p", "text", new TextDecoder().decode(content.body))
+    ? element("p", "text", inOrder(new TextDecoder().decode(content.body)))
     : element("p", "opaque", `${count(content.body.length, "byte")} of `, quoted(content.content_type));
   text.dir = "auto";
-  const heading = element("div", "", people.label(author));
+  const { signer } = commit.entry.annex;
+  const tag = people.keyTag(author, signer.kind === "Certified" ? signer.value.number : 0, "earlier key");
+  const shown = row(
+    "message",
+    commit,
+    people.avatar(author),
+    element("div", "author", people.label(author), tag),
+    text,
+  );
   if (author === context.me) {
     const retract = button("link retract", () => once(retract, () => context.retract(commit)), "Retract");
-    heading.append(retract);
+    shown.append(retract);
+    // So that a tap shows the button.
+    shown.tabIndex = -1;
   }
-  return row("message", commit, people.avatar(author), element("div", "body", heading, text));
+  return shown;
+}
+
+/** Whether `commit` goes on from the message `before`, and so needs no heading of its own. */
+export function continues(before: Commit, { entry, header }: Commit): boolean {
+  const isSameKey = JSON.stringify(before.entry?.annex.signer) === JSON.stringify(entry?.annex.signer);
+  return before.entry?.author === entry?.author && isSameKey && header.time - before.header.time < RUN_S;
 }
 
 function describe(

@@ -1,6 +1,6 @@
 // What this browser keeps for this home: the user's name, and each group's chain and verified heads.
 
-import type { Client, Group } from "guildhall";
+import type { Client, Group, InviteLink } from "guildhall";
 
 const GROUP_PREFIX = "guildhall.group.";
 /** A save takes as long as the user has streams, so a busy tail cannot have one for each event. */
@@ -19,10 +19,16 @@ export function saveName(name: string): void {
   localStorage.setItem("guildhall.name", name);
 }
 
+type End = "out" | "banned" | null;
+
 export interface StoredGroup {
   readonly id: string;
   readonly name: string;
   readonly saved: string;
+  /** The stream that was last on screen. */
+  readonly open?: string;
+  /** Why the user is no longer in the group. Its heads are kept for their return. */
+  readonly end?: End;
 }
 
 export function loadGroups(): StoredGroup[] {
@@ -37,19 +43,27 @@ export class KeptGroup {
   private stored: StoredGroup | null;
   /** Nothing is saved until the group has one. */
   name: string | undefined;
+  open: string;
+  end: End;
   private state: "ready" | "pausing" | "owed" = "ready";
 
-  constructor(client: Client, id: string) {
+  constructor(client: Client, id: string, link: InviteLink | null = null) {
     this.stored = loadGroup(id);
     this.name = this.stored?.name;
-    this.group = this.stored ? client.restore(this.stored.saved) : client.group(id);
+    this.group = this.stored ? client.restore(this.stored.saved) : link ? client.invited(link) : client.group(id);
+    [this.open, this.end] = [this.stored?.open ?? id, this.stored?.end ?? null];
     const flush = () => this.state === "owed" && this.save();
     addEventListener("pagehide", flush);
     document.addEventListener("visibilitychange", flush);
   }
 
+  setEnd(end: End): void {
+    this.end = end;
+    this.save();
+  }
+
   save(): void {
-    const { group, name } = this;
+    const { group, name, open, end } = this;
     if (name === undefined) return;
     const found = loadGroup(group.id);
     try {
@@ -58,7 +72,7 @@ export class KeptGroup {
       // A tab with a later release has written it.
       return;
     }
-    this.stored = { id: group.id, name, saved: group.save() };
+    this.stored = { id: group.id, name, open, end, saved: group.save() };
     localStorage.setItem(GROUP_PREFIX + group.id, JSON.stringify(this.stored));
   }
 
@@ -78,6 +92,6 @@ export class KeptGroup {
   }
 }
 
-function loadGroup(id: string): StoredGroup | null {
+export function loadGroup(id: string): StoredGroup | null {
   return JSON.parse(localStorage.getItem(GROUP_PREFIX + id) ?? "null");
 }

@@ -3,7 +3,7 @@
 import { type Commit, indexOf, type Member, type Numbering, withholds } from "guildhall";
 import { button, count, element } from "./dom.js";
 import { showProblem } from "./problems.js";
-import { commitRow, type RowContext, withheldRow } from "./rows.js";
+import { commitRow, continues, dayOf, type RowContext, withheldRow } from "./rows.js";
 
 /** While the reader follows the newest, older rows are dropped. They can be loaded again. */
 const ROWS_MAX = 1000;
@@ -69,6 +69,8 @@ export class Timeline {
     if (following && !this.purgesWhileLoading) {
       for (const { shown } of this.rows.splice(0, Math.max(0, this.rows.length - ROWS_MAX))) shown.remove();
     }
+    this.divide(0, 1);
+    this.divide(Math.max(this.rows.length - rows.length, 0), this.rows.length);
     this.drawTop();
     if (following) this.scrollToEnd();
     else this.endPx = Number.POSITIVE_INFINITY;
@@ -92,14 +94,27 @@ export class Timeline {
     return commits.map((commit) => ({ commit, shown: commitRow(commit, this.context) }));
   }
 
+  /** Gives each row in `start..end` what depends on the one before it: the line that begins a day, and its heading. */
+  private divide(start: number, end: number): void {
+    this.rows.slice(start, end).forEach(({ commit, shown }, at) => {
+      const [before, day] = [this.rows[start + at - 1], dayOf(commit)];
+      const isNewDay = !before || dayOf(before.commit) !== day;
+      shown.querySelector(".day")?.remove();
+      if (isNewDay) shown.prepend(element("div", "day", day));
+      const isRun = !isNewDay && [before.shown, shown].every(({ className }) => className === "message");
+      shown.toggleAttribute("data-continues", isRun && continues(before.commit, commit));
+    });
+  }
+
   private withhold(purges: readonly Commit[]): void {
     if (purges.length === 0) return;
-    for (const row of this.rows) {
+    for (const [at, row] of this.rows.entries()) {
       const purge = row.shown.className === "message" && purges.find((candidate) => withholds(candidate, row.commit));
       if (!purge) continue;
       const shown = withheldRow(row.commit, purge.position);
       row.shown.replaceWith(shown);
       row.shown = shown;
+      this.divide(at, at + 2);
     }
   }
 
@@ -112,6 +127,7 @@ export class Timeline {
     const rows = this.rowsOf(commits ?? []);
     this.list.prepend(...rows.map(({ shown }) => shown));
     this.rows.unshift(...rows);
+    this.divide(0, rows.length + 1);
     this.withhold(purges);
     this.purgesWhileLoading = null;
     this.drawTop();

@@ -2,13 +2,19 @@ import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
 import { type Browser, chromium } from "playwright-core";
 
-const NAMES = ["chromium", "chromium-browser", "google-chrome"];
+const NAMES = { CHROMIUM: ["chromium", "chromium-browser", "google-chrome"], FIREFOX: ["firefox-esr", "firefox"] };
 
-export function launch(): Promise<Browser> {
+/** The browser that the variable names, or else the one on `PATH`. */
+export function findBrowser(variable: keyof typeof NAMES): string {
   const onPath = (process.env.PATH ?? "")
     .split(delimiter)
-    .flatMap((directory) => NAMES.map((name) => join(directory, name)));
-  const executablePath = process.env.CHROMIUM ?? onPath.find((path) => existsSync(path));
-  if (!executablePath) throw new Error("the page's tests need Chromium: install it, or set CHROMIUM to its path");
-  return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+    .flatMap((directory) => NAMES[variable].map((name) => join(directory, name)));
+  const found = process.env[variable] ?? onPath.find((path) => existsSync(path));
+  if (!found)
+    throw new Error(`the page's tests need ${NAMES[variable][0]}: install it, or set ${variable} to its path`);
+  return found;
+}
+
+export function launch(): Promise<Browser> {
+  return chromium.launch({ executablePath: findBrowser("CHROMIUM"), args: ["--disable-gpu", "--disable-quic"] });
 }

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Locator, Page } from "playwright-core";
-import { cluster, holdTails, interceptWrites, member, messages, say } from "./stage.js";
+import { cluster, holdTails, interceptWrites, member, messages, press, say, sees } from "./stage.js";
 
 /** A double click on a page that is quick enough to have `settled` between the two. */
 async function doubleClick(page: Page, target: Locator, settled: () => Promise<unknown>): Promise<void> {
@@ -67,4 +67,13 @@ test("Retract commits once, however it is pressed before the purge shows", async
   await page.evaluate("releaseTails()");
   await say(page, "the last");
   assert.equal(await page.locator(".event", { hasText: "retracted" }).count(), 1);
+});
+
+test("typing goes on after a click on Send", async (context) => {
+  const page = await member(context, "Clicking");
+  await page.keyboard.type("one");
+  await press(page, "Send");
+  await page.keyboard.type("two\n");
+  await sees(page, ".text", "two");
+  assert.deepEqual(await messages("Clicking"), ["one", "two"]);
 });

@@ -21,7 +21,8 @@ for (const [way, group, prepare] of [
     await page.goBack();
     await sees(page, "#check-tail.passed");
     assert.equal(await page.getByLabel("Message").inputValue(), "");
-    await page.keyboard.press("Enter");
+    await page.getByRole("button", { name: group }).click();
+    await page.getByLabel("Message").press("Enter");
     await say(page, "for everyone");
     assert.deepEqual(await messages(group), ["for everyone"]);
   });

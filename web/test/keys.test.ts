@@ -3,11 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
-import { cluster, member, messages, newcomer, say, sees } from "./stage.js";
-
-async function press(page: Page, name: string): Promise<void> {
-  await page.getByRole("button", { name, exact: true }).click();
-}
+import { cluster, join, member, messages, newcomer, press, say, sees } from "./stage.js";
 
 async function enterPhrase(page: Page, phrase: string, action: string): Promise<void> {
   await page.getByRole("textbox", { name: "Recovery phrase" }).fill(phrase);
@@ -16,10 +12,10 @@ async function enterPhrase(page: Page, phrase: string, action: string): Promise<
 
 /** From the dialog that shows the words. */
 async function save(page: Page): Promise<string> {
-  const phrase = await page.locator("#keys ol").innerText();
+  const phrase = await page.locator("#dialog ol").innerText();
   await press(page, "I have written them down");
   await enterPhrase(page, "not the words", "Check");
-  await sees(page, "#keys p", "this has 3");
+  await sees(page, "#dialog p", "this has 3");
   await enterPhrase(page, phrase, "Check");
   await page.locator("#reminder").waitFor({ state: "hidden" });
   assert.ok(!String(await page.evaluate("JSON.stringify(localStorage)")).includes(phrase.replaceAll("\n", " ")));
@@ -41,10 +37,18 @@ test("a phrase that was saved brings its user to another browser, which shuts th
   await restore(laptop, phrase, "Kept");
   await say(laptop, "from the laptop");
 
+  const witness = await newcomer(context);
+  await join(witness, (await cluster.owner("invite", "create", "Kept")).link, "Tam");
+  await sees(witness, "#members li", "Wren");
+  await say(phone, "perhaps a thief's");
+  await sees(witness, ".text", "a thief's");
+  assert.equal(await witness.locator(".tag:visible").count(), 0);
+
+  await press(laptop, "Your account");
   await press(laptop, "Your key");
   await enterPhrase(laptop, phrase, "Replace my key");
   await sees(phone, "#problem", "has been replaced");
-  await laptop.locator("#keys").waitFor({ state: "hidden" });
+  await laptop.locator("#dialog").waitFor({ state: "hidden" });
   await sees(laptop, "#check-tail.passed");
   await say(laptop, "under a new key");
   assert.ok(
@@ -52,9 +56,14 @@ test("a phrase that was saved brings its user to another browser, which shuts th
   );
   assert.equal(await phone.getByText("under a new key").count(), 0);
 
+  await sees(witness, "#notice", /Wren.*has replaced their key/);
+  await sees(witness, "#members li", /Wren.*new key/);
+  await sees(witness, ".text", "under a new key");
+  assert.deepEqual(await witness.locator(".message .tag").allTextContents(), ["earlier key", ""]);
+
   await restore(phone, phrase, "Kept");
   await say(phone, "back again");
-  assert.deepEqual(await messages("Kept"), ["from the laptop", "under a new key", "back again"]);
+  assert.deepEqual(await messages("Kept"), ["from the laptop", "perhaps a thief's", "under a new key", "back again"]);
 });
 
 test("a user of an earlier release is asked to add a phrase, and no restore takes their place", async (context) => {
@@ -69,5 +78,5 @@ test("a user of an earlier release is asked to add a phrase, and no restore take
   await other.goto(new URL(cluster.web).origin);
   await press(other, "Been here before? Restore from your phrase");
   await enterPhrase(other, phrase, "Restore");
-  await sees(other, "#keys p", "holds another member");
+  await sees(other, "#dialog p", "holds another member");
 });

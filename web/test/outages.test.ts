@@ -67,3 +67,12 @@ test("a message that has run out of time is not overtaken by the next", async (c
   await say(page, "second");
   assert.deepEqual(await messages("Overtaking"), ["first", "second"]);
 });
+
+test("a newcomer joins, writes and comes back while their home takes calls and answers none", async (context) => {
+  const [page, link] = [await newcomer(context), await cluster.found("Around")];
+  await page.route(`${new URL(cluster.web).origin}/v1/client`, () => {});
+  await join(page, link);
+  await say(page, "around the home");
+  await page.reload();
+  await sees(page, ".text", "around the home");
+});

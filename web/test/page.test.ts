@@ -58,7 +58,7 @@ test("markup stays text, in messages, names and topics", async (context) => {
   await sees(page, "#subtitle", markup);
   await sees(page, "#title", "<b>Markup");
   await sees(page, ".message .who", "<i>Wren</i>");
-  assert.equal(await page.locator(":is(main, aside, #streams, #me) :is(img, script, a, b, i)").count(), 0);
+  assert.equal(await page.locator(":is(#hall, aside, #streams, #me) :is(img, script, a, b, i)").count(), 0);
 });
 
 test("a handoff and a purge show as they happen, and a reload returns as the same member", async (context) => {
@@ -95,7 +95,7 @@ test("a draft stays with its stream, and goes nowhere once the user is removed f
   await cluster.owner("circle", "create", "Drafts", "Secret");
   const { link } = await cluster.owner("invite", "create", "Drafts", "--with", "Secret");
   await page.goto("about:blank");
-  await join(page, link);
+  await join(page, link, null);
 
   await page.getByRole("button", { name: "Secret" }).click();
   await draft.fill("for the circle");

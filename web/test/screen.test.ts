@@ -5,7 +5,7 @@ import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { decodeMessage } from "../../clients/typescript/src/wire/bcs.js";
 import { Request } from "../../clients/typescript/src/wire/requests.js";
-import { cluster, enterCircle, join, member, newcomer, sees } from "./stage.js";
+import { cluster, enterCircle, member, press, sees } from "./stage.js";
 
 const listed = (page: Page) => page.locator("#members bdi").allTextContents();
 
@@ -95,24 +95,51 @@ test("a removal's banners go on a return, and a handoff's replaces no other", as
   assert.doesNotMatch((await page.locator("main").innerText()) ?? "", /no longer in|not a member here/);
 });
 
-test("a banned member who comes back is told so, and gets the form", async (context) => {
-  const page = await member(context, "Banning");
-  await cluster.owner("ban", "Banning", "Wren");
-  await sees(page, "#notice", "no longer a member");
-  await page.reload();
+test("a member who was removed while away is told so, and gets the form", async (context) => {
+  const page = await member(context, "Removing");
+  const bookmark = page.url();
+  await page.goto("about:blank");
+  await cluster.owner("kick", "Removing", "Wren");
+  await page.goto(bookmark);
   await sees(page, "#problem", "not a member");
   assert.ok(await page.getByLabel("Invite link").isVisible());
-  assert.equal(await page.locator("#checks .failed").count(), 0);
+  assert.equal(await page.locator("#checks .failed, #groups a").count(), 0);
 });
 
-test("the user's name is the one that the group has, and is not blank", async (context) => {
-  const [page, link] = [await newcomer(context), await cluster.found("Names")];
-  await join(page, link, "   ");
-  assert.equal(await page.getByLabel("Your name").evaluate((it: HTMLInputElement) => it.validity.valid), false);
-  for (const name of ["Wren", "Robin"]) {
-    await page.goto("about:blank");
-    await join(page, link, name);
-    await sees(page, "#check-tail.passed");
-    assert.equal(await page.locator("#me strong").textContent(), "Wren");
-  }
+test("a ban is called a ban, and no return is offered", async (context) => {
+  const page = await member(context, "Banning");
+  await cluster.owner("ban", "Banning", "Wren");
+  await sees(page, "#notice", "You have been banned");
+  await page.reload();
+  await sees(page, "#problem", "You are banned");
+  assert.ok(await page.getByLabel("Invite link").isVisible());
+  assert.equal(await page.locator("#checks .failed, #groups a").count(), 0);
+});
+
+test("the error of a circle that the user was removed from goes with the circle", async (context) => {
+  const page = await member(context, "Kicking");
+  await enterCircle(page, "Kicking", "Inner");
+  await cluster.owner("kick", "Kicking/Inner", "Wren");
+  await sees(page, "#notice", "no longer in Inner");
+  await page.getByLabel("Message").pressSequentially("too late\n");
+  await sees(page, "#problem", "not a member here");
+  await press(page, "Kicking");
+  assert.equal(await page.locator("#problem").textContent(), "");
+});
+
+test("a renewal is called a new key, and no handoff", async (context) => {
+  const page = await member(context, "Renewing");
+  await cluster.owner("handoff", "Renewing", "--renew");
+  await sees(page, "#notice", /ember.*has a new key/);
+  await sees(page, ".event", /ember.*took a new key/);
+  assert.doesNotMatch(await page.locator("main").innerText(), /handed|Handoff/);
+});
+
+test("a reload outlasts a failure to learn who the home is", async (context) => {
+  const page = await member(context, "Flaky");
+  await page.route("**/v1/server", (route) => route.abort(), { times: 1 });
+  await page.reload();
+  await sees(page, "#problem", "keeps trying");
+  await sees(page, "#check-tail.passed");
+  assert.equal(await page.locator("#problem").textContent(), "");
 });

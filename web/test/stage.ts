@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, before, type TestContext } from "node:test";
-import type { Browser, Page, Route } from "playwright-core";
+import type { Browser, BrowserContextOptions, Page, Route } from "playwright-core";
 import { decodeMessage } from "../../clients/typescript/src/wire/bcs.js";
 import { Request } from "../../clients/typescript/src/wire/requests.js";
 import { type Cluster, startCluster } from "../../clients/typescript/test/cluster.js";
@@ -22,8 +22,8 @@ after(async () => {
 });
 
 /** A page in a browser that has never been here. The test fails if the page throws or opens a dialog. */
-export async function newcomer(context: TestContext): Promise<Page> {
-  const page = await browser.newPage();
+export async function newcomer(context: TestContext, options?: BrowserContextOptions): Promise<Page> {
+  const page = await browser.newPage(options);
   page.setDefaultTimeout(60_000);
   const surprises: string[] = [];
   page.on("pageerror", (error) => surprises.push(error.message));
@@ -35,9 +35,10 @@ export async function newcomer(context: TestContext): Promise<Page> {
   return page;
 }
 
-export async function join(page: Page, link: string, name = "Wren"): Promise<void> {
+/** A member is asked for no `name`. */
+export async function join(page: Page, link: string, name: string | null = "Wren"): Promise<void> {
   await page.goto(link.startsWith("http") ? link : `${new URL(cluster.web).origin}/#${link}`);
-  await page.getByLabel("Your name").fill(name);
+  if (name !== null) await page.getByLabel("Your name").fill(name);
   await page.getByRole("button", { name: "Join" }).click();
 }
 
@@ -46,6 +47,10 @@ export async function say(page: Page, text: string): Promise<void> {
   await page.getByLabel("Message").press("Enter");
   await sees(page, ".text", text);
   assert.equal(await page.getByLabel("Message").inputValue(), "");
+}
+
+export function press(page: Page, name: string): Promise<void> {
+  return page.getByRole("button", { name, exact: true }).click();
 }
 
 export function sees(page: Page, selector: string, hasText: string | RegExp = ""): Promise<void> {

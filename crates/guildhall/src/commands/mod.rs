@@ -15,6 +15,7 @@ mod lost;
 mod members;
 mod messages;
 mod offers;
+mod page;
 mod raids;
 mod reading;
 mod reopen;
@@ -106,6 +107,8 @@ enum Command {
     Backup(backup::Backup),
     /// Lay a backup out on an empty replica, with its groups held
     Restore(backup::Restore),
+    /// Write the web page as static files, for a host that the home cannot change
+    Page(page::Page),
     /// Print a completion script for a shell
     Completions {
         /// The shell
@@ -188,6 +191,7 @@ impl Arguments {
             Command::Status(status) => status.run(output),
             Command::Backup(backup) => backup.run(output, self.timeout).await,
             Command::Restore(restore) => restore.run(output).await,
+            Command::Page(page) => page.run(output),
             Command::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut Self::command(), "guildhall", &mut script);

@@ -7,7 +7,7 @@ mod listeners;
 pub mod operator;
 mod own_calls;
 mod places;
-mod web;
+pub(crate) mod web;
 
 use std::fs::TryLockError;
 use std::net::SocketAddr;

@@ -16,13 +16,23 @@ const FILES: &[(&str, &str, &[u8])] = &[
 ];
 
 /// The page, and `/v1/server`: a browser has no pinned key from which to learn who its home is.
-pub fn files(Hint { server, addresses }: &Hint, name: &str) -> BTreeMap<String, StaticFile> {
+pub fn files(own: &Hint, name: &str) -> BTreeMap<String, StaticFile> {
+    files_for(own, name, None)
+}
+
+/// The same for a home that is at `web`, or else wherever the page came from.
+pub fn files_for(
+    Hint { server, addresses }: &Hint,
+    name: &str,
+    web: Option<&str>,
+) -> BTreeMap<String, StaticFile> {
     let file = |&(path, content_type, body): &(&str, _, _)| {
         (path.to_owned(), StaticFile { content_type, body: Bytes::from_static(body) })
     };
-    let body = json!({ "server": server.to_string(), "addresses": addresses, "name": name })
-        .to_string()
-        .into();
+    let body =
+        json!({ "server": server.to_string(), "addresses": addresses, "name": name, "web": web })
+            .to_string()
+            .into();
     let about = ("/v1/server".to_owned(), StaticFile { content_type: "application/json", body });
     FILES.iter().map(file).chain([about]).collect()
 }
