@@ -13,4 +13,4 @@ It is no witness either, so a join whose home works makes no request there. The 
 **Cause.** A browser can call only web addresses, and a link's hints have none. It learns the authority's from the card that comes with the chain, and a newcomer can ask only their home for that.
 So a silent home leaves them with `Unreachable`. An authority with no web listener cannot be reached by a browser at all.
 
-**Tests.** `clients/typescript/test/browsers.test.ts`, which also shows that a link with no web address still ends in `Unreachable`. In Chromium, against real servers: `web/test/outages.test.ts` and `trust.test.ts`.
+**Tests.** `clients/typescript/test/browsers.test.ts`, whose expected failure is now a link with no web address. In Chromium, against real servers: `web/test/outages.test.ts` and `trust.test.ts`.

@@ -9,7 +9,7 @@ import { type TestContext, test } from "node:test";
 import { Keyring } from "guildhall";
 import { frozen } from "../../clients/typescript/test/cluster.js";
 import { listening } from "../../clients/typescript/test/ports.js";
-import { cluster, join, messages, newcomer, say, sees } from "./stage.js";
+import { cluster, join, member, messages, newcomer, say, sees } from "./stage.js";
 
 const TYPES: Record<string, string> = { ".html": "text/html", ".js": "text/javascript", ".css": "text/css" };
 
@@ -100,4 +100,13 @@ test("a copy keeps its content security policy, and runs in no frame", async (co
   );
   await page.goto(`${address}outer`);
   await page.frameLocator("iframe").getByText("does not run inside another").waitFor();
+});
+
+test("the limit: whoever does serve the page can take the key", async (context) => {
+  const page = await member(context, "Served");
+  await page.route("**/app.js", (route) =>
+    route.fulfill({ contentType: "text/javascript", body: `document.title = localStorage.getItem("guildhall.keys")` }),
+  );
+  await page.reload();
+  assert.match(await page.title(), /"keyring"/);
 });

@@ -1,13 +1,14 @@
 // A client that can call only web addresses, against mock servers in virtual time.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 import { Client, type Transport, Unreachable } from "../src/index.js";
 import { decodeMessage } from "../src/wire/bcs.js";
 import { Request } from "../src/wire/requests.js";
+import { knownBug } from "./known.js";
 import { type Answer, authority, chainFrame, home, id, scene } from "./scene.js";
 
-test("a newcomer's browser finds the chain although its home is silent, and tells a link's address nothing", async (context) => {
+async function behindSilentHome(context: TestContext) {
   const source: Answer = (address) => (address[0] === "h" ? null : chainFrame(0));
   const { key, transport: any, settled } = await scene(context, () => null, {}, source);
   const asked = new Set<string>();
@@ -27,7 +28,20 @@ test("a newcomer's browser finds the chain although its home is silent, and tell
       last: id,
       web,
     });
-  assert.ok((await settled(invited(null).locate())) instanceof Unreachable);
+  return { invited, settled, asked };
+}
+
+knownBug("K170: the home kept a browser from the authority")(
+  "a newcomer's browser finds an authority with no web address although its home is silent",
+  async (context) => {
+    const { invited, settled } = await behindSilentHome(context);
+    const found = await settled(invited(null).locate());
+    assert.ok(!(found instanceof Unreachable), "K170: the home kept a browser from the authority");
+  },
+);
+
+test("a link's web address gives a browser the chain, and is asked for nothing else", async (context) => {
+  const { invited, settled, asked } = await behindSilentHome(context);
   const group = invited("w1");
   assert.ok(!((await settled(group.locate())) instanceof Error));
   // No card names that address.
