@@ -3,7 +3,14 @@
 **Narrowed, and still open.** `scenarios/extra/slow-phones-hard.toml` has more phones, returns, churn, purges and a failover. In it no join is late (the longest took 10.9 s), but members who come back are.
 A client that has just started knows nothing of its link, and asked for 128 slots of every stream's gap with its snapshot. Both libraries now ask for 256 in all, and at least 16 of each.
 Violations of `everyone_in` fell from 21 to 5 of 7,900, in one run each on a busy machine. The cost is a page or more for a quick client with long gaps in three or more streams.
-The late returns that are left made 4 to 22 attempts on 9 to 16 connections. I guess that those are reads which wait behind the user's own full tail, but did not trace them. Two others were members who came online during the set-up. What follows is the earlier record.
+A log of every call of the late returns showed two causes. My guess, reads behind the user's own tail, was neither.
+
+| Of 5 violations in one run | Cause | Mend |
+|---|---|---|
+| 2 | A resume during the set-up was timed across the moment at which the lab sets its clock, and seemed to take a day | The lab corrects the earlier reading |
+| 3 | A handoff overtook the return, so its snapshot of 44 to 90 kB crossed twice, sometimes by two ways at once | Once an answer has begun, both libraries ask again without the gaps, which are paged. Second snapshots fell to 7 to 13 kB. |
+
+A return with no saved cursors needs its first screens, as a join does, and still pays twice. What follows is the earlier record.
 
 **The main cause is fixed. A join that meets two stalls and a handoff can still be a few seconds late.** Found by the lab.
 

@@ -125,6 +125,32 @@ test("a link too slow for a whole page gets smaller ones, and a snapshot without
   assert.equal(count, 0);
 });
 
+test("a return that is asked for again does not wait for its gap twice", limit, async () => {
+  const counts: number[] = [];
+  const transport = over(async function* (call) {
+    const request = decodeMessage(Request, call.body.subarray(1));
+    const operation = request.kind === "Ask" ? request.value.value.operation : null;
+    const window = operation?.kind === "Open" ? operation.wants[0]?.window : null;
+    const count = window?.kind === "From" ? window.count : null;
+    if (count !== null) counts.push(count);
+    for await (const chunk of pinned.call(call)) {
+      const isCut = count && chunk.length > 5000;
+      yield isCut ? chunk.subarray(0, 5000) : chunk;
+      if (isCut) throw new Error("cut off");
+    }
+  });
+  const [writer, group] = [await member(), await member({ transport })];
+  await Promise.all(Array.from({ length: 5 }, () => writer.sendText(writer.id, "y".repeat(9000))));
+  const session = await group.resume();
+  let count = 0;
+  for await (const event of session) {
+    if (event.kind === "Commits") count += event.commits.length;
+    if (event.kind === "CaughtUp") break;
+  }
+  session.close();
+  assert.deepEqual([counts[0], counts.at(-1), count >= 5], [200, 0, true]);
+});
+
 test("more tails than a connection has streams leave room for a write", limit, async () => {
   const transport = new PinnedTransport();
   const one = {

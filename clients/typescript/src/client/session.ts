@@ -4,7 +4,7 @@ import type { Kind } from "../routing/step.js";
 import { shutOutBy } from "../rules/entry.js";
 import { LIMITS } from "../rules/limits.js";
 import { indexOf, positionIn } from "../rules/positions.js";
-import { leftAfter, NO_END, newest, newestMessages, skips, windowRange } from "../rules/window.js";
+import { isForwards, leftAfter, NO_END, newest, newestMessages, skips, windowRange } from "../rules/window.js";
 import type { Chain } from "../verify/chain.js";
 import { admitterOf, type Commit, headOfCommit } from "../verify/slots.js";
 import type { Snapshot, StreamState, StreamView } from "../verify/snapshot.js";
@@ -29,6 +29,8 @@ import { backoffMs, sleep, within } from "./timing.js";
 
 /** Of each stream's gap, with the snapshot. The rest is paged, since a snapshot is of no use until all of it has come. */
 const GAP_SLOTS = { least: 16, most: 200, together: 256 };
+/** More than the statuses and the usual chain that come before an answer. */
+const ANSWER_BYTES_MIN = 4096;
 
 export type Event =
   /** First, and after each reconnect: all of the user's streams. */
@@ -180,7 +182,10 @@ export class Follower {
     };
     const ask = (windowOf: (stream: Hash) => Window) =>
       reader.open({ joins, tail: this.mode, expected, windowOf }, { ...terms, signal: this.round.signal, heard });
-    const opened = await ask((stream) => this.windowOf(stream)).catch((error: unknown) => {
+    // A gap can wait, so its start does not cross the user's link twice before they are back.
+    const once = (window: Window) =>
+      isForwards(window) && heardBytes > ANSWER_BYTES_MIN ? { ...window, count: 0 } : window;
+    const opened = await ask((stream) => once(this.windowOf(stream))).catch((error: unknown) => {
       if (!(error instanceof Unreachable) || heardBytes < LIMITS.bodyBytes) throw error;
       // Time ran out while it was arriving, so its pages are read apart.
       return ask((stream) => ({ ...this.windowOf(stream), count: 0 }));

@@ -38,6 +38,11 @@ impl RunClock {
         self.zero.store((start - self.origin).as_micros() as Micros, Ordering::Relaxed);
     }
 
+    /// An earlier reading, as it counts now. It may be from before the start was set.
+    pub fn rebased(&self, at: Micros) -> Micros {
+        if at < -FAR / 2 { at + FAR - self.zero.load(Ordering::Relaxed) } else { at }
+    }
+
     /// The wall clock's reading at a time of the run. Setup counts as now.
     pub fn wall(&self, at: Micros) -> Time {
         let now = self.now();

@@ -141,7 +141,7 @@ impl Watcher {
         if let Some(since) =
             self.resuming_since.or(reopening.filter(|_| !self.session.is_connected()))
         {
-            let is_late = world.clock.now() > since + world.deadline();
+            let is_late = world.clock.now() > world.clock.rebased(since) + world.deadline();
             self.record_resume(
                 since,
                 if is_late { Outcome::Unfinished } else { Outcome::Abandoned },
@@ -353,6 +353,7 @@ impl Watcher {
 
     fn record_resume(&self, since: Micros, outcome: Outcome) {
         let Member { world, user, number, tenure_known, .. } = &self.member;
+        let since = world.clock.rebased(since);
         let quiet_since =
             self.delays.as_ref().filter(|_| !self.has_moved_on).map(|one| one.quiet_since);
         let begun = Visit::begin(*user, *number, Purpose::Resume { quiet_since }, since, since);

@@ -228,3 +228,34 @@ fn a_page_that_is_asked_for_again_has_the_time_that_its_first_answer_earned() {
         assert_eq!(tokio::join!(read, overtake).0.unwrap().page.len(), 10);
     });
 }
+
+#[test]
+fn a_slow_return_that_a_handoff_overtakes_does_not_wait_for_its_gap_twice() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, second) = (scene.home("home").await, scene.site("second").await);
+        let user = scene.resident(&home).await;
+        drop(scene.join(&user).await);
+        let last = scene.repeat(scene.stream, &"x".repeat(1500), 120).await;
+        let phone = Uplink { bits_per_s: Some(150_000), ..Uplink::default() };
+        scene.world.set_uplink(&[user.node.address()], phone);
+        let (view, began) = (View::default(), Instant::now());
+        let overtake = async {
+            sleep(seconds(1)).await;
+            scene.owner.hand_off(&second.hint()).await.unwrap();
+            user.group.locate().await.unwrap();
+        };
+        let meter = home.meter();
+        let resume = async { (user.group.resume(&view).await.unwrap(), began.elapsed()) };
+        let ((mut session, took), ()) = tokio::join!(resume, overtake);
+        assert_eq!(session.snapshot().statement().value.tenure, 1);
+        let count = |it: &Called| match it.operation()? {
+            Operation::Open(open) => Some(open.wants.first()?.window.count()),
+            _ => None,
+        };
+        let counts = Vec::from_iter(meter.calls(|_| true).iter().filter_map(count));
+        assert!(counts == [128, 0] && took < seconds(15), "{counts:?}, {took:?}");
+        let events = reach(&mut session, scene.stream, last).await;
+        assert_eq!(texts(&delivered(&events, scene.stream)).len(), 120);
+    });
+}
