@@ -169,8 +169,21 @@ impl FromStr for InviteLink {
         if text.len() > LINK_BYTES_MAX {
             return Err(LinkError::TooLarge);
         }
-        let start = text.to_ascii_lowercase().rfind(SCHEME).ok_or(LinkError::Scheme)?;
-        let mut digits = text[start + SCHEME.len()..].to_owned();
+        let (mut end, mut failure) = (text.len(), LinkError::Scheme);
+        for (start, _) in text.to_ascii_lowercase().rmatch_indices(SCHEME) {
+            match Self::after_scheme(&text[start + SCHEME.len()..end]) {
+                // The scheme is also the product's name. Only a checksum shows that a link is meant.
+                Err(LinkError::Damaged) => (end, failure) = (start, LinkError::Damaged),
+                found => return found,
+            }
+        }
+        Err(failure)
+    }
+}
+
+impl InviteLink {
+    fn after_scheme(text: &str) -> Result<Self, LinkError> {
+        let mut digits = text.to_owned();
         digits.retain(|digit| digit.is_ascii_alphanumeric() || matches!(digit, '-' | '_'));
         if let Some(version) = other_version(&digits) {
             return Err(DecodeError::Version(version).into());

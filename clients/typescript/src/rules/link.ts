@@ -52,7 +52,16 @@ export function parseLink(text: string): InviteLink {
   if (!fits(text, LIMITS.pasteBytes)) throw new LinkError("TooLarge");
   const parts = text.split(new RegExp(SCHEME, "i"));
   if (parts.length < 2) throw new LinkError("Scheme");
-  const digits = (parts.at(-1) ?? "").replace(/[^\w-]/g, "");
+  // The scheme is also the product's name. Only a checksum shows that a link is meant.
+  for (const part of parts.slice(1).reverse()) {
+    const link = afterScheme(part);
+    if (link) return link;
+  }
+  throw new LinkError("Damaged");
+}
+
+function afterScheme(text: string): InviteLink | null {
+  const digits = text.replace(/[^\w-]/g, "");
   // Words may follow the link, so the digits need not end on a byte. Zeros make up the last group.
   const padded = base64urlnopad.decode(digits.padEnd(4 * Math.ceil(digits.length / 4), "A"));
   const bytes = padded.subarray(0, Math.floor((digits.length * 6) / 8));
@@ -61,7 +70,7 @@ export function parseLink(text: string): InviteLink {
     throw new LinkError("Version");
 
   const link = linkAtStart(bytes);
-  if (!link || !(SCHEME + digits).startsWith(formatLink(link))) throw new LinkError("Damaged");
+  if (!link || !(SCHEME + digits).startsWith(formatLink(link))) return null;
   if (link.hints.length > LIMITS.hints || !link.hints.every(isValidHint) || link.invites.length > LIMITS.entries) {
     throw new LinkError("TooLarge");
   }

@@ -55,6 +55,8 @@ pub fn pastes() -> Vec<(String, Option<&'static str>)> {
         (wrapped(&text, 72, "\r\n"), None),
         (wrapped(&text, 60, "\n> "), None),
         (wrapped(&text, 25, "\u{200b}\u{ad}"), None),
+        (format!("{text}\n\nHow to install Guildhall: see the wiki. guildhall:"), None),
+        (format!("{}\n\nGuildhall: a chat", &text[..text.len() / 2]), Some("Damaged")),
         (digits.into(), Some("Scheme")),
         ("guildhall:".into(), Some("Damaged")),
         (text[..text.len() - 1].into(), Some("Damaged")),
