@@ -2,17 +2,17 @@
 //
 // Node's own way gives an address up when it tries the next, so it never reaches the first of a server that is far away.
 
-import { lookup } from "node:dns/promises";
+import type { LookupAddress } from "node:dns";
 import { once } from "node:events";
 import { connect, type Socket } from "node:net";
 
 /** The RFC's delay between attempts. */
 const HEAD_START_MS = 250;
 
-export async function dial({ host, port }: { host: string; port: number }, signal: AbortSignal): Promise<Socket> {
-  const found = await lookup(host, { all: true });
+export async function dial(found: readonly LookupAddress[], port: number, signal: AbortSignal): Promise<Socket> {
+  signal.throwIfAborted();
   // Families take turns, so that one which is broken costs a single head start.
-  const turnOf = (it: (typeof found)[number]) => found.filter(({ family }) => family === it.family).indexOf(it);
+  const turnOf = (it: LookupAddress) => found.filter(({ family }) => family === it.family).indexOf(it);
   const ordered = [...found].sort((one, other) => turnOf(one) - turnOf(other));
   return firstToConnect(
     ordered.map((it) => () => connect({ host: it.address, port, noDelay: true })),

@@ -1,5 +1,6 @@
 // The Node transport.
 
+import { lookup } from "node:dns/promises";
 import { once } from "node:events";
 import * as http2 from "node:http2";
 import * as tls from "node:tls";
@@ -136,10 +137,12 @@ function ignore(): void {}
 async function connect({ server, address, lane, connected }: Call, closing: AbortController, line: Line) {
   const target = splitAddress(address.replace(/#\d+$/, ""));
   if (!target) throw new Error("the address is not host:port");
+  // The system's resolver has limits of its own. It takes 5 s to pass over a name server that is down.
+  const found = await lookup(target.host, { all: true });
   const [{ signal }, servername, began] = [closing, `${lane}.invalid`, performance.now()];
   const limit = setInterval(() => line.until() > performance.now() || closing.abort(), CONNECT_LIMIT_MS);
   try {
-    const plain = await dial(target, signal);
+    const plain = await dial(found, target.port, signal);
     line.socket = plain;
     connected?.(performance.now() - began);
     // The pin below takes the place of a certificate authority. TLS still proves that the server has the key.
