@@ -233,6 +233,13 @@ impl Account {
         Ok(Visit { group, snapshot, stream: id.stream() })
     }
 
+    /// Has an open group count as the one that was opened last.
+    pub fn turn_to(&mut self, id: GroupId) {
+        if let Some(index) = self.opened.iter().rposition(|opened| opened.group.id() == id) {
+            self.opened[index..].rotate_left(1);
+        }
+    }
+
     /// Notes the name that the group opened last had after so many `commits`. From now on it is
     /// worth saving.
     pub fn name_group(&mut self, name: &str, commits: u64) {

@@ -1,9 +1,12 @@
 //! The user's key, home and name.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
-use guildhall_client::{Client, Error};
-use guildhall_protocol::{GroupId, Hint, Problem};
+use futures::{StreamExt, stream};
+use guildhall_client::{Client, Error, Group};
+use guildhall_protocol::verify::VerifiedSnapshot;
+use guildhall_protocol::{GroupId, Hint, Problem, Time};
 use serde_json::json;
 
 use super::keys::KeyCommand;
@@ -12,6 +15,9 @@ use crate::account::Account;
 use crate::failure::{Failure, Kind, Outcome};
 use crate::output::{quoted, timestamp};
 use crate::store::{Hold, Home};
+
+/// How many groups of one server are told of a new home at once.
+const TOLD_AT_ONCE: usize = 16;
 
 #[derive(clap::Subcommand)]
 pub enum IdentityCommand {
@@ -147,11 +153,10 @@ async fn settle(account: &mut Account, home: Option<Home>, token: Option<String>
         BTreeMap::from_iter(account.joins().groups()?.into_iter().map(|id| (id, None)));
     groups.extend(account.groups()?.into_iter().map(|(id, name)| (id, Some(name))));
     let mut missed = None;
-    for (id, name) in groups {
-        let Err(failure) = tell_group(account, &client, id, former.clone()).await else { continue };
+    for (id, failure) in tell_groups(account, &client, groups.keys().copied(), former).await {
         let cause = &failure.cause;
-        match name {
-            Some(name) => account.output.warn(format_args!("{} was not told: {cause}", quoted(&name))),
+        match &groups[&id] {
+            Some(name) => account.output.warn(format_args!("{} was not told: {cause}", quoted(name))),
             None => account.output.warn(format_args!(
                 "a group that you may have joined was not told: {cause}; to give it up: guildhall group forget {id}"
             )),
@@ -182,34 +187,79 @@ fn keep_as_source(account: &mut Account, client: &Client, former: &Hint) -> Outc
     account.save()
 }
 
-/// Names the client's home in a saved group, or in one that a join was sent to. It does so even if
-/// the roster has that home already, since only that ends the turn of a change that is still on its way.
-async fn tell_group(
+/// Names the client's home in saved groups, and in those that a join was sent to. Returns those that
+/// were not told. Servers are called side by side, and a silent one costs one time-out.
+async fn tell_groups(
     account: &mut Account,
     client: &Client,
-    id: GroupId,
+    groups: impl Iterator<Item = GroupId>,
     former: Option<Hint>,
-) -> Outcome {
-    let joins = account.joins();
-    let hints = Vec::from_iter(joins.way_to(id)?.into_iter().chain(former));
-    let group = account.open(client, id, || client.group(id, &hints))?;
+) -> Vec<(GroupId, Failure)> {
+    let (mut by_server, mut missed) =
+        (BTreeMap::<_, (Vec<_>, OnceCell<String>)>::new(), Vec::new());
+    for id in groups {
+        let opened = account.joins().way_to(id).and_then(|way| {
+            let hints = Vec::from_iter(way.into_iter().chain(former.clone()));
+            account.open(client, id, || client.group(id, &hints))
+        });
+        match opened {
+            Ok(group) => {
+                let server = group.chain().map(|chain| chain.current().server).ok_or(id);
+                by_server.entry(server).or_default().0.push(group);
+            }
+            Err(failure) => missed.push((id, failure)),
+        }
+    }
+    let mut answers = stream::select_all(by_server.values().map(|(groups, silence)| {
+        let tell = move |group| async move {
+            let told = match silence.get() {
+                Some(cause) => Err(Failure::new(Kind::Unreachable, cause)),
+                None => tell_group(group).await.map_err(Failure::from),
+            };
+            if let Err(Failure { kind: Kind::Unreachable, cause, .. }) = &told {
+                silence.get_or_init(|| cause.clone());
+            }
+            (Group::id(group), told)
+        };
+        stream::iter(groups).map(tell).buffer_unordered(TOLD_AT_ONCE)
+    }));
+    while let Some((id, answer)) = answers.next().await {
+        let noted = answer.and_then(|it| note_told(account, client, id, it));
+        missed.extend(noted.err().map(|failure| (id, failure)));
+    }
+    missed
+}
+
+/// The group's time, and its snapshot if the user is a member.
+type Told = (Time, Option<VerifiedSnapshot>);
+
+/// It writes even if the roster has that home already, since only that ends the turn of a change that
+/// is still on its way.
+async fn tell_group(group: &Group) -> Result<Told, Error> {
     // Taken first, so that a join which it has outlived cannot land after the refusal below.
     let time = group.time().await?;
     match group.set_home().await {
-        Ok(_) => {
-            account.saw(&group.snapshot().await?);
-            account.save()?;
-            joins.forget(id);
-            Ok(())
-        }
-        Err(Error::NotMember) => {
-            joins.expire(id, time);
-            joins.last_astray(id, client.profile().home)?.map_or(Ok(()), |deadline| {
-                let cause =
-                    format_args!("your join can still arrive until {}", timestamp(deadline));
-                Err(Failure::new(Kind::OutcomeUnknown, cause))
-            })
-        }
-        Err(error) => Err(error.into()),
+        Ok(_) => Ok((time, Some(group.snapshot().await?))),
+        Err(Error::NotMember) => Ok((time, None)),
+        Err(error) => Err(error),
     }
+}
+
+fn note_told(
+    account: &mut Account,
+    client: &Client,
+    id: GroupId,
+    (time, snapshot): Told,
+) -> Outcome {
+    let joins = account.joins();
+    if let Some(snapshot) = snapshot {
+        account.turn_to(id);
+        account.saw(&snapshot);
+        return account.save().map(|()| joins.forget(id));
+    }
+    joins.expire(id, time);
+    joins.last_astray(id, client.profile().home)?.map_or(Ok(()), |deadline| {
+        let cause = format_args!("your join can still arrive until {}", timestamp(deadline));
+        Err(Failure::new(Kind::OutcomeUnknown, cause))
+    })
 }
