@@ -19,7 +19,7 @@ impl Authority {
     /// Founds a group, or finds the one that `charter` has founded.
     pub async fn found(&self, charter: Signed<Charter>) -> Answer<Frame> {
         if !self.replica.config.can_govern()
-            || !self.replica.config.groups.admits(&charter.value.owner)
+            || !self.replica.policy().groups.admits(&charter.value.owner)
         {
             return Err(Problem::NotAllowed.into());
         }

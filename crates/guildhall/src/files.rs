@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use guildhall_host::{Disk, Random, SystemDisk, SystemRandom};
@@ -106,11 +106,13 @@ pub fn read_key(path: &Path) -> Outcome<SecretKey> {
     Ok(SecretKey::from_seed(seed.0))
 }
 
-/// Fails if other users could read the keys in a file.
+/// Fails if other users could read the keys in a file. Root may let a group read one: that is how
+/// Kubernetes gives a secret to a pod.
 pub fn check_private(path: &Path) -> Outcome {
     let shown = path.display();
-    let mode = fs::metadata(path).at("read the key", path)?.permissions().mode();
-    if mode & 0o077 != 0 {
+    let file = fs::metadata(path).at("read the key", path)?;
+    let (mode, shut) = (file.mode(), if file.uid() == 0 { 0o037 } else { 0o077 });
+    if mode & shut != 0 {
         let cause = format!("the key {shown} is open to other users (mode {:o})", mode & 0o777);
         return Err(Failure::local(cause).next(format_args!("chmod 600 {shown}")));
     }

@@ -49,6 +49,19 @@ pub fn cores() -> Outcome<usize> {
     told.trim().parse().map(NonZero::get).map_err(wrong)
 }
 
+/// mimalloc keeps freed pages for a second, which under long messages is twice what is in use. A
+/// server with little memory to spare has it keep them for less.
+#[allow(unsafe_code, reason = "the allocator has no safe interface")]
+pub fn fit_allocator(memory_bytes: u64) {
+    /// `mi_option_purge_delay`, which the crate does not name.
+    const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+    const SPARE_BYTES_PER_MS: u64 = 4 << 20;
+    let delay_ms =
+        memory_bytes.saturating_sub(guildhall_host::MEMORY_BYTES_MIN) / SPARE_BYTES_PER_MS;
+    // SAFETY: it stores one word, which any thread may read as the old delay or the new.
+    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, delay_ms.min(1000) as _) }
+}
+
 /// The live threads.
 pub fn runtime(threads: usize) -> Outcome<Runtime> {
     let mut builder = Builder::new_multi_thread();

@@ -7,6 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +54,8 @@ pub struct FreeSpace {
 impl FreeSpace {
     /// Stands for the size of a file system that states none.
     pub const UNLIMITED_BYTES: u64 = 1 << 60;
+    /// The most that a server keeps in reserve on one.
+    pub const RESERVE_BYTES_MAX: u64 = 512 << 20;
 
     pub(crate) fn of(volume: u64, stats: &rustix::fs::StatVfs) -> Self {
         let bytes = |blocks: u64| match stats.f_blocks {
@@ -105,9 +108,11 @@ pub struct FileId {
 }
 
 impl FileId {
-    /// Whether both can be of one file. A sandbox or an older kernel may hide the time of birth.
+    /// Whether both can be of one file. A sandbox or an older kernel may hide the time of birth,
+    /// and btrfs before Linux 6.16.2 sets it to zero when it replays its log after a power cut.
     pub fn is_same(self, other: Self) -> bool {
-        self.inode == other.inode && self.born.zip(other.born).is_none_or(|(a, b)| a == b)
+        let [one, another] = [self, other].map(|id| id.born.filter(|born| !born.is_zero()));
+        self.inode == other.inode && one.zip(another).is_none_or(|(a, b)| a == b)
     }
 }
 
@@ -161,6 +166,11 @@ impl Disk for SystemDisk {
     fn cached_files_max(&self) -> usize {
         OpenFiles::of_process().cached()
     }
+}
+
+pub(crate) fn open_in(directory: &fs::File, path: &Path, flags: OFlags) -> io::Result<fs::File> {
+    let private = Mode::RUSR | Mode::WUSR;
+    Ok(rustix::fs::openat(directory, path, flags | OFlags::CLOEXEC, private)?.into())
 }
 
 /// An empty directory may be new, or left by a call that was cut short, so the path to it is synced.
@@ -225,4 +235,11 @@ fn every_parent_of_a_new_directory_is_synced() {
     };
     create_durably(&path, note).and_then(|()| fs::remove_dir_all(&root)).unwrap();
     assert!(synced.iter().eq(path.ancestors().skip(1)));
+}
+
+#[test]
+fn a_time_of_birth_of_zero_tells_nothing() {
+    let id = |inode, born| FileId { inode, born: Some(Duration::from_secs(born)) };
+    assert!(id(1, 9).is_same(id(1, 0)) && id(1, 0).is_same(id(1, 9)));
+    assert!(!id(1, 9).is_same(id(1, 8)) && !id(1, 9).is_same(id(2, 0)));
 }

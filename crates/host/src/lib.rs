@@ -12,6 +12,7 @@ mod memory;
 mod net;
 mod open_files;
 mod pacer;
+mod quota;
 mod read_only;
 mod system;
 mod threads;
@@ -22,10 +23,10 @@ pub use aside::{erase_set_aside, set_aside};
 pub use disk::{Disk, File, FileId, FileStat, FreeSpace, SystemDisk, is_device_error};
 pub use frames::Frames;
 pub use locked::LockedDisk;
-pub use memory::system_memory_bytes;
+pub use memory::{MEMORY_BYTES_MIN, system_memory_bytes};
 pub use net::{
-    Call, Expected, Handler, Incoming, Lane, Net, NetError, Reply, Response, Route, ServerKey,
-    Stage,
+    Call, Expected, FailedCall, Handler, Incoming, Lane, Net, NetError, Reply, Response, Route,
+    ServerKey, Stage,
 };
 pub use open_files::OpenFiles;
 pub use pacer::{Pacer, RoundTrip};

@@ -12,6 +12,8 @@ use std::sync::Arc;
 use rustix::fs::{AtFlags, Dir, Mode, OFlags};
 use rustix::io::Errno;
 
+use crate::disk::open_in;
+use crate::quota::{Counted, Quota};
 use crate::{Disk, File, FreeSpace, SystemDisk};
 
 pub(crate) const LOCK: &str = "lock";
@@ -24,15 +26,11 @@ struct Locked {
     path: PathBuf,
     directory: fs::File,
     lock: fs::File,
+    quota: Arc<Quota>,
 }
 
 fn is_same(one: &fs::Metadata, other: &fs::Metadata) -> bool {
     (one.dev(), one.ino()) == (other.dev(), other.ino())
-}
-
-fn open_in(directory: &fs::File, path: &Path, flags: OFlags) -> io::Result<fs::File> {
-    let private = Mode::RUSR | Mode::WUSR;
-    Ok(rustix::fs::openat(directory, path, flags | OFlags::CLOEXEC, private)?.into())
 }
 
 impl LockedDisk {
@@ -42,10 +40,19 @@ impl LockedDisk {
             SystemDisk.create_dir(path)?;
             let directory = fs::File::open(path)?;
             let lock = open_in(&directory, LOCK.as_ref(), OFlags::WRONLY | OFlags::CREATE)?;
-            Ok((lock.metadata()?, Locked { path: path.to_owned(), directory, lock }))
+            let found = lock.metadata()?;
+            let same = self
+                .0
+                .iter()
+                .find(|held| held.lock.metadata().is_ok_and(|it| is_same(&it, &found)));
+            let quota = match same {
+                Some(held) => held.quota.clone(),
+                None => Quota::of(&directory, self.0.iter().map(|held| &held.quota))?,
+            };
+            Ok((same.is_some(), Locked { path: path.to_owned(), directory, lock, quota }))
         };
-        let (found, locked) = open().map_err(TryLockError::Error)?;
-        if !self.0.iter().any(|held| held.lock.metadata().is_ok_and(|it| is_same(&it, &found))) {
+        let (is_held, locked) = open().map_err(TryLockError::Error)?;
+        if !is_held {
             locked.lock.try_lock()?;
         }
         self.0.push(locked);
@@ -62,24 +69,24 @@ impl LockedDisk {
     }
 
     /// The innermost directory that holds `path`, and the way from there.
-    fn find(&self, path: &Path) -> io::Result<(&fs::File, PathBuf)> {
+    fn find(&self, path: &Path) -> io::Result<(&Locked, PathBuf)> {
         let ways = self.0.iter().filter_map(|it| Some((it, path.strip_prefix(&it.path).ok()?)));
         let (held, way) = ways.min_by_key(|(_, way)| way.as_os_str().len()).ok_or_else(|| {
             io::Error::other(format!("{} is in no locked directory", path.display()))
         })?;
-        Ok((&held.directory, Path::new(".").join(way)))
+        Ok((held, Path::new(".").join(way)))
     }
 
-    fn open_as(&self, path: &Path, flags: OFlags) -> io::Result<fs::File> {
-        let (directory, way) = self.find(path)?;
-        open_in(directory, &way, flags)
+    fn open_as(&self, path: &Path, flags: OFlags) -> io::Result<Counted> {
+        let (Locked { directory, quota, .. }, way) = self.find(path)?;
+        Ok(Counted(quota.within(|| open_in(directory, &way, flags))?, quota.clone()))
     }
 }
 
 impl Disk for LockedDisk {
     fn create_dir(&self, path: &Path) -> io::Result<()> {
         let (root, way) = self.find(path)?;
-        let mut parent = root.try_clone()?;
+        let mut parent = root.directory.try_clone()?;
         for name in way.iter().skip(1) {
             match rustix::fs::mkdirat(&parent, name, Mode::RWXU) {
                 // One that is there may have been left by a call that was cut short.
@@ -92,7 +99,7 @@ impl Disk for LockedDisk {
     }
 
     fn list(&self, path: &Path) -> io::Result<Vec<String>> {
-        let mut names = Dir::new(self.open_as(path, OFlags::DIRECTORY)?)?
+        let mut names = Dir::new(self.open_as(path, OFlags::DIRECTORY)?.0)?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect::<io::Result<Vec<_>>>()?;
         names.retain(|name| name != "." && name != "..");
@@ -111,21 +118,22 @@ impl Disk for LockedDisk {
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
         let (from, to) = (self.find(from)?, self.find(to)?);
-        Ok(rustix::fs::renameat(from.0, from.1, to.0, to.1)?)
+        to.0.quota.within(|| {
+            Ok(rustix::fs::renameat(&from.0.directory, &from.1, &to.0.directory, &to.1)?)
+        })
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
-        let (directory, way) = self.find(path)?;
-        Ok(rustix::fs::unlinkat(directory, way, AtFlags::empty())?)
+        let (Locked { directory, quota, .. }, way) = self.find(path)?;
+        quota.within(|| Ok(rustix::fs::unlinkat(directory, &way, AtFlags::empty())?))
     }
 
     fn sync_dir(&self, path: &Path) -> io::Result<()> {
-        self.open_as(path, OFlags::DIRECTORY)?.sync_all()
+        self.open_as(path, OFlags::DIRECTORY)?.0.sync_all()
     }
 
     fn space(&self, path: &Path) -> io::Result<FreeSpace> {
-        let (directory, _) = self.find(path)?;
-        Ok(FreeSpace::of(directory.metadata()?.dev(), &rustix::fs::fstatvfs(directory)?))
+        self.find(path)?.0.quota.space()
     }
 
     fn cached_files_max(&self) -> usize {

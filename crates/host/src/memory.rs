@@ -7,6 +7,19 @@ use rustix::process::{Resource, getrlimit};
 /// Assumed where the system does not say.
 const UNKNOWN_BYTES: u64 = 4 << 30;
 
+/// Caches and buffers have their full size from this much memory on.
+const AMPLE_BYTES: u64 = 4 << 30;
+/// They shrink no further below this, so a server needs as much.
+pub const MEMORY_BYTES_MIN: u64 = 256 << 20;
+
+impl crate::Host {
+    /// The size that a cache or buffer of `full_bytes` has in this process's memory.
+    pub fn buffer_bytes(&self, full_bytes: u64) -> u64 {
+        full_bytes * (self.memory_bytes.clamp(MEMORY_BYTES_MIN, AMPLE_BYTES) >> 20)
+            / (AMPLE_BYTES >> 20)
+    }
+}
+
 /// The least of the machine's memory, the limits of the process's control groups, and its own.
 pub fn system_memory_bytes() -> u64 {
     let own = [Resource::As, Resource::Data].map(|resource| getrlimit(resource).current);
@@ -22,13 +35,14 @@ fn stated_bytes(read: impl Fn(&Path) -> Option<String>) -> u64 {
     });
     let mut least = machine.unwrap_or(UNKNOWN_BYTES);
     for line in read(Path::new("/proc/self/cgroup")).unwrap_or_default().lines() {
-        let (root, file, group) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
-            [_, "", group] => ("/sys/fs/cgroup", "memory.max", group),
-            [_, "memory", group] => ("/sys/fs/cgroup/memory", "memory.limit_in_bytes", group),
+        let (root, files, group): (_, &[_], _) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
+            [_, "", group] => ("/sys/fs/cgroup", &["memory.max", "memory.high"], group),
+            [_, "memory", group] => ("/sys/fs/cgroup/memory", &["memory.limit_in_bytes"], group),
             _ => continue,
         };
         let groups = Path::new(group.trim_start_matches('/')).ancestors();
-        let limits = groups.filter_map(|group| read(&Path::new(root).join(group).join(file)));
+        let paths = groups.flat_map(|group| files.iter().map(|file| group.join(file)));
+        let limits = paths.filter_map(|path| read(&Path::new(root).join(path)));
         least = limits.filter_map(|limit| limit.trim().parse().ok()).fold(least, u64::min);
     }
     least
@@ -51,6 +65,8 @@ mod tests {
         let slice = ("/sys/fs/cgroup/system.slice/memory.max", "5000\n");
         assert_eq!(stated(&[machine, unit, own]), 2 << 20);
         assert_eq!(stated(&[machine, unit, own, slice]), 5000);
+        let high = ("/sys/fs/cgroup/system.slice/guildhall.service/memory.high", "4000\n");
+        assert_eq!(stated(&[machine, unit, own, slice, high]), 4000);
         let container = ("/proc/self/cgroup", "5:cpu:/docker/a\n4:memory:/docker/a\n");
         let limit = ("/sys/fs/cgroup/memory/memory.limit_in_bytes", "7000\n");
         assert_eq!(stated(&[machine, container, limit]), 7000);

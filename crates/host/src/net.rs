@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 /// A server's Ed25519 public key, which its TLS handshake proves.
@@ -104,7 +105,9 @@ pub enum NetError {
     #[error("the server at that address has another key")]
     WrongKey,
     /// The operator does not allow calls to this address.
-    #[error("the address is private, and this server may not call private addresses")]
+    #[error(
+        "the address is private, and this server calls those only with `allow_private_addresses`"
+    )]
     Forbidden,
     /// The call ended early.
     #[error("connection lost: {0}")]
@@ -112,6 +115,17 @@ pub enum NetError {
     /// A frame was longer than the reader allows.
     #[error("a frame of {0} bytes is over the limit")]
     Oversized(usize),
+}
+
+/// An address to which the last connection did not open.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FailedCall {
+    /// `host:port`.
+    pub address: String,
+    /// The [`NetError`], in words.
+    pub reason: String,
+    /// How long ago that was.
+    pub age_s: u64,
 }
 
 /// The traffic that a link is [warmed](Net::warm) for.
@@ -175,6 +189,11 @@ pub trait Net: Send + Sync + 'static {
     /// How many addresses can be called at once.
     fn links_max(&self) -> usize {
         8192
+    }
+
+    /// For the operator only: it shows what this process can reach.
+    fn failed_calls(&self) -> Vec<FailedCall> {
+        Vec::new()
     }
 
     /// Readies a link to `address` for traffic that is about to begin: the live one, unless it says.

@@ -87,8 +87,8 @@ pub enum OpenError {
     },
     /// The files were made for another number of replicas.
     #[error(
-        "a server's number of replicas cannot change, and that of {} was first started with {first} \
-        and now has {now}; put the configuration back",
+        "{} was made for {first} replicas, and the configuration has {now}. Three cannot become one. \
+        One becomes three only as replica 0, beside two that are empty",
         directory.display()
     )]
     Resized {

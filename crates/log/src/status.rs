@@ -47,6 +47,8 @@ pub struct Status {
     pub unconfirmed_outage_s: u32,
     /// The last damage that this process found in its files.
     pub damage_found: Option<String>,
+    /// Why its files count as a copy, while they do.
+    pub copy_sign: Option<String>,
     /// What keeps replicas apart. While there is any, none of them can start.
     pub differences: Vec<Difference>,
 }
@@ -245,6 +247,9 @@ pub fn status(replica: &Replica) -> Status {
         unconfirmed_time,
         unconfirmed_outage_s,
         damage_found: state.damage_found.clone(),
+        copy_sign: held.is_copy.then(|| {
+            replica.wal.copy_sign.unwrap_or("another replica knows of a later state").into()
+        }),
         differences,
     }
 }

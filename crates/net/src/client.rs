@@ -9,7 +9,8 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, Either, OptionFuture, ready};
 use futures::{StreamExt, TryStreamExt};
 use guildhall_host::{
-    Call, Expected, Lane, Net, NetError, OpenFiles, Reply, Route, ServerKey, Stage, Threads,
+    Call, Expected, FailedCall, Lane, Net, NetError, OpenFiles, Reply, Route, ServerKey, Stage,
+    Threads,
 };
 use http::{HeaderValue, StatusCode};
 use parking_lot::Mutex;
@@ -36,7 +37,7 @@ pub struct NetOptions {
     pub allow_private_addresses: bool,
     /// Whether loopback may be called even if other private addresses may not.
     pub allow_loopback: bool,
-    /// The limit on each of resolving, connecting and the handshake. A slow path stretches it.
+    /// The limit on each of connecting and the handshake. A slow path stretches it.
     pub connect_timeout: Duration,
     /// Calls fail when the peer owes a sign of life and gives none for this long, pings
     /// notwithstanding. A slow path stretches it, and the history lane waits ten times as long
@@ -156,6 +157,15 @@ impl Net for HttpNet {
 
     fn links_max(&self) -> usize {
         self.0.dialler.options.connections_max
+    }
+
+    fn failed_calls(&self) -> Vec<FailedCall> {
+        let failed = |(address, path): (&Arc<str>, &Path)| {
+            let (error, at) = path.failure()?;
+            let address = address.split('#').next()?.into();
+            Some(FailedCall { address, reason: error.to_string(), age_s: at.elapsed().as_secs() })
+        };
+        self.0.paths.lock().iter().filter_map(failed).collect()
     }
 
     fn warm(&self, server: ServerKey, address: &str, expected: Expected) {

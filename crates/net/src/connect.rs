@@ -24,6 +24,7 @@ use crate::handshakes::ANSWER_PREFIX;
 use crate::listen::socket_for;
 use crate::mux::Driver;
 use crate::path::{Path, TIMEOUTS};
+use crate::resolver::{Found, HEAD_START};
 use crate::session::{ByteStream, Session, SharedSession};
 use crate::tcp::{self, Descriptor};
 use crate::{Identity, NetOptions, REPLICA_PREFIX, SERVER_PREFIX, address, lane_name};
@@ -35,8 +36,6 @@ const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
 const FRAME_BYTES_MIN: u32 = 16 << 10;
 /// Calls sent before the server has stated its limit. No server's is lower.
 const FIRST_CALLS_MAX: usize = 100;
-/// How long one of a name's addresses is tried alone before the next joins it.
-const HEAD_START: Duration = Duration::from_millis(250);
 
 /// Supplies the byte stream under TLS, for example to delay, throttle or count it.
 pub trait Dial: Send + Sync + 'static {
@@ -88,16 +87,26 @@ pub(crate) enum Framing {
 /// A socket's place in [`NetOptions::sockets`]. Those to fellow replicas need none.
 type Place = Option<OwnedSemaphorePermit>;
 
-/// Runs a step that takes one round trip, whose limit follows from the steps before it.
-async fn step<T, E: ToString>(
-    (path, least): (&Path, Duration),
-    step: impl Future<Output = Result<T, E>>,
-) -> Result<(T, Duration), NetError> {
-    let (began, done) = (Instant::now(), timeout(path.limit(least), step).await);
-    Ok((done.map_err(|_| unreachable("timed out"))?.map_err(unreachable)?, began.elapsed()))
+/// The path keeps the outcome, for the operator.
+pub(crate) async fn connect(
+    (target, path): (&Target, &Path),
+    watchers: (Arc<Gauge>, &watch::Sender<Stage>),
+    options: &NetOptions,
+) -> Result<(Framing, SharedSession, Place), NetError> {
+    let opened = open((target, path), watchers, options).await;
+    let (is_news, address) = (path.note_outcome(opened.as_ref().err()), &*target.address);
+    match &opened {
+        // Any other address may be a stranger's, who could fill the log.
+        Err(error) if is_news && target.is_replica && !options.replicas.is_empty() => {
+            tracing::warn!(address, %error, "cannot call a replica");
+        }
+        Err(error) if is_news => tracing::debug!(address, %error, "cannot call a server"),
+        _ => {}
+    }
+    opened
 }
 
-pub(crate) async fn connect(
+async fn open(
     (target, path): (&Target, &Path),
     (gauge, stage): (Arc<Gauge>, &watch::Sender<Stage>),
     options: &NetOptions,
@@ -105,11 +114,19 @@ pub(crate) async fn connect(
     path.until_welcome().await;
     let (is_replica, least) = (target.is_replica, options.connect_timeout);
     let name = target.address.split_once('#').map_or(&*target.address, |(name, _)| name);
-    let (found, _) = step((path, least), options.resolver.find(name, is_replica)).await?;
+    let Found { addresses, is_stale } =
+        options.resolver.find(name, is_replica).await.map_err(unreachable)?;
     let allow_private = options.allow_private_addresses || is_replica;
-    let candidates = address::allowed(found, allow_private, options.allow_loopback)?;
-    let dialling = dial_any(candidates, target.lane, is_replica, options);
-    let ((mut socket, descriptor, place), opened_in) = step((path, least), dialling).await?;
+    let candidates = address::allowed(addresses, allow_private, options.allow_loopback)?;
+    let (began, dialling) =
+        (Instant::now(), dial_any(candidates, target.lane, is_replica, options));
+    let dialled = timeout(path.limit(least), dialling).await;
+    let dialled = dialled.unwrap_or_else(|_| Err(io::Error::other("timed out")));
+    let stale =
+        if is_stale { ", at its last known address: its name does not resolve now" } else { "" };
+    let (mut socket, descriptor, place) =
+        dialled.map_err(|error| unreachable(format_args!("{error}{stale}")))?;
+    let opened_in = began.elapsed();
     // Karn's rule: a first packet that was sent again may have waited out an outage, or only a very
     // long path. The handshake tells which.
     let is_doubtful = descriptor.is_some_and(|socket| socket.has_resent());
@@ -179,13 +196,17 @@ async fn shake_hands(
     let session = tokio::select! {
         biased;
         session = Session::handshake(tls.into(), socket, heard) => session,
-        () = silence => return Err(unreachable("timed out")),
+        () = silence => return Err(unreachable("timed out: its host answers, but not the process")),
     };
     if session.is_err() && received == ANSWER_PREFIX.len() {
         path.turned_away();
         return Err(unreachable("the server has too many callers"));
     }
-    session.map_err(unreachable)
+    session.map_err(|error| {
+        unreachable(format_args!(
+            "no handshake, so another program or replica may be there: {error}"
+        ))
+    })
 }
 
 async fn dial_any(

@@ -52,7 +52,7 @@ pub use connect::{Dial, connect_tcp};
 pub use gate::Limits;
 pub use identity::Identity;
 pub use listen::{listen, raise_open_file_limit};
-pub use resolver::Resolver;
+pub use resolver::{Found, Resolver};
 pub use seats::Connections;
 pub use server::{ServeOptions, serve};
 pub use session::ByteStream;

@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use guildhall_flow::{Rtt, WAIT_LIMIT};
+use guildhall_host::NetError;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -27,6 +28,7 @@ struct Shared {
     gauges: Mutex<Vec<Weak<Gauge>>>,
     progress: Arc<AtomicU64>,
     turned_away: Mutex<Option<Instant>>,
+    failure: Mutex<Option<(NetError, Instant)>>,
 }
 
 impl Path {
@@ -63,6 +65,17 @@ impl Path {
         if let Some(at) = turned_away {
             sleep_until(at + WAIT_LIMIT).await;
         }
+    }
+
+    /// A connection has opened, or failed to. Returns whether the one before ended otherwise.
+    pub fn note_outcome(&self, error: Option<&NetError>) -> bool {
+        let failure = error.map(|error| (error.clone(), Instant::now()));
+        std::mem::replace(&mut *self.0.failure.lock(), failure).map(|it| it.0).as_ref() != error
+    }
+
+    /// Why the last connection did not open, and when.
+    pub fn failure(&self) -> Option<(NetError, Instant)> {
+        self.0.failure.lock().clone()
     }
 
     pub fn round_trip(&self) -> Option<Duration> {

@@ -5,26 +5,44 @@ use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
 use guildhall_host::OpenFiles;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
+use tokio::time::{Duration, Instant, timeout_at};
 
+/// How long one way to a server is tried alone: a lookup before the addresses that it last gave,
+/// and each address before the next.
+pub(crate) const HEAD_START: Duration = Duration::from_millis(250);
 const CANDIDATES_MAX: usize = 8;
-/// Fellow replicas' names have these to themselves.
-const REPLICA_LOOKUPS_MAX: usize = 4;
 const REMEMBERED_MAX: usize = 4096;
 
 type Lookup = dyn Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync;
+type Answer = Shared<BoxFuture<'static, Result<Vec<SocketAddr>, String>>>;
 
-/// Turns `host:port` into addresses, with a bounded number of lookups in progress. A lookup cannot
-/// be cancelled, so it counts until it ends, even after its caller has gone.
+/// Turns `host:port` into addresses, with one lookup at a time for each name, and a bounded number
+/// in all. A lookup cannot be cancelled, so it counts until it ends, even after its callers have gone.
 pub struct Resolver {
     lookup: Arc<Lookup>,
     lookups: Arc<Semaphore>,
-    replica_lookups: Arc<Semaphore>,
-    /// Where names last led. Used only while no lookup may start, so that slow names do not cut
-    /// this server off from those that it knows.
-    remembered: Mutex<HashMap<Box<str>, Vec<SocketAddr>>>,
+    names: Arc<Mutex<Names>>,
+}
+
+#[derive(Default)]
+struct Names {
+    /// Each with the time that it began.
+    under_way: HashMap<Box<str>, (Instant, Answer)>,
+    /// Where names last led. Callers pin a key, so an outdated address can only cost them time.
+    remembered: HashMap<Box<str>, Vec<SocketAddr>>,
+}
+
+/// A name's addresses.
+pub struct Found {
+    /// Eight at most.
+    pub addresses: Vec<SocketAddr>,
+    /// They are from an earlier lookup.
+    pub is_stale: bool,
 }
 
 impl Resolver {
@@ -42,38 +60,64 @@ impl Resolver {
         Self {
             lookup: Arc::new(lookup),
             lookups: Arc::new(Semaphore::new(lookups_max)),
-            replica_lookups: Arc::new(Semaphore::new(REPLICA_LOOKUPS_MAX)),
-            remembered: Mutex::default(),
+            names: Arc::default(),
         }
     }
 
-    pub(crate) async fn find(&self, name: &str, is_replica: bool) -> io::Result<Vec<SocketAddr>> {
+    /// Where `name` leads, or where it last led if its lookup is slow or fails. A new name takes as
+    /// long as the system's resolver does. One of the server's own replicas is never refused a lookup.
+    pub async fn find(&self, name: &str, is_replica: bool) -> io::Result<Found> {
+        let fresh = |addresses| Found { addresses, is_stale: false };
         if let Ok(literal) = name.parse() {
-            return Ok(vec![literal]);
+            return Ok(fresh(vec![literal]));
         }
-        let place = if is_replica {
-            self.replica_lookups.clone().acquire_owned().await.ok()
-        } else {
-            self.lookups.clone().try_acquire_owned().ok()
-        };
-        let Some(place) = place else {
+        let last = self.names.lock().remembered.get(name).cloned();
+        let last = last.map(|addresses| Found { addresses, is_stale: true });
+        match (self.look_up(name, is_replica), last) {
+            (Ok((began, answer)), Some(last)) => {
+                let found = timeout_at(began + HEAD_START, answer).await;
+                Ok(found.ok().and_then(Result::ok).map_or(last, fresh))
+            }
+            (Ok((_, answer)), None) => answer.await.map(fresh).map_err(io::Error::other),
+            (Err(error), last) => last.ok_or(error),
+        }
+    }
+
+    /// Joins the lookup of `name`, or begins one.
+    fn look_up(&self, name: &str, is_replica: bool) -> io::Result<(Instant, Answer)> {
+        let mut names = self.names.lock();
+        if let Some(under_way) = names.under_way.get(name) {
+            return Ok(under_way.clone());
+        }
+        let place = (!is_replica).then(|| self.lookups.clone().try_acquire_owned());
+        let Ok(place) = place.transpose() else {
             metrics::counter!("guildhall_lookups_refused_total").increment(1);
-            let remembered = self.remembered.lock().get(name).cloned();
-            return remembered.ok_or_else(|| io::Error::other("too many names are being resolved"));
+            return Err(io::Error::other("too many names are being resolved"));
         };
-        let (lookup, owned, (sender, result)) =
-            (self.lookup.clone(), name.to_owned(), oneshot::channel());
+        let (lookup, shared) = (self.lookup.clone(), self.names.clone());
+        let (owned, (sender, result)) = (Box::<str>::from(name), oneshot::channel());
         std::thread::Builder::new().name("resolver".into()).spawn(move || {
-            let found = lookup(&owned);
-            drop(place);
+            let (mut found, mut names) = (lookup(&owned), shared.lock());
+            names.under_way.remove(&owned);
+            if let Ok(found) = &mut found {
+                found.truncate(CANDIDATES_MAX);
+                let remembered = &mut names.remembered;
+                if is_replica
+                    || remembered.len() < REMEMBERED_MAX
+                    || remembered.contains_key(&owned)
+                {
+                    remembered.insert(owned, found.clone());
+                }
+            }
+            drop((names, place));
             drop(sender.send(found));
         })?;
-        let mut found = result.await.map_err(io::Error::other)??;
-        found.truncate(CANDIDATES_MAX);
-        let mut remembered = self.remembered.lock();
-        if remembered.len() < REMEMBERED_MAX || remembered.contains_key(name) {
-            remembered.insert(name.into(), found.clone());
-        }
-        Ok(found)
+        let answer = result.map(|sent| {
+            let found = sent.map_err(io::Error::other).flatten();
+            found.map_err(|error| format!("its name does not resolve: {error}"))
+        });
+        let under_way = (Instant::now(), answer.boxed().shared());
+        names.under_way.insert(name.into(), under_way.clone());
+        Ok(under_way)
     }
 }

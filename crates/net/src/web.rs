@@ -13,6 +13,7 @@ use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Frame, Incoming};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
+use parking_lot::RwLock;
 use rustls::ServerConfig;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -76,9 +77,9 @@ pub enum WebError {
     Listener(#[from] io::Error),
 }
 
-/// A certificate chain that browsers trust, with its key.
+/// A certificate chain that browsers trust, with its key. Clones are [replaced](Self::replace) together.
 #[derive(Clone)]
-pub struct WebCertificate(Arc<ServerConfig>);
+pub struct WebCertificate(Arc<RwLock<Arc<ServerConfig>>>);
 
 impl WebCertificate {
     /// Reads a chain, the server's own certificate first, and its private key.
@@ -95,7 +96,13 @@ impl WebCertificate {
             .with_no_client_auth()
             .with_single_cert(certificates, key)?;
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-        Ok(Self(Arc::new(config)))
+        Ok(Self(Arc::new(RwLock::new(Arc::new(config)))))
+    }
+
+    /// Has new connections use `renewed`. Open ones go on.
+    pub fn replace(&self, renewed: &Self) {
+        let config = renewed.0.read().clone();
+        *self.0.write() = config;
     }
 }
 
@@ -142,7 +149,8 @@ impl Site {
         socket: TcpStream,
         tls: &WebCertificate,
     ) -> io::Result<TlsStream<TcpStream>> {
-        let ((hello, socket), config) = (hello(socket, &mut Vec::new()).await?, tls.0.clone());
+        let (hello, socket) = hello(socket, &mut Vec::new()).await?;
+        let config = tls.0.read().clone();
         self.handshakes.wait(Claim::User, &socket).await?;
         StartHandshake::from_parts(hello, socket).into_stream(config).await
     }

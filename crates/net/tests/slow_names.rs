@@ -120,3 +120,26 @@ fn a_name_that_led_to_another_replica_is_looked_up_again_on_every_lane() {
         }
     });
 }
+
+#[test]
+fn a_late_answer_is_kept_and_stands_in_while_the_next_lookup_is_slow_or_fails() {
+    let (answers, asked) = std::sync::mpsc::channel();
+    let asked = std::sync::Mutex::new(asked);
+    let resolver =
+        Resolver::new(4, move |_| asked.lock().unwrap().recv().unwrap_or(Ok(Vec::new())));
+    let answer = |port| answers.send(Ok(vec![([127, 0, 0, 1], port).into()])).unwrap();
+    let find = async || {
+        let found = resolver.find("a.invalid:1", false).await.unwrap();
+        (found.addresses[0].port(), found.is_stale)
+    };
+    run(async {
+        assert!((0..10).all(|_| find().now_or_never().is_none()), "all wait for one lookup");
+        let (first, ()) = tokio::join!(biased; find(), async { answer(1) });
+        assert_eq!([first, find().await], [(1, false), (1, true)]);
+        answer(2);
+        while find().await.0 == 1 {}
+        assert_eq!(find().await, (2, true));
+        answers.send(Err(std::io::Error::other("no name server"))).unwrap();
+        assert_eq!(find().await, (2, true));
+    });
+}

@@ -172,7 +172,7 @@ fn load(
     }
     let store = PackStore::open_as_it_is(disk.clone(), current, sealed, volumes.store_limits())?;
     pair.check(&store)?;
-    let mut archive = Archive::new(Arc::new(store));
+    let mut archive = Archive::with_caches(Arc::new(store), |full| host.buffer_bytes(full));
     archive.volumes = Some(volumes);
     let (view, mark) = guildhall_machine::load(&archive)?;
     Ok((archive, view, mark))

@@ -30,6 +30,7 @@ const NOTICES_MAX: usize = 1024;
 pub struct Replica {
     pub serving: Arc<Serving>,
     pub config: Arc<Config>,
+    policy: RwLock<Arc<Config>>,
     pub shards: Vec<Shard>,
     pub space: Space,
     pub memory: Memory,
@@ -62,7 +63,7 @@ impl Replica {
         writes: &[Write],
     ) -> Result<Vec<QuotaBooking<'_>>, Problem> {
         let shard = self.shard(at.0.id().group);
-        let (quotas, memory_bytes) = (self.config.quotas, self.memory.least_bytes());
+        let (quotas, memory_bytes) = (self.policy.read().quotas, self.memory.least_bytes());
         let terms = Terms { quotas, memory_bytes, view: &shard.view(), now: shard.log.now(), at };
         shard.state.authors.book(&terms, writes).map_err(|quota| {
             let is_circles = matches!(quota, Quota::Circles { .. });
@@ -73,6 +74,16 @@ impl Replica {
             });
             Problem::OverQuota(quota)
         })
+    }
+
+    /// The latest settings, for whatever may change while it runs: who is allowed what.
+    pub fn policy(&self) -> Arc<Config> {
+        self.policy.read().clone()
+    }
+
+    /// Replaces those. `config` has the same key and replicas.
+    pub fn set_policy(&self, config: Config) {
+        *self.policy.write() = Arc::new(config);
     }
 
     /// Tells each of the group's homes that has a trunk here which server `id` is about to hand to.
@@ -100,20 +111,6 @@ impl Replica {
             return Err(OpenError::Config("the server's name or web address is too long".into()));
         }
         let serving = Serving::new(host.clone());
-        for name in [
-            "authority_requests",
-            "snapshots",
-            "pages",
-            "cached_slots_served",
-            "trunk_openings",
-            "trunk_open_answers",
-            "trunk_open_answer_bytes",
-            "trunk_join_answers",
-            "trunk_join_answer_bytes",
-            "trunk_asks_repeated",
-        ] {
-            metrics::counter!(format!("guildhall_{name}_total")).increment(0);
-        }
         let config = Arc::new(config);
         let surveys = survey(&host, &config).await?;
         let (disk, shared) = (host.disk.clone(), config.clone());
@@ -134,6 +131,7 @@ impl Replica {
             space,
             memory,
             serving,
+            policy: RwLock::new(config.clone()),
             config,
             shards,
             fitness: Mutex::default(),

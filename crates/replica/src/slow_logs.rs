@@ -23,8 +23,18 @@ impl Replica {
 
     /// What it tells a fellow. One that takes no entries has no writes to go by.
     pub(crate) fn writes_within(&self, limit: Duration) -> bool {
-        self.longest_write(WAIT_LIMIT) <= limit
-            && self.shards.iter().all(|shard| shard.status().phase == Phase::Ready)
+        let is_quicker = self.longest_write(WAIT_LIMIT) <= limit
+            && self.shards.iter().all(|shard| shard.status().phase == Phase::Ready);
+        self.try_disks_if(is_quicker)
+    }
+
+    /// A disk shows its speed only while it is used. So while two seem to differ, both are used, and
+    /// the next look compares like with like.
+    fn try_disks_if(&self, differs: bool) -> bool {
+        if differs {
+            self.shards.iter().for_each(|shard| shard.log.try_disk());
+        }
+        differs
     }
 
     /// Whether a write of the last `span` was slow, and a fellow's were not.
@@ -32,10 +42,6 @@ impl Replica {
         let took = self.longest_write(span);
         let is_outpaced = took > SLOW_WRITE
             && self.does_a_fellow_affirm(ReplicaRequest::WritesWithin(took / QUICKER)).await;
-        // A disk shows its speed only while it is used, and the next look is to know.
-        if is_outpaced {
-            self.shards.iter().for_each(|shard| shard.log.try_disk());
-        }
-        is_outpaced
+        self.try_disks_if(is_outpaced)
     }
 }

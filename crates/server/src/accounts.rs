@@ -36,7 +36,7 @@ impl Server {
             match token {
                 Some(token) if log.view().is_live_token(token, log.log.now()) => {}
                 Some(_) => return Err(Problem::BadToken),
-                None if self.replica.config.registrations.admits(&user) => {}
+                None if self.replica.policy().registrations.admits(&user) => {}
                 None => return Err(Problem::NotAllowed),
             }
             self.replica.memory.check_account()?;

@@ -30,6 +30,11 @@ impl Server {
         futures::future::try_join_all(ticks).await.map(drop).or(Err(ConfirmTimeError::Unsaved))
     }
 
+    /// Goes by the allow lists of `config` from now on. It has the same key and replicas as before.
+    pub fn reload(&self, config: crate::Config) {
+        self.replica.set_policy(config);
+    }
+
     /// Takes the operator's yes to `doubt`, for the start that is under way.
     pub fn settle(&self, doubt: Doubt) {
         self.replica.shards.iter().for_each(|shard| shard.log.settle(doubt));

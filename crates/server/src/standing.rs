@@ -11,7 +11,7 @@ impl Server {
     /// has named. It looks at every group, so it is asked only at the limit on connections.
     pub(crate) fn has_standing(&self, server: PublicKey) -> bool {
         let is_named =
-            matches!(&self.replica.config.handoffs, Allow::Keys(keys) if keys.contains(&server));
+            matches!(&self.replica.policy().handoffs, Allow::Keys(keys) if keys.contains(&server));
         let has_part = |group: &Group| {
             group.homes.members_at(&server) > 0
                 || group.tenure.outgoing().is_some_and(|it| it.target.server == server)

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use guildhall_host::FailedCall;
 use guildhall_machine::{Group, Halt, Phase};
 use guildhall_protocol::{GroupId, Hint, PublicKey, Time};
 use serde::{Deserialize, Serialize};
@@ -68,6 +69,11 @@ pub struct Status {
     pub unsettled: Vec<GroupStatus>,
     /// Other servers that this replica needs and cannot reach.
     pub unreached: Vec<Unreached>,
+    /// Why it cannot call those, its fellow replicas, and the last few others that it has tried.
+    #[serde(default)]
+    pub failed_calls: Vec<FailedCall>,
+    /// Why the program does not go by its files as they are now. It fills this in.
+    pub not_reloaded: Option<String>,
     /// The fronts that it has heard from in the last seconds.
     #[serde(default)]
     pub fronts: Vec<crate::FrontStatus>,
@@ -189,6 +195,10 @@ impl Server {
         };
         let stopped = groups().filter(|group| matches!(group.tenure.phase, Phase::Halted(_)));
         let (superseded, stopped): (Vec<_>, Vec<_>) = stopped.partition(|it| self.has_gone_on(it));
+        let unreached = self.unreached();
+        let needed =
+            unreached.iter().flat_map(|it| &it.addresses).chain(&self.replica.config.replicas);
+        let failed_calls = crate::failed_calls::shown(self.replica.host.net.failed_calls(), needed);
         Status {
             server: self.replica.config.key.public(),
             build: Build::current(),
@@ -236,7 +246,9 @@ impl Server {
             limits_fired: self.replica.admission.fired(),
             version_mismatches: self.replica.versions.mismatches(),
             unsettled: groups().filter_map(GroupStatus::of).collect(),
-            unreached: self.unreached(),
+            unreached,
+            failed_calls,
+            not_reloaded: None,
             fronts: self.fronts.recent(),
         }
     }

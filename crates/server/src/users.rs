@@ -61,6 +61,7 @@ pub(crate) fn answer_user(
     };
     let (group, (send, ahead), own) =
         (request.awaited_group(), unbounded_channel(), process.clone());
+    let timed = crate::latency::histogram(&request).map(|it| (it, Instant::now()));
     let answer = async move {
         let (serving, home) = own.parts();
         let _held = (guard, serving.admission.hold_users_request(group, weight)?);
@@ -85,6 +86,7 @@ pub(crate) fn answer_user(
             request => own.clone().answer_itself(request, wanted).await,
         }
     };
+    let answer = answer.inspect(move |_| _ = timed.map(|(it, began)| it.record(began.elapsed())));
     match group {
         Some(group) => with_status(process, group, ahead, answer),
         None => respond(answer),

@@ -21,7 +21,7 @@ pub(super) fn check_admission(replica: &Replica, chain: &Chain) -> Answer<()> {
     view.check_member(chain.group(), chain.owner()).or(Err(Problem::NotAllowed))?;
     // Renewing a tenure key brings no new group in, and must work on a closed server too.
     let is_renewal = source == config.key.public();
-    let is_admitted = config.handoffs.admits(&chain.owner()) || config.handoffs.admits(&source);
+    let is_admitted = [chain.owner(), source].iter().any(|it| replica.policy().handoffs.admits(it));
     if config.can_govern() && (is_renewal || is_admitted) {
         Ok(())
     } else {

@@ -74,5 +74,12 @@ fn describe(status: &FrontStatus) -> Vec<String> {
         "front {front} at {address}: {state}; follows replica {follows}, open tails {open_tails}"
     );
     let fired = super::status::describe_limits(&status.limits_fired);
-    [first, format!("  build {build}")].into_iter().chain(fired).collect()
+    let failed = status.failed_calls.iter().map(super::status::describe_failed_call);
+    let stale = status.not_reloaded.iter().flat_map(|it| super::status::describe_not_reloaded(it));
+    [first, format!("  build {build}")]
+        .into_iter()
+        .chain(stale)
+        .chain(failed)
+        .chain(fired)
+        .collect()
 }

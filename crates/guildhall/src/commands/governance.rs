@@ -148,10 +148,13 @@ async fn hand_off(
              `guildhall group reopen GROUP --server SERVER` from the target's copy or a restored backup",
         ),
         Error::HandoffFailed(HandoffOutcome::Stalled) => {
-            Failure { kind: Kind::Unreachable, ..error.into() }
+            Failure { kind: Kind::Unreachable, ..error.into() }.next(
+                "ask the present server's operator whether `guildhall status` says why it could not call the target",
+            )
         }
         Error::HandoffFailed(HandoffOutcome::Declined) => Failure::from(error).next(
-            "ask its operator whether `handoffs` under [allow] admits your key (`guildhall key show`)",
+            "ask its operator whether `handoffs` under [allow] admits your key (`guildhall key show`); \
+             if the present server could not call it, `guildhall status` there says why",
         ),
         Error::HandoffFailed(HandoffOutcome::CopyFailed) => Failure::from(error).next(
             "the target's log says why; if the copy lacks commits that you have seen, `--accept-loss` hands it on without them",

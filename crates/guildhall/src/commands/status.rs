@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use guildhall_host::FailedCall;
 use guildhall_log::{Difference, Doubt, Phase};
 use guildhall_server::{DiskStatus, FullGroup, GroupStatus, Mismatches, Status, Unfit, Unreached};
 use serde_json::json;
@@ -15,7 +16,7 @@ use crate::config::{Config, FILE_NAME};
 use crate::failure::{Failure, Outcome};
 use crate::files;
 use crate::names::short;
-use crate::output::{Output, timestamp};
+use crate::output::{Output, span, timestamp};
 use crate::serve::operator;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -137,6 +138,7 @@ fn describe(status: &Status) -> Vec<String> {
         },
     )];
     lines.push(format!("  build {}", status.build));
+    lines.extend(status.not_reloaded.iter().flat_map(|cause| describe_not_reloaded(cause)));
     let DiskStatus { is_full, room_bytes, reserve_bytes, refusals } = status.disk;
     lines.push(format!(
         "  disk: {}room for {} MiB above a reserve of {} MiB; requests refused: {refusals}",
@@ -168,6 +170,7 @@ fn describe(status: &Status) -> Vec<String> {
         let role = if *is_home { "a home that is owed news of a handoff" } else { "an authority" };
         format!("  OUT OF REACH: server {} at {}, {role}", short(server), addresses.join(","))
     }));
+    lines.extend(status.failed_calls.iter().map(describe_failed_call));
     lines.extend(status.logs.iter().find_map(describe_leap).or_else(|| describe_outage(status)));
     let offsets =
         status.logs.first().into_iter().flat_map(|log| log.clock_offsets_ms.iter().enumerate());
@@ -203,6 +206,14 @@ fn describe(status: &Status) -> Vec<String> {
     ));
     lines.extend(describe_limits(&status.limits_fired));
     lines
+}
+
+pub(super) fn describe_not_reloaded(cause: &str) -> Vec<String> {
+    format!("NOT RELOADED: {cause}").lines().map(|line| format!("  {line}")).collect()
+}
+
+pub(super) fn describe_failed_call(FailedCall { address, reason, age_s }: &FailedCall) -> String {
+    format!("  could not call {address}, {} ago: {reason}", span(*age_s as u32))
 }
 
 pub(super) fn describe_limits(fired: &BTreeMap<String, u64>) -> impl Iterator<Item = String> {
@@ -292,6 +303,7 @@ fn describe_log(log: &guildhall_log::Status) -> String {
             None => line += ", never heard",
         }
     }
+    line.extend(log.copy_sign.iter().map(|sign| format!("; counts as a copy: {sign}")));
     let is_waiting = matches!(phase, Phase::Damaged { .. });
     let mended = log.damage_found.iter().filter(|_| !is_waiting);
     line.extend(mended.map(|damage| format!("; refetched after damage: {damage}")));

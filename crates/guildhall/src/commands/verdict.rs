@@ -33,6 +33,8 @@ pub fn of_replicas<E>(answers: &[Result<Status, E>]) -> Outcome {
         "check this replica's address in the other hosts' configs, and that no other process has it"
     } else if is_missing {
         "start or replace a missing one; one on another host is asked there, with --replica N"
+    } else if any(|it| !it.serving && !it.failed_calls.is_empty()) {
+        "if it could not call a replica, mend the cause that is named above; then give it time with --wait 5m"
     } else {
         "each that was asked is running: check that the others are, and can be reached, and give it time with --wait 5m"
     };
@@ -65,7 +67,7 @@ pub fn of_server<E>(answers: &[Result<Status, E>]) -> Outcome {
         (
             any(|it| it.disk.is_full),
             "the server's disks are full",
-            "enlarge them, or free other files",
+            "enlarge them or their quota, or free other files; a snapshot of the volume keeps the room of whatever was purged since",
         ),
         (
             any(|it| !it.full_groups.is_empty()),

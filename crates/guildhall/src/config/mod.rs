@@ -24,9 +24,12 @@ pub const FILE_NAME: &str = "guildhall.toml";
 
 /// The file's contents. `template.toml` describes each key.
 #[allow(missing_docs)]
-#[derive(Debug, PartialEq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// Where it was read from.
+    #[serde(skip)]
+    pub path: PathBuf,
     /// Where relative paths start.
     #[serde(skip)]
     base: PathBuf,
@@ -59,7 +62,7 @@ pub struct Allowed {
     pub handoffs: Who,
 }
 
-#[derive(Debug, Default, PartialEq, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Web {
     url: Option<Text<String>>,
@@ -69,7 +72,7 @@ struct Web {
 
 /// One `[[replica]]` or `[[front]]` table.
 #[allow(missing_docs)]
-#[derive(Debug, PartialEq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Process {
     pub address: Text<Address>,
@@ -109,7 +112,8 @@ impl Config {
                 failure.next("name the file with --config, or make one: guildhall server init")
             }
         })?;
-        Self::parse(&text, files::directory_of(path)).map_err(|cause| {
+        let config = Self::parse(&text, files::directory_of(path));
+        config.map(|config| Self { path: path.into(), ..config }).map_err(|cause| {
             Failure::local(format_args!("{}: {}", path.display(), cause.trim_end()))
                 .next("mend the file; `guildhall server init` writes one with every key explained")
         })
@@ -135,8 +139,8 @@ impl Config {
             return Err(format!("a server has one [[replica]] or three, not {count}"));
         }
         if count == 1 && (self.allow.groups != Who::Nobody || self.allow.handoffs != Who::Nobody) {
-            return Err("a server of one replica is a home only, and cannot grow: set `groups` \
-                and `handoffs` to \"nobody\", and make a second server of three for groups"
+            return Err("a server of one replica is a home only: set `groups` and `handoffs` \
+                to \"nobody\", or add two more; see \"Grow to three replicas\" in the manual"
                 .into());
         }
         let mut seen = BTreeSet::new();
@@ -185,6 +189,34 @@ impl Config {
             false => Err(format!(
                 "[web] `url` starts with https:// and has at most {ADDRESS_BYTES_MAX} bytes"
             )),
+        }
+    }
+
+    /// What a process that started on `self` can take of `later`. The rest needs a restart.
+    pub fn reloaded(&self, later: &Self) -> Self {
+        let Self {
+            key_file,
+            name,
+            data_directory,
+            sealed_directory,
+            logs,
+            public_addresses,
+            allow_private_addresses,
+            web,
+            replicas,
+            ..
+        } = self.clone();
+        Self {
+            key_file,
+            name,
+            data_directory,
+            sealed_directory,
+            logs,
+            public_addresses,
+            allow_private_addresses,
+            web,
+            replicas,
+            ..later.clone()
         }
     }
 

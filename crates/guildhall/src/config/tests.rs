@@ -35,7 +35,7 @@ fn each_mistake_is_named() {
         (format!("{HOME}[allow]\nusers = 1"), "unknown field `users`"),
         (format!("{HOME}[allow]\nregistrations = \"all\""), "\"nobody\", \"anyone\""),
         (format!("{HOME}[allow]\nregistrations = [\"ab\"]"), "64 hexadecimal digits"),
-        (format!("{HOME}[allow]\ngroups = \"anyone\""), "home only, and cannot grow"),
+        (format!("{HOME}[allow]\ngroups = \"anyone\""), "is a home only"),
         (format!("{HOME}web = \"0.0.0.0:443\""), "`certificate_file`"),
         (format!("{HOME}[web]\nkey_file = \"k\""), "both"),
         (format!("{HOME}[web]\nurl = \"example.org\""), "https://"),

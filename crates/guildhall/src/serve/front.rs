@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use guildhall_host::Task;
-use guildhall_net::{Identity, ServeOptions};
+use guildhall_net::{Identity, Resolver, ServeOptions};
 use guildhall_protocol::{Hint, SecretKey};
 use guildhall_server::{Front, FrontConfig, FrontRefusal};
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpSocket, TcpStream};
 
 use super::listeners::Listeners;
+use super::reload::{Reloader, Unloaded};
 use super::{drain, host_of, listen, operator};
 use crate::config::{Config, Text};
 use crate::failure::{Failure, Outcome};
@@ -28,10 +29,16 @@ pub async fn run(config: &Config, number: usize, key: &SecretKey, mut stop: Stop
     let host = host_of(config, own, &inside, identity.clone())?;
     let (options, address) = (ServeOptions::new(host.threads.clone()), own.address.0.to_string());
     let front = Front::start(host, FrontConfig { hint, replicas, front: number, address });
-    let _port = port.map(|port| Task::spawn(port.of_front(front.clone())));
+    let (unloaded, certificate) = (Unloaded::default(), listeners.certificate.clone());
+    let _port = port.map(|port| Task::spawn(port.of_front(front.clone(), unloaded.clone())));
+    let reloader =
+        Reloader { started: config.clone(), certificate, apply: Box::new(|_| ()), unloaded };
+    let _reloader = Task::spawn(reloader.run());
 
     let (passing, source) = (front.clone(), own.source_ip.as_ref().map(|ip| ip.0));
-    let to_replica = Arc::new(move || connect_to_replica(passing.clone(), source).boxed());
+    let resolver = Arc::new(Resolver::system());
+    let to_replica =
+        Arc::new(move || connect_to_replica(passing.clone(), resolver.clone(), source).boxed());
     let options = ServeOptions { pass_servers_to: Some(to_replica), ..options };
     let _listeners = listeners.serve(config, identity, options, front.clone())?;
     tracing::info!(front = number, listen = %own.listener(), "started");
@@ -49,7 +56,11 @@ pub async fn run(config: &Config, number: usize, key: &SecretKey, mut stop: Stop
     Ok(())
 }
 
-async fn connect_to_replica(front: Arc<Front>, source: Option<IpAddr>) -> io::Result<TcpStream> {
+async fn connect_to_replica(
+    front: Arc<Front>,
+    resolver: Arc<Resolver>,
+    source: Option<IpAddr>,
+) -> io::Result<TcpStream> {
     let connect = async |address: SocketAddr| {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_nodelay(true)?;
@@ -57,7 +68,7 @@ async fn connect_to_replica(front: Arc<Front>, source: Option<IpAddr>) -> io::Re
         socket.connect(address).await
     };
     let mut connected = Err(io::ErrorKind::NotFound.into());
-    for address in lookup_host(front.replica_address()).await? {
+    for address in resolver.find(front.replica_address(), true).await?.addresses {
         if connected.is_err() {
             connected = connect(address).await;
         }

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use guildhall_host::{Handler, OpenFiles, Task};
+use guildhall_host::{Handler, MEMORY_BYTES_MIN, OpenFiles, Task};
 use guildhall_net::{Identity, Limits, ServeOptions, WebCertificate, WebOptions};
 use guildhall_protocol::PublicKey;
 use tokio::net::TcpListener;
 
-use super::{listen, web};
+use super::{listen, reload, web};
 use crate::config::{Config, Process};
 use crate::failure::{Failure, OrFail, Outcome};
 
@@ -18,18 +18,13 @@ const REPLICA_CONNECTIONS: usize = 8;
 pub struct Listeners {
     public: TcpListener,
     browsers: Option<TcpListener>,
-    certificate: Option<WebCertificate>,
+    pub certificate: Option<WebCertificate>,
     pub limits: Limits,
 }
 
 impl Listeners {
     pub fn bind(config: &Config, own: &Process, logs: u8) -> Outcome<Self> {
-        let certificate = config
-            .certificate_files()
-            .map(|(chain, key)| {
-                WebCertificate::from_pem_files(&chain, &key).cannot("serve the web")
-            })
-            .transpose()?;
+        let certificate = reload::certificate(config)?;
         let (limits, public) = (limits(logs)?, listen(own.listener())?);
         let browsers = own.web.as_ref().map(|web| listen(web.0)).transpose()?;
         Ok(Self { public, browsers, certificate, limits })
@@ -72,5 +67,13 @@ fn limits(logs: u8) -> Outcome<Limits> {
     }
     let limits =
         Limits { connections_max, replica_connections: REPLICA_CONNECTIONS, ..Limits::default() };
-    Ok(limits.within_memory(guildhall_host::system_memory_bytes()))
+    let memory_bytes = guildhall_host::system_memory_bytes();
+    if memory_bytes < MEMORY_BYTES_MIN {
+        tracing::warn!(
+            memory_bytes,
+            least = MEMORY_BYTES_MIN,
+            "too little memory for a busy server"
+        );
+    }
+    Ok(limits.within_memory(memory_bytes))
 }

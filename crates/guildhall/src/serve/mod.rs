@@ -4,9 +4,11 @@ pub mod admin;
 mod first_start;
 mod front;
 mod listeners;
+mod metrics;
 pub mod operator;
 mod own_calls;
 mod places;
+mod reload;
 pub(crate) mod web;
 
 use std::fs::TryLockError;
@@ -24,6 +26,7 @@ use tokio::net::TcpListener;
 
 use self::listeners::Listeners;
 use self::own_calls::OwnCalls;
+use self::reload::Reloader;
 use crate::config::{Config, FILE_NAME, Process, Text, Who};
 use crate::failure::{Failure, OrFail, Outcome};
 use crate::process::Stop;
@@ -61,6 +64,7 @@ impl Serve {
                 std::process::exit(0);
             });
         }
+        process::fit_allocator(guildhall_host::system_memory_bytes());
         let config = Config::load(&self.config)?;
         if let Some(front) = self.front {
             return front::run(&config, front, &files::read_key(&config.key_file())?, stop).await;
@@ -165,9 +169,18 @@ async fn start(
     let options = ServeOptions { replica: Some(index), ..ServeOptions::new(host.threads.clone()) };
     let (hint, connections_max) = (config.hint(key.public()), bound.limits.connections_max);
     let report = |damage| _ = opening.damage.set(damage);
-    let server = Server::open_reporting(host, server_config(config, index, key), report).await;
+    let server =
+        Server::open_reporting(host, server_config(config, index, key.clone()), report).await;
     let server = server.at("open", &config.directory(index))?;
     listeners.extend(first_start::begin_if_meant(config, &server));
+    let running = server.clone();
+    let reloader = Reloader {
+        started: config.clone(),
+        certificate: bound.certificate.clone(),
+        apply: Box::new(move |later| running.reload(server_config(later, index, key.clone()))),
+        unloaded: opening.unloaded.clone(),
+    };
+    listeners.push(Task::spawn(reloader.run()));
     listeners.extend(bound.serve(config, identity, options, server.clone())?);
     opening.server.get_or_init(|| server.clone());
     tracing::info!(replica = index, listen = %replica.listener(), server = %hint, connections_max, "started");

@@ -10,18 +10,17 @@ use axum::middleware::map_response;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use guildhall_host::{Clock, SystemClock};
-use guildhall_log::Role;
 use guildhall_protocol::{Claim, GroupId, Hash, SecretKey, Signature, Tag, Time, hash};
-use guildhall_server::{Build, Doubt, Front, Server, Status};
-use metrics::gauge;
-use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
+use guildhall_server::{Doubt, Front, FrontStatus, Server, Status};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
+use super::metrics::{Metrics, publish, publish_front};
 use super::places::Places;
-use crate::failure::{OrFail, Outcome};
+use super::reload::Unloaded;
+use crate::failure::Outcome;
 
 /// Enough for a line on each group of a full directory.
 const ANSWER_BYTES_MAX: u64 = 1 << 30;
@@ -29,10 +28,6 @@ const ORDER_PATH: &str = "/order";
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// How far a word on disks or losses may be dated from this host's clock, so that none can be kept for later.
 const SETTLED_WITHIN: Duration = Duration::from_secs(60);
-/// Samples wait in memory until upkeep or a scrape folds them into their histograms.
-const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
-const LATENCY_BUCKETS_S: [f64; 14] =
-    [0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0];
 
 /// What the port answers from, also before the server has opened its files.
 #[derive(Default)]
@@ -40,6 +35,7 @@ pub struct Opening {
     pub server: OnceLock<Arc<Server>>,
     /// The damage that keeps it from opening.
     pub damage: OnceLock<String>,
+    pub unloaded: Unloaded,
 }
 
 type Opened = Arc<Opening>;
@@ -99,38 +95,28 @@ impl Opening {
 }
 
 /// An operator port that does not answer yet.
-pub struct Port(TcpListener, PrometheusHandle);
+pub struct Port(TcpListener, Metrics);
 
 impl Port {
     /// Starts recording metrics.
     pub fn new(listener: TcpListener) -> Outcome<Self> {
-        let metrics = PrometheusBuilder::new()
-            .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), &LATENCY_BUCKETS_S)
-            .and_then(PrometheusBuilder::install_recorder)
-            .cannot("record metrics")?;
-        let Build { version, wire, stream_format, data_format } = Build::current();
-        gauge!("guildhall_build_info", "version" => version, "wire" => wire.to_string(),
-        "stream_format" => stream_format.to_string(), "data_format" => data_format.to_string())
-        .set(1);
-        gauge!("guildhall_serving").set(0);
-        Ok(Self(listener, metrics))
+        Ok(Self(listener, Metrics::install()?))
     }
 
     /// Answers for a front.
-    pub async fn of_front(self, front: Arc<Front>) {
+    pub async fn of_front(self, front: Arc<Front>, unloaded: Unloaded) {
         let health = async |State(front): State<Arc<Front>>| match front.status().serving {
             true => (StatusCode::OK, "serving\n"),
             false => (StatusCode::SERVICE_UNAVAILABLE, "not serving; see /status\n"),
         };
-        let status = async |State(front): State<Arc<Front>>| Json(front.status());
+        let shown = unloaded.clone();
+        let status = async move |State(front): State<Arc<Front>>| {
+            let not_reloaded = shown.borrow().clone();
+            Json(FrontStatus { not_reloaded, ..front.status() })
+        };
         let routes = Router::new().route("/health", get(health)).route("/status", get(status));
         let routes = routes.with_state(front.clone());
-        let publish = move || {
-            let status = front.status();
-            gauge!("guildhall_serving").set(u8::from(status.serving));
-            gauge!("guildhall_open_tails").set(status.open_tails as f64);
-        };
-        self.serve(routes, publish).await;
+        self.serve(routes, unloaded, move || publish_front(&front.status())).await;
     }
 
     /// Answers for a replica.
@@ -144,66 +130,36 @@ impl Port {
             .merge(settling(Doubt::Loss))
             .route(ORDER_PATH, post(obey))
             .with_state(opening.clone());
-        self.serve(routes, move || {
+        self.serve(routes, opening.unloaded.clone(), move || {
             opening.server.get().into_iter().for_each(|it| publish(&it.status()))
         })
         .await;
     }
 
     /// Calls `publish` before each scrape.
-    async fn serve(self, routes: Router, publish: impl Fn() + Clone + Send + Sync + 'static) {
+    async fn serve(
+        self,
+        routes: Router,
+        unloaded: Unloaded,
+        publish: impl Fn() + Clone + Send + Sync + 'static,
+    ) {
         let Self(listener, metrics) = self;
-        let upkeep = keep_up(metrics.clone());
-        let scrape = move || {
+        let upkeep = metrics.clone().keep_up();
+        // It lists every open file, so it keeps off the live threads.
+        let render = move || {
             publish();
-            std::future::ready((
-                [(header::CONTENT_TYPE, "text/plain; version=0.0.4")],
-                metrics.render(),
-            ))
+            let is_unloaded = unloaded.borrow().is_some();
+            metrics.render(is_unloaded)
+        };
+        let scrape = async move || {
+            let page = tokio::task::spawn_blocking(render).await.unwrap_or_default();
+            ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], page)
         };
         let closing =
             async |answer: axum::response::Response| ([(header::CONNECTION, "close")], answer);
         let routes = routes.route("/metrics", get(scrape)).layer(map_response(closing));
         // Neither ends: axum retries a failed accept.
         drop(tokio::join!(axum::serve(Places::new(listener), routes), upkeep));
-    }
-}
-
-/// Repeats the figures of `/status` that are worth a graph or an alert.
-fn publish(status: &Status) {
-    gauge!("guildhall_serving").set(u8::from(status.serving));
-    gauge!("guildhall_groups").set(status.groups as f64);
-    gauge!("guildhall_held_groups").set(status.held_groups as f64);
-    gauge!("guildhall_memory_full").set(u8::from(!status.lacks_room_for.is_empty()));
-    gauge!("guildhall_unsettled_groups").set(status.unsettled.len() as f64);
-    gauge!("guildhall_accounts").set(status.accounts as f64);
-    gauge!("guildhall_open_tails").set(status.open_tails as f64);
-    gauge!("guildhall_serving_fronts")
-        .set(status.fronts.iter().filter(|it| it.serving).count() as f64);
-    gauge!("guildhall_open_trunks").set(status.open_trunks as f64);
-    gauge!("guildhall_damaged_values").set(status.damaged_values as f64);
-    gauge!("guildhall_diverged_logs").set(status.diverged_logs.len() as f64);
-    gauge!("guildhall_unreached_servers").set(status.unreached.len() as f64);
-    gauge!("guildhall_full_groups").set(status.full_groups.len() as f64);
-    gauge!("guildhall_disk_full").set(u8::from(status.disk.is_full));
-    gauge!("guildhall_disk_room_bytes").set(status.disk.room_bytes as f64);
-    metrics::counter!("guildhall_disk_refusals_total").absolute(status.disk.refusals);
-    let is_unconfirmed = status.logs.iter().any(|log| log.unconfirmed_time.is_some());
-    gauge!("guildhall_time_unconfirmed").set(u8::from(is_unconfirmed));
-    for log in &status.logs {
-        let labels = [("log", log.number.to_string())];
-        let lag_entries = log.followers.iter().map(|follower| follower.lag_entries).max();
-        gauge!("guildhall_log_leads", &labels).set(u8::from(log.role == Role::Leader));
-        gauge!("guildhall_log_term", &labels).set(log.term as f64);
-        gauge!("guildhall_log_applied_entries", &labels).set(log.applied_index as f64);
-        gauge!("guildhall_log_follower_lag_entries", &labels).set(lag_entries.unwrap_or(0) as f64);
-    }
-}
-
-async fn keep_up(metrics: PrometheusHandle) {
-    loop {
-        tokio::time::sleep(UPKEEP_INTERVAL).await;
-        metrics.run_upkeep();
     }
 }
 
@@ -221,7 +177,8 @@ async fn health(State(opening): State<Opened>, uri: Uri) -> (StatusCode, &'stati
 }
 
 async fn status(State(opening): State<Opened>) -> Result<Json<Status>, (StatusCode, String)> {
-    opening.opened().map(|server| Json(server.status()))
+    let not_reloaded = opening.unloaded.borrow().clone();
+    opening.opened().map(|server| Json(Status { not_reloaded, ..server.status() }))
 }
 
 async fn confirm_time(

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use guildhall_host::{Call, Expected, Lane, Net, NetError, Reply, ServerKey, Stage};
+use guildhall_host::{Call, Expected, FailedCall, Lane, Net, NetError, Reply, ServerKey, Stage};
 
 /// Sends those calls to the replicas' own addresses. The public ones may be private addresses,
 /// which the server refuses to call, or lead to a gateway that does not turn traffic back inside.
@@ -70,6 +70,10 @@ impl Net for OwnCalls {
 
     fn links_max(&self) -> usize {
         self.outside.links_max()
+    }
+
+    fn failed_calls(&self) -> Vec<FailedCall> {
+        self.outside.failed_calls()
     }
 
     fn warm(&self, server: ServerKey, address: &str, expected: Expected) {

@@ -87,13 +87,12 @@ pub fn blocks_wanted(want: &Want) -> Positions {
 /// By the stream and the block.
 pub struct Cache(Lru<(GroupId, StreamId, u64), Arc<Piece>, BySize>);
 
-impl Default for Cache {
-    fn default() -> Self {
-        Self(Lru::with_weighter(1024, CACHE_BYTES, BySize))
-    }
-}
-
 impl Cache {
+    /// `sized` gives its size from the full one.
+    pub fn new(sized: impl Fn(u64) -> u64) -> Self {
+        Self(Lru::with_weighter(1024, sized(CACHE_BYTES), BySize))
+    }
+
     pub fn block(&self, group: GroupId, stream: StreamId, index: u64) -> Option<Slots> {
         self.0.get(&(group, stream, index)).map(|piece| piece.slots.clone())
     }
@@ -176,7 +175,7 @@ mod tests {
         use guildhall_machine::fixture::{OWNER, TENURE, chain, key};
         use guildhall_protocol::{MapProof, Operation, Page, Tagged, Window};
 
-        let (chain, cache) = (chain(), Cache::default());
+        let (chain, cache) = (chain(), Cache::new(|full| full));
         let (group, stream) = (chain.group(), chain.group().stream());
         let want = Want { stream, known: None, window: Window::From { start: 0, count: 64 } };
         let (user, operation) = (key(OWNER).public(), Operation::Read(want));

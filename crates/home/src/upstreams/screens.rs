@@ -119,13 +119,12 @@ impl<K> Weighter<K, Screen> for BySize {
 /// See the module. A screen changes only while its feed's tip is locked, so it misses no batch.
 pub(crate) struct Screens(Lru<(GroupId, StreamId), Screen, BySize>);
 
-impl Default for Screens {
-    fn default() -> Self {
-        Self(Lru::with_weighter(1024, SCREENS_BYTES, BySize))
-    }
-}
-
 impl Screens {
+    /// `sized` gives its size from the full one.
+    pub fn new(sized: impl Fn(u64) -> u64) -> Self {
+        Self(Lru::with_weighter(1024, sized(SCREENS_BYTES), BySize))
+    }
+
     pub fn get(&self, group: GroupId, want: &Want) -> Option<Kept> {
         let Screen { run, messages, state, .. } = self.0.get(&(group, want.stream))?;
         Some(match want.window.skips() {

@@ -85,6 +85,10 @@ impl Net for Meter {
         self.net.stage(address, lane)
     }
 
+    fn failed_calls(&self) -> Vec<guildhall_host::FailedCall> {
+        self.net.failed_calls()
+    }
+
     fn links_max(&self) -> usize {
         self.net.links_max()
     }

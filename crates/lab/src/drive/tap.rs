@@ -159,6 +159,10 @@ impl Net for Tap {
         self.net.stage(address, lane)
     }
 
+    fn failed_calls(&self) -> Vec<guildhall_host::FailedCall> {
+        self.net.failed_calls()
+    }
+
     fn links_max(&self) -> usize {
         self.net.links_max()
     }

@@ -14,16 +14,24 @@ impl Files {
             .into_iter()
             .partition(|found| index.tally.is_none_or(|named| named.is_same(found.id)));
         self.tally = own.first().copied();
-        self.is_copy = match index.original {
+        self.copy_sign = match index.original {
+            // It has no fellow's word, so it goes on as a copy does beside two empty disks.
+            _ if index.owner.replicas == 1 => Some("the server had one replica, and is growing"),
             Original::Is { index, last_segment } => {
                 let found = self.segments.last().map(|last| last.file.id()).transpose()?;
-                !index.is_same(file.id()?)
-                    || last_segment.zip(found).is_some_and(|(named, found)| !named.is_same(found))
-                    || !others.is_empty()
+                let mut ids = [(index, file.id()?)].into_iter().chain(last_segment.zip(found));
+                match ids.find(|(named, found)| !named.is_same(*found)) {
+                    Some((named, found)) if named.inode != found.inode => {
+                        Some("a file has another inode number")
+                    }
+                    Some(_) => Some("a file has another time of birth"),
+                    None => (!others.is_empty()).then_some("a `wal.writes-N` is not its index's"),
+                }
             }
-            Original::Elsewhere => true,
-            Original::Unknown => false,
+            Original::Elsewhere => Some("its index is marked so"),
+            Original::Unknown => None,
         };
+        self.is_copy = self.copy_sign.is_some();
         #[cfg(feature = "planted")]
         if crate::planted::has(crate::planted::Fault::TrustCopies) {
             self.is_copy = false;

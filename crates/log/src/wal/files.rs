@@ -28,6 +28,8 @@ pub struct Files {
     pub lineage: Lineage,
     /// They are not the files that the last replica to catch up in them wrote.
     pub is_copy: bool,
+    /// What showed that at the start, in the operator's words.
+    pub copy_sign: Option<&'static str>,
     pub tally: Option<Tally>,
     pub generation: u32,
     pub watermarks: Watermarks,
@@ -70,6 +72,7 @@ impl Files {
             stamp: config.is_alone().then_some(0),
             lineage: Lineage::default(),
             is_copy: false,
+            copy_sign: None,
             tally: None,
             generation: 0,
             watermarks: Watermarks::default(),

@@ -49,6 +49,8 @@ pub struct Wal {
     state: Mutex<State>,
     progress: watch::Sender<Progress>,
     work: Notify,
+    /// What showed at the start that the files are a copy.
+    pub copy_sign: Option<&'static str>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -74,6 +76,7 @@ pub struct Progress {
 
 struct State {
     slots: Slots,
+    cache_weight_max: usize,
     ballot: Ballot,
     queue: VecDeque<Change>,
     next_ticket: u64,
@@ -134,6 +137,7 @@ impl Wal {
         let state = State {
             queue: (slots.trimmed > files.trimmed).then_some(Change::Trim).into_iter().collect(),
             slots,
+            cache_weight_max: host.buffer_bytes(slots::CACHE_WEIGHT_MAX) as usize,
             ballot: files.ballot,
             next_ticket: 1,
             writing_since: None,
@@ -155,6 +159,7 @@ impl Wal {
             state: Mutex::new(state),
             progress: watch::Sender::default(),
             work: Notify::new(),
+            copy_sign: files.copy_sign,
         });
         wal.change(|_| ());
         let writer = writer::run(wal.clone(), files, config.is_alone());

@@ -139,6 +139,7 @@ impl Files {
         let (directory, first, now) = (self.directory.clone(), found.replicas, self.owner.replicas);
         match found.admits(self.owner) {
             false => Err(OpenError::Foreign { directory }),
+            true if (first, self.replica) == (1, 0) => Ok(()),
             true if first != now => Err(OpenError::Resized { directory, first, now }),
             true => Ok(()),
         }

@@ -7,7 +7,7 @@ use super::segment::Place;
 use crate::entry::{Entry, Position, count_through};
 
 /// The newest entries stay in memory up to this weight. Unsynced ones always do.
-const CACHE_WEIGHT_MAX: usize = 32 << 20;
+pub const CACHE_WEIGHT_MAX: u64 = 32 << 20;
 
 #[derive(Clone)]
 pub struct Slot {
@@ -73,12 +73,12 @@ impl Slots {
     }
 
     /// The write with this ticket is synced.
-    pub fn written(&mut self, ticket: u64, place: Place) {
+    pub fn written(&mut self, ticket: u64, place: Place, cache_weight_max: usize) {
         if let Some(slot) = self.slots.get_mut(self.synced_count).filter(|s| s.ticket == ticket) {
             slot.place = Some(place);
             self.synced_count += 1;
         }
-        while self.cache_weight > CACHE_WEIGHT_MAX && self.evicted_count < self.synced_count {
+        while self.cache_weight > cache_weight_max && self.evicted_count < self.synced_count {
             let slot = &mut self.slots[self.evicted_count];
             slot.cached = None;
             self.cache_weight -= slot.weight;

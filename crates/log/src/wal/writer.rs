@@ -95,7 +95,7 @@ impl Writer {
         let places = self.persist(move |files| files.append(&records)).await;
         self.wal.change(|state| {
             for (ticket, place) in tickets.into_iter().zip(places) {
-                state.slots.written(ticket, place);
+                state.slots.written(ticket, place, state.cache_weight_max);
             }
         });
         callbacks.into_iter().for_each(|callback| callback());

@@ -90,15 +90,21 @@ pub struct Archive {
 
 impl Archive {
     pub fn new(store: Arc<dyn Store>) -> Self {
+        Self::with_caches(store, |full| full)
+    }
+
+    /// `sized` gives each cache's size from its full one.
+    pub fn with_caches(store: Arc<dyn Store>, sized: impl Fn(u64) -> u64) -> Self {
+        let items = |full: usize| sized(full as u64) as usize;
         Self {
             store,
             volumes: None,
-            blocks: Cache::with_weighter(256, BLOCK_CACHE_BYTES, BySize),
-            nodes: Cache::new(NODE_CACHE_ITEMS),
-            tallies: Cache::new(SUMMARY_CACHE_ITEMS),
-            hops: Cache::new(SUMMARY_CACHE_ITEMS),
-            summaries: Cache::new(SUMMARY_CACHE_ITEMS),
-            spans: Cache::with_weighter(256, SPAN_CACHE_BYTES, BySize),
+            blocks: Cache::with_weighter(256, sized(BLOCK_CACHE_BYTES), BySize),
+            nodes: Cache::new(items(NODE_CACHE_ITEMS)),
+            tallies: Cache::new(items(SUMMARY_CACHE_ITEMS)),
+            hops: Cache::new(items(SUMMARY_CACHE_ITEMS)),
+            summaries: Cache::new(items(SUMMARY_CACHE_ITEMS)),
+            spans: Cache::with_weighter(256, sized(SPAN_CACHE_BYTES), BySize),
             writing: Mutex::default(),
             damaged: Mutex::default(),
             damage_found: AtomicWaker::new(),

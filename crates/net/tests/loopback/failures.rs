@@ -85,7 +85,10 @@ async fn a_silent_listener_times_out_and_is_dialled_afresh() {
     let address = silent.local_addr().unwrap().to_string().into();
     let call = Call { address, ..server.call("anyone") };
     for attempt in 1..=2 {
-        assert_eq!(fetch(&net, call.clone()).await, Err(NetError::Unreachable("timed out".into())));
+        assert_eq!(
+            fetch(&net, call.clone()).await,
+            Err(NetError::Unreachable("timed out: its host answers, but not the process".into()))
+        );
         assert_eq!(tap.dialled(), attempt);
     }
 }

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use guildhall_host::Disk;
+use guildhall_host::{Disk, FreeSpace};
 use guildhall_machine::history::Room;
 use guildhall_store::{Limits, Store};
 use parking_lot::Mutex;
@@ -13,7 +13,7 @@ use super::inodes;
 use crate::Config;
 
 /// A volume's reserve is a quarter of it, or this if that is less.
-const RESERVE_BYTES_MAX: i64 = 512 << 20;
+const RESERVE_BYTES_MAX: i64 = FreeSpace::RESERVE_BYTES_MAX as i64;
 /// A volume is low while less than this many reserves are free.
 pub const LOW_RESERVES: i64 = 4;
 /// Holds a quarter of a low volume's reserve against other programs, and goes when that is needed.
@@ -138,7 +138,9 @@ impl Volumes {
 
 impl Room for Volumes {
     fn step_bytes(&self) -> usize {
-        self.step_bytes as usize
+        // A quota may have shown since the start.
+        let reserve_bytes = self.last_tightest().map_or(i64::MAX, |(it, _)| it.reserve_bytes);
+        self.step_bytes.min(reserve_bytes as u64 / 8) as usize
     }
 
     /// In the reserve, the blocks that earlier batches

@@ -82,6 +82,16 @@ impl Machine {
         Some(outcome)
     }
 
+    fn unpublished_commits(&self) -> u64 {
+        let published = self.state.view();
+        let added = |(id, name): &(TenureId, StreamId)| {
+            let before = published.groups.get(id).filter(|group| group.tenure.governs())?;
+            let size = self.view.groups.get(id)?.streams.get(name)?.size();
+            size.checked_sub(before.streams.get(name).map_or(0, |stream| stream.size()))
+        };
+        self.changes.streams.iter().filter_map(added).sum()
+    }
+
     /// Frees the retry indexes of streams that have fallen idle, so that all of them together hold
     /// only the entries of the last few minutes.
     fn forget_retries(&mut self) {
@@ -132,6 +142,7 @@ impl guildhall_log::Machine for Machine {
     }
 
     fn publish(&mut self) {
+        metrics::counter!("guildhall_commits_total").increment(self.unpublished_commits());
         if self.view.erasures != self.state.view().erasures {
             let streams = self.changes.streams.iter();
             let mut streams =
@@ -149,7 +160,8 @@ impl guildhall_log::Machine for Machine {
         // A copy that waits adds no more bytes, so it could never make a checkpoint due by those.
         let has_waiting_copy = self.state.copies_await_checkpoint(&self.view);
         // Replicas apply the same bytes, and should not all be busy saving at one moment.
-        let due_bytes = CHECKPOINT_BYTES.max(4 * state_bytes);
+        let due_bytes =
+            (self.state.host.buffer_bytes(CHECKPOINT_BYTES as u64) as usize).max(4 * state_bytes);
         self.bytes_since >= due_bytes - due_bytes / 8 * self.state.config.replica
             || self.has_many_ranges
             || has_waiting_copy

@@ -32,6 +32,10 @@ pub struct FrontStatus {
     pub open_tails: usize,
     /// How often each limit has refused a request since the start.
     pub limits_fired: BTreeMap<String, u64>,
+    /// Why it cannot call a replica.
+    pub failed_calls: Vec<guildhall_host::FailedCall>,
+    /// Why the program does not go by its files as they are now. It fills this in.
+    pub not_reloaded: Option<String>,
 }
 
 /// A call on [`guildhall_host::Route::Front`].

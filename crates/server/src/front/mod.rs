@@ -90,6 +90,11 @@ impl Front {
             follows: self.uplink.replica(),
             open_tails: serving.fanout.open_tails(),
             limits_fired: serving.admission.fired(),
+            not_reloaded: None,
+            failed_calls: crate::failed_calls::shown(
+                serving.host.net.failed_calls(),
+                &config.replicas,
+            ),
         }
     }
 

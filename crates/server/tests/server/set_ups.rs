@@ -28,17 +28,17 @@ fn replicas_that_are_300_ms_or_more_apart_keep_their_leader() {
 }
 
 #[test]
-fn a_server_of_one_replica_that_is_given_two_more_says_why_not_and_keeps_its_accounts() {
+fn a_home_of_one_can_go_back_if_its_two_new_replicas_never_come() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let alone = scene.home("home").await;
         scene.resident(&alone).await;
         alone.crash_all();
-        let before = alone.back_up();
         let opened = Server::open(alone.node(0).start(Some(alone.key().0)), config("home", 3));
-        let Err(error) = opened.await else { panic!("it starts as one of three") };
-        assert!(error.to_string().contains("first started with 1 and now has 3"), "{error}");
-        assert!(alone.back_up() == before, "files have changed");
+        let growing = opened.await.unwrap();
+        sleep(seconds(120)).await;
+        assert!(!growing.status().serving);
+        growing.shutdown().await;
         alone.start_all().await;
         assert_eq!(alone.statuses()[0].accounts, 1);
     });

@@ -134,3 +134,23 @@ fn disks_that_are_all_slow_take_none_of_them_out() {
         });
     }
 }
+
+#[test]
+fn a_restart_takes_no_replica_of_an_idle_server_out_if_all_disks_are_slow() {
+    run(async {
+        let scene = scene_with(Config { logs: 1, ..config("first", 3) }, |_| {}).await;
+        let site = &scene.first;
+        site.each(|node| node.set_disk_delay(ms(300), ms(300)));
+        for replica in 0..3 {
+            sleep(seconds(20)).await;
+            site.server(replica).shutdown().await;
+            site.crash(replica);
+            site.start(replica).await;
+        }
+        sleep(seconds(20)).await;
+        for _ in 0..60 {
+            sleep(seconds(1)).await;
+            assert!(site.statuses().iter().all(|it| it.serving && it.unfit.is_none()));
+        }
+    });
+}
