@@ -11,6 +11,7 @@ mod locked;
 mod memory;
 mod net;
 mod open_files;
+mod origins;
 mod pacer;
 mod quota;
 mod read_only;
@@ -29,6 +30,7 @@ pub use net::{
     ServerKey, Stage,
 };
 pub use open_files::OpenFiles;
+pub use origins::{AddressQuotas, Connected, Origin, Origins};
 pub use pacer::{Pacer, RoundTrip};
 pub use read_only::ReadOnlyDisk;
 pub use system::{Clock, Random, SystemClock, SystemRandom};

@@ -82,6 +82,8 @@ pub struct Incoming {
     /// The server key that the caller proved, if any. Always set except on [`Route::Client`], and
     /// always this server's own on an [internal](Route::is_internal) route.
     pub caller: Option<ServerKey>,
+    /// Where it comes from, if that has quotas.
+    pub origin: Option<crate::Origin>,
     /// Which request format `body` has.
     pub route: Route,
     /// The whole request.

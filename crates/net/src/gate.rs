@@ -124,6 +124,7 @@ pub(crate) struct Gate {
 pub(crate) struct Peer {
     pub(crate) key: Option<ServerKey>,
     pub(crate) lane: Lane,
+    pub(crate) origin: Option<guildhall_host::Origin>,
     seat: Seat,
     calls: Arc<Semaphore>,
     /// Of this connection alone.
@@ -158,7 +159,9 @@ impl Gate {
             true => Account::default(),
             false => seat.open_account(self.limits.unsent_bytes_max),
         };
-        let Some(proved) = key else { return Peer { key, lane, seat, calls, account } };
+        // A front has counted the users whose requests it passes on.
+        let origin = seat.origin().filter(|_| !self.is_replica(key));
+        let Some(proved) = key else { return Peer { key, lane, origin, seat, calls, account } };
         let (keys, tidy_at) = &mut *self.keys.lock();
         if keys.len() > *tidy_at {
             keys.retain(|_, calls| calls.strong_count() > 0);
@@ -166,7 +169,7 @@ impl Gate {
         }
         let calls = keys.get(&proved).and_then(Weak::upgrade).unwrap_or(calls);
         keys.insert(proved, Arc::downgrade(&calls));
-        Peer { key, lane, seat, calls, account }
+        Peer { key, lane, origin, seat, calls, account }
     }
 
     pub(crate) fn places(&self, peer: &Peer) -> Result<Places, StatusCode> {
@@ -208,7 +211,7 @@ impl Gate {
             (self.places(peer)?, self.limits.request_timeout)
         };
         let body = self.read(route, (trusted, time_limit), body).await?;
-        let request = Incoming { caller, route, body };
+        let request = Incoming { origin: peer.origin.clone(), caller, route, body };
         let is_read = peer.lane == Lane::History || self.handler.is_read(&request);
         let response = self.handler.clone().handle(request);
         let (account, socket) = (peer.account.clone(), peer.account.socket());

@@ -96,9 +96,9 @@ pub(crate) async fn accept_all<
             accepted = listener.accept() => accepted,
         };
         match accepted {
-            Ok((socket, _)) => {
+            Ok((socket, from)) => {
                 failing = false;
-                let (seat, lease) = seats.enter();
+                let (seat, lease) = seats.enter(from.ip());
                 if fits(seat.clone()).await {
                     connections.spawn(lease.run(run(socket, seat)));
                 }

@@ -9,10 +9,11 @@
 use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use guildhall_host::{Handler, Pacer, ServerKey};
+use guildhall_host::{Connected, Handler, Origin, Origins, Pacer, ServerKey};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -28,9 +29,10 @@ const KEPT_PER_SERVER_MAX: usize = 3 * 3 * 2 * CONNECTIONS_MAX;
 /// A listener says at most this often that it refuses connections.
 const WARN_PAUSE: Duration = Duration::from_secs(60);
 
-/// The open connections. Listeners that are given clones of it share one limit, and one window for pages.
+/// The open connections. Listeners that are given clones of it share one limit, one window for
+/// pages, and each address's quotas.
 #[derive(Clone, Debug, Default)]
-pub struct Connections(Arc<Mutex<Table>>, Arc<Unsent>, Pacer);
+pub struct Connections(Arc<Mutex<Table>>, Arc<Unsent>, Pacer, Origins);
 
 #[derive(Debug, Default)]
 struct Table {
@@ -50,6 +52,8 @@ struct Holder {
     close: watch::Sender<()>,
     socket: Option<Descriptor>,
     account: Account,
+    origin: Option<Origin>,
+    counted: Option<Connected>,
 }
 
 /// What is known of a caller.
@@ -108,13 +112,26 @@ impl Table {
 }
 
 impl Connections {
-    pub(crate) fn enter(&self) -> (Seat, Lease) {
+    /// What each address has used of these.
+    pub fn origins(&self) -> Origins {
+        self.3.clone()
+    }
+
+    pub(crate) fn enter(&self, from: IpAddr) -> (Seat, Lease) {
         let ((close, closed), table) = (watch::channel(()), &mut *self.0.lock());
         table.clock += 1;
         let (seat, account) = (Seat(self.clone(), table.clock), Account::default());
         table.insert(
             seat.1,
-            Holder { standing: Standing::Connecting, used: seat.1, close, socket: None, account },
+            Holder {
+                standing: Standing::Connecting,
+                used: seat.1,
+                close,
+                socket: None,
+                account,
+                origin: self.3.of(from),
+                counted: None,
+            },
         );
         metrics::gauge!("guildhall_connections").increment(1);
         (seat.clone(), Lease(seat, closed))
@@ -149,6 +166,24 @@ impl Seat {
 
     pub fn pacer(&self) -> &Pacer {
         &self.0.2
+    }
+
+    pub fn origin(&self) -> Option<Origin> {
+        self.table().seats.get(&self.1)?.origin.clone()
+    }
+
+    /// Whether its address may have one more of the connections that are never closed to make room.
+    pub fn fit_address(&self, refusals: &Refusals) -> bool {
+        match self.origin().map(|origin| origin.connect()).transpose() {
+            Ok(counted) => {
+                _ = self.table().seats.entry(self.1).and_modify(|it| it.counted = counted)
+            }
+            Err(quota) => {
+                refusals.note_limit(quota as usize, "an address's connections");
+                return false;
+            }
+        }
+        true
     }
 
     pub fn prove(&self, standing: Standing) {
@@ -187,6 +222,9 @@ impl Seat {
     /// Whether a user may stay. Past `limit` one replaces the longest idle user, and nobody else,
     /// so a crowd of users never undoes handshakes or displaces a server.
     pub async fn fit_user(&self, limit: usize, refusals: &Refusals) -> bool {
+        if !self.fit_address(refusals) {
+            return false;
+        }
         let idlest = {
             let table = self.table();
             if table.seats.len() <= limit {

@@ -134,6 +134,9 @@ impl Server {
             return Err(io::Error::other("the caller wants another replica"));
         }
         if let Some(connect) = self.pass_servers_to.as_ref().filter(|_| claim != Claim::User) {
+            if !seat.fit_address(&self.refusals) {
+                return Err(turn_away(&socket));
+            }
             let (mut caller, mut replica) = (socket, timeout(limit, connect()).await??);
             tokio::io::AsyncWriteExt::write_all(&mut replica, &read).await?;
             seat.prove(Standing::User { calls: 1 });

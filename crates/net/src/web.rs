@@ -200,7 +200,7 @@ impl Site {
 
     async fn respond(
         self: Arc<Self>,
-        peer: Peer,
+        mut peer: Peer,
         request: Request<Incoming>,
         hangup: Hangup,
     ) -> http::Result<http::Response<Body>> {
@@ -236,6 +236,17 @@ impl Site {
                 .header(header::ACCESS_CONTROL_MAX_AGE, "86400")
                 .body(whole(Bytes::new()));
         }
+        // Only the last address is the proxy's own word. Its caller may have sent the others.
+        peer.origin = peer.origin.or_else(|| {
+            let forwarded =
+                head.headers.get_all("x-forwarded-for").iter().next_back()?.to_str().ok()?;
+            self.options.connections.origins().of(forwarded
+                .rsplit(',')
+                .next()?
+                .trim()
+                .parse()
+                .ok()?)
+        });
         match self.gate.admit(&peer, head, body.into_data_stream()).await {
             Err(status) => response.status(status).body(whole(Bytes::new())),
             Ok(admitted) => {

@@ -9,10 +9,10 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use guildhall_home::Home;
-use guildhall_host::Response;
+use guildhall_host::{Origin, Response};
 use guildhall_protocol::limits::{FIRST_STATUS, STATUS_PERIOD};
-use guildhall_protocol::{Frame, GroupId, Operation, Problem, Request, Status, Wanted};
-use guildhall_replica::{Answer, Reply, Serving, one, respond};
+use guildhall_protocol::{Frame, GroupId, Operation, Problem, Quota, Request, Status, Wanted};
+use guildhall_replica::{Answer, Load, Reply, Serving, one, respond};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -49,16 +49,32 @@ pub(crate) fn is_read(call: &guildhall_host::Incoming) -> bool {
     })
 }
 
+/// Counts a registration against its address. One with a token has the operator's leave.
+fn check_origin(
+    serving: &Serving,
+    request: &Request,
+    origin: Option<Origin>,
+) -> Result<(), Problem> {
+    let (Request::Register(_), Some(origin)) = (request, origin) else { return Ok(()) };
+    origin.register(serving.host.clock.wall().as_secs() as u32).map_err(|retry_after_s| {
+        serving.admission.note_refusal(Load::AddressRegistrations);
+        Problem::OverQuota(Quota::Registrations { retry_after_s })
+    })
+}
+
 /// Keeps `guard` for as long as the request waits for its answer.
 pub(crate) fn answer_user(
     process: Arc<impl ServesUsers>,
-    body: &Bytes,
+    (body, origin): (&Bytes, Option<Origin>),
     guard: impl Send + 'static,
 ) -> Response {
     let (request, weight, wanted) = match Request::weighed(body) {
         Ok(decoded) => decoded,
         Err(error) => return one(Reply::from(error).0),
     };
+    if let Err(problem) = check_origin(process.parts().0, &request, origin) {
+        return one(Reply::from(problem).0);
+    }
     let (group, (send, ahead), own) =
         (request.awaited_group(), unbounded_channel(), process.clone());
     let timed = crate::latency::histogram(&request).map(|it| (it, Instant::now()));

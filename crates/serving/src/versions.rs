@@ -72,7 +72,10 @@ impl Versions {
     }
 
     /// Checks the version of a call. In one for a log it follows the log's number.
-    pub fn check_call(&self, Incoming { caller, route, body }: &Incoming) -> Result<(), Mismatch> {
+    pub fn check_call(
+        &self,
+        Incoming { caller, route, body, .. }: &Incoming,
+    ) -> Result<(), Mismatch> {
         let [client, server, replica] = PEERS;
         let (peer, version) = match (route, caller) {
             (Route::Log, _) => (replica, body.get(1)),

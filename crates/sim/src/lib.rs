@@ -34,10 +34,12 @@ mod slips;
 mod sockets;
 mod stage;
 mod stampede;
+mod story;
 mod sweep;
 #[cfg(test)]
 mod switch;
 mod tails;
+mod takedowns;
 mod tally;
 mod thieves;
 mod wire;

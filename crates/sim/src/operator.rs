@@ -103,19 +103,24 @@ impl Operator {
         self.machines.lock()[replica].node.clone()
     }
 
+    /// The replica, if it runs.
+    pub fn server(&self, replica: usize) -> Option<Arc<Server>> {
+        self.machines.lock()[replica].server.clone()
+    }
+
     pub fn hint(&self) -> Hint {
         let addresses = self.replicas().map(|replica| self.node(replica).address().into());
         Hint { server: self.key.public(), addresses: addresses.collect() }
     }
 
     pub fn status(&self, replica: usize) -> Option<Status> {
-        let server = self.machines.lock()[replica].server.clone();
+        let server = self.server(replica);
         server.map(|server| server.status())
     }
 
     /// What the command that reopens held groups comes to at `replica`, if it gets an answer.
     pub async fn reopen(&self, replica: usize) -> Option<Vec<Reopening>> {
-        let server = self.machines.lock()[replica].server.clone()?;
+        let server = self.server(replica)?;
         Some(server.reopen(false).await.ok()?.into_iter().map(|(_, outcome)| outcome).collect())
     }
 

@@ -10,6 +10,7 @@ use tokio::time::sleep;
 
 use crate::dice::{Dice, ms};
 use crate::plan::Plan;
+use crate::story::story;
 use crate::tails::Progress;
 use crate::{
     Cast, Report, Rule, Stage, Violation, actions, check, dishonest, faults, handoffs, settle,
@@ -54,7 +55,10 @@ async fn simulate(seed: u64, focus: Option<&str>) -> Report {
         return crate::restores::simulate(seed, kind == "Standbys").await;
     }
     if focus == Some("Thieves") {
-        return crate::thieves::simulate(seed).await;
+        return story(seed, crate::thieves::play).await;
+    }
+    if focus == Some("Takedowns") {
+        return story(seed, crate::takedowns::play).await;
     }
     let dice = Dice::new(seed);
     let mut plan = Plan::draw(&dice);

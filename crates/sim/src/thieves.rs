@@ -12,14 +12,12 @@ use guildhall_host::Task;
 use guildhall_judge::{fold, translate};
 use guildhall_protocol::verify::Commit;
 use guildhall_protocol::{Content, InviteLink, Keyring, Policy, Refusal, StreamId, TailMode};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::cast::NO_TAIL;
-use crate::dice::{Dice, ms, seconds};
-use crate::faults::{self, Fault::*};
+use crate::dice::seconds;
 use crate::numbers::Numbers;
-use crate::plan::Plan;
-use crate::{Cast, Report, Rule, Stage, handoffs};
+use crate::{Cast, Rule, Stage, faults, handoffs};
 
 /// What a thief does, beside reading and writing.
 #[derive(Clone, Copy, Debug)]
@@ -42,27 +40,7 @@ struct Theft {
     is_replaced: AtomicBool,
 }
 
-pub async fn simulate(seed: u64) -> Report {
-    let dice = Dice::new(seed);
-    let harms =
-        [Restart, PowerLoss, Pause, Isolate, CutServers, Strand, EmptyDisk].map(|it| (it, 1));
-    let (faults, delay_max) = ([&[(Mend, 8)], &harms[..]].concat(), ms(dice.pick(&[1, 8, 25])));
-    let plan = Plan { faults, delay_max, circles: 0, ..Plan::calm(&dice) };
-    let mut cast = Cast::new(&Stage::new(dice, plan));
-    cast.populate().await.expect("nothing has failed yet");
-    let cast = Arc::new(cast);
-    let record = &cast.stage.record;
-    match timeout(seconds(3600), play(&cast)).await {
-        Ok(Ok(())) => {}
-        Ok(Err(error)) => record.violate(Rule::Live, error.to_string()),
-        Err(_) => record.violate(Rule::Live, "the run did not end".into()),
-    }
-    // A server and the world that it runs in hold each other.
-    cast.replicas().for_each(|(operator, replica)| operator.kill(replica));
-    record.report()
-}
-
-async fn play(cast: &Arc<Cast>) -> Result<(), Error> {
+pub async fn play(cast: &Arc<Cast>) -> Result<(), Error> {
     let (stage, owner) = (&cast.stage, &cast.groups[0].handles[0]);
     let streams = [owner.id().stream(), owner.create_circle("inner", Policy::Full).await?];
     let link = owner.invite(&streams, seconds(86_400), None).await?;

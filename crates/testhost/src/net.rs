@@ -118,7 +118,8 @@ impl Process {
         if !allowed || call.body.len() > call.route.request_bytes_max() {
             return Err(NetError::Broken("the request was refused".into()));
         }
-        let incoming = Incoming { caller: self.key, route: call.route, body: call.body };
+        let incoming =
+            Incoming { origin: None, caller: self.key, route: call.route, body: call.body };
         let is_read = call.lane == Lane::History || handler.is_read(&incoming);
         let mut response = handler.handle(incoming);
         if self.key != key {

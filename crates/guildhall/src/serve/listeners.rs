@@ -41,6 +41,7 @@ impl Listeners {
         let Self { public, browsers, certificate, limits } = self;
         let (connections, hint) =
             (options.connections.clone(), config.hint(PublicKey(identity.key())));
+        connections.origins().set_quotas(config.quotas.of_addresses());
         let options = ServeOptions { limits, ..options };
         let mut tasks =
             vec![Task::spawn(guildhall_net::serve(public, identity, options, handler.clone()))];

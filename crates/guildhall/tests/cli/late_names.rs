@@ -44,7 +44,7 @@ fn can_name(request: &Request) -> bool {
 impl Handler for Front {
     fn handle(self: Arc<Self>, request: Incoming) -> Response {
         let pass = async move {
-            let Incoming { caller, route, body } = request.clone();
+            let Incoming { caller, route, body, .. } = request.clone();
             if route == Route::Client && Request::from_bytes(&body).is_ok_and(|it| can_name(&it)) {
                 *self.held.lock().unwrap() = Some(request);
                 drop(self.is_open.subscribe().wait_for(|is_open| *is_open).await);

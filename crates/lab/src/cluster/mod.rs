@@ -159,6 +159,7 @@ impl Cluster {
             if self.plan.federation.servers[server].governs { "anyone" } else { "nobody" };
         let mut config = format!(
             "key_file = 'server.key'\nname = '{}'\nallow_private_addresses = true\n\n\
+             [quotas]\nproxies = ['0.0.0.0/0', '::/0']\n\n\
              [allow]\nregistrations = 'anyone'\ngroups = '{governed}'\nhandoffs = '{governed}'\n",
             server_name(server),
         );

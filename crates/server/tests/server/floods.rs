@@ -60,7 +60,12 @@ fn one_groups_small_writes_keep_no_other_from_their_log() {
         // They are in the replica already, so only the log's copies cross the slow links.
         let flood = join_all([scene.stream, circle].repeat(4000).into_iter().map(|stream| {
             let body = wire.submit(vec![wire.entry(&pest.key, stream, short.clone())]);
-            let request = Incoming { caller: None, route: Route::Client, body: body.to_bytes() };
+            let request = Incoming {
+                origin: None,
+                caller: None,
+                route: Route::Client,
+                body: body.to_bytes(),
+            };
             site.server(site.leader()).handle(request).count()
         }));
         let (_, wait) = tokio::join!(flood, time_a_write());

@@ -72,7 +72,12 @@ fn one_groups_large_writes_keep_no_other_from_their_log() {
         let at = site.server(site.leader());
         // They are in the replica already, so only the log's copies cross the slow links.
         let flood = join_all(requests.iter().cycle().take(300).map(|request| {
-            let request = Incoming { caller: None, route: Route::Client, body: request.to_bytes() };
+            let request = Incoming {
+                origin: None,
+                caller: None,
+                route: Route::Client,
+                body: request.to_bytes(),
+            };
             at.clone().handle(request).count()
         }));
         let (mut others, owner) = (scene.wire(None), key_of("another owner"));

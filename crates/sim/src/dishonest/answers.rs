@@ -61,7 +61,7 @@ struct Answer {
 
 impl Handler for Front {
     fn handle(self: Arc<Self>, mut incoming: Incoming) -> Response {
-        let (liar, Incoming { caller, route, body }) = (self.liar.clone(), incoming.clone());
+        let (liar, Incoming { caller, route, body, .. }) = (self.liar.clone(), incoming.clone());
         if route.is_internal() {
             return self.real.clone().handle(incoming);
         }

@@ -8,4 +8,5 @@ mod quick;
 mod replay;
 mod restores;
 mod stampede;
+mod takedowns;
 mod thieves;
