@@ -47,6 +47,6 @@ One announcement under 60,000 joins is one page of two slots. From a cold start 
 
 ## What remains
 
-- Purges are counted with messages, so no page can skip one ([K443](K443-purges-fill-the-first-screen.md)). The bound of 64 more other commits keeps them, and application keys, from making a join page without end.
+- The bound of 64 more other commits keeps changes of settings from making a join page without end.
 - A home keeps 768 KiB of a stream's messages. Older pages of messages cross the trunk for each reader.
 - A reader who skips sees no demotion, so hindsight does not hold a former moderator's purge against them.

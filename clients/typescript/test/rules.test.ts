@@ -252,7 +252,7 @@ test("evidence", () => {
   }
 });
 
-test("a count of messages stays at the top of its range", () => {
+test("a count of messages wraps at the top of its range", () => {
   const [top, roots] = [2n ** 64n - 1n, { settings: ZERO, roster: ZERO, members: 0n, bans: ZERO, invites: ZERO }];
   const tip = openTip(ZERO, ZERO, {
     position: 0n,
@@ -264,7 +264,7 @@ test("a count of messages stays at the top of its range", () => {
     time: 0,
   });
   const { header } = append(tip, { kind: "Withheld", time: 0, author: ZERO, entry: ZERO, purge: 1n });
-  assert.equal(header.messages, top);
+  assert.equal(header.messages, 0n);
 });
 
 test("signatures are sealed to a tenure", () => {

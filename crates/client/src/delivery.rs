@@ -66,6 +66,10 @@ impl Delivery {
         self.cursors.get(stream)
     }
 
+    pub fn has_left(&self, stream: StreamId) -> bool {
+        matches!(self.cursors.progress(stream), Progress::Left(_))
+    }
+
     /// See [`Cursors::is_resumed`].
     pub fn is_resumed(&self) -> bool {
         self.cursors.is_resumed()

@@ -51,7 +51,8 @@ pub struct Pages {
 
 impl Pages {
     /// Has each page count messages, and hold only those, purges and changes of settings. The
-    /// rest is skipped with proof, at a cost that does not grow with it.
+    /// rest is skipped with proof, at a cost that does not grow with it. Going backwards, that
+    /// includes the purges of other pages.
     pub fn of_messages(self) -> Self {
         Self { skips: true, ..self }
     }

@@ -270,8 +270,10 @@ impl Session {
                 false => window.within(stream.indexes()).start,
             };
             let screen = screens.get(&id).map(start);
-            let counted = page.last().map_or(u64::MAX, |last| last.header().messages);
-            let counted = stream.header().messages.saturating_sub(counted);
+            let counted = page
+                .last()
+                .map_or(u64::MAX, |last| guildhall_protocol::Counts(last.header().messages).all());
+            let counted = stream.tip().messages().saturating_sub(counted);
             let screen = screen.map(|index| stream.numbering().position(index));
             self.absorb_stream(stream, page, before.remove(&id), screen, is_resumed);
             let next = index_of(self.cursors[&id]);
@@ -311,6 +313,21 @@ impl Session {
             next.map_or(start, |next| numbering.position(numbering.index(next)).clamp(floor, end));
         self.cursors.insert(id, first);
         let is_linked = page.first().is_some_and(|commit| commit.position() <= first);
+        // A screen skips purges. Those before the reader's time are owed to no session, and any other takes a gap's read.
+        let lacks_purge =
+            |pair: &[Commit]| is_resumed && is_linked && pair[0].has_counted_before(&pair[1]);
+        if let Some(at) = page.windows(2).rposition(lacks_purge) {
+            let (rest, last) = (page.split_off(at + 2), &page[at + 1]);
+            if self.delivery.has_left(id) || last.position() > admission.first {
+                page.clear();
+            } else {
+                self.deliver_as(TailMode::Full, last.header().head(), page, Origin::FirstScreen);
+                if rest.is_empty() {
+                    return;
+                }
+                page = rest;
+            }
+        }
         page.retain(|commit| is_linked && first <= commit.position());
         let is_screen = next.is_none() && !(is_resumed && page.is_empty());
         let origin = if is_screen { Origin::FirstScreen } else { Origin::Gap };

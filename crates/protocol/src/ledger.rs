@@ -164,8 +164,7 @@ impl Ledger {
         let time = time.max(self.tip.time());
         let changes = self.fold(chain, self.end(), &entry, time, cited)?;
         let facts = Facts { class: entry.content.class(), time, author: hashes.author };
-        self.tip.enter(&entry.content);
-        let header = self.tip.push(facts, hashes.entry, &changes);
+        let header = self.tip.push(facts, (Some(&entry), hashes.entry), &changes);
         Ok((Slot::Full { time, entry, changes }, header))
     }
 

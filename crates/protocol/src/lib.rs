@@ -14,6 +14,7 @@ mod certify;
 mod chain;
 mod codec;
 mod contact;
+mod counts;
 mod decoder;
 mod effects;
 mod entry;
@@ -76,6 +77,7 @@ pub use codec::{
     DecodeError, FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_VERSION, Tag, Tagged, decode, encode, hash,
 };
 pub use contact::Contact;
+pub use counts::Counts;
 pub use entry::{Addressed, Class, Content, Entry, EntryHashes, Positions, Salt};
 pub use evidence::{Evidence, EvidenceError, Finding};
 pub use excerpt::HeadPath;

@@ -1,7 +1,8 @@
 //! Commits that a reader passes over, with proof that none of them is a message or a purge.
 //!
 //! A commit's id covers the count of messages and purges so far. So if the next commit links with
-//! the count that the reader had before the skip, none was skipped.
+//! the count that the reader had before the skip, none was skipped. Purges are also
+//! [counted](crate::Counts) apart, so a page that goes backwards can pass those too.
 
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
@@ -33,7 +34,7 @@ pub struct Skip {
 /// The last commit of a [`Skip`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Last {
-    /// Enough if a slot follows that leaves the settings alone, since its id then proves the rest.
+    /// Enough if no purge is passed and a slot follows that leaves the settings alone, since its id then proves the rest.
     Id(CommitId),
     /// Proves the count and the roots by itself.
     Header(Box<Header>),
@@ -104,6 +105,14 @@ impl Slot {
             }
             _ => TailMode::Full,
         }
+    }
+
+    /// Whether a well-formed encoded slot holds a purge.
+    pub fn is_purge(encoded: &[u8]) -> bool {
+        Self::plain_time(encoded).is_none()
+            && decode::<Self>(encoded).is_ok_and(|slot| {
+                slot.entry().is_some_and(|it| it.content.class() == crate::Class::Purge)
+            })
     }
 
     /// Whether readers of messages pass over it.

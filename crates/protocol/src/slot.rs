@@ -303,7 +303,7 @@ pub struct Header {
     pub time: Time,
     /// The entry's class.
     pub class: Class,
-    /// Messages and purges so far, this commit included.
+    /// The [counts](crate::Counts) of messages and purges so far, this commit included.
     pub messages: u64,
     /// The state root after this commit.
     pub state: Hash,

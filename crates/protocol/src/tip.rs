@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::tree::Frontier;
 use crate::{
-    Class, CommitId, Content, EntryHashes, Facts, GroupId, Hash, Header, Last, RootChange, Roots,
-    Skip, Slot, Slots, State, StreamId, Tagged, Time,
+    Class, CommitId, Counts, Entry, EntryHashes, Facts, GroupId, Hash, Header, Last, RootChange,
+    Roots, Skip, Slot, Slots, State, StreamId, Tagged, Time,
 };
 
 /// A [`Tip`] as it is sent and stored. The ids computed from it show whether it is true.
@@ -19,7 +19,7 @@ pub struct Opening {
     pub peaks: Vec<Hash>,
     /// The roots before it.
     pub roots: Roots,
-    /// Messages and purges before it.
+    /// The [`Counts`] before it.
     pub messages: u64,
     /// The tenure that it belongs to.
     pub tenure: u32,
@@ -31,22 +31,23 @@ impl Opening {
     /// Moves past an encoded slot whose id is known, in all but the peaks. Far cheaper than
     /// hashing it.
     pub fn pass(&mut self, encoded: &[u8], id: Hash) -> Result<(), crate::DecodeError> {
-        let mut class = Class::Message;
+        let (mut is_seal, mut counts) = (false, Counts(self.messages));
         if let Some(time) = Slot::message_time(encoded) {
-            self.time = time;
+            (self.time, counts) = (time, counts.after(None));
         } else if let Some((time, changes)) = Slot::join_changes(encoded) {
-            (class, self.time) = (Class::State, time);
+            self.time = time;
             self.roots = self.roots.with(&crate::decode::<Vec<_>>(changes)?);
         } else if let Slot::Full { time, entry, changes }
         | Slot::Stripped { time, entry, changes, .. } = crate::decode(encoded)?
         {
-            (class, self.time) = (entry.content.class(), time);
+            (self.time, counts) = (time, counts.after(Some(&entry)));
+            is_seal = entry.content.class() == Class::Seal;
             self.roots = self.roots.with(&changes);
             self.tenure = entry.content.begins().unwrap_or(self.tenure);
         }
         self.position += 1;
-        self.messages = self.messages.saturating_add(u64::from(class.is_counted()));
-        self.tenure = self.tenure.saturating_add(u32::from(class == Class::Seal));
+        self.messages = counts.0;
+        self.tenure = self.tenure.saturating_add(is_seal.into());
         self.previous = CommitId(id.0);
         Ok(())
     }
@@ -150,7 +151,9 @@ impl Tip {
             return Err(LinkFault::Time);
         }
         match slot {
-            Slot::Withheld { entry, .. } => Ok((self.push(slot.facts(), *entry, &[]), None)),
+            Slot::Withheld { entry, .. } => {
+                Ok((self.push(slot.facts(), (None, *entry), &[]), None))
+            }
             Slot::Full { time, entry, changes } | Slot::Stripped { time, entry, changes, .. } => {
                 if entry.is_stripped() != slot.purge().is_some() {
                     return Err(LinkFault::Text);
@@ -165,9 +168,8 @@ impl Tip {
                     Some(encoded) => entry.hashes_of(encoded, self.group, self.stream),
                     None => entry.hashes(self.group, self.stream),
                 };
-                self.enter(&entry.content);
                 let facts = Facts { class, time: *time, author: hashes.author };
-                Ok((self.push(facts, hashes.entry, changes), Some(hashes)))
+                Ok((self.push(facts, (Some(entry), hashes.entry), changes), Some(hashes)))
             }
         }
     }
@@ -192,18 +194,21 @@ impl Tip {
         Ok(())
     }
 
-    /// Unlike a seal, a loss slot is itself of the next tenure. Else it would take a lost position.
-    pub(crate) fn enter(&mut self, content: &Content) {
-        self.tenure = content.begins().unwrap_or(self.tenure);
-    }
-
-    pub(crate) fn push(&mut self, facts: Facts, entry: Hash, changes: &[RootChange]) -> Header {
+    /// Takes the entry, unless it is withheld, and its hash.
+    pub(crate) fn push(
+        &mut self,
+        facts: Facts,
+        (shown, entry): (Option<&Entry>, Hash),
+        changes: &[RootChange],
+    ) -> Header {
         let Facts { class, time, author } = facts;
         if !changes.is_empty() {
             self.roots = self.roots.with(changes);
             self.state = self.roots.digest();
         }
-        self.messages = self.messages.saturating_add(u64::from(class.is_counted()));
+        self.messages = Counts(self.messages).after(shown).0;
+        // Unlike a seal, a loss slot is itself of the next tenure. Else it would take a lost position.
+        self.tenure = shown.and_then(|it| it.content.begins()).unwrap_or(self.tenure);
         let Self { stream, previous, tenure, messages, state, .. } = *self;
         let (position, tree) = (self.size(), self.tree.root());
         let header = Header {
@@ -261,13 +266,18 @@ impl Tip {
 
     /// Messages and purges so far.
     pub fn messages(&self) -> u64 {
-        self.messages
+        self.counts().all()
+    }
+
+    /// As a header has them.
+    pub fn counts(&self) -> Counts {
+        Counts(self.messages)
     }
 
     /// Rises with each commit but a message, a purge or an admission. While it stays the same, only
     /// a purge has changed a row, so a reader who skips can keep the names that it has.
     pub fn edits(&self) -> u64 {
-        self.size().saturating_sub(self.messages).saturating_sub(self.roots.members)
+        self.size().saturating_sub(self.messages()).saturating_sub(self.roots.members)
     }
 
     /// The tenure that the next commit belongs to.

@@ -16,7 +16,8 @@ pub enum Window {
     /// The first `count` messages in `start..end`, with the purges and changes of settings among
     /// them. The page [skips](crate::Skip) the rest, but for its first and last slot.
     MessagesFrom { start: u64, end: u64, count: u32 },
-    /// The same for the last `count`.
+    /// The same for the last `count`. Its reader holds nothing older, so it needs only the purges of
+    /// the slots that it has.
     MessagesBefore { start: u64, end: u64, count: u32 },
 }
 
@@ -42,6 +43,11 @@ impl Window {
     /// Whether it counts messages, so that its page may have skips.
     pub fn skips(self) -> bool {
         matches!(self, Self::MessagesFrom { .. } | Self::MessagesBefore { .. })
+    }
+
+    /// Whether those skips may pass over purges.
+    pub fn skips_purges(self) -> bool {
+        matches!(self, Self::MessagesBefore { .. })
     }
 
     /// How many slots or messages it asks for.
@@ -95,7 +101,8 @@ impl Window {
     }
 
     /// What is left of its count after so many `slots`, of which so many are `messages`. Other
-    /// commits do not use up a count of messages, but they cannot come without end either.
+    /// commits do not use up a count of messages, but they cannot come without end either. Where
+    /// purges [may be skipped](Self::skips_purges), they are not among `slots`.
     pub fn left_after(self, slots: usize, messages: usize) -> u32 {
         let count = self.count().min(PAGE_SLOTS_MAX) as usize;
         let left = match self.skips() {

@@ -230,7 +230,11 @@ impl Record {
                     true => run.push(nothing, head.position, digest(&head.id.0), false),
                     false => run.reach(head.position, digest(&head.id.0)),
                 }
+                // A stream's first delivery may be a screen, which is read backwards.
+                let expect = from.map_or(Expect::EndsBefore(head.position + 1), Expect::StartsAt);
+                let first = answers.runs.len();
                 answers.runs.extend(run.finish(received));
+                answers.runs[first].expect = expect;
             }
             Seen::Chain(chain) => {
                 let records = chain.records().iter().map(|one| text_digest(&encode(one))).collect();

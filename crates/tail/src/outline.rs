@@ -53,7 +53,7 @@ impl Outline {
                 }
                 // Its readers would take a skip over anything that they are due for this relay's lie.
                 let is_light = (header.stream, header.messages, roots.settings)
-                    == (tip.stream(), tip.messages(), tip.roots().settings);
+                    == (tip.stream(), tip.counts().0, tip.roots().settings);
                 let subtrees = outline.cover(tip.size()..header.position);
                 let tree = tip.tree().clone().filled(header.position, &subtrees);
                 *tip = Tip::after(tip.group(), header, tree.filter(|_| is_light)?, *roots).ok()?;

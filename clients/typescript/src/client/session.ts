@@ -6,7 +6,7 @@ import { LIMITS } from "../rules/limits.js";
 import { indexOf, positionIn } from "../rules/positions.js";
 import { isForwards, leftAfter, NO_END, newest, newestMessages, skips, windowRange } from "../rules/window.js";
 import type { Chain } from "../verify/chain.js";
-import { admitterOf, type Commit, headOfCommit } from "../verify/slots.js";
+import { admitterOf, type Commit, headOfCommit, lastAfterCounted } from "../verify/slots.js";
 import type { Snapshot, StreamState, StreamView } from "../verify/snapshot.js";
 import { verifyTail } from "../verify/tail.js";
 import type { Addressed, Head } from "../wire/entries.js";
@@ -206,7 +206,8 @@ export class Follower {
   private async wholeScreen(view: StreamView): Promise<readonly Commit[]> {
     const [{ stream }, start] = [view.state.head, view.numbering.position(view.member.floor)];
     for (let { page } = view; ; ) {
-      const count = leftAfter(this.screen, page.length, page.filter(({ header }) => header.class === "Message").length);
+      const countOf = (wanted: string) => page.filter(({ header }) => header.class === wanted).length;
+      const count = leftAfter(this.screen, page.length - countOf("Purge"), countOf("Message"));
       const end = page[0]?.position ?? endOf(view);
       if (count === 0 || end <= start) return page;
       const window = { kind: "MessagesBefore", start, end, count } as const;
@@ -366,6 +367,7 @@ export class Follower {
     for (const { state } of snapshot.streams) this.followed.set(state.head.stream, state);
     for (const [stream] of cursors.saved().cursors) if (!this.followed.has(stream)) yield () => this.remove(stream);
     const starts = snapshot.streams.map((view) => ({ view, ...this.start(view) }));
+    const rejoined = new Set([...this.followed.keys()].filter((stream) => cursors.progress(stream)?.isLeft));
     // The cursor is taken as it is by then, since another call may set it back.
     const place = ({ view, cursor }: (typeof starts)[number]) => {
       const { stream } = view.state.head;
@@ -389,7 +391,16 @@ export class Follower {
       const [{ state, numbering }, screen] = [view, this.screens.get(view.state.head.stream)];
       let next = this.nextOf(cursor);
       if (this.mode === "Heads" && !(screen?.[0] && screen[0].position <= next)) continue;
-      for await (const commits of this.backlog(view, screen ?? view.page, next)) {
+      // A screen skips purges. Those before the reader's time are owed to no session, and any other takes a gap's read.
+      const parted = mode === "Full" ? undefined : lastAfterCounted(screen ?? []);
+      const isShort = parted && (rejoined.has(parted.stream) || parted.index > view.firstJoined);
+      for await (let commits of this.backlog(view, isShort ? [] : (screen ?? view.page), next)) {
+        const [unowed, from] = [commits.slice(0, parted ? commits.indexOf(parted) + 1 : 0), next];
+        if (parted && unowed.length > 0) {
+          yield () => this.deliver("Full", unowed, state, from, parted);
+          [commits, next] = [commits.slice(unowed.length), numbering.renumbered(parted.position + 1n)];
+          if (commits.length === 0) continue;
+        }
         const [start, last] = [next, commits.at(-1)];
         if (!last || this.wouldSkip(last.stream, start)) return false;
         yield () => this.deliver(mode, commits, state, start, last);

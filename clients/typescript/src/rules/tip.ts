@@ -4,6 +4,7 @@ import { check } from "../lie.js";
 import type { Head, Header, Opening, Slot } from "../wire/entries.js";
 import type { Skip } from "../wire/frames.js";
 import type { Hash, RootChange, Roots } from "../wire/state.js";
+import { countsAfter } from "./counts.js";
 import { authorHash, classOf, entryHash } from "./entry.js";
 import { hash } from "./hashes.js";
 import { isStripped } from "./text.js";
@@ -72,7 +73,6 @@ export function append(tip: Tip, slot: Slot): { header: Header; tip: Tip } {
   const full = slot.kind !== "Withheld";
   check(!full || isStripped(slot.entry) === (slot.kind === "Stripped"), "Link.Text");
   const slotClass = full ? classOf(slot.entry.content) : "Message";
-  const counted = slotClass === "Message" || slotClass === "Purge";
   const changes = full ? slot.changes : [];
   check(slotClass !== "Message" || changes.length === 0, "Link.Roots");
   const roots = changedRoots(tip.roots, changes);
@@ -85,8 +85,7 @@ export function append(tip: Tip, slot: Slot): { header: Header; tip: Tip } {
     tenure: full && slot.entry.content.kind === "Loss" ? slot.entry.content.tenure : tip.tenure,
     time: slot.time,
     class: slotClass,
-    // A server chooses an opening's count, which stays at the top of the range.
-    messages: tip.messages + (counted && tip.messages < 2n ** 64n - 1n ? 1n : 0n),
+    messages: countsAfter(tip.messages, full ? slot.entry : null),
     state: hash.state(roots),
     author: full ? authorHash(slot.entry) : slot.author,
     entry: full ? entryHash(group, { stream, entry: slot.entry }) : slot.entry,

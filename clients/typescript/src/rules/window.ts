@@ -25,6 +25,11 @@ export function skips({ kind }: Window): boolean {
   return kind === "MessagesFrom" || kind === "MessagesBefore";
 }
 
+/** Whether those skips may pass over purges. */
+export function skipsPurges({ kind }: Window): boolean {
+  return kind === "MessagesBefore";
+}
+
 /** With each of its bounds put through `change`. */
 export function mapBounds(window: Window, change: (position: bigint) => bigint): Window {
   const started = "start" in window ? { ...window, start: change(window.start) } : window;
@@ -41,7 +46,7 @@ export function windowRange(window: Window, floor: bigint, size: bigint): Range 
   return count === 0n || within.end < within.start ? { start: near, end: near } : within;
 }
 
-/** What is left of the count of a window of messages after so many `slots`, of which so many are `messages`. */
+/** What is left of a screen of messages after so many `slots` that are no purges, of which so many are `messages`. */
 export function leftAfter(window: Window, slots: number, messages: number): number {
   const count = Math.min(window.count, LIMITS.slots);
   return slots - messages >= count + LIMITS.pageOthers ? 0 : Math.max(count - messages, 0);

@@ -2,6 +2,7 @@
 
 import { check } from "../lie.js";
 import { authorClaims } from "../rules/certificates.js";
+import { countLessPurges, countOfAll, countsAfter } from "../rules/counts.js";
 import { entryDigest, isByAuthority, isWellFormed } from "../rules/entry.js";
 import { hash } from "../rules/hashes.js";
 import { allHold, type Claim } from "../rules/keys.js";
@@ -71,13 +72,15 @@ export class Linker {
   constructor(private readonly chain: Chain) {}
 
   /** The tip after `skip`, if a reader in `mode` may pass over it. */
-  skip(from: Tip, skip: Skip, mode: TailMode): Tip {
+  skip(from: Tip, skip: Skip, mode: TailMode, passesPurges = false): Tip {
     check(mode !== "Full" && !this.isOwedASlot, "Skipped");
     const tip = tipPast(from, skip);
     this.isOwedASlot = skip.last.kind === "Id";
     check(tip.stream === from.stream, "Head");
     check(tip.tenure === from.tenure, "Tenure");
-    const hasCount = tip.messages === from.messages || (mode === "Heads" && tip.messages > from.messages);
+    const [before, after] = [from.messages, tip.messages];
+    const mayRise = mode === "Heads" || (passesPurges && countLessPurges(after) === countLessPurges(before));
+    const hasCount = after === before || (mayRise && countOfAll(after) > countOfAll(before));
     check(hasCount && tip.roots.settings === from.roots.settings, "Skipped");
     return tip;
   }
@@ -140,7 +143,11 @@ export class Linker {
   }
 
   /** The commits of a page, the tip after them, and the one before their last run. Nothing vouches for them yet. */
-  walk(stream: Hash, { span, skips }: Pick<Page, "span" | "skips">): { tip: Tip; commits: Linked[]; lastRun: Tip } {
+  walk(
+    stream: Hash,
+    { span, skips }: Pick<Page, "span" | "skips">,
+    passesPurges = false,
+  ): { tip: Tip; commits: Linked[]; lastRun: Tip } {
     const [commits, rest] = [[] as Linked[], new Reader(span.slots)];
     let lastRun = openTip(this.chain.group, stream, span.opening);
     for (const bytes of unpack(new Reader(skips), Infinity)) {
@@ -149,14 +156,14 @@ export class Linker {
       const count = Math.min(Number(skip.positions.start - lastRun.tree.size), LIMITS.slots + 1);
       const run = this.linkEach(lastRun, [...unpack(rest, count)], LIMITS.slots - commits.length);
       commits.push(...run.commits);
-      lastRun = this.skip(run.tip, skip, "Messages");
+      lastRun = this.skip(run.tip, skip, "Messages", passesPurges);
     }
     const run = this.link(lastRun, rest.take(rest.left), LIMITS.slots - commits.length);
     return { tip: run.tip, commits: [...commits, ...run.commits], lastRun };
   }
 
-  span(head: Tip, span: Span, skips: Uint8Array = new Uint8Array()): Linked[] {
-    const { tip, commits } = this.walk(head.stream, { span, skips });
+  span(head: Tip, span: Span, skips: Uint8Array = new Uint8Array(), passesPurges = false): Linked[] {
+    const { tip, commits } = this.walk(head.stream, { span, skips }, passesPurges);
     check(head.tree.descendsFrom(tip.tree, span.closing), "Head");
     return commits;
   }
@@ -167,13 +174,17 @@ export class Linker {
     return commit;
   }
 
-  /** Checks the reasons for the withheld slots among a page's `commits`, and returns those outside it. */
+  /** Checks the reasons for the withheld slots among a page's `commits`. Puts those that it skips among them, and returns the rest. */
   justify(head: Tip, settings: Settings, page: Page, commits: Linked[]): Linked[] {
     check(page.purges.length <= commits.length, "Shape");
     const purges = page.purges.map((span) => this.single(head, span));
     checkWithheld(commits, purges);
     for (const purge of purges) if (purge.settingsRoot === head.roots.settings) checkExpiry(purge, settings);
-    return purges;
+    const [first, last] = [page.span.opening.position, commits.at(-1)?.index ?? 0n];
+    const isWithin = ({ index }: Linked) => first <= index && index < last;
+    const byIndex = new Map([...purges.filter(isWithin), ...commits].map((commit) => [commit.index, commit]));
+    commits.splice(0, commits.length, ...[...byIndex.values()].sort((a, b) => Number(a.index - b.index)));
+    return purges.filter((purge) => !isWithin(purge));
   }
 
   /** See {@link checkWarrants}. */
@@ -202,6 +213,15 @@ export function checkWithheld(commits: readonly Linked[], purges: readonly Linke
     const purge = byIndex.get(commit.purge - (commit.position - commit.index));
     check(purge && covers(purge, commit), "Withheld");
   }
+}
+
+/** The last of the ascending `commits` that a message or a purge parts from the one before it. */
+export function lastAfterCounted(commits: readonly Commit[]): Commit | undefined {
+  const isParted = ({ header, entry }: Commit, index: number) => {
+    const before = commits[index - 1];
+    return before && countsAfter(before.header.messages, entry) !== header.messages;
+  };
+  return commits.filter(isParted).at(-1);
 }
 
 /** `commits`, with each message withheld that a later one of them purges. */

@@ -1,4 +1,5 @@
 import { check } from "../lie.js";
+import { countOfAll } from "../rules/counts.js";
 import { hash } from "../rules/hashes.js";
 import { LIMITS } from "../rules/limits.js";
 import { provenRows, type Row } from "../rules/map.js";
@@ -6,7 +7,7 @@ import { indexOf, Numbering, positionIn } from "../rules/positions.js";
 import { isWhole, settingsHash, strippedRow } from "../rules/text.js";
 import { headNamedBy, headOf, nextTenure, sameHead, type Tip, tipAfter } from "../rules/tip.js";
 import { Tree } from "../rules/tree.js";
-import { isForwards, newest, skips, windowRange } from "../rules/window.js";
+import { isForwards, newest, skips, skipsPurges, windowRange } from "../rules/window.js";
 import type { Head, Header } from "../wire/entries.js";
 import {
   type Frame,
@@ -70,7 +71,7 @@ export type Snapshot = Verified<
 
 export function streamState(tip: Tip, settings: Settings): StreamState {
   const { members } = tip.roots;
-  const edits = tip.tree.size - tip.messages - members;
+  const edits = tip.tree.size - countOfAll(tip.messages) - members;
   return verified({ head: headOf(tip), settings, members, edits: edits < 0n ? 0n : edits, tip });
 }
 
@@ -115,8 +116,10 @@ export async function verifySnapshot(
   const linker = new Linker(chain);
   let weight = 0;
   const checked = frame.streams.map((claimed, index) => {
-    const { tip, commits } = checkHead(chain, linker, claimed, heads[index]);
-    const want = wants.get(tip.stream);
+    const head = heads[index];
+    const want = head && wants.get(head.stream);
+    const passesPurges = want !== undefined && skipsPurges(want.window);
+    const { tip, commits } = checkHead(chain, linker, claimed, head, passesPurges);
     check(settingsHash(claimed.settings) === tip.roots.settings && isWhole(...claimed.settings.namings), "Settings");
     const numbering = new Numbering(claimed.settings.losses, positionIn(chain.current, 0n));
     check(numbering.fits(tip.tree.size), "Settings");
@@ -132,7 +135,8 @@ export async function verifySnapshot(
     const needsSeal = isOpen && (tip.stream === chain.group || (want?.known ?? null) !== null);
     const seal = needsSeal ? checkSeal(chain, linker, tip, claimed) : null;
     checkDescent(tip, member, claimed, held.get(tip.stream));
-    const page = commits ?? (claimed.page ? linker.span(tip, claimed.page.span, claimed.page.skips) : []);
+    const page = commits ?? (claimed.page ? linker.span(tip, claimed.page.span, claimed.page.skips, passesPurges) : []);
+    const sent = [...page];
     const purges = claimed.page ? linker.justify(tip, claimed.settings, claimed.page, page) : [];
     new Hindsight().checkPage(chain, { state: { tip, settings: claimed.settings }, member, page });
     for (const commit of page) {
@@ -143,9 +147,9 @@ export async function verifySnapshot(
       checkWindow(page, want?.window ?? newest(0), member.floor, tip.tree.size);
     linker.warrant(tip.stream, member, [...page, ...purges], claimed.warrants);
     if (claimed.page) weight += weightOf(claimed.page);
-    return { tip, settings: claimed.settings, member, rows: rows ?? [], numbering, seal, page };
+    return { tip, settings: claimed.settings, member, rows: rows ?? [], numbering, seal, page, sent };
   });
-  check(hashOfPages(checked.map(({ page }) => page)) === signedPages, "Pages");
+  check(hashOfPages(checked.map(({ sent }) => sent)) === signedPages, "Pages");
   const pass = await linker.finish();
   const streams = checked.map(({ tip, settings, member, rows, numbering, seal, page }) =>
     verified({
@@ -198,6 +202,7 @@ function checkHead(
   linker: Linker,
   claimed: StreamSnapshot,
   head: Head | undefined,
+  passesPurges: boolean,
 ): { tip: Tip; commits?: Linked[] } {
   const checkHeader = (header: Header | undefined) => {
     check(header && sameHead(headNamedBy(header), head), "Head");
@@ -209,7 +214,7 @@ function checkHead(
     return { tip: tipAfter(chain.group, header, Tree.EMPTY.fill(header.position, peaks), roots) };
   }
   check(head && claimed.page?.span.closing.length === 0, "Head");
-  const linked = linker.walk(head.stream, claimed.page);
+  const linked = linker.walk(head.stream, claimed.page, passesPurges);
   checkHeader(linked.commits.at(-1)?.header);
   return linked;
 }

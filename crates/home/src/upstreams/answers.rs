@@ -198,8 +198,8 @@ impl Upstreams {
             if let Some(guard) = guards.remove(&head.stream).or_else(|| guard(head.stream)) {
                 if !is_past {
                     self.screens.take_part(group, &guard.feed, head, part);
-                    let skips = |_: &_| wants.get(&head.stream).is_some_and(|it| it.window.skips());
-                    if let Some(page) = part.page.as_ref().filter(skips) {
+                    let want = wants.get(&head.stream).filter(|it| it.window.skips());
+                    if let Some(page) = want.zip(part.page.as_ref()) {
                         self.screens.take_messages(group, &guard.feed, head, page);
                     }
                 }

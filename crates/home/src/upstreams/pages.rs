@@ -156,7 +156,7 @@ impl Upstreams {
                     && let Some((head, part)) = statement.value.heads.first().zip(streams.first())
                     && let Some(page) = &part.page
                 {
-                    this.screens.take_messages(ask.group, &feed, head, page);
+                    this.screens.take_messages(ask.group, &feed, head, (&want, page));
                 }
             } else if let Some(known) = this.base.directory.known(ask.group) {
                 this.cache.keep(&known.chain, (&ask, want.stream), statement, streams);

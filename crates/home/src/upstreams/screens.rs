@@ -128,16 +128,24 @@ impl Screens {
     pub fn get(&self, group: GroupId, want: &Want) -> Option<Kept> {
         let Screen { run, messages, state, .. } = self.0.get(&(group, want.stream))?;
         Some(match want.window.skips() {
-            true => Kept { messages, ..(*state).clone() },
+            true => {
+                Kept { messages: messages.facing(want.window.is_forwards()), ..(*state).clone() }
+            }
             false => Kept { runs: vec![(run.start..run.end, run.slots)], ..(*state).clone() },
         })
     }
 
     /// Keeps a page of messages that came under `head`, if the stream of `feed` has a screen.
-    pub fn take_messages(&self, group: GroupId, feed: &Feed, head: &Head, page: &Page) {
+    pub fn take_messages(
+        &self,
+        group: GroupId,
+        feed: &Feed,
+        head: &Head,
+        (want, page): (&Want, &Page),
+    ) {
         let (_no_batch, key) = (feed.tip.lock(), (group, feed.stream));
         let Some(mut screen) = self.0.peek(&key) else { return };
-        screen.messages.take_page(page, head.position);
+        screen.messages.take_page(page, want.window.is_forwards(), head.position);
         if let Some(end) = screen.messages.end().filter(|end| *end < feed.end()) {
             let Some(since) = feed.runs(end..feed.end()) else { return };
             let slots = since.iter().flat_map(|(run, slots)| run.clone().zip(slots.encoded()));

@@ -76,12 +76,15 @@ impl Judge<'_> {
                 self.check(Rule::NoGaps, Some(positions.end) > owed, subject, problem);
             }
             ReadKind::Screen(mode, wanted) if model.slots.is_some() => {
-                let next = |from: u64| model.first_counted(from..positions.end);
-                let counted = std::iter::successors(next(positions.start), |at| next(at + 1));
-                let (wanted, slots) = (wanted as usize, run.delivered().count());
+                let is_purge =
+                    |at: &u64| !model.is_message(*at) && model.first_counted(*at..at + 1).is_some();
+                let (wanted, slots) = (wanted as usize, || run.delivered());
                 let is_full = match mode {
-                    Mode::Full => slots >= wanted,
-                    _ => counted.take(wanted).count() == wanted || slots >= wanted + OTHERS_MAX,
+                    Mode::Full => slots().count() >= wanted,
+                    _ => {
+                        messages_in(model, positions.clone()).take(wanted).count() == wanted
+                            || slots().filter(|at| !is_purge(at)).count() >= wanted + OTHERS_MAX
+                    }
                 };
                 let whole = is_full || stay.is_none_or(|stay| positions.start <= stay.floor);
                 let problem =
@@ -97,8 +100,11 @@ impl Judge<'_> {
         if skipped.is_empty() {
             return;
         }
+        // Whoever reads backwards holds nothing that a purge could take.
+        let is_backwards = matches!(run.expect, Expect::EndsBefore(_));
         let wanted = skipped.iter().find_map(|skipped| match kind.owes() {
             Mode::Full => Some(skipped.start),
+            Mode::Messages if is_backwards => messages_in(model, skipped.clone()).next(),
             Mode::Messages => model.first_counted(skipped.clone()),
             Mode::Heads => None,
         });
@@ -176,6 +182,11 @@ impl Judge<'_> {
         );
         self.check(Rule::Private, in_group, subject, problem);
     }
+}
+
+fn messages_in(model: &StreamModel, Range { start, end }: Range<u64>) -> impl Iterator<Item = u64> {
+    let next = move |from: u64| model.first_counted(from..end);
+    std::iter::successors(next(start), move |at| next(at + 1)).filter(|at| model.is_message(*at))
 }
 
 /// Whether a stay was not known to be over before `from`, and can have begun by `to`.

@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use bytes::Bytes;
 use guildhall_protocol::tree::subtree;
 use guildhall_protocol::{
-    GroupId, Hash, Header, Opening, Positions, Roots, Slot, Slots, StreamId, Tip, decode, tree,
+    Counts, GroupId, Hash, Header, Opening, Positions, Slot, Slots, StreamId, Tip, decode, tree,
 };
 use serde::{Deserialize, Serialize};
 
@@ -43,8 +43,8 @@ pub struct Block {
 struct Layout {
     /// Where each slot starts in the packed bytes, and where the last ends.
     offsets: [u32; BLOCK_SLOTS as usize + 1],
-    /// A bit for each slot that readers of messages are sent.
-    unskipped: u64,
+    /// A bit for each slot that readers of messages are sent, backwards and forwards.
+    unskipped: [u64; 2],
 }
 
 /// A block's bytes were made by this server or passed a checksum.
@@ -74,10 +74,20 @@ impl Block {
 
     fn layout(&self) -> &Layout {
         self.layout.get_or_init(|| {
-            let mut layout = Box::new(Layout { offsets: [0; _], unskipped: 0 });
+            let mut layout = Box::new(Layout { offsets: [0; _], unskipped: [0; 2] });
+            // Only the count of purges matters here, and no plain slot changes that.
+            let mut counts = Counts(self.opening.messages);
             for (index, slot) in self.slots.encoded().enumerate() {
                 layout.offsets[index + 1] = layout.offsets[index] + 2 + slot.len() as u32;
-                layout.unskipped |= u64::from(!Slot::is_skippable(slot)) << index;
+                let mut is_sent = [!Slot::is_skippable(slot); 2];
+                if is_sent[0] && Slot::message_time(slot).is_none() {
+                    let (slot, before) = (stored_slot(slot), counts.less_purges());
+                    counts = counts.after(slot.entry());
+                    is_sent[0] = slot.changes_settings() || counts.less_purges() != before;
+                }
+                for (bits, is_sent) in layout.unskipped.iter_mut().zip(is_sent) {
+                    *bits |= u64::from(is_sent) << index;
+                }
             }
             layout
         })
@@ -90,19 +100,20 @@ impl Block {
     }
 
     /// A bit for each of its slots within `positions` that readers of messages are sent.
-    pub(super) fn unskipped(&self, positions: &Positions) -> u64 {
+    pub(super) fn unskipped(&self, positions: &Positions, forwards: bool) -> u64 {
         let below =
             |position: u64| (1u128 << position.saturating_sub(self.start()).min(BLOCK_SLOTS)) - 1;
-        self.layout().unskipped & (below(positions.end) & !below(positions.start)) as u64
+        self.layout().unskipped[usize::from(forwards)]
+            & (below(positions.end) & !below(positions.start)) as u64
     }
 
-    /// The roots before `position`.
-    pub(super) fn roots_at(&self, position: u64) -> Roots {
+    /// The opening of `position`, without its peaks and its previous id.
+    pub(super) fn bare_opening_at(&self, position: u64) -> Opening {
         let mut opening = Opening { peaks: Vec::new(), ..self.opening };
         for slot in self.slots.encoded().take((position - self.start()) as usize) {
             opening.pass(slot, Hash::ZERO).expect("a stored slot decodes");
         }
-        opening.roots
+        opening
     }
 
     /// Each slot's header, recomputed.

@@ -6,13 +6,13 @@
 use bytes::Bytes;
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
 use guildhall_protocol::tree::{self, Node};
-use guildhall_protocol::{Hash, Last, Page, Positions, Skip, Skips, Slot, Slots, Window};
+use guildhall_protocol::{Counts, Hash, Last, Page, Positions, Skip, Skips, Slot, Slots, Window};
 
 use super::page::Taken;
 use super::{BLOCK_SLOTS, ReadError, Reader, blocks_of};
 
-/// What a skip leaves as it is: the count of messages and purges, and the hash of the settings.
-pub(super) type Tally = (u64, Hash);
+/// What shows whether commits can be skipped: the counts, and the hash of the settings.
+pub(super) type Tally = (Counts, Hash);
 
 /// The next commit of a page, and the skip that leads there.
 pub(super) type Hop = (u64, Bytes);
@@ -29,23 +29,24 @@ impl Reader<'_> {
         let (near, far) = (ends[usize::from(!forwards)], ends[usize::from(forwards)]);
         let (mut slots, mut skips) = (Vec::new(), Vec::new());
         let (mut taken, mut messages, mut position) = (Taken::default(), 0, near);
-        let mut block = self.block(near / BLOCK_SLOTS)?;
+        let (mut block, mut uncounted) = (self.block(near / BLOCK_SLOTS)?, 0);
         loop {
             let slot = block.packed_slot(position);
             taken.add(&slot[2..]);
             messages += usize::from(Slot::message_time(&slot[2..]).is_some());
+            uncounted += usize::from(window.skips_purges() && Slot::is_purge(&slot[2..]));
             slots.push(slot);
-            let is_full = window.left_after(slots.len(), messages) == 0
+            let is_full = window.left_after(slots.len() - uncounted, messages) == 0
                 || slots.len() == PAGE_SLOTS_MAX as usize
                 || taken.is_full(bytes_max);
             if is_full || position == far {
                 break;
             }
             let beside = if forwards { position + 1 } else { position - 1 };
-            position = if beside == far || block.unskipped(&(beside..beside + 1)) != 0 {
+            position = if beside == far || block.unskipped(&(beside..beside + 1), forwards) != 0 {
                 beside
             } else {
-                let is_shared = block.unskipped(&(position..position + 1)) != 0;
+                let is_shared = block.unskipped(&(position..position + 1), forwards) != 0;
                 let (next, skip) = self.hop(position, far, is_shared)?;
                 taken.bytes += skip.len();
                 skips.push(skip);
@@ -90,7 +91,7 @@ impl Reader<'_> {
         forwards: bool,
     ) -> Result<Option<u64>, ReadError> {
         let scan = |index: u64| {
-            let bits = self.block(index)?.unskipped(&positions);
+            let bits = self.block(index)?.unskipped(&positions, forwards);
             let bit = || if forwards { bits.trailing_zeros() } else { bits.ilog2() };
             Ok((bits != 0).then(|| index * BLOCK_SLOTS + u64::from(bit())))
         };
@@ -102,8 +103,12 @@ impl Reader<'_> {
         if forwards {
             unsearched.reverse();
         }
+        let tally = |index| {
+            let (counts, settings) = self.tally(index)?;
+            Ok((if forwards { counts.all() } else { counts.less_purges() }, settings))
+        };
         while let Some(blocks) = unsearched.pop() {
-            if self.tally(blocks.start)? == self.tally(blocks.end())? {
+            if tally(blocks.start)? == tally(blocks.end())? {
                 continue;
             }
             let Some(level) = blocks.level.checked_sub(1) else { return scan(blocks.start) };
@@ -121,21 +126,23 @@ impl Reader<'_> {
             return Ok(tally);
         }
         let opening = &self.block(index)?.opening;
-        self.archive.tallies.insert(key, (opening.messages, opening.roots.settings));
-        Ok((opening.messages, opening.roots.settings))
+        let tally = (Counts(opening.messages), opening.roots.settings);
+        self.archive.tallies.insert(key, tally);
+        Ok(tally)
     }
 
     /// Passes over `positions`, which a slot follows. It reads the blocks in which its subtrees end.
     fn skip(&self, positions: Positions) -> Result<Skip, ReadError> {
         let (Positions { start, end }, last) = (positions.clone(), positions.end - 1);
-        let roots = |position| Ok(self.block(position / BLOCK_SLOTS)?.roots_at(position));
+        let at = |position| Ok(self.block(position / BLOCK_SLOTS)?.bare_opening_at(position));
+        let (before, after) = (at(start)?, at(end)?);
         Ok(Skip {
             subtrees: tree::cover(start, last).map(|it| self.node(it)).collect::<Result<_, _>>()?,
-            last: match self.slot(end)?.changes_settings() {
+            last: match before.messages != after.messages || self.slot(end)?.changes_settings() {
                 true => Last::Header(Box::new(self.header(last)?)),
                 false => Last::Id(self.id(last)?),
             },
-            changes: roots(end)?.changes_from(&roots(start)?),
+            changes: after.roots.changes_from(&before.roots),
             positions,
         })
     }

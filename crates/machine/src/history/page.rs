@@ -11,7 +11,7 @@ use super::{BLOCK_SLOTS, ReadError, Reader, block_positions, blocks_of};
 /// A page stops short once its slots pass this size.
 pub const PAGE_BYTES_MAX: usize = 1 << 20;
 /// Or once its withheld slots name this many purges.
-const PURGES_MAX: usize = 32;
+const PURGES_MAX: usize = 64;
 /// A page this small is kept with its head for the next reader.
 const SCREEN_BYTES_MAX: usize = 64 << 10;
 
@@ -176,7 +176,8 @@ impl Reader<'_> {
             return Err(ReadError::Stale);
         }
         let span = Span { opening: self.opening(start)?, slots, closing: self.closing(end)? };
-        let purges = taken.purges.range(end..).map(|&purge| self.landmark(purge));
-        Ok(Page { span, skips, purges: purges.collect::<Result<_, _>>()? })
+        let unsent = skips.packed().map(|(skipped, _)| skipped).chain(Some(end..u64::MAX));
+        let purges = unsent.flat_map(|it| taken.purges.range(it)).map(|&it| self.landmark(it));
+        Ok(Page { span, purges: purges.collect::<Result<_, _>>()?, skips })
     }
 }

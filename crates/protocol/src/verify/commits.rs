@@ -4,8 +4,9 @@ use super::{Lie, Verifier, ensure};
 use crate::fold::ascending;
 use crate::limits::PAGE_SLOTS_MAX;
 use crate::{
-    Claim, Class, CommitId, Content, Entry, FORMAT_1, FORMAT_VERSION, Hash, Header, Last, Page,
-    PublicKey, Settings, Skip, Skips, Slot, Slots, Span, StreamId, TailMode, Tenure, Tip, decode,
+    Claim, Class, CommitId, Content, Counts, Entry, FORMAT_1, FORMAT_VERSION, Hash, Header, Last,
+    Page, PublicKey, Settings, Skip, Skips, Slot, Slots, Span, StreamId, TailMode, Tenure, Tip,
+    Window, decode,
 };
 
 /// Checks the signatures of entries' authors.
@@ -89,6 +90,11 @@ impl Commit {
         !self.header.class.is_counted() && !self.slot.changes_settings()
     }
 
+    /// Whether a message or a purge lies between it and `next`, a later commit.
+    pub fn has_counted_before(&self, next: &Self) -> bool {
+        Counts(self.header.messages).after(next.entry()) != Counts(next.header.messages)
+    }
+
     /// Who signed it, if it admits `user`. That is the user, but for a circle's `Add` of format 1.
     pub fn admitter_of(&self, user: PublicKey) -> Option<PublicKey> {
         self.entry().filter(|entry| entry.admits() == Some(user)).map(|entry| entry.author)
@@ -135,15 +141,26 @@ pub(super) struct Linked {
 impl Linked {
     /// Moves `tip` past `skip`, if a reader in `mode` may pass over it.
     pub fn skip(&mut self, tip: &mut Tip, skip: &Skip, mode: TailMode) -> Result<(), Lie> {
-        ensure(mode != TailMode::Full && !self.is_owed_a_slot, Lie::Skipped)?;
+        ensure(mode != TailMode::Full, Lie::Skipped)?;
+        self.pass(tip, skip, |_, _| mode == TailMode::Heads)
+    }
+
+    /// `may_rise` judges the counts before and after a skip that passes messages or purges.
+    fn pass(
+        &mut self,
+        tip: &mut Tip,
+        skip: &Skip,
+        may_rise: impl Fn(Counts, Counts) -> bool,
+    ) -> Result<(), Lie> {
+        ensure(!self.is_owed_a_slot, Lie::Skipped)?;
         let (stream, tenure) = (tip.stream(), tip.tenure());
-        let (messages, settings) = (tip.messages(), tip.roots().settings);
+        let (before, settings) = (tip.counts(), tip.roots().settings);
         tip.skip(skip)?;
         self.is_owed_a_slot = matches!(skip.last, Last::Id(_));
         ensure(tip.stream() == stream, Lie::Head)?;
         ensure(tip.tenure() == tenure, Lie::Tenure)?;
-        let has_count =
-            tip.messages() == messages || mode == TailMode::Heads && tip.messages() > messages;
+        let after = tip.counts();
+        let has_count = after == before || after.all() > before.all() && may_rise(before, after);
         #[cfg(feature = "planted")]
         let has_count = has_count || super::planted::has(super::planted::Fault::SkipsUncounted);
         ensure(has_count && tip.roots().settings == settings, Lie::Skipped)
@@ -258,10 +275,10 @@ impl Verifier<'_> {
     pub(super) fn span(
         &self,
         head: &Tip,
-        (span, skips): (&Span, &Skips),
+        page @ (span, ..): (&Span, &Skips, Window),
         claims: &mut Vec<Claim>,
     ) -> Result<Vec<Commit>, Lie> {
-        let (tip, commits) = self.walk(head.stream(), (span, skips), claims)?;
+        let (tip, commits) = self.walk(head.stream(), page, claims)?;
         ensure(head.tree().descends_from(tip.tree().clone(), &span.closing), Lie::Head)?;
         Ok(commits)
     }
@@ -270,15 +287,18 @@ impl Verifier<'_> {
     pub(super) fn walk(
         &self,
         stream: StreamId,
-        (span, skips): (&Span, &Skips),
+        (span, skips, window): (&Span, &Skips, Window),
         claims: &mut Vec<Claim>,
     ) -> Result<(Tip, Vec<Commit>), Lie> {
         let mut tip = Tip::open(self.chain.group(), stream, &span.opening)?;
         let mut linked = Linked::default();
+        let may_rise = |before: Counts, after: Counts| {
+            window.skips_purges() && after.less_purges() == before.less_purges()
+        };
         for run in span.runs(skips) {
             let (slots, skip) = run?;
             self.link(&mut tip, &slots, &mut linked)?;
-            skip.map(|skip| linked.skip(&mut tip, &skip, TailMode::Messages)).transpose()?;
+            skip.map(|skip| linked.pass(&mut tip, &skip, may_rise)).transpose()?;
         }
         claims.append(&mut linked.claims);
         Ok((tip, linked.commits))
@@ -291,17 +311,17 @@ impl Verifier<'_> {
         span: &Span,
         claims: &mut Vec<Claim>,
     ) -> Result<Commit, Lie> {
-        let commits = self.span(head, (span, &Skips::default()), claims)?;
+        let commits = self.span(head, (span, &Skips::default(), Window::NONE), claims)?;
         let [commit] = commits.try_into().or(Err(Lie::Shape))?;
         Ok(commit)
     }
 
     /// Checks the reasons for the withheld slots among a page's `commits`, and returns those
-    /// that lie outside it.
+    /// that lie outside it. Those that it has skipped take their places among `commits`.
     pub(super) fn justify(
         &self,
         (head, settings): (&Tip, &Settings),
-        (page, commits): (&Page, &[Commit]),
+        (page, commits): (&Page, &mut Vec<Commit>),
         claims: &mut Vec<Claim>,
     ) -> Result<Vec<Commit>, Lie> {
         ensure(page.purges.len() <= commits.len(), Lie::Shape)?;
@@ -311,6 +331,10 @@ impl Verifier<'_> {
         check_withheld(commits, &purges)?;
         let mut recent = purges.iter().filter(|it| it.settings_root == head.roots().settings);
         recent.try_for_each(|purge| purge.check_expiry(settings))?;
+        let within = page.span.opening.position..commits.last().map_or(0, Commit::index);
+        commits.extend(purges.extract_if(.., |purge| within.contains(&purge.index())));
+        commits.sort_by_key(Commit::index);
+        commits.dedup_by_key(|commit| commit.index());
         Ok(purges)
     }
 }

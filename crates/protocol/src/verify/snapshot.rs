@@ -205,7 +205,8 @@ impl Verifier<'_> {
         let mut streams = Vec::with_capacity(parts.len());
         for (head, part) in heads.iter().zip(parts) {
             let want = wants.get(&head.stream).copied();
-            let mut stream = self.state(ask, head, part, &mut claims)?;
+            let window = want.map_or(Window::NONE, |want| want.window);
+            let mut stream = self.state(ask, head, (part, window), &mut claims)?;
             if let Some(&first) = returns.get(&head.stream) {
                 let Member { floor, joined, .. } = stream.member;
                 ensure((floor..joined).contains(&first), Lie::Membership)?;
@@ -222,11 +223,12 @@ impl Verifier<'_> {
             let mut purges = Vec::new();
             if let Some(page) = &part.page {
                 if part.head.is_some() {
-                    stream.page = self.span(&stream.tip, (&page.span, &page.skips), &mut claims)?;
+                    stream.page =
+                        self.span(&stream.tip, (&page.span, &page.skips, window), &mut claims)?;
                 }
                 purges = self.justify(
                     (&stream.tip, &stream.settings),
-                    (page, &stream.page),
+                    (page, &mut stream.page),
                     &mut claims,
                 )?;
                 Hindsight::default().check_page(self.chain, &stream)?;
@@ -235,7 +237,7 @@ impl Verifier<'_> {
                 weight += page.weight();
             }
             if part.page.is_some() || weight < SNAPSHOT_PAGES_WEIGHT {
-                check_range(&stream, want.map_or(Window::NONE, |want| want.window))?;
+                check_range(&stream, window)?;
             }
             let due = (head.stream, Due::at_floor(self.chain, head.stream, stream.member.floor));
             self.warrant(due, stream.page.iter().chain(&purges), &part.warrants, &mut claims)?;
@@ -256,7 +258,7 @@ impl Verifier<'_> {
     fn head(
         &self,
         head: &Head,
-        part: &StreamSnapshot,
+        (part, window): (&StreamSnapshot, Window),
         claims: &mut Vec<Claim>,
     ) -> Result<(Header, Tip, Vec<Commit>), Lie> {
         let check = |header: &Header| {
@@ -271,7 +273,7 @@ impl Verifier<'_> {
         }
         let page =
             part.page.as_ref().filter(|page| page.span.closing.is_empty()).ok_or(Lie::Head)?;
-        let (tip, commits) = self.walk(head.stream, (&page.span, &page.skips), claims)?;
+        let (tip, commits) = self.walk(head.stream, (&page.span, &page.skips, window), claims)?;
         let header = *commits.last().ok_or(Lie::Head)?.header();
         check(&header).map(|()| (header, tip, commits))
     }
@@ -280,10 +282,10 @@ impl Verifier<'_> {
         &self,
         ask: &Ask,
         head: &Head,
-        part: &StreamSnapshot,
+        (part, window): (&StreamSnapshot, Window),
         claims: &mut Vec<Claim>,
     ) -> Result<VerifiedStream, Lie> {
-        let (header, tip, page) = self.head(head, part, claims)?;
+        let (header, tip, page) = self.head(head, (part, window), claims)?;
         ensure(part.settings.digest() == tip.roots().settings, Lie::Settings)?;
         let numbering = Numbering::new(&part.settings, self.chain.current());
         ensure(numbering.fits(tip.size()) && !part.settings.is_stripped(), Lie::Settings)?;

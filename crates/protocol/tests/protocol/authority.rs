@@ -113,10 +113,16 @@ impl Stream {
         let span =
             Span { slots: Vec::from_iter(slots).iter().collect(), ..self.span(sent[0]..end) };
         let between = sent.windows(2).map(|pair| pair[0] + 1..pair[1]).filter(|it| !it.is_empty());
-        let skip =
-            |it: Positions| self.pass(it.clone(), self.slots[it.end as usize].changes_settings());
+        let count = |size: u64| self.tips[size as usize].messages();
+        let skip = |it: Positions| {
+            self.pass(
+                it.clone(),
+                count(it.start) != count(it.end) || self.slots[it.end as usize].changes_settings(),
+            )
+        };
         let named = span.slots.encoded().filter_map(Slot::purge_of);
-        let beyond: std::collections::BTreeSet<_> = named.filter(|&purge| purge >= end).collect();
+        let beyond: std::collections::BTreeSet<_> =
+            named.filter(|purge| !sent.contains(purge)).collect();
         let purges = beyond.into_iter().map(|at| self.span(at..at + 1)).collect();
         Page { span, skips: Vec::from_iter(between.map(skip)).iter().collect(), purges }
     }
@@ -135,7 +141,11 @@ impl Stream {
     fn sent(&self, window: Window, readable: Positions) -> Vec<u64> {
         let Positions { start, end } = window.within(readable);
         let is_sent = |&at: &u64| {
-            let is_due = self.headers[at as usize].class.is_counted()
+            let count = |size: u64| {
+                let counts = Counts(self.tips[size as usize].opening().messages);
+                if window.skips_purges() { counts.less_purges() } else { counts.all() }
+            };
+            let is_due = count(at) != count(at + 1)
                 || self.states[at as usize].settings != self.states[at as usize + 1].settings;
             is_due || !window.skips() || at == start || at + 1 == end
         };

@@ -8,7 +8,6 @@
 #[path = "../server/harness/mod.rs"]
 mod harness;
 
-mod governance;
 mod greedy_users;
 mod leaving;
 mod slow_phones;

@@ -2,7 +2,9 @@
 //! page of messages.
 
 use bytes::Bytes;
-use guildhall_protocol::{Hash, Page, Positions, Skips, Slot, Slots, Tag, decode, hash};
+use guildhall_protocol::{
+    Hash, Last, Page, Positions, Skip, Skips, Slot, Slots, Tag, decode, hash,
+};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
@@ -15,9 +17,10 @@ const ITEM_BYTES: usize = 96;
 /// What a home has of one stream's [`Messages`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldMessages {
-    /// Every slot in here that is neither skippable nor purged.
+    /// Every slot in here that is neither skippable nor purged, but for the purges before `purges_from`.
     slots: Positions,
-    /// Every skip in here that lies between two slots which are not skippable.
+    purges_from: u64,
+    /// Every skip in here that a page in the request's direction has, away from its ends.
     skips: Positions,
 }
 
@@ -32,25 +35,75 @@ pub(super) struct LeftOut {
 /// See the module. Cloning is cheap, and the clone never changes.
 #[derive(Clone, Debug, Default)]
 pub struct Messages {
-    held: HeldMessages,
+    /// See [`HeldMessages::slots`].
+    held: Positions,
+    purges_from: u64,
     /// Encoded, by position.
     slots: OrdMap<u64, Bytes>,
-    /// Packed, with their ends, by their starts.
-    skips: OrdMap<u64, (u64, Bytes)>,
+    /// Those of pages that go backwards, which pass purges too, and forwards.
+    skips: [KeptSkips; 2],
+    is_forwards: bool,
+    /// What the slots take.
     bytes: usize,
     slots_wanted: usize,
     /// An answer from before this may hold text that has been purged.
     last_purge: u64,
 }
 
-/// The part of `page` from its first slot that is not skippable to its last.
+#[derive(Clone, Debug, Default)]
+struct KeptSkips {
+    /// See [`HeldMessages::skips`].
+    held: Positions,
+    /// Packed, with their ends, by their starts.
+    packed: OrdMap<u64, (u64, Bytes)>,
+    bytes: usize,
+}
+
+impl KeptSkips {
+    fn take(&mut self, page: &Page) {
+        let inner = inner(page);
+        if inner.is_empty() || inner.end <= self.held.start {
+            return;
+        } else if inner.start >= self.held.end {
+            self.drop_before(inner.start);
+        }
+        let old = self.held.clone();
+        for (Positions { start, end }, skip) in page.skips.packed() {
+            if inner.contains(&start) && !old.contains(&start) && !self.packed.contains_key(&start)
+            {
+                self.bytes += skip.len() + ITEM_BYTES;
+                self.packed.insert(start, (end, Bytes::copy_from_slice(skip)));
+            }
+        }
+        self.held = old.start.min(inner.start)..old.end.max(inner.end);
+    }
+
+    fn drop_before(&mut self, start: u64) {
+        while let Some(&(oldest, _)) = self.packed.get_min().filter(|it| it.0 < start) {
+            self.bytes -= self.packed.remove(&oldest).map_or(0, |it| it.1.len() + ITEM_BYTES);
+        }
+        self.held = self.held.start.max(start)..self.held.end.max(start);
+    }
+}
+
+/// `page` without a first or last slot that it may have only for being that.
 fn inner(page: &Page) -> Positions {
+    let is_outer = |slot| Slot::is_skippable(slot) || Slot::is_purge(slot);
     let mut slots = page.slots().peekable();
-    slots.next_if(|(_, first)| Slot::is_skippable(first));
+    slots.next_if(|(_, first)| is_outer(first));
     let Some(&(start, _)) = slots.peek() else { return 0..0 };
     let end = |(position, _): (u64, _)| position.saturating_add(1);
     let (before, last) = slots.fold((None, None), |(_, last), slot| (last, Some(slot)));
-    start..last.filter(|(_, slot)| !Slot::is_skippable(slot)).or(before).map_or(start, end)
+    start..last.filter(|(_, slot)| !is_outer(slot)).or(before).map_or(start, end)
+}
+
+/// The end of the last skip of `page` that ends after `position` and may pass a purge.
+fn skipped_purges_end(page: &Page, position: u64) -> Option<u64> {
+    let has_header =
+        |skip: &[u8]| !matches!(decode(&skip[2..]), Ok(Skip { last: Last::Id(_), .. }));
+    let skips =
+        page.skips.packed().filter(|(skipped, skip)| skipped.end > position && has_header(skip));
+    skips.last().map(|(skipped, _)| skipped.end)
 }
 
 /// Stands for the slots and the skips of `page` between servers.
@@ -71,7 +124,8 @@ impl HeldMessages {
         for (position, slot) in page.slots() {
             let is_held = inner.contains(&position)
                 && self.slots.contains(&position)
-                && Slot::purge_of(slot).is_none();
+                && Slot::purge_of(slot).is_none()
+                && (self.purges_from <= position || !Slot::is_purge(slot));
             match gaps.last_mut() {
                 _ if !is_held => pack(&mut sent, slot),
                 Some(gap) if is_in_gap => gap.end = position + 1,
@@ -92,18 +146,31 @@ impl HeldMessages {
 }
 
 impl Messages {
-    pub(super) fn held(&self) -> &HeldMessages {
-        &self.held
+    /// For a page in that direction.
+    pub fn facing(self, is_forwards: bool) -> Self {
+        Self { is_forwards, ..self }
+    }
+
+    fn skips(&self) -> &KeptSkips {
+        &self.skips[usize::from(self.is_forwards)]
+    }
+
+    pub(super) fn held(&self) -> HeldMessages {
+        HeldMessages {
+            slots: self.held.clone(),
+            purges_from: self.purges_from,
+            skips: self.skips().held.clone(),
+        }
     }
 
     /// How far the stream has been followed, if anything is kept.
     pub fn end(&self) -> Option<u64> {
-        Some(self.held.slots.end).filter(|end| *end > 0)
+        Some(self.held.end).filter(|end| *end > 0)
     }
 
     /// About the memory that it takes.
     pub fn size_bytes(&self) -> usize {
-        self.bytes
+        self.bytes + self.skips.iter().map(|skips| skips.bytes).sum::<usize>()
     }
 
     /// Undoes [`HeldMessages::cut`]. `None` if a slot is missing.
@@ -122,7 +189,9 @@ impl Messages {
             let Some(slot) = slot else { break };
             pack(&mut slots, slot);
             position = position.checked_add(1)?;
-            let held = || self.skips.get(&position).filter(|_| left_out.skips.contains(&position));
+            let held = || {
+                self.skips().packed.get(&position).filter(|_| left_out.skips.contains(&position))
+            };
             let skip = sent_skips.next_if(|it| it.0.start == position).map(|it| (it.0.end, it.1));
             if let Some((end, skip)) = skip.or_else(|| held().map(|it| (it.0, &it.1[..]))) {
                 skips.extend_from_slice(skip);
@@ -134,41 +203,38 @@ impl Messages {
     }
 
     /// Keeps a page of messages that came under `head`, if it adjoins the rest or ends the stream.
-    pub fn take_page(&mut self, page: &Page, head: u64) {
+    pub fn take_page(&mut self, page: &Page, is_forwards: bool, head: u64) {
         let positions = page.positions();
-        if positions.start > self.held.slots.end && positions.end > head {
+        if positions.start > self.held.end && positions.end > head {
             self.follow(positions.end..positions.end, []);
         }
-        let Positions { start, end } = self.held.slots;
+        let Positions { start, end } = self.held;
         if positions.end < start || end < positions.start {
             return;
         }
         if positions.start < start && self.last_purge <= head {
             let older = page.slots().take_while(|(position, _)| *position < start);
             older.for_each(|(position, slot)| self.insert(position, slot));
-            (self.held.slots.start, self.slots_wanted) = (positions.start, self.slots.len());
+            (self.held.start, self.slots_wanted) = (positions.start, self.slots.len());
+            self.purges_from = self.purges_from.max(start);
             // Any of those may be one.
             self.last_purge = self.last_purge.max(start - 1);
         }
-        self.take_skips(page);
+        let unheld = positions.start.max(self.held.start)..self.purges_from;
+        if is_forwards && !unheld.is_empty() && unheld.end <= positions.end {
+            let purges = page.slots().filter(|it| unheld.contains(&it.0) && Slot::is_purge(it.1));
+            purges.for_each(|(position, slot)| self.insert(position, slot));
+            self.purges_from = unheld.start;
+        }
+        self.skips[usize::from(is_forwards)].take(page);
+        // A purge that the page has skipped may cover anything that was kept before.
+        let purges_from = skipped_purges_end(page, self.held.end).filter(|_| !is_forwards);
+        if let Some(purges_from) = purges_from {
+            let (held, last_purge) = (positions.start..positions.start, purges_from - 1);
+            let skips = std::mem::take(&mut self.skips);
+            *self = Self { held, purges_from, last_purge, skips, ..Self::default() };
+        }
         self.follow(positions, page.slots());
-    }
-
-    fn take_skips(&mut self, page: &Page) {
-        let inner = inner(page);
-        if inner.is_empty() || inner.end <= self.held.skips.start {
-            return;
-        } else if inner.start >= self.held.skips.end {
-            self.drop_skips_before(inner.start);
-        }
-        let old = self.held.skips.clone();
-        for (Positions { start, end }, skip) in page.skips.packed() {
-            if inner.contains(&start) && !old.contains(&start) && !self.skips.contains_key(&start) {
-                self.bytes += skip.len() + ITEM_BYTES;
-                self.skips.insert(start, (end, Bytes::copy_from_slice(skip)));
-            }
-        }
-        self.held.skips = old.start.min(inner.start)..old.end.max(inner.end);
     }
 
     /// Goes on over `positions`, given at least those of their slots that are not skippable. What
@@ -178,19 +244,19 @@ impl Messages {
         Positions { start, end }: Positions,
         slots: impl IntoIterator<Item = (u64, &'a [u8])>,
     ) {
-        if start > self.held.slots.end {
+        if start > self.held.end {
             *self = Self::default();
-            self.held.slots = start..start;
+            self.held = start..start;
         }
-        let new = self.held.slots.end..end;
-        self.held.slots.end = end.max(new.start);
+        let new = self.held.end..end;
+        self.held.end = end.max(new.start);
         for (position, slot) in slots {
             if new.contains(&position) {
                 self.insert(position, slot);
                 self.apply_purge(position, slot);
             }
         }
-        while self.slots.len() > self.slots_wanted.max(SLOTS_MIN) || self.bytes > BYTES_MAX {
+        while self.slots.len() > self.slots_wanted.max(SLOTS_MIN) || self.size_bytes() > BYTES_MAX {
             match self.slots.get_min() {
                 Some(&(oldest, _)) => self.drop_before(oldest + 1),
                 None => *self = Self::default(),
@@ -200,6 +266,7 @@ impl Messages {
 
     fn insert(&mut self, position: u64, slot: &[u8]) {
         if !slot.is_empty() && Slot::purge_of(slot).is_none() && !Slot::is_skippable(slot) {
+            self.remove(position);
             self.bytes += slot.len() + ITEM_BYTES;
             self.slots.insert(position, Bytes::copy_from_slice(slot));
         }
@@ -229,23 +296,15 @@ impl Messages {
         while let Some(&(oldest, _)) = self.slots.get_min().filter(|it| it.0 < start) {
             self.remove(oldest);
         }
-        self.held.slots.start = start;
-        self.drop_skips_before(start);
-    }
-
-    fn drop_skips_before(&mut self, start: u64) {
-        while let Some(&(oldest, _)) = self.skips.get_min().filter(|it| it.0 < start) {
-            self.bytes -= self.skips.remove(&oldest).map_or(0, |it| it.1.len() + ITEM_BYTES);
-        }
-        self.held.skips = self.held.skips.start.max(start)..self.held.skips.end.max(start);
+        self.held.start = start;
+        self.skips.iter_mut().for_each(|skips| skips.drop_before(start));
     }
 }
 
 #[cfg(test)]
 mod tests {
     use guildhall_protocol::{
-        CommitId, Content, Entry, GroupId, Last, Opening, SecretKey, Skip, Span, StreamId, Tip,
-        encode,
+        CommitId, Content, Entry, GroupId, Opening, SecretKey, Span, StreamId, Tip, encode,
     };
     use proptest::prelude::*;
 
@@ -273,15 +332,27 @@ mod tests {
         withheld.unwrap_or_else(|| slot.clone())
     }
 
-    fn page(slots: &[Slot], Positions { start, end }: Positions) -> Page {
+    fn page(slots: &[Slot], Positions { start, end }: Positions, is_forwards: bool) -> Page {
+        let is_purge = |at: u64| Slot::is_purge(&encode(&slots[at as usize]));
         let is_sent = |at: &u64| {
-            [start, end - 1].contains(at) || !Slot::is_skippable(&encode(&slots[*at as usize]))
+            [start, end - 1].contains(at)
+                || !Slot::is_skippable(&encode(&slots[*at as usize]))
+                    && (is_forwards || !is_purge(*at))
         };
         let sent = Vec::from_iter((start..end).filter(is_sent));
         let between = sent.windows(2).map(|pair| pair[0] + 1..pair[1]).filter(|it| !it.is_empty());
-        let last = || Last::Id(CommitId::ZERO);
-        let skip = |positions| Skip { positions, subtrees: vec![], last: last(), changes: vec![] };
-        let opening = Tip::start(GroupId::ZERO, StreamId::ZERO, 0).opening();
+        let mut tip = Tip::start(GroupId::ZERO, StreamId::ZERO, 0);
+        let (opening, header) = (tip.opening(), tip.append(&slots[0]).unwrap().0);
+        let last = |mut skipped: Positions| match skipped.any(is_purge) {
+            true => Last::Header(header.into()),
+            false => Last::Id(CommitId::ZERO),
+        };
+        let skip = |it: Positions| Skip {
+            last: last(it.clone()),
+            positions: it,
+            subtrees: vec![],
+            changes: vec![],
+        };
         let slots = Slots::from_iter(&Vec::from_iter(sent.iter().map(|at| served(slots, *at))));
         Page {
             span: Span { opening: Opening { position: start, ..opening }, slots, closing: vec![] },
@@ -295,42 +366,43 @@ mod tests {
         let kinds = (0..1000).map(|position| if position % 10 == 5 { 0 } else { 3 });
         let slots = Vec::from_iter(kinds.zip(0..).map(|(kind, position)| slot(kind, position)));
         let mut kept = Messages::default();
-        kept.take_page(&page(&slots[..990], 505..990), 989);
-        let mut thin = page(&slots, 515..1000);
-        kept.held.cut(&mut thin);
+        kept.take_page(&page(&slots[..990], 505..990, false), false, 989);
+        let mut thin = page(&slots, 515..1000, false);
+        kept.held().cut(&mut thin);
         let skips = Vec::from_iter(thin.skips.packed().map(|(positions, _)| positions));
         assert_eq!((thin.span.slots.count(), skips), (2, vec![986..995, 996..999]));
     }
 
     proptest! {
-        #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..<_>::default() })]
+            #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..<_>::default() })]
 
-        /// Answers and batches overtake each other, and batches go missing.
-        #[test]
-        fn each_page_is_filled_to_what_was_cut_and_no_purged_text_stays(
-            kinds in prop::collection::vec(0..7_u8, 400),
-            steps in prop::collection::vec((0..20_u64, 0..40_u64, 0..3_u64, 1..300_u64), 0..30),
-        ) {
-            let slots = Vec::from_iter(kinds.into_iter().zip(0..).map(|(kind, at)| slot(kind, at)));
-            let encoded = Vec::from_iter(slots.iter().map(encode));
-            let (mut kept, mut fed) = (Messages::default(), 21_u64);
-            for (batch, lead, short, length) in steps {
-                let size = (fed + lead - 20).min(400);
-                let end = size.saturating_sub(short / 2 * lead).max(1);
-                let whole = page(&slots[..size as usize], end.saturating_sub(length)..end);
-                let mut thin = whole.clone();
-                let left_out = kept.held.cut(&mut thin);
-                let is_filled = kept.splice(&mut thin, &left_out).is_some() && thin == whole;
-                // A request names what was held before it left, so its answer is never older.
-                prop_assert!(is_filled || size < kept.held.slots.end);
-                kept.take_page(&whole, size - 1);
+            /// Answers and batches overtake each other, and batches go missing.
+            #[test]
+            fn each_page_is_filled_to_what_was_cut_and_no_purged_text_stays(
+                kinds in prop::collection::vec(0..7_u8, 400),
+                steps in prop::collection::vec((0..20_u64, 0..40_u64, 0..3_u64, 1..300_u64, any::<bool>()), 0..30),
+            ) {
+                let slots = Vec::from_iter(kinds.into_iter().zip(0..).map(|(kind, at)| slot(kind, at)));
+                let encoded = Vec::from_iter(slots.iter().map(encode));
+                let (mut kept, mut fed) = (Messages::default(), 21_u64);
+                for (batch, lead, short, length, is_forwards) in steps {
+                    let size = (fed + lead - 20).min(400);
+                    let end = size.saturating_sub(short / 2 * lead).max(1);
+                    let whole = page(&slots[..size as usize], end.saturating_sub(length)..end, is_forwards);
+    kept = kept.facing(is_forwards);
+                    let mut thin = whole.clone();
+                    let left_out = kept.held().cut(&mut thin);
+                    let is_filled = kept.splice(&mut thin, &left_out).is_some() && thin == whole;
+                    // A request names what was held before it left, so its answer is never older.
+                    prop_assert!(is_filled || size < kept.held.end);
+                    kept.take_page(&whole, is_forwards, size - 1);
 
-                let from = kept.end().filter(|_| batch > 0).unwrap_or(fed).min(fed);
-                fed = (fed + batch).min(400);
-                kept.follow(from..fed, (from..fed).map(|at| (at, &encoded[at as usize][..])));
-                let seen = &slots[..kept.held.slots.end as usize];
-                prop_assert!(kept.slots.keys().all(|at| served(seen, *at).entry().is_some()));
+                    let from = kept.end().filter(|_| batch > 0).unwrap_or(fed).min(fed);
+                    fed = (fed + batch).min(400);
+                    kept.follow(from..fed, (from..fed).map(|at| (at, &encoded[at as usize][..])));
+                    let seen = &slots[..kept.held.end as usize];
+                    prop_assert!(kept.slots.keys().all(|at| served(seen, *at).entry().is_some()));
+                }
             }
         }
-    }
 }

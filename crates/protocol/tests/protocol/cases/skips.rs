@@ -70,6 +70,12 @@ fn pages(cases: &mut Cases) {
     let open = Operation::Open(Open { wants, ..Open::default() });
     cases.honest("skip: a first screen", group.exchange("ada", open));
     cases.honest("skip: back to the floor", group.window(all));
+    let mut raided = rushed();
+    for position in [21, 35, 21, 21] {
+        raided
+            .post("olga", Content::Purge { ranges: Vec::from_iter(Some(position..position + 1)) });
+    }
+    cases.honest("skip: backwards over purges", raided.window(all.with_count(1)));
     cases.honest("skip: across a seal", handed_off().window(all));
     cases.honest("skip: no messages wanted", group.window(all.with_count(0)));
     let from = |start, end, count| group.window(Window::MessagesFrom { start, end, count });
@@ -92,24 +98,26 @@ fn pages(cases: &mut Cases) {
     });
     cases.relay("Malformed", "skip: cut short", &base, |it| it.page().skips.0.truncate(9));
 
-    let mut signed = |lie, name: &str, base: &Exchange, sent: &[u64], headed: Option<usize>| {
+    let mut signed = |lie, name: &str, base: &Exchange, sent: &[u64], is_headed: bool| {
         cases.authority(lie, &format!("skip: {name}"), base, |it| {
             *it.page() = group.wide().page_of(sent);
-            if let Some(at) = headed {
-                it.skips(|skips| skips[at] = group.wide().pass(skips[at].positions.clone(), true));
-            }
+            it.skips(|skips| skips[0] = group.wide().pass(skips[0].positions.clone(), is_headed));
             it.sign_pages();
         });
     };
     let (gap, old) = (from(21, u64::MAX, 9), from(19, 30, 9));
-    signed("Head", "over a message", &gap, &[21, 40], None);
-    signed("Skipped", "over a message, with its header", &gap, &[21, 40], Some(0));
-    signed("Head", "over a purge", &old, &[19, 21], None);
-    signed("Skipped", "over a change of settings", &base, &[35, 59], None);
-    signed("Skipped", "in a window of slots", &group.read(group.main(), 21, 20), &[21, 35], None);
-    signed("Range", "with more messages than wanted", &from(21, 40, 1), &[21, 35], None);
-    signed("Range", "that starts late", &gap, &[22, 35], None);
-    signed("Range", "that ends early", &base, &[21, 35], None);
+    signed("Head", "over a message", &gap, &[21, 40], false);
+    signed("Skipped", "over a message, with its header", &gap, &[21, 40], true);
+    signed("Head", "over a purge", &old, &[19, 21], false);
+    signed("Skipped", "over a purge, with its header", &old, &[19, 21], true);
+    let back = group.window(all);
+    signed("Skipped", "backwards over a message", &back, &[21, 44, 45, 59], true);
+    signed("Skipped", "backwards over a purge and a message", &back, &[19, 35, 45, 59], true);
+    signed("Skipped", "over a change of settings", &base, &[35, 59], false);
+    signed("Skipped", "in a window of slots", &group.read(group.main(), 21, 20), &[21, 35], false);
+    signed("Range", "with more messages than wanted", &from(21, 40, 1), &[21, 35], false);
+    signed("Range", "that starts late", &gap, &[22, 35], false);
+    signed("Range", "that ends early", &base, &[21, 35], false);
     cases.authority("Head", "skip: that hides a change of settings", &base, |it| {
         *it.page() = group.wide().page_of(&[35, 59]);
         it.skips(|skips| _ = skips[0].changes.remove(0));

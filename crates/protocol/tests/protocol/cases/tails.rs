@@ -103,7 +103,7 @@ fn light(cases: &mut Cases) {
     });
     cases.relay("Head", "light tail: skipped messages, left uncounted", &base, |it| {
         it.steps().splice(2.., [stream.skip(19..20), stream.skip(20..22)]);
-        header(it, 3).messages -= 2;
+        header(it, 3).messages -= 2 + (1 << 40);
     });
     cases.relay("Skipped", "light tail: a skipped purge", &base, |it| {
         it.steps().truncate(2);
