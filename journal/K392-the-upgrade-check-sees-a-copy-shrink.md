@@ -1,9 +1,6 @@
 # K392: The upgrade check sees a copy shrink
 
-Open, seen in one run of one. At `c3fa9420`, with the program of `065a8f4b` as OLD,
-`npm run promises -- --seed 39110 --upgrade-from OLD` fails `noLiesOrCrashes` with "the copy shrank".
-The target of a handoff showed 228 commits before its upgrade, and 0 as soon as it served.
-The handoff then finished, and all 48 comparisons of histories, rosters and bans held.
+**Closed.** Nothing had been dropped. A start puts off folding the runs of an unpromised copy that it finds in the log, and `status` counted only what was folded. It now counts both.
 
-Either the unfinished copy was dropped, or the check asks too soon: it does not wait, and a start puts off
-folding an unpromised copy (docs/architecture.md). Neither is confirmed. The check is unchanged, and is the reproduction.
+With the program of `065a8f4b` as OLD, `npm run promises -- --seed 39110 --upgrade-from OLD` failed `noLiesOrCrashes` with "the copy shrank", in two runs of two.
+The target of a handoff showed 228 and 242 commits before its upgrade, and 0 as soon as it served. The check is unchanged, and passes.

@@ -69,7 +69,8 @@ impl Copy {
         ledger: &mut Ledger,
         entries: impl Iterator<Item = (PublicKey, Content)>,
     ) {
-        let (group, stream, mut entries) = (self.chain.group(), ledger.tip().stream(), entries.peekable());
+        let (group, stream, mut entries) =
+            (self.chain.group(), ledger.tip().stream(), entries.peekable());
         while entries.peek().is_some() {
             let (start, mut packed, mut opening) = (ledger.tip().size(), Vec::new(), None);
             while let is_boundary = ledger.tip().size().is_multiple_of(64)
@@ -83,8 +84,10 @@ impl Copy {
                 Slots::pack(&mut packed, &slot);
             }
             let run = Run { stream, born: 0, start, slots: Slots(packed.into()) };
-            let run = Hashed::trusted(group, run, opening).beyond(None, &self.archive, Reach::Memory);
-            let took = self.apply(TargetStep::Import { runs: vec![run.unwrap()], then: NextStep::Wait });
+            let run =
+                Hashed::trusted(group, run, opening).beyond(None, &self.archive, Reach::Memory);
+            let took =
+                self.apply(TargetStep::Import { runs: vec![run.unwrap()], then: NextStep::Wait });
             let cost = self.costs.entry(kind).or_default();
             *cost = (cost.0 + took, cost.1 + (ledger.tip().size() - start) as u32);
             let (id, copy) = self.target.groups.get_min().unwrap().clone();
@@ -97,17 +100,34 @@ impl Copy {
         let (group, owner) = (self.chain.group(), key(OWNER).public());
         let (name, profile) = (rank.to_string(), Profile::default());
         let create = Content::Create { name, history: Policy::Full, profile };
-        let id = if rank == 0 { group.stream() } else { self.entry(owner, create.clone()).circle(group) };
-        let (ledger, terms) = (&mut Ledger::start(group, id, 0), InviteTerms { expires: Time::MAX, uses: None });
+        let id = if rank == 0 {
+            group.stream()
+        } else {
+            self.entry(owner, create.clone()).circle(group)
+        };
+        let (ledger, terms) =
+            (&mut Ledger::start(group, id, 0), InviteTerms { expires: Time::MAX, uses: None });
         let joins = users.iter().zip(0..).map(|(joiner, number)| {
-            let profile = (rank == 0).then(|| Profile { name: format!("user {number}"), home: Some(user(number % HOMES)) });
-            (*joiner, Content::Join { invite: user(0), proof: Signature::ZERO, profile: profile.unwrap_or_default() })
+            let profile = (rank == 0).then(|| Profile {
+                name: format!("user {number}"),
+                home: Some(user(number % HOMES)),
+            });
+            (
+                *joiner,
+                Content::Join {
+                    invite: user(0),
+                    proof: Signature::ZERO,
+                    profile: profile.unwrap_or_default(),
+                },
+            )
         });
         let first = [create, Content::Invite { key: user(0), terms }].map(|it| (owner, it));
-        let message = Content::Message { content_type: "text/plain".into(), body: vec![0; 100].into() };
+        let message =
+            Content::Message { content_type: "text/plain".into(), body: vec![0; 100].into() };
         // Authors are drawn by Zipf's law, from those who have joined.
         let talk = |(join, number): (_, usize)| {
-            let rank = move |turn| (number as f64 + 1.0).powf(turn as f64 * 0.618034 % 1.0) as usize;
+            let rank =
+                move |turn| (number as f64 + 1.0).powf(turn as f64 * 0.618034 % 1.0) as usize;
             let turns = number * messages..(number + 1) * messages;
             let authors = turns.map(move |turn| users[rank(turn) - 1]);
             [join].into_iter().chain(authors.zip(std::iter::repeat(message.clone())))
@@ -122,7 +142,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let disk = std::sync::Arc::new(guildhall_host::SystemDisk);
     let store = guildhall_store::PackStore::open(disk, directory.path(), directory.path())?;
     let mut copy = Copy {
-        template: Entry::sign(&key(OWNER), chain.group(), StreamId::ZERO, [0; 16], THEN, Content::Leave),
+        template: Entry::sign(
+            &key(OWNER),
+            chain.group(),
+            StreamId::ZERO,
+            [0; 16],
+            THEN,
+            Content::Leave,
+        ),
         chain: chain.clone(),
         archive: Archive::new(std::sync::Arc::new(store)),
         target: View::default(),
@@ -138,7 +165,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let members = std::env::args().find_map(|it| it.parse().ok()).unwrap_or(MEMBERS);
     for rank in 0..=CIRCLES {
         let size = (members / 10).checked_div(rank).unwrap_or(members).max(2);
-        let users = Vec::from_iter((0..size).map(|number| user((number + rank * 99_991) % members)));
+        let users =
+            Vec::from_iter((0..size).map(|number| user((number + rank * 99_991) % members)));
         copy.stream(rank, &users, if rank == 0 { 1 } else { 6 });
     }
     for (kind, (took, commits)) in copy.costs {

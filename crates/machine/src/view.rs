@@ -33,6 +33,8 @@ pub struct View {
     pub erasures: u64,
     /// The bytes of each incoming copy that no checkpoint has stored. Not replicated.
     pub unsaved_copies: OrdMap<TenureId, usize>,
+    /// The commits of each that a start has found in the log, and not yet folded. Not replicated.
+    pub unfolded_commits: OrdMap<TenureId, u64>,
 }
 
 /// What open tails must hear of since the last view.

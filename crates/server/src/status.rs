@@ -130,6 +130,14 @@ pub struct GroupStatus {
 }
 
 impl GroupStatus {
+    fn all(view: &guildhall_machine::View) -> impl Iterator<Item = Self> {
+        view.groups.iter().filter_map(|(id, group)| {
+            let (status, unfolded) =
+                (Self::of(group)?, view.unfolded_commits.get(id).unwrap_or(&0));
+            Some(Self { commits: status.commits + unfolded, ..status })
+        })
+    }
+
     pub(crate) fn of(group: &Arc<Group>) -> Option<Self> {
         let tenure = &group.tenure;
         let phase = match &tenure.phase {
@@ -245,10 +253,10 @@ impl Server {
                 .collect(),
             limits_fired: self.replica.admission.fired(),
             version_mismatches: self.replica.versions.mismatches(),
-            unsettled: groups().filter_map(GroupStatus::of).collect(),
             unreached,
             failed_calls,
             not_reloaded: None,
+            unsettled: views.iter().flat_map(|view| GroupStatus::all(view)).collect(),
             fronts: self.fronts.recent(),
         }
     }

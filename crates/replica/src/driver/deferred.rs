@@ -4,9 +4,12 @@
 //! Its source has then given up, and the copy is dropped a moment after the start, never folded.
 //! Nothing is promised of such a copy, so readers may see it shorter than the log has it.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use guildhall_machine::{Changes, Command, NextStep, TargetStep, TenureId, View};
-use guildhall_protocol::{GroupId, Time};
+use guildhall_protocol::{GroupId, StreamId, Time};
+use imbl::OrdMap;
 
 /// Commands in the log's order, each with its time.
 #[derive(Clone, Default)]
@@ -17,6 +20,8 @@ struct Import {
     copy: (TenureId, u64),
     time: Time,
     command: Bytes,
+    /// Where its runs end.
+    ends: Vec<(StreamId, u64)>,
 }
 
 fn is_unpromised(view: &View, (tenure, attempt): (TenureId, u64)) -> bool {
@@ -30,6 +35,20 @@ impl Deferred {
         self.0.is_empty()
     }
 
+    /// How many commits they add to each copy in `view`.
+    pub fn commits(&self, view: &View) -> OrdMap<TenureId, u64> {
+        let (mut sizes, mut commits) = (BTreeMap::new(), OrdMap::new());
+        for &Import { copy: (id, _), ref ends, .. } in &self.0 {
+            for &(stream, end) in ends {
+                let folded = || view.groups.get(&id).map_or(end, |copy| copy.received(&stream));
+                let size = sizes.entry((id, stream)).or_insert_with(folded);
+                *commits.entry(id).or_default() += end.saturating_sub(*size);
+                *size = end.max(*size);
+            }
+        }
+        commits
+    }
+
     /// Keeps `command`, as it was `logged`, if it only adds to a copy that may still be dropped.
     /// Returns whether it did.
     pub fn keep(&mut self, view: &View, time: Time, command: &Command, logged: &Bytes) -> bool {
@@ -37,9 +56,18 @@ impl Deferred {
             Command::Target {
                 tenure,
                 attempt,
-                step: TargetStep::Import { then: NextStep::Wait, .. },
+                step: TargetStep::Import { then: NextStep::Wait, ref runs },
             } if is_unpromised(view, (tenure, attempt)) => {
-                self.0.push(Import { copy: (tenure, attempt), time, command: logged.clone() });
+                let runs = runs.iter().map(|it| &it.run);
+                let ends = runs
+                    .map(|run| (run.stream, run.start.saturating_add(run.slots.count())))
+                    .collect();
+                self.0.push(Import {
+                    copy: (tenure, attempt),
+                    time,
+                    command: logged.clone(),
+                    ends,
+                });
                 true
             }
             _ => false,

@@ -143,6 +143,7 @@ impl guildhall_log::Machine for Machine {
 
     fn publish(&mut self) {
         metrics::counter!("guildhall_commits_total").increment(self.unpublished_commits());
+        self.view.unfolded_commits = self.deferred.commits(&self.view);
         if self.view.erasures != self.state.view().erasures {
             let streams = self.changes.streams.iter();
             let mut streams =

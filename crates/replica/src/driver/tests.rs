@@ -70,6 +70,8 @@ fn restarted_target() -> (Machine, TenureId) {
     [0, BLOCK_SLOTS].into_iter().for_each(|start| machine.replay(NOW, import(id, start, 1)));
     machine.apply(NOW + 1, Command::Tick.encode());
     assert_eq!(copied_slots(&machine, id), 0);
+    machine.publish();
+    assert_eq!(machine.state.view().unfolded_commits[&id], 2 * BLOCK_SLOTS);
     (machine, id)
 }
 
