@@ -106,9 +106,10 @@ fn ten_thousand_groups_are_reopened_in_about_a_minute() {
     let (operator, config) = (world.user("op"), config(&server));
     operator.ok(&format!("backup kept {config}"));
     destroy(&mut server);
+    let began = std::time::Instant::now();
     operator.ok(&format!("restore kept {config} --replica 0"));
     start(&mut server);
-    let began = std::time::Instant::now();
+    println!("restored and started after {:.1?}", began.elapsed());
     assert_eq!(operator.column(&format!("server reopen {config}"), "loss"), [1; 10_000]);
-    println!("reopened in {:.1?}", began.elapsed());
+    println!("reopened after {:.1?}", began.elapsed());
 }
