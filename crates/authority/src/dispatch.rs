@@ -10,6 +10,7 @@ use guildhall_protocol::{
 };
 use guildhall_replica::peer::{Fragment, PeerFrame, PeerRequest, ReplicaRequest};
 use guildhall_replica::{Answer, Reply, Shard, backup, bad_request, one, upkeep};
+use guildhall_tail::NextHub;
 use guildhall_trunk::{Held, Passed};
 
 use crate::trunks::watch_quorum;
@@ -86,8 +87,15 @@ impl Authority {
     }
 
     /// Answers an ask that names this server as its home.
-    pub async fn ask(self: Arc<Self>, id: TenureId, ask: Signed<Ask>, wanted: Wanted) -> Answer {
-        self.tenure(id).stapling(wanted).reached_by(1).answer(ask, None, None).await
+    pub async fn ask(
+        self: Arc<Self>,
+        id: TenureId,
+        (ask, wanted): (Signed<Ask>, Wanted),
+        next_hub: NextHub,
+    ) -> Answer {
+        let mut local = self.tenure(id);
+        local.next_hub = Some(next_hub);
+        local.stapling(wanted).reached_by(1).answer(ask, None, None).await
     }
 
     /// Answers a fellow replica, with the replica's own answer unless it is about a copy.

@@ -28,11 +28,20 @@ pub struct LocalTenure {
     pub contact: Option<Arc<Contact>>,
     /// What the caller wants stapled to the answer, if anything.
     pub(crate) wanted: Option<Arc<Wanted>>,
+    /// Where the caller's tail goes on after a handoff, if this server is their home.
+    pub(crate) next_hub: Option<guildhall_tail::NextHub>,
 }
 
 impl Authority {
     pub(crate) fn tenure(self: &Arc<Self>, id: TenureId) -> LocalTenure {
-        LocalTenure { authority: self.clone(), id, record: None, contact: None, wanted: None }
+        LocalTenure {
+            authority: self.clone(),
+            id,
+            record: None,
+            contact: None,
+            wanted: None,
+            next_hub: None,
+        }
     }
 }
 

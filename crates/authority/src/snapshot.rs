@@ -138,8 +138,8 @@ impl LocalTenure {
         }
         let Some(mode) = tail else { return Ok(snapshot) };
         let ticket = admission.admit_tail(user, heads.len()).map_err(no_room)?;
-        let reader = (user, self.id.number);
-        let tail = Tail::frames(move || self.hub(), reader, heads, mode);
+        let (reader, next_hub) = ((user, self.id.number), self.next_hub.clone());
+        let tail = Tail::frames(move || self.hub(), next_hub, reader, heads, mode);
         Ok(snapshot.chain(ticket.keep_with(tail)).boxed())
     }
 

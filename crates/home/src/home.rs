@@ -9,6 +9,7 @@ use guildhall_flow::Quotas;
 use guildhall_machine::TenureId;
 use guildhall_protocol::{Ask, Hash, PublicKey, Signed, Submit, Wanted};
 use guildhall_serving::{Answer, Serving};
+use guildhall_tail::NextHub;
 use parking_lot::Mutex;
 
 use crate::base::Base;
@@ -17,8 +18,13 @@ use crate::{Directory, Place};
 
 /// The authority in the home's own process, to which it needs no trunk.
 pub trait LocalAuthority: Send + Sync + 'static {
-    /// Has the tenure `id` answer an ask that names this home.
-    fn ask(&self, id: TenureId, ask: Signed<Ask>, wanted: Wanted) -> BoxFuture<'static, Answer>;
+    /// Has the tenure `id` answer an ask that names this home. A tail goes on in `next_hub` after a handoff.
+    fn ask(
+        &self,
+        id: TenureId,
+        ask: (Signed<Ask>, Wanted),
+        next_hub: NextHub,
+    ) -> BoxFuture<'static, Answer>;
     /// Has the tenure `id` commit entries.
     fn submit(&self, id: TenureId, submit: Submit, wanted: Wanted) -> BoxFuture<'static, Answer>;
 }

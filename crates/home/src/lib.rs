@@ -36,5 +36,6 @@ mod windows;
 
 pub use base::Place;
 pub use directory::Directory;
+pub use guildhall_tail::NextHub;
 pub use home::{Home, LocalAuthority};
 pub use message::{Inquiry, SiblingRequest};

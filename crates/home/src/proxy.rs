@@ -103,7 +103,10 @@ impl Home {
             let is_own = known.chain.current().server == self.base.server();
             let answer = if let Some(local) = self.local.as_ref().filter(|_| is_own) {
                 match request.clone() {
-                    Carried::Ask(ask) => local.ask(id, ask.into_ask(), wanted.clone()).await,
+                    Carried::Ask(ask) => {
+                        let next_hub = self.upstreams.next_hub(group, known.chain.current().record);
+                        local.ask(id, (ask.into_ask(), wanted.clone()), next_hub).await
+                    }
                     Carried::Submit(submit) => local.submit(id, submit, wanted.clone()).await,
                 }
             } else {
@@ -249,8 +252,13 @@ impl Home {
                     .admission
                     .admit_tail(user, heads.len())
                     .or(Err(Problem::Unavailable))?;
-                let tail =
-                    Tail::frames(move || upstreams.hub(id.group), (user, id.number), heads, mode);
+                let tail = Tail::frames(
+                    move || upstreams.hub(id.group),
+                    None,
+                    (user, id.number),
+                    heads,
+                    mode,
+                );
                 let tail = self.clone().unless_branch_is_left((id.group, record), tail);
                 Ok(one(answer).chain(ticket.keep_with(tail)).boxed())
             }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::{BoxFuture, join_all};
 use guildhall_authority::{Authority, Retirement};
-use guildhall_home::{Home, LocalAuthority, Place};
+use guildhall_home::{Home, LocalAuthority, NextHub, Place};
 use guildhall_host::Host;
 use guildhall_log::Doubt;
 use guildhall_machine::{Command, TenureId, Witnessed};
@@ -33,8 +33,13 @@ pub struct Server {
 struct Local(Arc<Authority>);
 
 impl LocalAuthority for Local {
-    fn ask(&self, id: TenureId, ask: Signed<Ask>, wanted: Wanted) -> BoxFuture<'static, Answer> {
-        Box::pin(self.0.clone().ask(id, ask, wanted))
+    fn ask(
+        &self,
+        id: TenureId,
+        ask: (Signed<Ask>, Wanted),
+        next_hub: NextHub,
+    ) -> BoxFuture<'static, Answer> {
+        Box::pin(self.0.clone().ask(id, ask, next_hub))
     }
 
     fn submit(&self, id: TenureId, submit: Submit, wanted: Wanted) -> BoxFuture<'static, Answer> {

@@ -108,7 +108,7 @@ impl Batch {
         let outline = Outline::link(tip, &sorter.runs, &sent.skipped)?;
         let position = sorter.runs.last()?.positions.end - 1;
         let head = Head { stream: tip.stream(), position, id: tip.previous() };
-        let value = Statement::of_tail(tip.group(), tenure, tip.time(), head);
+        let value = Statement::of_tail(tip.group(), sent.tenure.min(tenure), tip.time(), head);
         let batch =
             sorter.finish(before, sent.warrants, Signed { value, signature: sent.signature });
         Some(Arc::new(Self { outline: Arc::new(outline).into(), ..batch }))

@@ -14,6 +14,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::Batch;
+use crate::backfills::Backfills;
 use crate::listener::{Listener, Waker};
 use crate::ring::Ring;
 use crate::stretch::{Audience, Stretch};
@@ -79,6 +80,7 @@ pub struct Feed {
     /// Changed only while the hub is locked.
     pub(crate) followers: Mutex<Followers>,
     pub(crate) trunks: Mutex<BTreeMap<u64, Arc<Listener>>>,
+    pub(crate) backfills: Backfills,
     readers: Weak<dyn Readers>,
     /// The tenure whose batches have come since the source was last told what to send, so that
     /// each later one will too.
@@ -104,6 +106,7 @@ impl Feed {
             is_queued,
             followers,
             trunks,
+            backfills: Backfills::default(),
             readers,
             flowing_from,
             moved,
@@ -234,6 +237,7 @@ impl Feed {
     /// See [`Ring::age`].
     pub(crate) fn age(&self, now: Instant, wakes: &mut Wakes) {
         self.release_held(now, wakes);
+        self.backfills.age(now);
         let mut ring = self.ring.write();
         ring.age(now);
         let start = ring.start().unwrap_or(u64::MAX);

@@ -206,8 +206,12 @@ impl Hub {
             let is_light = feed.followers.lock().are_light()?;
             Some(Change::Follow { stream: feed.stream, from: feed.end(), is_light })
         };
-        let changes = users.into_iter().map(Change::AddReader);
-        changes.chain(state.feeds.values().filter_map(follow)).for_each(|it| self.tell_relay(it));
+        // A stream then flows once any of its readers is granted, and no reader is granted again
+        // for it. But a group that is followed with no reader at all is dropped.
+        let mut readers = users.into_iter().map(Change::AddReader);
+        let first = readers.by_ref().take(state.feeds.len());
+        first.chain(state.feeds.values().filter_map(follow)).for_each(|it| self.tell_relay(it));
+        readers.for_each(|it| self.tell_relay(it));
         state.feeds.values().for_each(|feed| feed.interrupt());
         // A trunk to another replica finds out here that its tenure has ended.
         state.listeners.values().filter(|it| it.waker.is_trunk()).for_each(|it| it.wake_now());

@@ -5,6 +5,7 @@
 //! [`Tail`] and each of the open [`Trunks`] reads the feeds from positions of its own. One
 //! [`Fanout`] for the whole replica decides when feeds are filled and readers are woken.
 
+mod backfills;
 mod batch;
 mod cursor;
 mod fanout;
@@ -26,14 +27,15 @@ mod trunk_group;
 mod trunks;
 mod waiters;
 
+pub use backfills::Backfill;
 pub use batch::{BATCH_BYTES_MAX, Batch};
 pub use fanout::Fanout;
 pub use feed::{Feed, Wakes};
 pub use hub::{FeedGuard, Hub};
 pub use hubs::Hubs;
 pub use listener::Access;
-pub use source::{Backfill, Publisher, Relay};
-pub use tail::Tail;
+pub use source::{Publisher, Relay};
+pub use tail::{NextHub, Tail};
 pub use trunks::{Found, Groups, Trunks};
 
 /// A reader further behind than this resumes, and pages the gap in the history lane.

@@ -6,10 +6,7 @@ use futures::future::BoxFuture;
 use guildhall_protocol::{ChainPart, PublicKey, StreamId};
 use guildhall_trunk::{Change, Ending};
 
-use crate::{Access, Batch, Feed, Wakes};
-
-/// One batch for a reader who is behind the feed, if they may have it.
-pub type Backfill = BoxFuture<'static, Option<Arc<Batch>>>;
+use crate::{Access, Backfill, Feed, Wakes};
 
 /// A tenure at its authority, which is asked for batches and for its readers' rights.
 pub trait Publisher: Send + Sync + 'static {

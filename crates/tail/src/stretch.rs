@@ -228,6 +228,7 @@ impl Stretch {
         let slots = concat(sent);
         guildhall_trunk::Batch {
             stream: self.last().tip.stream(),
+            tenure: self.tenure(),
             start: self.start,
             opening: None,
             warrants: self.warrants_of([&slots]),

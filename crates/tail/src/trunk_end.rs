@@ -147,6 +147,14 @@ impl TrunkEnd {
         self.notices.insert(tenure, successor);
     }
 
+    /// `tenure` has ended. Its readers leave the hub at once, whatever they have yet to be sent.
+    /// Returns whether there were any.
+    pub fn handle_end(&mut self, tenure: Tenure, end: &End) -> bool {
+        let was_followed = self.groups.remove(&tenure).is_some();
+        self.ended.extend(was_followed.then(|| (tenure, Ending::Group(end.clone()))));
+        was_followed
+    }
+
     fn apply(&mut self, tenure: Tenure, input: Input, weight: usize) -> bool {
         if self.lapsed.contains(&tenure) {
             return false;

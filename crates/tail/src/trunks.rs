@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use guildhall_protocol::{Card, GroupId, Head, PublicKey, Signed};
-use guildhall_trunk::{CHANGES_MAX, Dictionary, Down, Ending, Held};
+use guildhall_trunk::{CHANGES_MAX, Dictionary, Down, End, Ending, Held};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -157,6 +157,16 @@ impl Trunks {
         for trunk in all.iter().filter(|(peer, _)| is_concerned(peer)).flat_map(|(_, own)| own) {
             trunk.with(|end| end.handle_notice(tenure, successor.clone()));
             trunk.waker.woken.notify_one();
+        }
+    }
+
+    /// Takes all peers' readers of `tenure` out of their hub, and tells the peers why.
+    pub fn end(&self, tenure: Tenure, end: &End) {
+        let all = self.0.lock().clone();
+        for trunk in all.values().flatten() {
+            if trunk.with(|it| it.handle_end(tenure, end)) == Some(true) {
+                trunk.waker.woken.notify_one();
+            }
         }
     }
 

@@ -24,6 +24,7 @@ const JOIN: u8 = 2;
 /// A [`Batch`] as a flush carries it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PackedBatch {
+    tenure: u32,
     start: u64,
     opening: Option<Box<Opening>>,
     /// The stream's id, and then the slots.
@@ -58,43 +59,48 @@ struct Place {
 impl Dictionary {
     /// The sender's part. Each result must be sent, and in this order.
     pub fn pack(&mut self, sections: Vec<Section>) -> Vec<Section<PackedBatch>> {
-        let mut pack = |Batch { stream, start, opening, slots, skipped, warrants, signature }| {
-            let mut coder = Coder::new(self, &stream.0, true, slots.0.len() + KEY_BYTES);
-            coder.stream();
-            coder.input = &slots.0;
-            coder.slots(usize::MAX).expect("a batch's slots are whole");
-            Some(PackedBatch {
-                start,
-                opening,
-                packed: coder.output.into(),
-                skipped,
-                warrants,
-                signature,
-            })
-        };
+        let mut pack =
+            |Batch { stream, tenure, start, opening, slots, skipped, warrants, signature }| {
+                let mut coder = Coder::new(self, &stream.0, true, slots.0.len() + KEY_BYTES);
+                coder.stream();
+                coder.input = &slots.0;
+                coder.slots(usize::MAX).expect("a batch's slots are whole");
+                Some(PackedBatch {
+                    tenure,
+                    start,
+                    opening,
+                    packed: coder.output.into(),
+                    skipped,
+                    warrants,
+                    signature,
+                })
+            };
         sections.into_iter().filter_map(|section| section.try_map(&mut pack)).collect()
     }
 
     /// The receiver's part. `None` if it is malformed, or its slots are more than `room` bytes,
     /// which they are taken from.
     pub fn unpack(&mut self, section: Section<PackedBatch>, room: &mut usize) -> Option<Section> {
-        section.try_map(|PackedBatch { start, opening, packed, skipped, warrants, signature }| {
-            let mut coder = Coder::new(self, &packed, false, packed.len() * 3 / 2);
-            coder.stream()?;
-            let stream = StreamId(*coder.output.first_chunk()?);
-            coder.output.clear();
-            coder.slots(*room)?;
-            *room -= coder.output.len();
-            Some(Batch {
-                stream,
-                start,
-                opening,
-                slots: Slots(coder.output.into()),
-                skipped,
-                warrants,
-                signature,
-            })
-        })
+        section.try_map(
+            |PackedBatch { tenure, start, opening, packed, skipped, warrants, signature }| {
+                let mut coder = Coder::new(self, &packed, false, packed.len() * 3 / 2);
+                coder.stream()?;
+                let stream = StreamId(*coder.output.first_chunk()?);
+                coder.output.clear();
+                coder.slots(*room)?;
+                *room -= coder.output.len();
+                Some(Batch {
+                    stream,
+                    tenure,
+                    start,
+                    opening,
+                    slots: Slots(coder.output.into()),
+                    skipped,
+                    warrants,
+                    signature,
+                })
+            },
+        )
     }
 
     /// As [`Self::pack`], for slots alone.

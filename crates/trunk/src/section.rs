@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 pub struct Section<B = Batch> {
     /// The group.
     pub group: GroupId,
-    /// The tenure that signed the batches and gave the grants. Both lapse with it.
+    /// The tenure that is followed, and that gave the grants. They lapse with it.
     pub tenure: u32,
     /// Everything that each of these readers may read now.
     pub grants: Vec<(PublicKey, Vec<Grant>)>,
@@ -70,6 +70,8 @@ pub struct Grant {
 pub struct Batch {
     /// The stream.
     pub stream: StreamId,
+    /// The tenure that signed it. Only a sibling sends one before its section's.
+    pub tenure: u32,
     /// The position of the first commit.
     pub start: u64,
     /// The tip at `start`, unless the last batch of this stream ended there.

@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::channel::oneshot;
 use guildhall_flow::{RETRY_MAX, backoff};
-use guildhall_host::Task;
 use guildhall_link::decode_frame;
 use guildhall_machine::TenureId;
 use guildhall_protocol::{ChainPart, Frame, GroupId, Problem, PublicKey, StreamId, Tip};
@@ -42,17 +40,11 @@ impl Relay for GroupRelay {
             let opening = sent.opening.as_ref().filter(|opening| opening.position == from)?;
             Batch::linked(&mut Tip::open(group, stream, opening).ok()?, tenure, sent)
         };
-        // It holds a place on the trunk, so it must not wait for a slow reader to be polled.
-        let (done, fetched) = oneshot::channel();
-        let task = Task::spawn(async move { drop(done.send(fetch.await)) });
-        Box::pin(async move {
-            let _task = task;
-            fetched.await.ok()?
-        })
+        Box::pin(fetch)
     }
 
     fn changed(&self, change: Change) {
-        if let Some(route) = self.upstreams.route(self.group) {
+        if let Some(route) = self.upstreams.route(self.group).filter(|route| route.is_stated) {
             route.upstream.queue(self.group, route.tenure, change);
         }
     }

@@ -110,6 +110,7 @@ mod statuses;
 mod stranded;
 mod superseded;
 mod swept_history;
+mod switch_costs;
 mod switch_faults;
 mod telling_homes;
 mod thin_answers;

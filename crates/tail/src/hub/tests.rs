@@ -6,7 +6,7 @@ use guildhall_trunk::{Change, Ending};
 use parking_lot::Mutex;
 
 use super::Hub;
-use crate::source::Backfill;
+use crate::Backfill;
 use crate::subscriber::Subscriber;
 use crate::{Access, Fanout, Feed, Publisher, Relay, Wakes};
 

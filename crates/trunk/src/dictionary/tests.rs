@@ -8,6 +8,7 @@ use super::*;
 fn section(slots: Slots) -> Section {
     let (stream, signature) = (StreamId([7; 32]), Signature::ZERO);
     let batch = Batch {
+        tenure: 0,
         stream,
         start: 9,
         opening: None,

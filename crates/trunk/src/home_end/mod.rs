@@ -150,6 +150,9 @@ impl HomeEnd {
                 if let Some(trunk) =
                     self.trunk.as_mut().filter(|it| !is_chain || it.peer < self.siblings)
                 {
+                    if change == Change::Close {
+                        trunk.changes.retain(|it| (it.0, it.1) != (group, tenure));
+                    }
                     trunk.changes.push_back((group, tenure, change));
                 }
             }
