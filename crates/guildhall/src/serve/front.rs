@@ -31,8 +31,13 @@ pub async fn run(config: &Config, number: usize, key: &SecretKey, mut stop: Stop
     let front = Front::start(host, FrontConfig { hint, replicas, front: number, address });
     let (unloaded, certificate) = (Unloaded::default(), listeners.certificate.clone());
     let _port = port.map(|port| Task::spawn(port.of_front(front.clone(), unloaded.clone())));
-    let reloader =
-        Reloader { started: config.clone(), certificate, apply: Box::new(|_| ()), unloaded };
+    let reloader = Reloader {
+        started: config.clone(),
+        certificate,
+        origins: options.connections.origins(),
+        apply: Box::new(|_| ()),
+        unloaded,
+    };
     let _reloader = Task::spawn(reloader.run());
 
     let (passing, source) = (front.clone(), own.source_ip.as_ref().map(|ip| ip.0));

@@ -177,6 +177,7 @@ async fn start(
     let reloader = Reloader {
         started: config.clone(),
         certificate: bound.certificate.clone(),
+        origins: options.connections.origins(),
         apply: Box::new(move |later| running.reload(server_config(later, index, key.clone()))),
         unloaded: opening.unloaded.clone(),
     };

@@ -31,6 +31,7 @@ pub struct Reloader {
     /// What it started on.
     pub started: Config,
     pub certificate: Option<WebCertificate>,
+    pub origins: guildhall_host::Origins,
     /// Takes what may change.
     pub apply: Box<dyn Fn(&Config) + Send + Sync>,
     pub unloaded: Unloaded,
@@ -84,6 +85,7 @@ impl Reloader {
     fn read_config(&self) -> Outcome {
         let later = Config::load(&self.started.path)?;
         let taken = self.started.reloaded(&later);
+        self.origins.set_quotas(taken.quotas.of_addresses());
         (self.apply)(&taken);
         match taken == later {
             true => Ok(()),

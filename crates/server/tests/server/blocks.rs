@@ -129,3 +129,19 @@ fn a_token_admits_no_more_than_its_uses_at_once_and_nobody_once_it_has_expired()
         assert!(matches!(late, Err(Error::Declined { problem: Problem::BadToken, .. })));
     });
 }
+
+#[test]
+fn a_full_server_still_deletes_the_group_that_has_filled_it() {
+    run(async {
+        let scene = crate::stage::scene_on_disks_of(4).await;
+        while scene.owner.send_text(scene.stream, &"x".repeat(30_000)).await.is_ok() {}
+        assert!(scene.first.statuses().iter().any(|it| it.disk.is_full));
+        let server = scene.first.server(0);
+        let admin = server.admin().await.unwrap();
+        admin.block_group("Guild", Some(String::new())).await.unwrap();
+        admin.delete_group("Guild", false).await.unwrap();
+        sleep(seconds(60)).await;
+        assert_eq!(scene.first.files_with(&[b'x'; 100]), []);
+        crate::growth::other_group(&scene).await;
+    });
+}

@@ -10,7 +10,7 @@ use guildhall_testhost::World;
 use crate::full_disks::is_full;
 use crate::harness::*;
 use crate::many_circles::make;
-use crate::quotas::{quota_met, scene_with_quotas};
+use crate::quotas::quota_met;
 
 const MIB: u64 = 1 << 20;
 
@@ -319,7 +319,7 @@ fn the_room_that_is_left_does_not_tell_of_fewer_circles_than_it_varies_by() {
 fn the_room_that_is_left_does_not_tell_how_many_circles_are_hidden() {
     let ends = [0, 3, 20].map(|hidden| {
         run(async move {
-            let scene = scene_with_quotas(hidden).await;
+            let scene = Scene::with_quotas(hidden).await;
             shrink(&scene.first, 2 * MIB).await;
             for _ in 0..hidden {
                 scene.member().await.group.create_circle("hidden", Policy::Full).await.unwrap();

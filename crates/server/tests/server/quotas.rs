@@ -1,24 +1,14 @@
 //! The members' quotas, at their defaults.
 
 use futures::future::join_all;
-use guildhall_protocol::{Addressed, Content, Frame, Policy, Problem, Quota, Role, Rule};
-use guildhall_server::Config;
-use guildhall_testhost::World;
+use guildhall_protocol::{Addressed, Content, Frame, Problem, Quota, Role, Rule};
 
 use crate::growth::circles;
 use crate::harness::*;
 
-pub async fn scene_with_quotas(seed: u64) -> Scene {
-    let world = World::new(seed);
-    world.set_delay(ms(1), ms(2));
-    let config = Config { quotas: <_>::default(), ..config("first", 3) };
-    let first = Site::new(&world, config, false).await;
-    Scene::on(world, first, Policy::Full).await
-}
-
 /// A group so large that a newcomer has the least quota.
 async fn large_scene() -> Scene {
-    let scene = scene_with_quotas(1).await;
+    let scene = Scene::with_quotas(1).await;
     join_all((0..2048).map(|_| scene.member())).await;
     scene
 }
@@ -66,6 +56,12 @@ fn a_newcomer_to_a_large_group_has_little_until_a_day_has_passed_or_they_moderat
         sleep(seconds(1)).await;
         assert_eq!(quota_met(&scene, 0, circles(&wire, &bot, 200)).await, None);
         assert_eq!(flood(&scene, &bot, 0).await, 100);
+
+        scene.first.crash_all();
+        sleep(24 * HOUR).await;
+        scene.first.start_all().await;
+        scene.say("a day has passed").await;
+        assert_eq!(flood(&scene, &raider, 0).await, 100);
     });
 }
 
@@ -87,7 +83,7 @@ fn a_refused_entry_counts_once_however_often_it_is_sent() {
 #[test]
 fn a_bot_that_comes_to_a_small_group_works_at_once() {
     run(async {
-        let scene = scene_with_quotas(1).await;
+        let scene = Scene::with_quotas(1).await;
         let bot = scene.member().await;
         let sent =
             join_all((0..10_000).map(|_| bot.group.send_text(scene.stream, "a result"))).await;

@@ -49,9 +49,23 @@ impl Scene {
     }
 
     pub async fn seeded(seed: u64, history: Policy) -> Self {
+        Self::configured(seed, config("first", 3), history).await
+    }
+
+    /// On a server with the default quotas, which others have none of.
+    pub async fn with_quotas(seed: u64) -> Self {
+        Self::configured(
+            seed,
+            Config { quotas: <_>::default(), ..config("first", 3) },
+            Policy::Full,
+        )
+        .await
+    }
+
+    async fn configured(seed: u64, config: Config, history: Policy) -> Self {
         let world = World::new(seed);
         world.set_delay(ms(1), ms(2));
-        let first = Site::new(&world, config("first", 3), false).await;
+        let first = Site::new(&world, config, false).await;
         Self::on(world, first, history).await
     }
 
