@@ -18,6 +18,8 @@ export {
 } from "./client/errors.js";
 export type { Group } from "./client/group.js";
 export { HandoffFailed, HandoffUnknown } from "./client/handoff.js";
+export type { Unread } from "./client/inbox/counter.js";
+export type { Inbox } from "./client/inbox/inbox.js";
 export type { Lost } from "./client/losses.js";
 export { clearRaid, purgeAuthors, type Raid, raiders, retractAll } from "./client/moderation.js";
 export { ChainFull } from "./client/orders.js";

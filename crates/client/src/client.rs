@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use guildhall_flow::backoff_limit;
 use guildhall_host::{Clock, Host, Net, Random};
 use guildhall_link::Link;
 use guildhall_protocol::verify::{AuthorCheck, CheckAll};
@@ -11,12 +12,14 @@ use guildhall_protocol::{
     Addressed, Card, Charter, Hint, Keyring, Profile, PublicKey, SecretKey, Signed,
 };
 use parking_lot::{Mutex, MutexGuard};
+use tokio::time::{Sleep, sleep};
 
 use crate::dispatcher::Dispatcher;
 use crate::join_log::JoinLog;
 
 /// Links that a client remembers the health of.
 const LINKS_MAX: usize = 256;
+const PAUSE_MAX: Duration = Duration::from_secs(30);
 
 /// What a client needs of its machine.
 #[allow(missing_docs)]
@@ -220,6 +223,15 @@ impl Client {
     /// The bytes a second that the user's own link has shown, if it is slow enough to tell.
     pub(crate) fn pace(&self) -> Option<u64> {
         self.0.home.iter().chain(&*self.0.links.lock()).filter_map(|link| link.pace()).min()
+    }
+
+    /// The wait of work that is tried without end, after `failures` in a row.
+    pub(crate) fn pause(&self, failures: u32) -> Sleep {
+        sleep(if failures == 0 {
+            Duration::ZERO
+        } else {
+            self.jitter(backoff_limit(failures, PAUSE_MAX))
+        })
     }
 
     /// A random time up to `most`.

@@ -22,6 +22,7 @@ enum Move {
 }
 
 /// A move of the session's cursor, for the group's to follow.
+#[derive(Clone, Copy)]
 struct Step {
     stream: StreamId,
     before: Progress,
@@ -33,7 +34,7 @@ struct Step {
 pub(crate) struct Delivery {
     group: Group,
     pub mode: TailMode,
-    selection: Selection,
+    pub selection: Selection,
     events: VecDeque<(Event, Option<(StreamId, Move)>)>,
     /// One for each event that has been taken and not confirmed.
     unconfirmed: VecDeque<Option<Step>>,
@@ -191,7 +192,10 @@ impl Delivery {
                     let undue = commits.extract_if(.., |it| {
                         !before.delivers(after, it.position(), is_counted(it))
                     });
-                    notices.extend(undue.filter(|it| !is_counted(it)));
+                    let is_told = |it: &Commit| {
+                        !it.is_skippable() || it.entry().and_then(Entry::shuts_out).is_some()
+                    };
+                    notices.extend(undue.filter(|it| !is_counted(it) && is_told(it)));
                     Progress::At(after)
                 }
                 (Move::Pass(..), _) => unreachable!("only commits are passed"),
@@ -206,6 +210,13 @@ impl Delivery {
     /// Has the group's cursors pass the oldest event that they have not. Says whether there was one.
     pub fn confirm(&mut self) -> bool {
         self.unconfirmed.pop_front().map(|step| step.map(|step| self.keep(step))).is_some()
+    }
+
+    /// The same for only the part of that event which lies before `position`.
+    pub fn confirm_before(&mut self, position: u64) {
+        if let Some(&Some(step)) = self.unconfirmed.front() {
+            self.keep(Step { after: step.after.capped(position), ..step });
+        }
     }
 
     fn step(&mut self, stream: StreamId, after: Progress) -> Step {

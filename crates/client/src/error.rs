@@ -11,6 +11,7 @@ use guildhall_protocol::{
 };
 
 use crate::CallError;
+use crate::outgoing::{OUTBOX_ITEMS_MAX, Status};
 use crate::router::Failure;
 
 /// Why an operation ended without its result. Each message ends with the next step.
@@ -110,6 +111,18 @@ pub enum Error {
     /// The keys that the client has do not allow it.
     #[error(transparent)]
     Keys(#[from] guildhall_protocol::KeyError),
+    /// The group's [`crate::Store`] could not be read or written.
+    #[error("{0}")]
+    Storage(String),
+    /// Nothing was added.
+    #[error("{OUTBOX_ITEMS_MAX} entries are waiting in the outbox already; wait, or discard some")]
+    OutboxFull,
+    /// The outbox takes nothing that takes a turn or tightens history.
+    #[error("that content is signed for the stream as it is now; write it directly")]
+    CannotWait,
+    /// The outbox has given an item up. An id that it does not have counts as discarded.
+    #[error("the outbox could not send it ({0:?}); retry or discard it")]
+    NotSent(Status),
     /// An audit starts at position 0, which the user may not read.
     #[error("your history starts at position {floor}; an audit needs a member who can read it all")]
     HistoryHidden { floor: u64 },

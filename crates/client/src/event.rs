@@ -21,12 +21,20 @@ pub enum Event {
         head: Head,
         /// The commits.
         commits: Vec<Commit>,
-        /// In a light session, the changes of settings and the user's own comings and goings that
+        /// In a light session, the changes of settings and the user's removal that
         /// follow a skip. They are not in `commits`, since a later full session delivers them in
         /// their turn.
         notices: Vec<Commit>,
         /// How they came.
         origin: Origin,
+    },
+    /// With [`newest_first`](crate::Selection::newest_first), the last messages of a long gap, ahead
+    /// of it. They move no cursor, and come again as [`Event::Commits`] in their turn.
+    Newest {
+        /// The stream.
+        stream: StreamId,
+        /// The messages, with the purges and changes of settings among them.
+        commits: Vec<Commit>,
     },
     /// Everything up to the last snapshot's heads has been delivered.
     CaughtUp,

@@ -1,17 +1,19 @@
 //! One user's knowledge of one group.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::future::RemoteHandle;
 use guildhall_host::{Lane, Route};
 use guildhall_protocol::limits::{HINTS_MAX, PAGE_SLOTS_MAX};
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
-    Attestation, Card, Chain, GroupId, Hash, Hint, InviteLink, Lookup, PublicKey, Relayed, Request,
-    Signed, Statement, StreamId, Tenure, Time,
+    Attestation, Card, Chain, GroupId, Hash, Hint, InviteLink, Lookup, Markers, PublicKey, Relayed,
+    Request, Signed, Statement, StreamId, Tenure, Time,
 };
 use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
 use crate::asked::AskedSources;
@@ -19,12 +21,14 @@ use crate::cursor::Cursors;
 use crate::directory::Directory;
 use crate::heads::Heads;
 use crate::losses::Losses;
-use crate::outbox::Outbox;
+use crate::outgoing::Items;
 use crate::progress::{Cursor, Progress};
+use crate::queue::Queue;
 use crate::router::{Event, Id, Way};
+use crate::store::Kept;
 use crate::time::AuthorityTime;
 use crate::turns::Turns;
-use crate::{Client, Fault, GroupState, Incident, Link};
+use crate::{Client, Error, Fault, GroupState, Incident, Link};
 
 /// Incidents kept until they are taken. The oldest make way.
 const INCIDENTS_MAX: usize = 32;
@@ -71,6 +75,13 @@ impl Reports {
     }
 }
 
+/// What an outbox's task and its users tell each other.
+#[derive(Default)]
+pub(crate) struct Sending {
+    pub wake: Notify,
+    pub problem: watch::Sender<Option<Error>>,
+}
+
 pub(crate) struct Knowledge {
     pub directory: Directory,
     pub sources: AskedSources,
@@ -84,8 +95,13 @@ pub(crate) struct Knowledge {
     /// How often the chain has crossed a loss in this run.
     pub breaks: u64,
     pub counts: Counts,
-    /// The user's own writes, by stream.
-    pub outboxes: BTreeMap<StreamId, Arc<Mutex<Outbox>>>,
+    /// The user's own writes that have no verdict yet.
+    pub writes: Weak<Mutex<Queue>>,
+    pub outbox: Items,
+    /// With the outbox's task, once it is in use.
+    pub sending: Option<(Arc<Sending>, RemoteHandle<()>)>,
+    pub markers: Markers,
+    pub kept: Option<Arc<Kept>>,
     /// What the router's errands have met since a request was last answered.
     pub reports: Reports,
     /// Each source of the last round that had a chain, with its number of records.
@@ -121,9 +137,11 @@ impl Group {
     pub(crate) fn new(client: Client, state: GroupState) -> Self {
         let GroupState { id, least_tenure, chain, card, hints, heads, cursors, losses, .. } = state;
         let chain = chain.filter(|chain| chain.group() == id);
+        let mut sources = AskedSources::default();
+        sources.silences = state.silences;
         let knowledge = Mutex::new(Knowledge {
             directory: Directory::new(chain, least_tenure, card, hints),
-            sources: AskedSources::default(),
+            sources,
             heads: heads.into(),
             cursors,
             clearings: 0,
@@ -131,7 +149,11 @@ impl Group {
             losses,
             breaks: 0,
             counts: Counts::default(),
-            outboxes: BTreeMap::new(),
+            writes: Weak::new(),
+            outbox: state.outbox,
+            sending: None,
+            markers: state.markers,
+            kept: None,
             reports: Reports::default(),
             shown: Vec::new(),
             challenge: None,
@@ -178,7 +200,9 @@ impl Group {
 
     /// What to store, for [`Client::restore`].
     pub fn state(&self) -> GroupState {
-        let Knowledge { directory, heads, cursors, rewinds, losses, .. } = &mut *self.knowledge();
+        let Knowledge {
+            directory, heads, cursors, rewinds, losses, outbox, markers, sources, ..
+        } = &mut *self.knowledge();
         directory.share_card(self.client());
         GroupState {
             id: self.id(),
@@ -189,6 +213,9 @@ impl Group {
             heads: heads.store(),
             cursors: cursors.clone(),
             losses: losses.clone(),
+            outbox: outbox.clone(),
+            markers: markers.clone(),
+            silences: sources.silences.clone(),
             rewinds: rewinds.clone(),
         }
     }

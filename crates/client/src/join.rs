@@ -83,6 +83,7 @@ impl Group {
     /// The current state of all the user's streams, with no commits.
     pub async fn snapshot(&self) -> Result<VerifiedSnapshot, Error> {
         let (snapshot, _) = Opener::bare().snapshot(self).await?;
+        self.hasten_outbox();
         if snapshot.streams().is_empty() { Err(Error::NotMember) } else { Ok(snapshot) }
     }
 

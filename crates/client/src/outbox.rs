@@ -1,273 +1,153 @@
-//! Entries that wait for their verdicts, and which of them the next request carries.
+//! Writes that the library sees through by itself, each under an id of the application's.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+use std::sync::Arc;
 
-use guildhall_host::Route;
-use guildhall_protocol::limits::{ENTRIES_MAX, MESSAGE_BYTES_MAX};
-use guildhall_protocol::verify::Receipt;
-use guildhall_protocol::{Addressed, Content, Refusal, encode};
-use tokio::sync::{oneshot, watch};
-use tokio::time::Instant;
+use bytes::Bytes;
+use guildhall_protocol::{Content, Policy, Profile, Refusal, StreamId};
 
-use crate::error::{Error, refused};
+use crate::courier::Courier;
+use crate::group::{Sending, WeakGroup};
+use crate::outgoing::{Outgoing, Status, UNSIGNED};
+use crate::parallel::spawn;
+use crate::{Error, Group};
 
-/// Requests under way. When all are full they hold what a server admits for one stream, so one
-/// writer alone is never told to wait.
-const REQUESTS_MAX: usize = 16;
-/// The bytes under way at first, and at least. A link of 150 kbit/s needs 3.5 s for them.
-const WINDOW_MIN: usize = 64 << 10;
-const _: () = assert!(WINDOW_MIN > MESSAGE_BYTES_MAX + OVERHEAD_BYTES);
-/// Later they are what the link has been seen to carry in this long.
-const WINDOW_TIME: Duration = Duration::from_secs(2);
-/// More than a message's entry takes beside its body, and than a request beside its entries.
-const OVERHEAD_BYTES: usize = 256;
+const ID_BYTES_MAX: usize = 256;
 
-pub(crate) type Verdict = Result<Receipt, Error>;
+/// Lands each item once, and those of one stream in order. With a [`Store`](crate::Store) that holds
+/// across restarts too. It works until the group is dropped.
+#[derive(Clone)]
+pub struct Outbox(Group);
 
-/// Whether a request's entries must be committed in their order.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Order {
-    Any,
-    /// A relay gets them [sealed](guildhall_protocol::Submit::sealed), so perhaps only the first gets a verdict.
-    Kept,
-}
+impl Group {
+    /// The group's outbox. One that was restored sends nothing until this is called, or
+    /// [`Client::open`](crate::Client::open): a mere copy does not share the original's store.
+    pub fn outbox(&self) -> Outbox {
+        let outbox = Outbox(self.clone());
+        outbox.sending();
+        outbox
+    }
 
-/// Whose entry it is.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Signer {
-    /// The caller has it, and may have sent it before.
-    Caller,
-    /// Until it leaves, nobody else has it, so it may be signed anew.
-    Library,
-}
-
-/// In an ordered outbox each request first repeats the earlier entries that have no verdict yet.
-/// An entry commits only once, so whichever request arrives first, they commit in order.
-pub(crate) struct Outbox {
-    pub order: Order,
-    /// Both by the order of the calls.
-    unsent: BTreeMap<u64, Queued>,
-    sent: BTreeMap<u64, Queued>,
-    last_place: u64,
-    /// Each by its name, with how many of the entries that it was the first to carry still wait.
-    requests: BTreeMap<u64, (usize, oneshot::Sender<()>)>,
-    bytes_under_way: usize,
-    bytes_answered: u64,
-    window: usize,
-    /// A task is about to take the next batch.
-    pub is_scheduled: bool,
-    /// Why the last request failed, unless one has been answered since.
-    pub failure: watch::Sender<Option<Error>>,
-}
-
-struct Queued {
-    /// `None` while it is being signed.
-    entry: Option<Addressed>,
-    signer: Signer,
-    verdict: oneshot::Sender<Verdict>,
-    /// The request whose failure is its own.
-    request: u64,
-    /// Other requests have carried it too.
-    is_repeated: bool,
-    /// It may have failed for the sake of others.
-    goes_alone: bool,
-    /// Dropped with it.
-    watchers: Vec<oneshot::Sender<()>>,
-}
-
-/// What one request carries.
-pub(crate) struct Batch {
-    name: u64,
-    places: Vec<u64>,
-    bytes: usize,
-    /// When it left, and how many bytes had been answered by then.
-    began: (Instant, u64),
-    /// Ends once nobody waits for it.
-    pub abandoned: oneshot::Receiver<()>,
-}
-
-fn size_bytes(entry: &Addressed) -> usize {
-    match &entry.entry.content {
-        Content::Message { body, .. } => body.len() + OVERHEAD_BYTES,
-        _ => encode(entry).len(),
+    /// Has an outbox that is in use try at once.
+    pub(crate) fn hasten_outbox(&self) {
+        self.knowledge().sending.iter().for_each(|(it, _)| it.wake.notify_one());
     }
 }
 
 impl Outbox {
-    pub fn new(order: Order) -> Self {
-        Self {
-            order,
-            unsent: BTreeMap::new(),
-            sent: BTreeMap::new(),
-            last_place: 0,
-            requests: BTreeMap::new(),
-            bytes_under_way: 0,
-            bytes_answered: 0,
-            window: WINDOW_MIN,
-            is_scheduled: false,
-            failure: watch::Sender::new(None),
+    /// Returns once it is stored, which needs no server. If `id` is one of the last
+    /// [1,024](crate::OUTBOX_ITEMS_MAX), nothing is added. An id has at most 256 bytes.
+    pub async fn add(&self, id: &str, stream: StreamId, content: Content) -> Result<(), Error> {
+        content.check_size()?;
+        if id.len() > ID_BYTES_MAX {
+            return Err(Refusal::TooLarge.into());
+        } else if content.takes_turn() || content.tightens_history() {
+            return Err(Error::CannotWait);
         }
-    }
-
-    /// A place behind all others. Nothing behind it leaves until it is filled or withdrawn.
-    pub fn reserve(&mut self, signer: Signer) -> (u64, oneshot::Receiver<Verdict>) {
-        let (verdict, receiver) = oneshot::channel();
-        self.last_place += 1;
-        let (entry, request, is_repeated, goes_alone, watchers) = Default::default();
-        let queued = Queued { entry, signer, verdict, request, is_repeated, goes_alone, watchers };
-        self.unsent.insert(self.last_place, queued);
-        (self.last_place, receiver)
-    }
-
-    /// Fails once the last place is left, or at once if there is none.
-    pub fn watch_last(&mut self) -> oneshot::Receiver<()> {
-        let (watcher, left) = oneshot::channel();
-        let lasts = [self.unsent.last_entry(), self.sent.last_entry()].into_iter().flatten();
-        if let Some(last) = lasts.max_by_key(|last| *last.key()) {
-            last.into_mut().watchers.push(watcher);
-        }
-        left
-    }
-
-    pub fn fill(&mut self, place: u64, entry: Addressed) {
-        self.unsent.entry(place).and_modify(|queued| queued.entry = Some(entry));
-    }
-
-    pub fn withdraw(&mut self, place: u64) {
-        self.remove(place);
-    }
-
-    /// Ends the wait of one entry that has no verdict.
-    pub fn give_up(&mut self, place: u64, cause: Error) {
-        self.fail(place, cause, self.sent.contains_key(&place));
-    }
-
-    pub fn may_send(&self) -> bool {
-        let first = self.unsent.values().next().and_then(|queued| queued.entry.as_ref());
-        first.is_some_and(|entry| {
-            self.requests.len() < REQUESTS_MAX
-                && self.bytes_under_way + size_bytes(entry) <= self.window
-        })
-    }
-
-    /// `renew` sees each of the library's entries just before it first leaves.
-    pub fn take(&mut self, renew: impl Fn(&mut Addressed)) -> Option<(Batch, Vec<Addressed>)> {
-        let (&first, _) = self.unsent.first_key_value().filter(|_| self.may_send())?;
-        let is_ordered = self.order == Order::Kept;
-        let repeated = self.sent.range(..if is_ordered { first } else { 0 });
-        let room = (self.window - self.bytes_under_way)
-            .min(Route::Client.request_bytes_max() - 16 * OVERHEAD_BYTES);
-        let (mut places, mut bytes) = (Vec::new(), 0);
-        let overtaken = self.sent.range(first..).next().filter(|_| is_ordered);
-        let fresh = self.unsent.range(..overtaken.map_or(u64::MAX, |(place, _)| *place));
-        for (&place, queued) in repeated.chain(fresh).take(ENTRIES_MAX) {
-            let goes_alone = |place| self.unsent.get(place).is_some_and(|it| it.goes_alone);
-            let waits = places.first().is_some_and(|first| goes_alone(first) || goes_alone(&place));
-            let entry = queued.entry.as_ref().filter(|_| !waits);
-            let Some(entry) = entry.filter(|it| bytes + size_bytes(it) <= room) else { break };
-            bytes += size_bytes(entry);
-            places.push(place);
-        }
-        places.last().filter(|last| **last >= first)?;
-        self.last_place += 1;
-        let (name, mut own) = (self.last_place, 0);
-        for place in &places {
-            if let Some(mut queued) = self.unsent.remove(place) {
-                if queued.signer == Signer::Library && !queued.is_repeated {
-                    queued.entry.iter_mut().for_each(&renew);
-                }
-                self.sent.insert(*place, Queued { request: name, ..queued });
-                own += 1;
-            } else {
-                self.sent.entry(*place).and_modify(|queued| queued.is_repeated = true);
+        let draft = self.0.sign_until(stream, content, UNSIGNED, None);
+        let author_hash = draft.entry.hashes(self.0.id(), stream).author;
+        {
+            let items = &mut self.0.knowledge().outbox;
+            if items.get(id).is_none() && !items.add(id, draft, author_hash) {
+                return Err(Error::OutboxFull);
             }
         }
-        let entries = places.iter().filter_map(|place| self.sent[place].entry.clone()).collect();
-        let (wanted, abandoned) = oneshot::channel();
-        self.requests.insert(name, (own, wanted));
-        self.bytes_under_way += bytes;
-        let began = (Instant::now(), self.bytes_answered);
-        Some((Batch { name, places, bytes, began, abandoned }, entries))
+        self.changed().await
     }
 
-    pub fn answered<'a>(
-        &mut self,
-        batch: &Batch,
-        verdicts: impl Iterator<Item = (Result<Receipt, Refusal>, &'a Addressed)>,
-    ) {
-        for (place, (result, entry)) in batch.places.iter().zip(verdicts) {
-            if let Some(queued) = self.remove(*place) {
-                let _ = queued.verdict.send(result.map_err(|refusal| refused(entry, refusal)));
+    /// [Adds](Self::add) a message of type `text/plain`.
+    pub async fn add_text(&self, id: &str, stream: StreamId, text: &str) -> Result<(), Error> {
+        let body = Bytes::copy_from_slice(text.as_bytes());
+        self.add(id, stream, Content::Message { content_type: "text/plain".into(), body }).await
+    }
+
+    /// Creates one circle for `id`, however often this is called, and waits for its stream.
+    pub async fn create_circle(
+        &self,
+        id: &str,
+        name: &str,
+        history: Policy,
+    ) -> Result<StreamId, Error> {
+        let content = Content::Create { name: name.into(), history, profile: Profile::default() };
+        self.add(id, StreamId::ZERO, content).await?;
+        Ok(self.landed(id).await?.stream)
+    }
+
+    /// Waits until the item is sent, through any outage. Fails with [`Error::NotSent`].
+    pub async fn landed(&self, id: &str) -> Result<Arc<Outgoing>, Error> {
+        let mut rounds = self.sending().problem.subscribe();
+        let is_settled = |_: &_| self.get(id).is_none_or(|it| it.status != Status::Waiting);
+        let _ = rounds.wait_for(is_settled).await;
+        match self.get(id) {
+            Some(item) if matches!(item.status, Status::Sent { .. }) => Ok(item),
+            item => Err(Error::NotSent(item.map_or(Status::Discarded, |it| it.status))),
+        }
+    }
+
+    /// The item with this id.
+    pub fn get(&self, id: &str) -> Option<Arc<Outgoing>> {
+        self.0.knowledge().outbox.get(id).cloned()
+    }
+
+    /// All but the discarded ones, oldest first.
+    pub fn items(&self) -> Vec<Arc<Outgoing>> {
+        let items = &self.0.knowledge().outbox;
+        items.all().iter().filter(|it| it.status != Status::Discarded).cloned().collect()
+    }
+
+    /// What the last try met, if it failed. It is also marked as changed whenever the items may have.
+    pub fn problem(&self) -> tokio::sync::watch::Receiver<Option<Error>> {
+        self.sending().problem.subscribe()
+    }
+
+    /// Has an item that was refused or is unknown wait again. The latter may then be there twice.
+    pub async fn retry(&self, id: &str) -> Result<(), Error> {
+        let item = self.get(id).filter(|it| it.content().is_some() && it.status != Status::Waiting);
+        item.inspect(|it| self.0.knowledge().outbox.change(it, |it| it.status = Status::Waiting));
+        self.changed().await
+    }
+
+    /// Stops sending an item. Its id stays used. If it has left already, it may land for two minutes more.
+    pub async fn discard(&self, id: &str) -> Result<(), Error> {
+        {
+            let items = &mut self.0.knowledge().outbox;
+            if let Some(item) = items.get(id).cloned() {
+                items.change(&item, |it| (it.status, it.addressed) = (Status::Discarded, None));
             }
         }
-        self.own_places(batch).into_iter().for_each(|place| self.take_back(place, false));
-        self.bytes_answered += batch.bytes as u64;
-        let (took, bytes) = (batch.began.0.elapsed(), self.bytes_answered - batch.began.1);
-        let carried = (u128::from(bytes) * WINDOW_TIME.as_micros() / took.as_micros().max(1))
-            .min((REQUESTS_MAX * Route::Client.request_bytes_max()) as u128);
-        // A quick answer to little says nothing against what the link has carried before.
-        let least = if took < WINDOW_TIME { self.window } else { WINDOW_MIN };
-        self.window = least.max(carried as usize);
-        self.failure.send_if_modified(|failure| failure.take().is_some());
+        self.changed().await
     }
 
-    pub fn failed(&mut self, batch: &Batch, error: Error) {
-        let (cause, may_have_arrived) = match error {
-            Error::OutcomeUnknown { cause, .. } => (*cause, true),
-            error => (error, false),
+    async fn changed(&self) -> Result<(), Error> {
+        self.sending().problem.send_modify(|_| {});
+        self.0.hasten_outbox();
+        self.0.persist_aside().await
+    }
+
+    fn sending(&self) -> Arc<Sending> {
+        let start = || {
+            let sending = Arc::<Sending>::default();
+            (sending.clone(), spawn(run(self.0.downgrade(), sending)))
         };
-        // A full server, say, turns a message away and with it the purge that came behind.
-        let is_for_others =
-            matches!(cause, Error::Full { .. } | Error::OverQuota { .. } | Error::Declined { .. })
-                && batch.places.len() > 1
-                && self.order == Order::Kept;
-        for place in self.own_places(batch) {
-            match is_for_others {
-                true => self.take_back(place, true),
-                false => self.fail(place, cause.clone(), may_have_arrived),
-            }
+        self.0.knowledge().sending.get_or_insert_with(start).0.clone()
+    }
+}
+
+async fn run(group: WeakGroup, sending: Arc<Sending>) {
+    let mut failures = 0;
+    while let Some(group) = group.upgrade() {
+        let courier = Courier(&group);
+        let before = courier.work();
+        if before > 0 {
+            sending.problem.send_replace(courier.round().await.err());
         }
-        self.window = WINDOW_MIN;
-        self.failure.send_replace(Some(cause).filter(Error::is_passing));
-    }
-
-    /// Every batch ends so, whatever became of it.
-    pub fn end(&mut self, batch: Batch) {
-        self.requests.remove(&batch.name);
-        self.bytes_under_way -= batch.bytes;
-    }
-
-    /// Of the entries that still wait for `batch`, and for no other request.
-    fn own_places(&self, batch: &Batch) -> Vec<u64> {
-        let is_own = |place: &u64| self.sent.get(place).is_some_and(|it| it.request == batch.name);
-        batch.places.iter().copied().filter(is_own).collect()
-    }
-
-    /// Has an entry that was sent wait for another request.
-    fn take_back(&mut self, place: u64, goes_alone: bool) {
-        if let Some(queued) = self.sent.remove(&place) {
-            self.unsent.insert(place, Queued { is_repeated: true, goes_alone, ..queued });
+        let left = courier.work();
+        failures = if left < before.max(1) { 0 } else { failures + 1 };
+        let pause = group.client().pause(failures);
+        drop(group);
+        tokio::select! {
+            biased;
+            () = sending.wake.notified() => {}
+            () = pause, if left > 0 => {}
         }
-    }
-
-    fn fail(&mut self, place: u64, cause: Error, may_have_arrived: bool) {
-        let Some(Queued { entry, verdict, is_repeated, .. }) = self.remove(place) else { return };
-        let is_unknown = (may_have_arrived || is_repeated) && !matches!(cause, Error::Forked(_));
-        let _ = verdict.send(Err(match is_unknown {
-            true => Error::OutcomeUnknown { entries: Vec::from_iter(entry), cause: cause.into() },
-            false => cause,
-        }));
-    }
-
-    fn remove(&mut self, place: u64) -> Option<Queued> {
-        let Some(queued) = self.sent.remove(&place) else { return self.unsent.remove(&place) };
-        if let Some((waiting, _)) = self.requests.get_mut(&queued.request) {
-            *waiting -= 1;
-            if *waiting == 0 {
-                self.requests.remove(&queued.request);
-            }
-        }
-        Some(queued)
     }
 }

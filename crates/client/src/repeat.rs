@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
 use guildhall_protocol::verify::Receipt;
-use guildhall_protocol::{Addressed, Chain, Content, NO_TURN, Positions, Refusal, StreamId, Time};
+use guildhall_protocol::{
+    Addressed, Chain, Content, Entry, Hash, NO_TURN, Positions, Refusal, StreamId, Time,
+};
 
 use crate::losses::{Losses, Own, Place};
 use crate::{Direction, Error, Group};
@@ -20,6 +22,12 @@ pub struct Lost {
     pub addressed: Arc<Addressed>,
     /// If not, it is later than the copy, and its stream has not been shown since or cannot be read.
     pub is_certain: bool,
+}
+
+impl Lost {
+    pub(crate) fn author_hash(&self) -> Hash {
+        Entry::author_hash(self.addressed.entry.author, self.addressed.entry.salt_hash())
+    }
 }
 
 impl Losses {
@@ -44,7 +52,17 @@ impl Group {
     /// Those of the user's last 256 commits, within 64 KiB, that are lost as far as this client has
     /// heard. They come in the order to [repeat](Self::repeat) them in: messages last, so that bans
     /// and purges close their doors first. All else keeps its order, since one may undo another.
+    /// The outbox repeats its own, so those are left out.
     pub fn lost(&self) -> Vec<Lost> {
+        let (mut lost, knowledge) = (self.all_lost(), self.knowledge());
+        lost.retain(|lost| {
+            let hash = lost.author_hash();
+            knowledge.outbox.all().iter().all(|it| it.author_hash != hash)
+        });
+        lost
+    }
+
+    pub(crate) fn all_lost(&self) -> Vec<Lost> {
         let knowledge = self.knowledge();
         let (losses, Some(chain)) = (&knowledge.losses, &knowledge.directory.chain) else {
             return Vec::new();

@@ -13,6 +13,9 @@ pub struct Selection {
     /// Has a session with no tail read as [`guildhall_protocol::TailMode::Messages`] does. A later
     /// full session delivers the comings and goings in its gaps.
     pub skips_movements: bool,
+    /// Shows so many of the last messages of each long gap as [`Event::Newest`](crate::Event::Newest),
+    /// before it is filled. It costs one request for each.
+    pub newest_first: Option<u32>,
 }
 
 impl Selection {

@@ -20,7 +20,7 @@ use crate::router::Way;
 use crate::spot_check::SpotChecks;
 use crate::start::Admission;
 use crate::tail::{End, News, Tail};
-use crate::{Cursor, Error, Event, Fault, Group, Incident, Origin};
+use crate::{Cursor, Error, Event, Fault, Group, Incident, Origin, newest};
 
 /// Notes when a wait for the tail ends, also one that the application cancels.
 struct Reading<'a>(&'a mut Instant);
@@ -44,6 +44,8 @@ pub struct Session {
     breaks: u64,
     /// Whether the last snapshot was given up, and no opening has brought another yet.
     is_outdated: bool,
+    /// The reading of the screens that go ahead of the gaps.
+    newest: Option<RemoteHandle<Result<Vec<Event>, Error>>>,
     gaps: Gaps,
     tail: Option<Tail>,
     /// Runs by itself, so that cancelling [`Session::next`] loses no progress, and no server is
@@ -83,6 +85,7 @@ impl Session {
             snapshot,
             cursors: delivery.starts(),
             delivery,
+            newest: None,
             gaps: Gaps::default(),
             opening: None,
             unread_since: now,
@@ -149,6 +152,13 @@ impl Session {
                 self.take_opened(opened?);
             } else if self.is_outdated || self.delivery.is_rewound() || self.has_crossed_loss() {
                 self.reopen();
+            } else if let Some(newest) = &mut self.newest {
+                let screens = newest.await;
+                (self.newest, self.is_outdated) = (None, screens.is_err());
+                match screens {
+                    Err(Error::Refused(Refusal::NoAccess)) => {}
+                    screens => screens?.into_iter().for_each(|it| self.delivery.tell(it)),
+                }
             } else if !self.gaps.is_empty() {
                 match self.gaps.next(&self.group).await {
                     Err(Error::Refused(Refusal::NoAccess)) => self.reopen(),
@@ -189,6 +199,10 @@ impl Session {
     /// Notes that the oldest event which was [taken](Session::take) and not confirmed is handled.
     pub fn confirm(&mut self) {
         self.delivery.confirm();
+    }
+
+    pub(crate) fn confirm_before(&mut self, position: u64) {
+        self.delivery.confirm_before(position);
     }
 
     /// How far this session has got in `stream`, with the events that are not confirmed.
@@ -263,6 +277,7 @@ impl Session {
         // It names every stream's head, so all gaps share one copy.
         let statement = LazyCell::new(|| Arc::new(snapshot.statement().clone()));
         self.delivery.tell(Event::Snapshot(snapshot.clone()));
+        let mut newest = Vec::new();
         for (stream, page) in snapshot.streams().iter().zip(pages) {
             let (id, head) = (stream.id(), stream.head());
             let start = |window: &Window| match window.skips() {
@@ -278,6 +293,12 @@ impl Session {
             self.absorb_stream(stream, page, before.remove(&id), screen, is_resumed);
             let next = index_of(self.cursors[&id]);
             if next <= head.position {
+                let start =
+                    self.delivery.cursor(id).map_or(0, |it| it.messages).max(self.cursors[&id]);
+                let window = |count| {
+                    (id, Window::MessagesBefore { start, end: stream.readable().end, count })
+                };
+                newest.extend(self.delivery.selection.newest_first.map(window));
                 let counted = (self.delivery.mode != TailMode::Full).then_some(counted);
                 self.gaps.add(
                     next,
@@ -286,6 +307,7 @@ impl Session {
                 );
             }
         }
+        self.newest = (!newest.is_empty()).then(|| spawn(newest::read(self.group.clone(), newest)));
         before.into_keys().for_each(|id| self.delivery.remove(id));
         if self.gaps.is_empty() {
             self.delivery.tell(Event::CaughtUp);

@@ -2,19 +2,23 @@
 
 mod form;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use guildhall_protocol::verify::check_statement;
-use guildhall_protocol::{Card, Chain, Contest, GroupId, Head, Hint, Signed, Statement, StreamId};
+use guildhall_protocol::{
+    Card, Chain, Contest, GroupId, Head, Hint, Markers, PublicKey, Signed, Statement, StreamId,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
 use crate::cursor::Cursors;
 use crate::heads::{Heads, SignedHead, StoredHeads};
 use crate::losses::Losses;
+use crate::outgoing::Items;
 use crate::progress::{Cursor, Progress};
+use crate::{Error, Silence};
 
-/// What to store of a group between runs: its chain, addresses, signed heads and read positions.
+/// What to store of a group between runs: its chain, addresses, signed heads, read positions and outbox.
 /// It holds no key, but does hold the user's own [last entries](crate::Group::lost). The chain is verified again when it is loaded.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(remote = "Self")]
@@ -29,6 +33,12 @@ pub struct GroupState {
     pub(crate) cursors: Cursors,
     #[serde(default)]
     pub(crate) losses: Losses,
+    #[serde(default)]
+    pub(crate) outbox: Items,
+    #[serde(default)]
+    pub(crate) markers: Markers,
+    #[serde(default)]
+    pub(crate) silences: BTreeMap<PublicKey, Silence>,
     /// Those of the [`crate::Group`] that this came from, which a merge must not undo.
     #[serde(skip)]
     pub(crate) rewinds: Vec<(StreamId, u64)>,
@@ -46,6 +56,9 @@ impl GroupState {
             heads,
             cursors,
             losses: Losses::default(),
+            outbox: Items::default(),
+            markers: Markers::default(),
+            silences: BTreeMap::new(),
             rewinds: Vec::new(),
         }
     }
@@ -103,6 +116,11 @@ impl GroupState {
         if other.id != self.id {
             return;
         }
+        self.outbox.merge(&other.outbox);
+        self.markers.merge(&other.markers);
+        if self.silences == base.silences {
+            self.silences.clone_from(&other.silences);
+        }
         let forks = |one: &Self, other: &Self| {
             one.chain.as_ref().zip(other.chain.as_ref()).is_some_and(|(a, b)| a.fork(b).is_some())
         };
@@ -112,6 +130,7 @@ impl GroupState {
             let has_changed = forks(base, &other) && !forks(base, self);
             if contest == Some(Contest::Wins) || has_changed && contest != Some(Contest::Loses) {
                 std::mem::swap(self, &mut other);
+                (self.outbox, self.markers) = (other.outbox, other.markers);
             }
             return self.losses.merge_own(other.losses.own, &base.losses);
         }

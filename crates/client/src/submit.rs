@@ -9,8 +9,8 @@ use guildhall_protocol::{Addressed, Frame, Header, PublicKey, Refusal, Relayed, 
 use crate::ask::unexpected;
 use crate::exchange::Exchange;
 use crate::losses::{Own, Place};
-use crate::outbox::Order;
 use crate::question::{Question, Routing, Setback};
+use crate::queue::Order;
 use crate::{Error, Group};
 
 /// Every copy that is sent holds the same entries.

@@ -9,7 +9,7 @@ use guildhall_protocol::{
 };
 
 use crate::ask::{CORRECTIONS_MAX, LIFETIME_S};
-use crate::outbox::Signer;
+use crate::queue::Signer;
 use crate::router::Event;
 use crate::{Error, Group, Unretractable, Writer};
 
@@ -68,13 +68,13 @@ impl Group {
     /// Submits one signed entry. The user's own take their place in the order of [`Group::write`].
     pub async fn commit(&self, entry: Addressed) -> Result<Receipt, Error> {
         match entry.entry.author == self.client().user() {
-            true => Writer::ordered(self, entry.stream).commit(entry).await,
+            true => Writer::ordered(self).commit(entry).await,
             false => Writer::new(self.clone()).commit(entry).await,
         }
     }
 
-    /// Signs and submits any content. The writes to one stream that get a receipt are committed in
-    /// the order in which they were first polled. Only through a home does each wait for the one before.
+    /// Signs and submits any content. The writes that get a receipt are committed in the order in
+    /// which they were first polled.
     pub async fn write(&self, stream: StreamId, content: Content) -> Result<Receipt, Error> {
         if !content.takes_turn() {
             return self.write_once_known(stream, async { Ok(content) }).await;
@@ -82,7 +82,7 @@ impl Group {
         let mut corrections = 0..CORRECTIONS_MAX;
         loop {
             // An earlier write may end the turn.
-            let (earlier, content) = (Writer::ordered(self, stream).earlier(), content.clone());
+            let (earlier, content) = (Writer::ordered(self).earlier(), content.clone());
             match self.write_once_known(stream, earlier.map(|()| Ok(content))).await {
                 // So may another device.
                 Err(Error::Refused(Refusal::WrongTurn(_))) if corrections.next().is_some() => {}
@@ -99,7 +99,7 @@ impl Group {
     ) -> Result<Receipt, Error> {
         let group = self.clone();
         let signing = async move { group.sign(stream, content.await?).await };
-        Writer::ordered(self, stream).commit_once_signed(signing, Signer::Library).await
+        Writer::ordered(self).commit_once_signed(signing, Signer::Library).await
     }
 
     /// Posts a message.

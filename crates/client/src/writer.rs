@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
+use guildhall_protocol::Addressed;
 use guildhall_protocol::verify::Receipt;
-use guildhall_protocol::{Addressed, StreamId};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use crate::outbox::{Order, Outbox, Signer};
 use crate::parallel::spawn;
+use crate::queue::{Order, Queue, Signer};
 use crate::{Error, Group};
 
 /// Submits signed entries of any authors to one group, batching those that wait. Clones share
@@ -17,15 +17,15 @@ use crate::{Error, Group};
 #[derive(Clone)]
 pub struct Writer {
     group: Group,
-    outbox: Arc<Mutex<Outbox>>,
+    queue: Arc<Mutex<Queue>>,
 }
 
-/// A place in the outbox, which is given up with the call.
+/// A place in the queue, which is given up with the call.
 struct Place<'a>(&'a Writer, u64);
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
-        self.0.change(|outbox| outbox.withdraw(self.1));
+        self.0.change(|queue| queue.withdraw(self.1));
     }
 }
 
@@ -33,21 +33,20 @@ impl Writer {
     /// A writer that goes the way `group` does. Through a home, every author must be registered
     /// there.
     pub fn new(group: Group) -> Self {
-        Self { group, outbox: Arc::new(Mutex::new(Outbox::new(Order::Any))) }
+        Self { group, queue: Arc::new(Mutex::new(Queue::new(Order::Any))) }
     }
 
-    /// The one that keeps the user's own writes to `stream` in order.
-    pub(crate) fn ordered(group: &Group, stream: StreamId) -> Self {
-        let outboxes = &mut group.knowledge().outboxes;
-        outboxes.retain(|id, outbox| *id == stream || Arc::strong_count(outbox) > 1);
-        let outbox =
-            outboxes.entry(stream).or_insert_with(|| Mutex::new(Outbox::new(Order::Kept)).into());
-        Self { group: group.clone(), outbox: outbox.clone() }
+    /// The one that keeps the user's own writes in order.
+    pub(crate) fn ordered(group: &Group) -> Self {
+        let writes = &mut group.knowledge().writes;
+        let queue = writes.upgrade().unwrap_or_else(|| Mutex::new(Queue::new(Order::Kept)).into());
+        *writes = Arc::downgrade(&queue);
+        Self { group: group.clone(), queue }
     }
 
     /// Ends when the last write that has a place now does.
     pub(crate) fn earlier(&self) -> impl Future<Output = ()> + use<> {
-        self.outbox.lock().watch_last().map(drop)
+        self.queue.lock().watch_last().map(drop)
     }
 
     /// As [`Group::commit`]. If this is cancelled, the entry may or may not be committed.
@@ -63,16 +62,16 @@ impl Writer {
         signing: impl Future<Output = Result<Addressed, Error>> + Send + 'static,
         signer: Signer,
     ) -> Result<Receipt, Error> {
-        let (place, mut verdict) = self.outbox.lock().reserve(signer);
+        let (place, mut verdict) = self.queue.lock().reserve(signer);
         let place = Place(self, place);
         let (writer, number) = (self.clone(), place.1);
         let mut filling = Box::pin(signing.map(move |signed| match signed {
             Ok(entry) => {
-                writer.change(|outbox| outbox.fill(number, entry));
+                writer.change(|queue| queue.fill(number, entry));
                 Ok(())
             }
             Err(error) => {
-                writer.change(|outbox| outbox.withdraw(number));
+                writer.change(|queue| queue.withdraw(number));
                 Err(error)
             }
         }));
@@ -84,14 +83,14 @@ impl Writer {
         // Waiting for the link is no failure, but waiting behind requests that fail is.
         let overdue = async {
             sleep(self.group.client().options().time_limit).await;
-            let mut failures = self.outbox.lock().failure.subscribe();
+            let mut failures = self.queue.lock().failure.subscribe();
             failures.wait_for(Option::is_some).await.ok().and_then(|failure| failure.clone())
         };
         let verdict = tokio::select! {
             biased;
             verdict = &mut verdict => verdict,
             Some(cause) = overdue => {
-                self.change(|outbox| outbox.give_up(place.1, cause));
+                self.change(|queue| queue.give_up(place.1, cause));
                 verdict.await
             }
         };
@@ -99,11 +98,11 @@ impl Writer {
     }
 
     /// The next request leaves from a task of its own, so that calls made at once share it.
-    fn change(&self, change: impl FnOnce(&mut Outbox)) {
+    fn change(&self, change: impl FnOnce(&mut Queue)) {
         let is_due = {
-            let outbox = &mut *self.outbox.lock();
-            change(outbox);
-            outbox.may_send() && !std::mem::replace(&mut outbox.is_scheduled, true)
+            let queue = &mut *self.queue.lock();
+            change(queue);
+            queue.may_send() && !std::mem::replace(&mut queue.is_scheduled, true)
         };
         if let (true, Ok(runtime)) = (is_due, tokio::runtime::Handle::try_current()) {
             runtime.spawn(self.clone().carry());
@@ -113,9 +112,9 @@ impl Writer {
     async fn carry(self) {
         let now = self.group.guess_time();
         let (taken, order) = {
-            let outbox = &mut *self.outbox.lock();
-            outbox.is_scheduled = false;
-            (outbox.take(|unsent| self.group.renew(unsent, now)), outbox.order)
+            let queue = &mut *self.queue.lock();
+            queue.is_scheduled = false;
+            (queue.take(|unsent| self.group.renew(unsent, now)), queue.order)
         };
         let Some((mut batch, entries)) = taken else { return };
         self.change(|_| {});
@@ -124,17 +123,17 @@ impl Writer {
             _ = &mut batch.abandoned => None,
             result = self.group.submit_keeping(entries, order) => Some(result),
         };
-        self.change(|outbox| {
+        self.change(|queue| {
             match result {
                 Some(Ok((verdicts, entries))) => {
                     let results = verdicts.results().iter().zip(&entries);
                     let verdicts = results.map(|(result, entry)| (*result, entry));
-                    outbox.answered(&batch, verdicts);
+                    queue.answered(&batch, verdicts);
                 }
-                Some(Err(error)) => outbox.failed(&batch, error),
+                Some(Err(error)) => queue.failed(&batch, error),
                 None => {}
             }
-            outbox.end(batch);
+            queue.end(batch);
         });
     }
 }

@@ -1,20 +1,18 @@
 //! One run's use of a profile: the client, the groups that it opened, and saving them again.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::sync::Arc;
 
-use guildhall_client::{
-    CallError, Client, Environment, Fault, Group, GroupState, Options, Silence,
-};
+use guildhall_client::{CallError, Client, Environment, Fault, Group, Options};
 use guildhall_host::{NetError, SystemClock, SystemRandom};
 use guildhall_net::{HttpNet, NetOptions};
 use guildhall_protocol::limits::ADDRESSES_MAX;
 use guildhall_protocol::verify::VerifiedSnapshot;
-use guildhall_protocol::{Card, Evidence, GroupId, Hint, Phrase, Problem, PublicKey};
+use guildhall_protocol::{Card, Evidence, GroupId, Hint, Phrase, Problem};
 use tokio::time::timeout;
 
 use crate::failure::{Failure, Kind, Outcome};
+use crate::group_file::GroupFile;
 use crate::joins::SavedJoins;
 use crate::keys::{SavedKeys, read_phrase};
 use crate::names::Search;
@@ -24,16 +22,13 @@ use crate::visit::{Place, Visit, check_name};
 
 struct Opened {
     group: Group,
-    /// Set once this run has seen it, with the size of the group-wide stream then.
-    name: Option<(String, u64)>,
-    /// The group's own state at the last load or save, if it has a file.
-    basis: Option<GroupState>,
+    file: GroupFile,
+    /// Whether that existed, or the group has been named since.
+    is_kept: bool,
     /// The authority's, at the last load or save.
     card: Option<Card>,
     /// Whether the card has been asked for since then.
     is_located: bool,
-    /// The group's, at the last load or save.
-    silences: BTreeMap<PublicKey, Silence>,
 }
 
 /// See the module.
@@ -180,11 +175,17 @@ impl Account {
         id: GroupId,
         fresh: impl FnOnce() -> Group,
     ) -> Outcome<Group> {
-        let (state, silences) = self.store.group(id)?.map(|it| (it.state, it.silences)).unzip();
-        let is_saved = state.is_some();
-        let group = state.map_or_else(fresh, |state| client.restore(state));
-        group.restore_silences(silences.unwrap_or_default());
-        self.opened.push(Opened::new(&group, is_saved));
+        let (saved, file) = (self.store.group(id)?, GroupFile::new(self.store.clone(), id));
+        let is_kept = saved.is_some();
+        let group = match saved {
+            Some(saved) => client.restore_from(file.clone(), saved.state),
+            None => {
+                let group = fresh();
+                group.keep_in(file.clone());
+                group
+            }
+        };
+        self.opened.push(Opened::new(&group, file, is_kept));
         Ok(group)
     }
 
@@ -202,8 +203,9 @@ impl Account {
         if let Some(saved) = self.store.group(own.id())? {
             own.merge(saved.state.with_cursors([], []));
         }
-        let group = client.restore(own);
-        self.opened.push(Opened::new(&group, true));
+        let file = GroupFile::new(self.store.clone(), own.id());
+        let group = client.restore_from(file.clone(), own);
+        self.opened.push(Opened::new(&group, file, true));
         Ok(group)
     }
 
@@ -244,15 +246,14 @@ impl Account {
     /// worth saving.
     pub fn name_group(&mut self, name: &str, commits: u64) {
         if let Some(opened) = self.opened.last_mut() {
-            opened.name = Some((name.into(), commits));
+            opened.file.name(name, commits);
+            opened.is_kept = true;
         }
     }
 
     /// Has it saved even if it has no name yet.
     pub fn keep_group(&mut self) {
-        if self.opened.last().is_some_and(|opened| opened.basis.is_none()) {
-            self.name_group("", 0);
-        }
+        self.opened.last_mut().into_iter().for_each(|opened| opened.is_kept = true);
     }
 
     /// Takes the group's name from a snapshot.
@@ -279,8 +280,8 @@ impl Account {
     pub fn save(&mut self) -> Outcome {
         let mut outcome = Ok(());
         for opened in &mut self.opened {
-            if opened.basis.is_some() || opened.name.is_some() {
-                outcome = outcome.and(opened.save(&self.store));
+            if opened.is_kept {
+                outcome = outcome.and(opened.file.save(&opened.group));
             }
             // A card that was only loaded may be older than the saved home.
             let former = std::mem::replace(&mut opened.card, opened.group.card());
@@ -392,41 +393,8 @@ fn keep_evidence(store: &Store, evidence: &Evidence) -> String {
 }
 
 impl Opened {
-    fn new(group: &Group, is_saved: bool) -> Self {
-        Self {
-            group: group.clone(),
-            name: None,
-            basis: is_saved.then(|| group.state()),
-            card: group.card(),
-            is_located: false,
-            silences: group.silences(),
-        }
-    }
-
-    /// Adds what this run has learnt to what others may have saved meanwhile. A failure changes
-    /// nothing here, so the next try does the same work.
-    fn save(&mut self, store: &Store) -> Outcome {
-        let (own, silences) = (self.group.state(), self.group.silences());
-        store.update_group(self.group.id(), |saved| {
-            let mut saved = saved.unwrap_or_else(|| SavedGroup::new(own.clone()));
-            let stored = std::mem::replace(&mut saved.state, own.clone());
-            match &self.basis {
-                Some(basis) => saved.state.merge_since(basis, stored),
-                None => saved.state.merge(stored),
-            }
-            // Another command may have saved a later name since this one looked.
-            if let Some(named) = self.name.clone().filter(|named| named.1 >= saved.named_at) {
-                (saved.name, saved.named_at) = named;
-            }
-            let wide = self.group.rewinds().into_iter().filter(|it| it.0 == own.id().stream());
-            saved.named_at = wide.map(|(_, position)| position).fold(saved.named_at, u64::min);
-            if silences != self.silences {
-                saved.silences = silences.clone();
-            }
-            saved
-        })?;
-        (self.basis, self.silences) = (Some(own), silences);
-        Ok(())
+    fn new(group: &Group, file: GroupFile, is_kept: bool) -> Self {
+        Self { group: group.clone(), file, is_kept, card: group.card(), is_located: false }
     }
 }
 

@@ -17,6 +17,7 @@ pub mod config;
 mod demo;
 pub mod failure;
 mod files;
+mod group_file;
 mod joins;
 mod keys;
 mod legacy;

@@ -7,7 +7,7 @@ use std::fmt::Display;
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 
-use guildhall_client::{Cursor, GroupState, Silence};
+use guildhall_client::{Cursor, GroupState};
 use guildhall_host::{Disk, SystemDisk};
 use guildhall_protocol::{Evidence, GroupId, Hint, PublicKey, StreamId, Tag, hash};
 use serde::de::DeserializeOwned;
@@ -43,17 +43,13 @@ pub struct SavedGroup {
     /// The size of the group-wide stream then.
     #[serde(default)]
     pub named_at: u64,
-    /// The hints that commands have waited for in vain.
-    #[serde(default)]
-    pub silences: BTreeMap<PublicKey, Silence>,
     pub state: GroupState,
 }
 
 impl SavedGroup {
     /// With no name yet.
     pub fn new(state: GroupState) -> Self {
-        let (name, named_at, silences) = Default::default();
-        Self { name, named_at, silences, state }
+        Self { name: String::new(), named_at: 0, state }
     }
 }
 

@@ -24,7 +24,8 @@ pub struct Vaults {
 /// A little above what it takes in memory, with its places in the indexes.
 fn footprint(vault: &Vault) -> u64 {
     let notes: usize = vault.notes.iter().map(|note| 96 + note.bytes.len()).sum();
-    (640 + notes + 192 * vault.groups.len()) as u64
+    let markers = vault.markers.as_ref().map_or(0, |it| it.bytes.len());
+    (704 + markers + notes + 192 * vault.groups.len()) as u64
 }
 
 impl Vaults {

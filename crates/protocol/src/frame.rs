@@ -76,6 +76,8 @@ pub enum Frame {
     /// The answer to [`crate::Request::Lag`]: the copy has all that was saved until so many seconds
     /// ago. `None` until it is first whole.
     Lag(Option<u32>),
+    /// The answer to a [`crate::Request::Deposit`] that has markers.
+    Markers(crate::SealedMarkers),
 }
 
 impl Frame {

@@ -173,7 +173,7 @@ impl Keyring {
         let certificate = self.certificate()?.clone();
         let notes = notes.into_iter().map(|it| it.seal(Some(certificate.number), &self.signing));
         let notes = self.escrow.iter().cloned().chain(notes).collect();
-        Some(Vault { user: self.user(), certificate, notes, groups: Vec::new() })
+        Some(Vault { user: self.user(), certificate, notes, groups: Vec::new(), markers: None })
     }
 
     /// The notes of `vault` that one of the user's signing keys has sealed. It takes the phrase.

@@ -34,6 +34,7 @@ mod loss;
 mod makers;
 mod mandate;
 mod map;
+mod markers;
 mod message;
 mod meters;
 mod names;
@@ -100,6 +101,7 @@ pub use mandate::{Mandate, Terms};
 #[cfg(feature = "planted")]
 pub use map::ROWS_WALKED;
 pub use map::{MapProof, MapProofError, MapValue, MerkleMap, Token};
+pub use markers::{Markers, SealedMarkers};
 pub use message::{
     Additions, Mismatch, WIRE_VERSION, decode_message, decode_versioned, decode_weighed,
     decode_with_additions, encode_versioned,

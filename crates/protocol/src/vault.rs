@@ -8,9 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::tagged;
 use crate::limits::{NOTE_BYTES_MAX, VAULT_NOTES_MAX};
+use crate::markers::SEALED_BYTES;
 use crate::{
-    ByUser, Certificate, GroupId, Hint, Problem, PublicKey, SecretKey, Tag, bounded, decode,
-    encode, hash,
+    ByUser, Certificate, GroupId, Hint, Problem, PublicKey, SealedMarkers, SecretKey, Tag, bounded,
+    decode, encode, hash,
 };
 
 /// One thing that a new device needs.
@@ -35,7 +36,7 @@ pub struct Sealed {
 }
 
 /// GCM-SIV is safe with one nonce. Equal notes are then equal bytes, which a home keeps once.
-fn cipher(key: &SecretKey) -> (LessSafeKey, Nonce) {
+pub(crate) fn cipher(key: &SecretKey) -> (LessSafeKey, Nonce) {
     let key = UnboundKey::new(&AES_256_GCM_SIV, &hash(Tag::SealingKey, key.seed()).0);
     (LessSafeKey::new(key.expect("a hash has 32 bytes")), Nonce::assume_unique_for_key([0; 12]))
 }
@@ -69,6 +70,8 @@ pub struct Vault {
     /// tenures, so these it must be able to read.
     #[serde(deserialize_with = "bounded::list::<VAULT_NOTES_MAX, _, _>")]
     pub groups: Vec<GroupId>,
+    /// The user's read markers. A deposit that has them adds nothing else, and is answered with those held.
+    pub markers: Option<SealedMarkers>,
 }
 
 impl Vault {
@@ -78,7 +81,10 @@ impl Vault {
             note.number.is_none_or(|number| number == self.certificate.number)
                 && note.bytes.len() <= NOTE_BYTES_MAX
         };
-        self.notes.len().max(self.groups.len()) <= VAULT_NOTES_MAX && self.notes.iter().all(fits)
+        let most = if self.markers.is_some() { 0 } else { VAULT_NOTES_MAX };
+        self.notes.len().max(self.groups.len()) <= most
+            && self.markers.iter().all(|it| [0, SEALED_BYTES].contains(&it.bytes.len()))
+            && self.notes.iter().all(fits)
     }
 
     /// This with what a deposit adds. A thief may have filled it, so the newest of what it holds makes
@@ -87,7 +93,11 @@ impl Vault {
         let (old, new) = (self.certificate.keys(self.user), added.certificate.keys(added.user));
         old.admit(new).then_some(()).ok_or(Problem::NotAllowed)?;
         let is_later = new.number > old.number;
+        let next = self.markers.as_ref().map_or(0, |it| it.version) + 1;
+        let markers =
+            added.markers.as_ref().filter(|it| it.version == next && !it.bytes.is_empty());
         Ok(Self {
+            markers: markers.or(self.markers.as_ref()).cloned(),
             user: self.user,
             certificate: if is_later { added } else { self }.certificate.clone(),
             notes: union(&self.notes, &added.notes, is_later)?,

@@ -65,6 +65,9 @@ impl Server {
         let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
         self.check_signed(deposit.value.home, deposit.claims()).await?;
         let (log, mut added) = (&self.replica.shards[0], deposit.value.vault);
+        if added.markers.is_some() {
+            return self.exchange_markers(added).await;
+        }
         let view = log.confirmed_view().await?;
         if view.after_deposit(&added)?.is_none() {
             return Ok(Frame::Done);

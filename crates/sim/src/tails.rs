@@ -164,7 +164,7 @@ impl App {
             }
             Event::Offers => record.count("session: told of offers"),
             Event::Lost { .. } => record.violate(Rule::Saved, "a loss was declared".into()),
-            Event::Reachable(true) => {}
+            Event::Reachable(true) | Event::Newest { .. } => {}
             Event::Reachable(false) => record.count("session: held through an outage"),
             Event::Handoff(_) => record.count("session: crossed a handoff"),
         }

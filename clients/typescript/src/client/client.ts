@@ -14,6 +14,7 @@ import { Dispatcher } from "./dispatcher.js";
 import { Blocked, OutcomeUnknown } from "./errors.js";
 import { charterFor, genesisAt } from "./founding.js";
 import { Group } from "./group.js";
+import { Inbox } from "./inbox/inbox.js";
 import { SPARE_STEP_MS } from "./keys.js";
 import { Link, Links } from "./link.js";
 import type { Session, View } from "./session.js";
@@ -243,6 +244,11 @@ export class Client {
     group.keepIn(store);
     if (saved === null) await group.persist();
     return group;
+  }
+
+  /** Starts counting what is unread in `groups`, until it is closed. */
+  inbox(groups: readonly Group[]): Inbox {
+    return new Inbox(this.user, groups);
   }
 
   /** A group as `Group.save` left it. */

@@ -133,6 +133,12 @@ export class Group extends OwnerCalls {
     return this.parts.keeper.persist();
   }
 
+  /** @internal What an inbox needs. Neither counts an event as handled. */
+  aside(): { copy(): Group; persist(): Promise<void> } {
+    const { user, keeper } = this.parts;
+    return { copy: () => Group.restore(user, this.saveHandled()), persist: () => keeper.persist() };
+  }
+
   /** An event that the application may still be handling does not count as delivered in this. */
   private saveHandled(): string {
     const { directory, reader, cursors } = this.parts;

@@ -41,7 +41,7 @@ export type Event =
       readonly stream: Hash;
       readonly commits: readonly Commit[];
       /**
-       * In a light session, the changes of settings and the user's own comings and goings that follow a skip. They are
+       * In a light session, the changes of settings and the user's removal that follow a skip. They are
        * not in `commits`, since a later full session delivers them in their turn.
        */
       readonly notices: readonly Commit[];
@@ -471,7 +471,8 @@ export class Follower {
     this.parts.requester.losses.notePurges(commits);
     const isCounted = ({ header }: Commit) => header.class === "Message" || header.class === "Purge";
     const due = new Set(commits.filter((commit) => isDue(before, after, commit.position, isCounted(commit))));
-    const notices = commits.filter((commit) => !due.has(commit) && !isCounted(commit));
+    const isTold = ({ isSkippable, entry }: Commit) => !isSkippable || (entry && shutOutBy(entry));
+    const notices = commits.filter((commit) => !due.has(commit) && !isCounted(commit) && isTold(commit));
     return { kind: "Commits", stream, commits: [...due], notices, end: position + 1n, state };
   }
 

@@ -51,6 +51,11 @@ export function backoffMs(failures: number, mostMs?: number): number {
   return backoffLimit(failures, mostMs) * Math.random();
 }
 
+/** The wait of work that is tried without end, after `failures` in a row. The signal cuts it short. */
+export function pause(failures: number, signal: AbortSignal): Promise<void> {
+  return sleep(backoffMs(failures, 30_000), signal).catch(() => {});
+}
+
 /**
  * Returns once a byte is `marginMs` later than it was promised. Timers run before sockets are read, so the margin and
  * the verdict each have a turn of their own: time in which this thread did not run is nobody's silence.

@@ -8,6 +8,7 @@ import { Certificate, Note, Sealed, type Signer, type Vault } from "../wire/keys
 import { Hash, type Key, type Keys, type Signed } from "../wire/state.js";
 import { hash } from "./hashes.js";
 import { SecretKey } from "./keys.js";
+import { type Marker, padMarkers, unpadMarkers } from "./markers.js";
 import { Phrase } from "./phrase.js";
 
 const Stored = struct({ first: Hash, signing: Hash, certificate: option(Certificate), escrow: option(Sealed) });
@@ -169,7 +170,21 @@ export class Keyring {
     const { certificate, escrow } = this.#stored;
     if (!certificate) return null;
     const sealed = notes.map((note) => seal(note, certificate.number, this.#signing));
-    return { user: this.public, certificate, notes: escrow ? [escrow, ...sealed] : sealed, groups: [] };
+    return { user: this.public, certificate, notes: escrow ? [escrow, ...sealed] : sealed, groups: [], markers: null };
+  }
+
+  /** For the user's devices that have this signing key. */
+  sealMarkers(markers: readonly Marker[]): Uint8Array {
+    return cipher(this.#signing).encrypt(padMarkers(markers));
+  }
+
+  /** None at all, unless this signing key has sealed them. */
+  openMarkers(sealed: Uint8Array): Marker[] {
+    try {
+      return unpadMarkers(cipher(this.#signing).decrypt(sealed));
+    } catch {
+      return [];
+    }
   }
 
   /** The notes of `vault` that one of the user's signing keys has sealed. It takes the phrase. */

@@ -17,7 +17,7 @@ import {
   variants,
 } from "./bcs.js";
 import { Addressed, Entry, Head, Header, Opening } from "./entries.js";
-import { Vault } from "./keys.js";
+import { SealedMarkers, Vault } from "./keys.js";
 import { ChainPart, ChainRecord, Hint } from "./records.js";
 import { Hash, Invite, Key, Member, RootChange, Roots, Salt, Settings, signed, token } from "./state.js";
 
@@ -228,6 +228,7 @@ export const Frame = variants({
   Branches: UNUSED,
   Vault: { value: Vault },
   Lag: { value: option(u32) },
+  Markers: { value: SealedMarkers },
 });
 export type Frame = Infer<typeof Frame>;
 

@@ -1,6 +1,6 @@
 // The formats of a user's certificates, and of what their home keeps for their phrase.
 
-import { bytes, type Infer, list, option, string, struct, u32, variants } from "./bcs.js";
+import { bytes, type Infer, list, option, string, struct, u32, u64, variants } from "./bcs.js";
 import { Hint } from "./records.js";
 import { Hash, Key, RecoveryId, Signature } from "./state.js";
 
@@ -29,7 +29,16 @@ export type Note = Infer<typeof Note>;
 export const Sealed = struct({ number: option(u32), bytes });
 export type Sealed = Infer<typeof Sealed>;
 
-export const Vault = struct({ user: Key, certificate: Certificate, notes: list(Sealed), groups: list(Hash) });
+/** `version` counts their replacements. `bytes` is empty where the other side has that version. */
+export const SealedMarkers = struct({ version: u64, bytes });
+
+export const Vault = struct({
+  user: Key,
+  certificate: Certificate,
+  notes: list(Sealed),
+  groups: list(Hash),
+  markers: option(SealedMarkers),
+});
 export type Vault = Infer<typeof Vault>;
 
 export const Deposit = struct({ home: Key, vault: Vault });

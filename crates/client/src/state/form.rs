@@ -1,7 +1,7 @@
-//! Lets a [`GroupState`] that was stored without its last field load in any serde format.
+//! Lets a [`GroupState`] that was stored without its last four fields load in any serde format.
 //!
-//! A format with names leaves the field out. A positional one cannot say where a value ends, so there
-//! the top bit of `least_tenure` says that the field follows.
+//! A format with names leaves them out. A positional one cannot say where a value ends, so there
+//! the top bit of `least_tenure` says that they follow.
 
 use std::fmt;
 
@@ -12,8 +12,19 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::GroupState;
 
 const HAS_LOSSES: u32 = 1 << 31;
-const FIELDS: &[&str] =
-    &["id", "least_tenure", "chain", "card", "hints", "heads", "cursors", "losses"];
+const FIELDS: &[&str] = &[
+    "id",
+    "least_tenure",
+    "chain",
+    "card",
+    "hints",
+    "heads",
+    "cursors",
+    "losses",
+    "outbox",
+    "markers",
+    "silences",
+];
 
 pub fn serialize<S: Serializer>(least_tenure: &u32, serializer: S) -> Result<S::Ok, S::Error> {
     // No chain comes near it, so a link that names such a tenure is as false with one less.
@@ -44,6 +55,13 @@ fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(fields: &mut A) -> Result<T
     fields.next_element()?.ok_or_else(|| A::Error::custom("a group's state is cut short"))
 }
 
+fn added<'de, T: Default + Deserialize<'de>, A: SeqAccess<'de>>(
+    fields: &mut A,
+    is_old: bool,
+) -> Result<T, A::Error> {
+    if is_old { Ok(T::default()) } else { next(fields) }
+}
+
 impl<'de> Visitor<'de> for Fields {
     type Value = GroupState;
 
@@ -57,6 +75,7 @@ impl<'de> Visitor<'de> for Fields {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<GroupState, A::Error> {
         let (id, tenure): (_, u32) = (next(&mut fields)?, next(&mut fields)?);
+        let is_old = tenure & HAS_LOSSES == 0;
         Ok(GroupState {
             id,
             least_tenure: tenure & !HAS_LOSSES,
@@ -65,7 +84,11 @@ impl<'de> Visitor<'de> for Fields {
             hints: next(&mut fields)?,
             heads: next(&mut fields)?,
             cursors: next(&mut fields)?,
-            losses: if tenure & HAS_LOSSES == 0 { Default::default() } else { next(&mut fields)? },
+            losses: added(&mut fields, is_old)?,
+            outbox: added(&mut fields, is_old)?,
+            markers: added(&mut fields, is_old)?,
+            silences: added(&mut fields, is_old)?,
+
             rewinds: Vec::new(),
         })
     }

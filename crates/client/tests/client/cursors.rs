@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use guildhall_client::{Cursor, Event, Group, GroupState, Selection, View};
+use guildhall_client::{Cursor, Event, Group, GroupState, Selection, StoredEvent, View};
 use guildhall_protocol::{Policy, StreamId, TailMode, decode, encode};
 use guildhall_testhost::{Node, run};
 use tokio::time::sleep;
@@ -87,6 +87,29 @@ fn a_selection_moves_no_other_cursor_and_none_back() {
         drop(group.select(None, &view, newest).await.unwrap());
         let events = unread(&restarted(&group)).await;
         assert_eq!([world.stream, circle].map(|it| positions(&events, it)), [vec![wide], vec![]]);
+    });
+}
+
+#[test]
+fn the_newest_screen_of_a_long_gap_comes_first_and_moves_no_cursor() {
+    run(async {
+        let world = Federation::new(Policy::SinceJoin).await;
+        let group = world.member(false).await.1.group().clone();
+        let last = world.post(3000).await;
+        let selection = Selection { newest_first: Some(5), ..<_>::default() };
+        let mut session = group.select(None, &NO_TAIL, selection.clone()).await.unwrap();
+        let mut events = until(&mut session, |it| matches!(it, Event::Newest { .. })).await;
+        let Some(Event::Newest { commits, .. }) = events.last() else { panic!() };
+        assert!(commits.iter().map(|it| it.position()).eq(last - 4..=last));
+        assert!(group.counts().received_bytes < 100_000);
+
+        let stored = Vec::from_iter(events.iter().map(StoredEvent::from));
+        let json = serde_json::to_string(&stored).unwrap();
+        assert_eq!(serde_json::from_str::<Vec<StoredEvent>>(&json).unwrap(), stored);
+
+        let mut session = restarted(&group).select(None, &NO_TAIL, selection).await.unwrap();
+        events.extend(catch_up(&mut session).await);
+        assert_eq!(positions(&events, world.stream), span(last - 2999..=last));
     });
 }
 

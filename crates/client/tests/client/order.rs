@@ -24,6 +24,21 @@ async fn send_fifty(group: &Group, gap: Duration) {
 }
 
 #[test]
+fn a_write_to_one_stream_does_not_overtake_one_to_another() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let group = world.member(true).await.1.group().clone();
+        let circle = world.owner.create_circle("Inner", Policy::Full).await.unwrap();
+        world.owner.add(circle, group.client().user()).await.unwrap();
+        group.accept(circle).await.unwrap();
+        let farewells = join_all((0..600).map(|_| group.send_text(circle, "goodbye")));
+        let (said, left) =
+            tokio::join!(biased; tokio::task::unconstrained(farewells), group.leave(world.stream));
+        assert!(said.iter().all(Result::is_ok) && left.is_ok());
+    });
+}
+
+#[test]
 fn fifty_messages_at_once_land_in_order_in_the_time_of_one() {
     for via_home in [true, false] {
         run(async {

@@ -152,7 +152,7 @@ impl Screen {
                 output.text((), title) + &self.lines(&commits).await?
             }
             Event::CaughtUp if output.json => output.text(json!({ "event": "caught_up" }), [""]),
-            Event::CaughtUp => String::new(),
+            Event::CaughtUp | Event::Newest { .. } => String::new(),
             Event::StreamAdded(stream) => {
                 let mut value = json!({ "event": "added", "stream": stream });
                 let mut line = format!("-- you are now in {}", self.label(stream));
@@ -236,6 +236,7 @@ impl Tail {
             only: self.place.circle.as_ref().map(|_| vec![visit.stream]),
             skips_backlog: !self.resume,
             skips_movements: self.light,
+            newest_first: None,
         };
         let mode = if self.light { TailMode::Messages } else { TailMode::Full };
         let tail = (!self.no_follow).then_some(mode);

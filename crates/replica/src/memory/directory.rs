@@ -68,9 +68,18 @@ impl Memory {
 
     /// Refuses unless vaults may grow. They get half of the accounts' room, so they never fill it.
     pub fn check_vault(&self) -> Result<(), Problem> {
+        self.check_vaults(2)
+    }
+
+    /// Refuses unless a vault may gain read markers. They leave half of the vaults' room to recovery.
+    pub fn check_markers(&self) -> Result<(), Problem> {
+        self.check_vaults(4)
+    }
+
+    fn check_vaults(&self, divisor: u64) -> Result<(), Problem> {
         let held = self.logs[0].view().vaults.footprint();
         let has_room =
-            held < self.least_bytes() / ACCOUNTS_DIVISOR / 2 && self.has_room_for_account();
+            held < self.least_bytes() / ACCOUNTS_DIVISOR / divisor && self.has_room_for_account();
         has_room.then_some(()).ok_or_else(|| self.refuse(Load::AccountMemory))
     }
 

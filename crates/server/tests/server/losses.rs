@@ -1,6 +1,6 @@
 //! A group that is restored from a backup goes on by a declared loss, and no position is used twice.
 
-use guildhall_client::{Error, Event, Group, Options, Session, View};
+use guildhall_client::{Error, Event, Group, Options, Session, Status, View};
 use guildhall_protocol::{
     Charter, Content, Frame, Policy, Positions, RECORD_VERSION, Refusal, Request, StreamId, Window,
     decode, encode,
@@ -190,6 +190,40 @@ fn a_lost_entry_that_has_landed_again_is_not_repeated_and_an_old_one_is_signed_a
             owner.read(stream, Window::From { start: retracted, count: 9 }).await.unwrap().page;
         let contents = page[1..].iter().map(|it| it.entry().unwrap().content.clone());
         assert!(contents.eq([text("replayed"), text("signed anew")]));
+    });
+}
+
+#[test]
+fn an_outbox_repeats_what_each_loss_takes_once_and_nothing_that_was_retracted() {
+    run(async {
+        let (scene, _home, _) = witnessed().await;
+        let (site, stream, outbox) = (&scene.first, scene.stream, scene.owner.outbox());
+        let say = async |id| {
+            outbox.add_text(id, stream, id).await.unwrap();
+            let Status::Sent { position, .. } = outbox.landed(id).await.unwrap().status else {
+                panic!()
+            };
+            position
+        };
+        let start = say("kept").await;
+        let early = back_up(site).await;
+        say("a").await;
+        let late = back_up(site).await;
+        let retraction = scene.owner.retract(stream, say("retracted").await).await.unwrap();
+        say("b").await;
+        // The later backup brings back the first "a", after the outbox has signed another.
+        for (number, backup, wait_s) in [(1, early, 400), (2, late, 0)] {
+            sleep(seconds(wait_s)).await;
+            site.restore(&backup).await;
+            reopen_by(site, number).await;
+            scene.owner.snapshot().await.unwrap();
+            sleep(seconds(5)).await;
+            let page =
+                scene.owner.read(stream, Window::From { start, count: 99 }).await.unwrap().page;
+            assert_eq!(texts(&page), ["kept", "a", "b"]);
+            assert_eq!(outbox.get("retracted").unwrap().status, Status::Lost);
+            assert_eq!(lost_positions(&scene.owner), [retraction.position()]);
+        }
     });
 }
 

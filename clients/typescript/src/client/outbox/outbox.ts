@@ -8,13 +8,12 @@ import type { Refusal } from "../../wire/frames.js";
 import { type Hash, type Policy, ZERO } from "../../wire/state.js";
 import type { Group } from "../group.js";
 import type { GroupParts } from "../session.js";
-import { backoffMs, sleep } from "../timing.js";
+import { pause } from "../timing.js";
 import { Courier } from "./courier.js";
 import { type Item, Items } from "./items.js";
 import { UNSIGNED } from "./rules.js";
 
 const ID_BYTES_MAX = 256;
-const PAUSE_MAX_MS = 30_000;
 
 export interface Outgoing {
   readonly id: string;
@@ -184,7 +183,7 @@ export class Outbox {
       this.changed();
       const hasMoved = waiting.some(({ id }) => this.saved.get(id)?.status.kind !== "Waiting");
       if (hasMoved || !this.courier.hasWork) failures = 0;
-      else await sleep(backoffMs(++failures, PAUSE_MAX_MS), this.pause.signal).catch(() => {});
+      else await pause(++failures, this.pause.signal);
     }
     this.pause = null;
   }

@@ -160,7 +160,15 @@ fn frames() -> Vec<Frame> {
     .map(Frame::Status);
     [
         &answered[..],
-        &[Frame::Renew, Frame::Done, Frame::Vault(vault())],
+        &[
+            Frame::Renew,
+            Frame::Done,
+            Frame::Vault(vault()),
+            Frame::Markers(guildhall_protocol::SealedMarkers {
+                version: 7,
+                bytes: vec![8; 3].into(),
+            }),
+        ],
         &problems.map(Frame::Problem),
         &statuses,
         &[Frame::Offers, Frame::Attested(attestation())],

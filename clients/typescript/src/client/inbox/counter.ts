@@ -1,0 +1,121 @@
+// One group's counts. Each header says how many messages its stream has had, so a count is the difference between the
+// head's and that at the marker.
+
+import { type Marker, mergeMarkers, prefixOf } from "../../rules/markers.js";
+import type { StreamState, StreamView } from "../../verify/snapshot.js";
+import type { Hash } from "../../wire/state.js";
+import { Refused } from "../errors.js";
+import type { Group } from "../group.js";
+import { larger } from "../progress.js";
+import { pause } from "../timing.js";
+
+export interface Unread {
+  readonly group: Hash;
+  readonly stream: Hash;
+  readonly name: string;
+  /** Messages and purges after the marker and the user's admission. Null once they are out of it. */
+  readonly count: number | null;
+}
+
+interface Tally {
+  readonly view: StreamView;
+  state: StreamState;
+  /** A first unread position, and the messages before it. */
+  base: readonly [bigint, bigint] | undefined;
+}
+
+export interface Board {
+  readonly signal: AbortSignal;
+  held(): readonly Marker[];
+  tell(unread: Unread): void;
+}
+
+export class Counter {
+  problem: unknown = null;
+  private readonly streams = new Map<Hash, Tally>();
+  private readonly copy: Group;
+  private round = new AbortController();
+  /** Counts are made in turn, so that no older one is told last. */
+  private counting: Promise<void> = Promise.resolve();
+
+  constructor(
+    readonly group: Group,
+    private readonly board: Board,
+  ) {
+    this.copy = group.aside().copy();
+  }
+
+  async run(): Promise<void> {
+    const { board, copy } = this;
+    for (let failures = 1; !board.signal.aborted; failures++) {
+      this.round = new AbortController();
+      copy.clearCursors();
+      await this.follow(AbortSignal.any([board.signal, this.round.signal])).catch((error) => this.round.abort(error));
+      if (!this.round.signal.aborted) return this.drop([...this.streams.keys()]);
+      this.problem = this.round.signal.reason;
+      await pause(failures, AbortSignal.any([board.signal]));
+    }
+  }
+
+  private async follow(signal: AbortSignal): Promise<void> {
+    const session = await this.copy.resume({ mode: "Heads", screen: 0, signal }).catch((error: unknown) => {
+      if (!(error instanceof Refused && error.refusal === "NoAccess")) throw error;
+    });
+    for await (const event of session ?? []) {
+      if (event.kind === "Reconnecting") this.problem = event.cause;
+      if (event.kind === "StreamRemoved") this.drop([event.stream]);
+      if (event.kind === "Snapshot") {
+        const views = new Map(event.snapshot.streams.map((view) => [view.state.head.stream, view]));
+        this.drop([...this.streams.keys()].filter((stream) => !views.has(stream)));
+        for (const [stream, view] of views)
+          this.streams.set(stream, { view, state: view.state, base: this.streams.get(stream)?.base });
+        this.problem = null;
+        await this.recount();
+      }
+      const tally = event.kind === "Commits" && this.streams.get(event.stream);
+      if (tally) {
+        tally.state = event.state;
+        await this.recount([event.stream]);
+      }
+    }
+  }
+
+  /** A failure has the group opened again. */
+  recount(streams = [...this.streams.keys()]): Promise<void> {
+    const { round } = this;
+    const countAll = async () => {
+      for (const stream of streams) await this.count(stream);
+    };
+    this.counting = this.counting.then(countAll).catch((error: unknown) => round.abort(error));
+    return this.counting;
+  }
+
+  private async count(stream: Hash): Promise<void> {
+    const [{ group, board }, tally] = [this, this.streams.get(stream)];
+    if (!tally || board.signal.aborted) return;
+    const isIts = (marker: Marker) => marker.stream === prefixOf(stream);
+    const [own, shared] = [group.markers.find(isIts)?.next ?? 0n, board.held().find(isIts)];
+    if (shared && shared.next > own) group.markers = mergeMarkers(group.markers, [shared]);
+    const [{ numbering, member }, { tip, settings }] = [tally.view, tally.state];
+    const start = numbering.position(larger(numbering.index(larger(own, shared?.next ?? 0n)), member.joined + 1n));
+    const end = numbering.position(tip.tree.size);
+    const known = start >= end ? tip.messages : tally.base?.[0] === start ? tally.base[1] : null;
+    const before = known ?? (await this.messagesBefore(stream, start)) ?? tip.messages;
+    tally.base = start <= end ? [start, before] : undefined;
+    const count = Number(larger(tip.messages - before, 0n));
+    if (this.streams.has(stream)) board.tell({ group: group.id, stream, name: settings.name, count });
+  }
+
+  private async messagesBefore(stream: Hash, start: bigint): Promise<bigint | undefined> {
+    const header = (await this.copy.read(stream, { kind: "From", start, count: 1 })).page[0]?.header;
+    return header && header.messages - BigInt(header.class === "Message" || header.class === "Purge");
+  }
+
+  private drop(streams: readonly Hash[]): void {
+    for (const stream of streams) {
+      const name = this.streams.get(stream)?.state.settings.name;
+      this.streams.delete(stream);
+      if (name !== undefined) this.board.tell({ group: this.group.id, stream, name, count: null });
+    }
+  }
+}

@@ -1,0 +1,264 @@
+//! One round of the outbox: find out what became of the entries that have left, sign the next,
+//! store them, send them.
+//!
+//! The store always has the only signing of an item that can still land. So a crash at any moment,
+//! or a second process, doubles nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use guildhall_protocol::limits::{ENTRIES_MAX, PAGE_SLOTS_MAX};
+use guildhall_protocol::verify::{Commit, VerifiedSnapshot};
+use guildhall_protocol::{Class, Content, Entry, Hash, Refusal, StreamId, Time, Window, encode};
+
+use crate::ask::LIFETIME_S;
+use crate::losses::{Own, Place};
+use crate::open::Opener;
+use crate::outgoing::{Outgoing, Status, Step, UNSIGNED, batch_length};
+use crate::queue::Order;
+use crate::{Direction, Error, Group};
+
+/// A batch is full at this size, which a slow link carries within a request's time limit.
+const BATCH_BYTES: usize = 48 << 10;
+const BATCHES_AT_ONCE: usize = 4;
+
+type Queues = BTreeMap<StreamId, Vec<Arc<Outgoing>>>;
+
+pub(crate) struct Courier<'a>(pub &'a Group);
+
+fn is_creation(item: &Outgoing) -> bool {
+    matches!(item.content(), Some(Content::Create { .. }))
+}
+
+fn is_signed(item: &Outgoing) -> bool {
+    item.deadline() != UNSIGNED
+}
+
+impl Courier<'_> {
+    /// How many items wait, or may have to.
+    pub fn work(&self) -> usize {
+        self.items()
+            .iter()
+            .filter(|it| it.status == Status::Waiting || self.may_be_lost(it))
+            .count()
+    }
+
+    pub async fn round(&self) -> Result<(), Error> {
+        let group = self.0;
+        if !self.queues(is_signed).is_empty() || self.items().iter().any(|it| self.may_be_lost(it))
+        {
+            self.review().await?;
+        }
+        let mut streams = self.queues(|it| !is_creation(it)).into_keys();
+        if !streams.all(|stream| group.knowledge().heads.has(stream)) {
+            Opener::bare().snapshot(group).await?;
+        }
+        let deadline = group.time().await?.saturating_add(LIFETIME_S);
+        self.batches()
+            .iter()
+            .flatten()
+            .filter(|it| !is_signed(it))
+            .for_each(|it| self.sign(it, deadline));
+        let batches = self.batches();
+        group.persist_aside().await?;
+        let sending = Vec::from_iter(batches.into_iter().map(|batch| self.send(batch)));
+        let sent: Vec<_> = stream::iter(sending).buffered(BATCHES_AT_ONCE).collect().await;
+        group.persist_aside().await?;
+        sent.into_iter().collect()
+    }
+
+    fn items(&self) -> Vec<Arc<Outgoing>> {
+        self.0.knowledge().outbox.all().to_vec()
+    }
+
+    fn change(&self, from: &Arc<Outgoing>, change: impl FnOnce(&mut Outgoing)) {
+        self.0.knowledge().outbox.change(from, change);
+    }
+
+    fn note_sent(&self, item: &Arc<Outgoing>, Place { record, position }: Place) {
+        self.change(item, |it| {
+            (it.status, it.addressed) = (Status::Sent { record, position }, None)
+        });
+    }
+
+    fn may_be_lost(&self, item: &Outgoing) -> bool {
+        let Status::Sent { record, .. } = item.status else { return false };
+        self.0.chain().is_some_and(|chain| !chain.continues(record))
+    }
+
+    /// The waiting items that are `wanted`.
+    fn queues(&self, wanted: fn(&Outgoing) -> bool) -> Queues {
+        let mut queues = Queues::new();
+        for item in self.items().into_iter().filter(|it| it.status == Status::Waiting && wanted(it))
+        {
+            queues.entry(item.stream).or_default().push(item);
+        }
+        queues
+    }
+
+    fn batches(&self) -> Vec<Vec<Arc<Outgoing>>> {
+        let batch = |queue: Vec<Arc<Outgoing>>| {
+            let length = batch_length(&Vec::from_iter(queue.iter().map(|it| it.deadline())));
+            let mut bytes = 0;
+            let has_room = |it: &Arc<Outgoing>| {
+                let before = bytes;
+                bytes += encode(&it.addressed).len();
+                before < BATCH_BYTES
+            };
+            queue.into_iter().take(length.min(ENTRIES_MAX)).take_while(has_room).collect()
+        };
+        self.queues(|_| true).into_values().map(batch).collect()
+    }
+
+    fn sign(&self, item: &Arc<Outgoing>, deadline: Time) {
+        let (group, Some(mut addressed)) = (self.0, item.addressed.clone()) else { return };
+        let entry = Entry { deadline, ..addressed.entry };
+        addressed.entry = group.client().keyring().sign_entry(entry, group.id(), item.stream);
+        if is_creation(item) {
+            addressed.stream = addressed.entry.circle(group.id());
+        }
+        let (chain, knowledge) = (group.chain(), &mut *group.knowledge());
+        let places = knowledge.heads.of(addressed.stream).filter_map(|it| {
+            Place::of(chain.as_ref()?, it.statement.value.tenure, it.head.position)
+        });
+        let known = places.map(|it| it.position).max().unwrap_or(0);
+        knowledge.outbox.change(item, |it| {
+            it.since = if it.signings > 0 { it.since.min(known) } else { known };
+            it.signings += 1;
+            (it.stream, it.addressed) = (addressed.stream, Some(addressed));
+        });
+    }
+
+    /// In one request, so that no part can fail while a later one lands.
+    async fn send(&self, mut batch: Vec<Arc<Outgoing>>) -> Result<(), Error> {
+        // What the merge has replaced is another process's to send, or is for the next round.
+        let stored = self.items();
+        batch.retain(|item| is_signed(item) && stored.iter().any(|it| Arc::ptr_eq(it, item)));
+        if batch.is_empty() {
+            return Ok(());
+        }
+        // If a loss comes meanwhile, the next round finds out on which side of it each commit lies.
+        let record = self.0.chain().map_or(Hash::ZERO, |chain| chain.current().record);
+        let entries = batch.iter().filter_map(|it| it.addressed.clone()).collect();
+        let (verdicts, _) = self.0.submit_keeping(entries, Order::Kept).await?;
+        for (item, result) in batch.iter().zip(verdicts.results()) {
+            match *result {
+                Ok(receipt) => self.note_sent(item, Place { record, position: receipt.position() }),
+                Err(refusal) => self.note_refusal(item, refusal),
+            }
+        }
+        Ok(())
+    }
+
+    fn note_refusal(&self, item: &Arc<Outgoing>, refusal: Refusal) {
+        match Step::after_refusal(refusal) {
+            Step::Keep => {}
+            Step::Sign => self.change(item, Outgoing::unsign),
+            Step::Fail => self.change(item, |it| {
+                it.status = Status::Refused(refusal);
+                // Those bytes could land if the user joined.
+                if refusal != Refusal::NotMember {
+                    it.unsign();
+                }
+            }),
+        }
+    }
+
+    async fn review(&self) -> Result<(), Error> {
+        self.0.persist_aside().await?;
+        // A snapshot from before a loss says nothing of what is there now.
+        let snapshot = loop {
+            let breaks = self.0.knowledge().breaks;
+            let (snapshot, _) = Opener::bare().snapshot(self.0).await?;
+            if breaks == self.0.knowledge().breaks {
+                break snapshot;
+            }
+        };
+        self.take_back_lost(&snapshot);
+        for (stream, queue) in self.queues(is_signed) {
+            self.search(stream, &queue, &snapshot).await?;
+        }
+        Ok(())
+    }
+
+    fn take_back_lost(&self, snapshot: &VerifiedSnapshot) {
+        let (group, Some(chain)) = (self.0, self.0.chain()) else { return };
+        let kept =
+            BTreeMap::from_iter(group.all_lost().into_iter().map(|it| (it.author_hash(), it)));
+        for item in self.items().iter().filter(|it| self.may_be_lost(it)) {
+            let Status::Sent { record, position } = item.status else { continue };
+            let shown = snapshot.stream(item.stream);
+            if let Some(lost) = kept.get(&item.author_hash) {
+                let addressed = Some((*lost.addressed).clone());
+                self.change(item, |it| (it.status, it.addressed) = (Status::Waiting, addressed));
+                group.dismiss(lost);
+            } else if chain.has(record) && shown.is_none_or(|it| it.numbering().has(position)) {
+                self.note_sent(item, Place { record: chain.current().record, position });
+            } else {
+                self.change(item, |it| it.status = Status::Lost);
+            }
+        }
+    }
+
+    async fn search(
+        &self,
+        stream: StreamId,
+        queue: &[Arc<Outgoing>],
+        snapshot: &VerifiedSnapshot,
+    ) -> Result<(), Error> {
+        let (mut found, mut floor) = (BTreeMap::new(), None);
+        if snapshot.stream(stream).is_some() {
+            found = self.commits_of(stream, queue).await?;
+            // Leaving and coming back meanwhile would have hidden pages without a word.
+            floor = Some(self.0.read(stream, Window::NONE).await?.stream.readable().start);
+        }
+        for item in queue {
+            if let Some((commit, chain)) = found.get(&item.author_hash).zip(self.0.chain())
+                && let Some(place) = Place::of(&chain, commit.header().tenure, commit.index())
+            {
+                if let Some(addressed) = commit.entry().and(item.addressed.clone()) {
+                    let own = Own::new(place, commit.header().time, addressed);
+                    self.0.knowledge().losses.note_own(own);
+                }
+                self.note_sent(item, place);
+                continue;
+            }
+            let is_whole = floor.map_or(is_creation(item), |floor| floor <= item.since);
+            match Step::after_search(item.deadline(), snapshot.time(), is_whole) {
+                Step::Keep => {}
+                Step::Sign => self.change(item, Outgoing::unsign),
+                Step::Fail => self.change(item, |it| {
+                    it.status = Status::Unknown;
+                    it.unsign();
+                }),
+            }
+        }
+        Ok(())
+    }
+
+    /// By their author hashes.
+    async fn commits_of(
+        &self,
+        stream: StreamId,
+        queue: &[Arc<Outgoing>],
+    ) -> Result<BTreeMap<Hash, Commit>, Error> {
+        let wanted = BTreeSet::from_iter(queue.iter().map(|it| it.author_hash));
+        let since = queue.iter().map(|it| it.since).min().unwrap_or(0);
+        let latest = queue.iter().map(|it| it.deadline()).max().unwrap_or(0);
+        let mut pages = self.0.pages(stream, since..u64::MAX, Direction::Forwards, PAGE_SLOTS_MAX);
+        if queue.iter().filter_map(|it| it.content()).all(|it| it.class() == Class::Message) {
+            pages = pages.of_messages();
+        }
+        let mut found = BTreeMap::new();
+        while let Some(page) = pages.next().await? {
+            let is_past = page.iter().any(|it| it.header().time > latest);
+            let by_author = page.into_iter().map(|it| (it.header().author, it));
+            found.extend(by_author.filter(|(author, _)| wanted.contains(author)));
+            if is_past || found.len() == wanted.len() {
+                break;
+            }
+        }
+        Ok(found)
+    }
+}

@@ -1,0 +1,84 @@
+//! Loading a group from its store, and merging it back.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use crate::store::{Kept, Store};
+use crate::{Client, Error, Group, GroupState};
+
+fn storage(error: impl ToString) -> Error {
+    Error::Storage(error.to_string())
+}
+
+impl Client {
+    /// The group that `store` has, or else the one that `fresh` founds or joins. It is kept there from
+    /// now on, and whatever waits in its outbox is sent.
+    pub async fn open(
+        &self,
+        store: impl Store,
+        fresh: impl Future<Output = Result<Group, Error>>,
+    ) -> Result<Group, Error> {
+        if let Some(state) = store.read().map_err(storage)? {
+            let group = self.restore_from(store, state);
+            group.outbox();
+            return Ok(group);
+        }
+        let group = fresh.await?;
+        group.keep_in(store);
+        group.persist_aside().await.map(|()| group)
+    }
+
+    /// [Restores](Self::restore) a `state` that was just read from `store`, and keeps it there.
+    pub fn restore_from(&self, store: impl Store, state: GroupState) -> Group {
+        let group = self.restore(state);
+        group.keep(store, Some(group.state()));
+        group
+    }
+}
+
+impl Group {
+    /// Has [`Self::persist`], the outbox and [`Texts`](crate::Texts) keep the state in `store`.
+    pub fn keep_in(&self, store: impl Store) {
+        self.keep(store, None);
+    }
+
+    fn keep(&self, store: impl Store, base: Option<GroupState>) {
+        let (store, (served, calls)) = (Box::new(store), Default::default());
+        self.knowledge().kept = Some(Arc::new(Kept { store, base: base.into(), served, calls }));
+    }
+
+    /// Adds what this process has learnt to what others may have stored meanwhile. It blocks. A
+    /// failure changes nothing here, so the next call does the same work.
+    pub fn persist(&self) -> Result<(), Error> {
+        let Some(kept) = self.knowledge().kept.clone() else { return Ok(()) };
+        let (mut base, mut own) = (kept.base.lock(), None);
+        let mut merge = |stored: Option<GroupState>| {
+            if let Some(stored) = &stored {
+                self.knowledge().outbox.merge(&stored.outbox);
+            }
+            let mut state = own.insert(self.state()).clone();
+            match (stored, &*base) {
+                (Some(stored), Some(base)) => state.merge_since(base, stored),
+                (Some(stored), None) => state.merge(stored),
+                (None, _) => {}
+            }
+            state
+        };
+        kept.store.update(&mut merge).map_err(storage)?;
+        *base = own;
+        Ok(())
+    }
+
+    /// The same on a thread for blocking work.
+    pub(crate) async fn persist_aside(&self) -> Result<(), Error> {
+        let Some(kept) = self.knowledge().kept.clone() else { return Ok(()) };
+        let call = kept.calls.fetch_add(1, Ordering::SeqCst) + 1;
+        let mut served = kept.served.lock().await;
+        if *served < call {
+            let (group, calls) = (self.clone(), kept.calls.load(Ordering::SeqCst));
+            tokio::task::spawn_blocking(move || group.persist()).await.map_err(storage)??;
+            *served = calls;
+        }
+        Ok(())
+    }
+}

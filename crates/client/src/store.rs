@@ -1,0 +1,67 @@
+//! Where a group's state is kept between runs.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use guildhall_protocol::{decode, encode};
+use parking_lot::Mutex;
+
+use crate::GroupState;
+
+/// One group's place in the application's storage. Its calls may block.
+pub trait Store: Send + Sync + 'static {
+    /// What is stored, if anything.
+    fn read(&self) -> io::Result<Option<GroupState>>;
+
+    /// Durably replaces what is stored by what `change` makes of it. No other process's update may
+    /// come between the two.
+    fn update(&self, change: &mut dyn FnMut(Option<GroupState>) -> GroupState) -> io::Result<()>;
+}
+
+pub(crate) struct Kept {
+    pub store: Box<dyn Store>,
+    /// This process's own state when it last loaded or stored it. Locked for the length of an update.
+    pub base: Mutex<Option<GroupState>>,
+    /// The number of the last call that an update has served. Those that waited together share one.
+    pub served: tokio::sync::Mutex<u64>,
+    pub calls: std::sync::atomic::AtomicU64,
+}
+
+/// A group's state in one private file, with a lock beside it. A crash leaves the old one or the new.
+pub struct FileStore(PathBuf);
+
+impl FileStore {
+    /// The file need not exist yet, but its directory must.
+    pub fn new(path: impl AsRef<Path>) -> Self {
+        Self(Path::new(".").join(path))
+    }
+
+    fn create_beside(&self, extension: &str) -> io::Result<File> {
+        let mut options = File::options();
+        #[cfg(unix)]
+        std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
+        options.create(true).write(true).truncate(true).open(self.0.with_added_extension(extension))
+    }
+}
+
+impl Store for FileStore {
+    fn read(&self) -> io::Result<Option<GroupState>> {
+        let damaged =
+            |_| format!("{} is no saved group, or is from a later version", self.0.display());
+        match fs::read(&self.0) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            bytes => decode(&bytes?).map(Some).map_err(damaged).map_err(io::Error::other),
+        }
+    }
+
+    fn update(&self, change: &mut dyn FnMut(Option<GroupState>) -> GroupState) -> io::Result<()> {
+        let lock = self.create_beside("lock")?;
+        lock.lock()?;
+        let (state, mut staged) = (change(self.read()?), self.create_beside("new")?);
+        staged.write_all(&encode(&state))?;
+        staged.sync_all()?;
+        fs::rename(self.0.with_added_extension("new"), &self.0)?;
+        self.0.parent().filter(|_| cfg!(unix)).map_or(Ok(()), |it| File::open(it)?.sync_all())
+    }
+}

@@ -1,0 +1,80 @@
+//! Chat messages, for an application that wants nothing else.
+
+use std::collections::VecDeque;
+
+use guildhall_protocol::verify::Commit;
+use guildhall_protocol::{CommitId, Content, PublicKey, StreamId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Event, Session};
+
+/// A message of type `text/plain`.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Text {
+    /// The commit's, which suits as the start of the outbox ids of its answers.
+    pub id: CommitId,
+    pub stream: StreamId,
+    pub position: u64,
+    pub author: PublicKey,
+    /// Bytes that are no UTF-8 have become U+FFFD.
+    pub text: String,
+}
+
+impl Text {
+    /// `None` for any other commit, and for one that is withheld.
+    pub fn of(commit: &Commit) -> Option<Self> {
+        let entry = commit.entry()?;
+        let Content::Message { content_type, body } = &entry.content else { return None };
+        (content_type == "text/plain").then(|| Self {
+            id: commit.id(),
+            stream: commit.header().stream,
+            position: commit.position(),
+            author: entry.author,
+            text: String::from_utf8_lossy(body).into(),
+        })
+    }
+}
+
+/// A session's text messages. Each counts as delivered once the next is asked for, and the group's
+/// [`Store`](crate::Store) is kept up to date. So after a crash the last few come again, and none is missed.
+pub struct Texts {
+    session: Session,
+    /// Those of the event that is not confirmed yet.
+    left: Option<VecDeque<Text>>,
+}
+
+impl Session {
+    /// Only the text messages, in place of the events.
+    pub fn texts(self) -> Texts {
+        Texts { session: self, left: None }
+    }
+}
+
+impl Texts {
+    /// As [`Session::next`], but it waits through any outage.
+    pub async fn next(&mut self) -> Result<Option<Text>, Error> {
+        let (group, mut failures) = (self.session.group().clone(), 0);
+        loop {
+            if let Some(text) = self.left.as_mut().and_then(VecDeque::pop_front) {
+                self.session.confirm_before(text.position);
+                return Ok(Some(text));
+            } else if self.left.take().is_some() {
+                self.session.confirm();
+                group.persist_aside().await?;
+            }
+            match self.session.take().await {
+                Ok(Some(Event::Commits { commits, .. })) => {
+                    self.left = Some(commits.iter().filter_map(Text::of).collect());
+                }
+                Ok(Some(_)) => self.session.confirm(),
+                Ok(None) => return Ok(None),
+                Err(error) if error.is_passing() || matches!(error, Error::Stopped { .. }) => {
+                    failures += 1;
+                    group.client().pause(failures).await;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}

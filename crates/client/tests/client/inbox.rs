@@ -1,0 +1,104 @@
+//! Unread counts, and the markers that a user's devices share.
+
+use std::collections::BTreeMap;
+
+use guildhall_client::{Client, Group, Inbox, Options, View};
+use guildhall_protocol::{Keyring, Policy, Request, StreamId, Window};
+use guildhall_testhost::{Node, run};
+use tokio::time::timeout;
+
+use crate::federation::*;
+
+/// The counts that change until it has been quiet for a minute.
+async fn news(inbox: &Inbox) -> BTreeMap<StreamId, Option<u64>> {
+    let mut counts = BTreeMap::new();
+    while let Ok(unread) = timeout(HOUR / 60, inbox.next()).await {
+        counts.insert(unread.stream, unread.count);
+    }
+    counts
+}
+
+async fn mark(inbox: &Inbox, group: &Group, stream: StreamId, start: u64) {
+    let page = group.read(stream, Window::From { start, count: 1 }).await.unwrap().page;
+    inbox.mark_read(group.id(), &page[0]);
+}
+
+fn device(world: &Federation) -> (User, Client) {
+    let user = world.user_with(Options { home: Some(world.home.clone()), ..Options::default() });
+    let client = user.client.with_keys(Keyring::generate([1; 16]));
+    (user, client)
+}
+
+#[test]
+fn two_devices_count_all_groups_through_the_home_and_share_markers_that_it_cannot_read() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let other = world.owner.client().found(&world.second, "Other", Policy::Full).await.unwrap();
+        let (wide, far) = (world.stream, other.id().stream());
+        let links = [world.link.clone(), other.invite(&[far], HOUR, None).await.unwrap()];
+        let [(user, phone), (_, laptop)] = [(); 2].map(|()| device(&world));
+        phone.register("eve").await.unwrap();
+        world.post(5).await;
+        for link in &links {
+            laptop.join(link, &View::default()).await.unwrap();
+        }
+        let last = world.post(7).await;
+        let groups = |client: &Client| links.each_ref().map(|link| client.invited(link));
+        let own = groups(&phone);
+        let (here, there) = (phone.inbox(&own), laptop.inbox(&groups(&laptop)));
+        let both = async |expected: &[(StreamId, Option<u64>)]| {
+            for inbox in [&here, &there] {
+                assert_eq!(news(inbox).await, expected.iter().copied().collect());
+            }
+        };
+        both(&[(wide, Some(7)), (far, Some(0))]).await;
+
+        mark(&here, &own[0], wide, last - 2).await;
+        world.member(false).await;
+        other.send_text(far, "hello").await.unwrap();
+        both(&[(wide, Some(2)), (far, Some(1))]).await;
+
+        let circle = world.owner.create_circle("Inner", Policy::Full).await.unwrap();
+        world.owner.add(circle, phone.user()).await.unwrap();
+        own[0].accept(circle).await.unwrap();
+        mark(&here, &own[0], circle, world.post_sized(circle, 4, 8).await - 3).await;
+        both(&[(circle, Some(3))]).await;
+        let asks = |server| user.net.sent_to(server).iter().filter(|it| it.ask().is_some()).count();
+        assert_eq!((asks(&world.first), asks(&world.second), own[0].cursor(wide)), (0, 0, None));
+        let sealed = user.net.sent_to(&world.home).into_iter().filter_map(|it| match it {
+            Request::Deposit(it) => Some(it.value.vault.markers?.bytes).filter(|it| !it.is_empty()),
+            _ => None,
+        });
+        let shown = |it: bytes::Bytes| (it.len(), it.windows(8).any(|it| it == &circle.0[..8]));
+        assert_eq!(Vec::from_iter(sealed.map(shown)), [(4016, false); 2]);
+
+        world.owner.kick(circle, phone.user()).await.unwrap();
+        world.owner.hand_off(&world.third).await.unwrap();
+        world.post(1).await;
+        both(&[(circle, None), (wide, Some(3))]).await;
+
+        drop((here, there));
+        world.each_replica(&world.home, Node::power_loss);
+        start(&world.world, "home", 1).await;
+        let tablet = device(&world).1;
+        assert_eq!(
+            news(&tablet.inbox(&groups(&tablet))).await,
+            [(wide, Some(3)), (far, Some(1))].into()
+        );
+    });
+}
+
+#[test]
+fn with_no_home_markers_are_in_the_saved_state() {
+    run(async {
+        let world = Federation::new(Policy::SinceJoin).await;
+        let (user, session) = world.member(false).await;
+        let group = session.group();
+        let inbox = user.client.inbox(std::slice::from_ref(group));
+        mark(&inbox, group, world.stream, world.post(9).await - 4).await;
+        let inbox = user.client.inbox(&[user.client.restore(group.state())]);
+        assert_eq!(news(&inbox).await, [(world.stream, Some(4))].into());
+        group.leave(world.stream).await.unwrap();
+        assert_eq!(news(&inbox).await, [(world.stream, None)].into());
+    });
+}
