@@ -1,0 +1,25 @@
+// A bot that runs a tournament. `docs/guide.md` explains it.
+
+import { readFileSync } from "node:fs";
+import { Client, parseHint, SecretKey } from "guildhall";
+import { FileStore, PinnedTransport } from "guildhall/node";
+
+const server = parseHint(process.argv[2]);
+const key = new SecretKey(readFileSync("bot.key", "utf8"));
+const client = new Client({ key, transport: new PinnedTransport(), name: "Referee" });
+const group = await client.open(new FileStore("league.state"), () => client.found(server, "League", "Full"));
+const { id: lobby, outbox } = group;
+const session = await group.resume();
+
+console.log(await group.invite());
+for await (const { id, stream, author, text } of session.texts()) {
+  const rival = /^!match ([0-9a-f]{64})$/.exec(text)?.[1];
+  if (rival) {
+    const circle = await outbox.createCircle(id, "Match", "Full");
+    await outbox.addText(`${id} rules`, circle, "The winner says !won");
+    for (const user of [author, rival]) await outbox.add(`${id} ${user}`, circle, { kind: "Offer", user });
+  } else if (text === "!won" && stream !== lobby) {
+    const winner = await group.member(lobby, author);
+    if (winner) await outbox.addText(`${stream} result`, lobby, `${winner.profile.name} has won`);
+  }
+}
