@@ -6,7 +6,7 @@ use futures::future::BoxFuture;
 use guildhall_machine::Phase;
 use guildhall_machine::history::{PAGE_BYTES_MAX, ReadError, Reader, Stream, stored_slot};
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
-use guildhall_protocol::{Due, Head, PublicKey, Slot, Statement, StreamId, Tip};
+use guildhall_protocol::{CommitId, Due, Head, PublicKey, Slot, Statement, StreamId, Tip};
 use guildhall_tail::{
     Access, BACKFILL_SLOTS_MAX, BATCH_BYTES_MAX, Backfill, Batch, Feed, Hub, Publisher, Wakes,
 };
@@ -46,12 +46,13 @@ fn build(
         }
     }
     let Some((position, slot)) = last_light.or(last) else { return Ok(None) };
-    let head = Head { stream: tip.stream(), position, id: reader.id(position)? };
+    let ids = reader.ids(from..position + 1)?;
+    let head = Head { stream: tip.stream(), position, id: CommitId(ids[ids.len() - 1].0) };
     let (id, time) = (cut.group.id(), stored_slot(slot).time());
     let statement = cut.group.tenure.key.sign(Statement::of_tail(id.group, id.number, time, head));
     let slots = slots.slice(0, position + 1 - from);
     let warrants = reader.warrants(Due::in_tail(id.group, head.stream), [&slots], position)?;
-    Ok(Some(Batch::new(tip.clone(), (slots, warrants), statement)))
+    Ok(Some(Batch::new(tip.clone(), (slots, ids, warrants), statement)))
 }
 
 impl LocalTenure {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use guildhall_protocol::{
-    Entry, Head, Positions, PublicKey, Signed, Slot, Slots, Statement, Tip, decode,
+    Entry, Hash, Head, Positions, PublicKey, Signed, Slot, Slots, Statement, Tip, decode,
 };
 use guildhall_trunk::Skipped;
 
@@ -28,7 +28,8 @@ pub struct Batch {
     /// Whom it removes, and where.
     pub(crate) removals: Vec<(PublicKey, u64)>,
     statement: Signed<Statement>,
-    /// An authority hashes its slots again only for a reader who skips.
+    /// An authority makes the outline of these, and only for a reader who skips.
+    ids: Vec<Hash>,
     outline: OnceLock<Arc<Outline>>,
 }
 
@@ -71,20 +72,30 @@ impl Sorter {
 
     fn finish(self, tip: Tip, warrants: Vec<Entry>, statement: Signed<Statement>) -> Batch {
         let (Self { end, runs, removals, .. }, outline) = (self, OnceLock::new());
-        Batch { start: tip.size(), end, tip, runs, warrants, removals, statement, outline }
+        Batch {
+            start: tip.size(),
+            end,
+            tip,
+            runs,
+            warrants,
+            removals,
+            statement,
+            ids: Vec::new(),
+            outline,
+        }
     }
 }
 
 impl Batch {
-    /// `slots`, which lead from `tip` to the head that `statement` names.
+    /// `slots` and their `ids`, which lead from `tip` to the head that `statement` names.
     pub fn new(
         tip: Tip,
-        (slots, warrants): (Slots, Vec<Entry>),
+        (slots, ids, warrants): (Slots, Vec<Hash>, Vec<Entry>),
         statement: Signed<Statement>,
     ) -> Arc<Self> {
         let mut sorter = Sorter { end: tip.size(), ..Sorter::default() };
         sorter.add_slots(&slots);
-        Arc::new(sorter.finish(tip, warrants, statement))
+        Arc::new(Self { ids, ..sorter.finish(tip, warrants, statement) })
     }
 
     /// Whom an encoded slot removes from its stream, or whose key it replaces.
@@ -105,7 +116,7 @@ impl Batch {
         }
         sorter.add_slots(&rest);
         let before = tip.clone();
-        let outline = Outline::link(tip, &sorter.runs, &sent.skipped)?;
+        let outline = Outline::link(tip, &sorter.runs, &sent.skipped, &[])?;
         let position = sorter.runs.last()?.positions.end - 1;
         let head = Head { stream: tip.stream(), position, id: tip.previous() };
         let value = Statement::of_tail(tip.group(), sent.tenure.min(tenure), tip.time(), head);
@@ -127,13 +138,14 @@ impl Batch {
             warrants: self.warrants.clone(),
             removals: self.removals.clone(),
             statement: self.statement.clone(),
+            ids: Vec::new(),
             outline: self.outline().clone().into(),
             ..*self
         }
     }
 
     pub(crate) fn outline(&self) -> &Arc<Outline> {
-        let link = || Outline::link(&mut self.tip.clone(), &self.runs, &[]);
+        let link = || Outline::link(&mut self.tip.clone(), &self.runs, &[], &self.ids);
         self.outline.get_or_init(|| Arc::new(link().expect("a batch's slots link")))
     }
 

@@ -34,7 +34,8 @@ impl Outline {
     }
 
     /// Moves `tip` past `runs`, of which those without slots are `skipped`. `None` if they do not link.
-    pub fn link(tip: &mut Tip, runs: &[Run], skipped: &[Skipped]) -> Option<Self> {
+    /// Given their `ids`, it hashes only the last slot of each.
+    pub fn link(tip: &mut Tip, runs: &[Run], skipped: &[Skipped], ids: &[Hash]) -> Option<Self> {
         let (start, end) = (tip.size(), runs.last()?.positions.end);
         let nodes = Vec::with_capacity((nodes_in(end) - nodes_in(start)) as usize);
         let mut outline = Self { start, nodes, lasts: Vec::with_capacity(runs.len()) };
@@ -42,7 +43,17 @@ impl Outline {
         for run in runs {
             let mut last = None;
             if let Some(slots) = &run.slots {
-                for slot in slots.encoded() {
+                let (mut slots, offset) = (slots.encoded(), (tip.size() - start) as usize);
+                if let Some(ids @ [_, _, ..]) = ids.get(offset..offset + run.count() as usize - 1) {
+                    let mut opening = tip.opening();
+                    for (id, slot) in ids.iter().zip(&mut slots) {
+                        outline.push(&mut peaks, opening.position, *id);
+                        opening.pass(slot, *id).ok()?;
+                    }
+                    opening.peaks.clone_from(&peaks);
+                    *tip = Tip::open(tip.group(), tip.stream(), &opening).ok()?;
+                }
+                for slot in slots {
                     let position = last.insert(tip.append_encoded(slot)?).position;
                     outline.push(&mut peaks, position, tip.previous().into());
                 }

@@ -1,6 +1,6 @@
 //! The unit in which history is stored.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use guildhall_protocol::tree::subtree;
@@ -32,8 +32,9 @@ pub struct Block {
     /// stream holds such a block: see [`super::Archive::complete`].
     #[serde(skip)]
     pub(super) left_out: u64,
+    /// No purge changes them, so a block's versions share them.
     #[serde(skip)]
-    ids: OnceLock<Vec<Hash>>,
+    ids: Arc<OnceLock<Vec<Hash>>>,
     #[serde(skip)]
     layout: OnceLock<Box<Layout>>,
 }
@@ -55,12 +56,19 @@ pub fn stored_slot(encoded: &[u8]) -> Slot {
 impl Block {
     pub fn new(opening: Opening, slots: Slots, ids: Vec<Hash>) -> Self {
         let root = if ids.len() as u64 == BLOCK_SLOTS { subtree(&ids) } else { Hash::ZERO };
-        Self { opening, slots, root, left_out: 0, ids: ids.into(), layout: OnceLock::new() }
+        Self {
+            opening,
+            slots,
+            root,
+            left_out: 0,
+            ids: Arc::new(ids.into()),
+            layout: OnceLock::new(),
+        }
     }
 
     /// A full block whose root is known, and whose ids are computed only if a reader needs them.
     pub fn with_root(opening: Opening, slots: Slots, root: Hash) -> Self {
-        Self { opening, slots, root, left_out: 0, ids: OnceLock::new(), layout: OnceLock::new() }
+        Self { opening, slots, root, left_out: 0, ids: Arc::default(), layout: OnceLock::new() }
     }
 
     /// This block with `slots`, which begin `left_out` slots after its start.

@@ -203,6 +203,18 @@ impl<'a> Reader<'a> {
         Ok(CommitId(self.node(Node { level: 0, start: position })?.0))
     }
 
+    /// The id of each of `positions`.
+    pub fn ids(&self, positions: Positions) -> Result<Vec<Hash>, ReadError> {
+        let ((group, id), mut ids) = (self.names(), Vec::new());
+        for index in blocks_of(&positions) {
+            let block = self.block(index)?;
+            let offset =
+                |position: u64| position.saturating_sub(block.start()).min(BLOCK_SLOTS) as usize;
+            ids.extend(&block.ids(group, id)[offset(positions.start)..offset(positions.end)]);
+        }
+        Ok(ids)
+    }
+
     pub fn header(&self, position: u64) -> Result<Header, ReadError> {
         self.header_after(&self.opening(position)?)
     }

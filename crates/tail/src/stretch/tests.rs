@@ -46,7 +46,9 @@ impl Story {
                 tips.push(tip.clone());
             }
             let statement = key.sign(Statement::of_tail(group, 0, tip.time(), head.unwrap()));
-            Batch::new(before, (Slots::from_iter(&slots), Vec::new()), statement)
+            let mut again = before.clone();
+            let ids = slots.iter().map(|slot| again.append(slot).unwrap().0.id().into()).collect();
+            Batch::new(before, (Slots::from_iter(&slots), ids, Vec::new()), statement)
         };
         Self { batches: words.split_whitespace().map(batch).collect(), tips }
     }

@@ -73,7 +73,8 @@ impl Bench {
             (Slot::Full { time: 0, entry, changes: Vec::new() }, history.tip.clone());
         let head = history.tip.append(&slot).unwrap().0.head();
         let statement = key.sign(Statement::of_tail(TENURE.0, 0, 0, head));
-        let batch = Batch::new(before, (Slots::from_iter(&[slot]), Vec::new()), statement);
+        let batch =
+            Batch::new(before, (Slots::from_iter(&[slot]), Vec::new(), Vec::new()), statement);
         history.batches.push(batch.clone());
         self.hub.feed(STREAM).inspect(|feed| feed.push(batch, &mut Wakes::default()));
         head
