@@ -31,10 +31,14 @@ use super::homes::{HomeRow, HomeRows};
 use super::{FORMAT, Group, Known, Mandates, Refused, TenureId, TenureState, Ticks, View};
 use crate::history::{Archive, Leaves, Retries, SavedStream, Stream};
 use crate::legacy::{cards, format1, format2, format3};
+use crate::parallel;
 use crate::restore::{damaged, restore};
 
 /// In every format, this value begins with the format's number.
 const ROOT: Key = Key { space: [0; 16], index: 0 };
+
+/// About what a member takes in a table.
+const STORED_ROW_BYTES: usize = 100;
 
 #[derive(Serialize, Deserialize)]
 struct Root {
@@ -196,12 +200,19 @@ fn load_group(
     }
     // If they are damaged, the history gives them too.
     let mut retries = retries::load(store, retries, time).ok().filter(|_| format >= 4);
-    let stream = |(id, ())| {
-        let own =
-            retries.as_mut().map(|all: &mut BTreeMap<_, _>| all.remove(&id).unwrap_or_default());
-        Ok((id, Arc::new(load_stream(archive, &tenure, (id, own), (format, time))?)))
+    let own = |(id, ())| {
+        (id, retries.as_mut().map(|all: &mut BTreeMap<_, _>| all.remove(&id).unwrap_or_default()))
     };
-    let streams = fold(streams).map(stream).collect::<Result<_, StoreError>>()?;
+    let streams = Vec::from_iter(fold(streams).map(own));
+    let tables = streams.iter().map(|(id, _)| spaces_of_stream(tenure.space(*id))[1]);
+    let lengths = tables.flat_map(|space| store.lengths(space, 1..u64::MAX));
+    let rows = lengths.map(|length| length as usize / STORED_ROW_BYTES).sum();
+    let stream = |(id, retries): &(StreamId, Option<Retries>)| {
+        Ok((*id, Arc::new(load_stream(archive, &tenure, (*id, retries.clone()), (format, time))?)))
+    };
+    let runs = parallel::runs(rows, &streams, |run| run.iter().map(stream).collect());
+    let runs = runs.into_iter().collect::<Result<Vec<Vec<_>>, StoreError>>()?;
+    let streams = runs.into_iter().flatten().collect();
     Ok(Group::with_streams(Arc::new(tenure), streams).with_homes(homes))
 }
 
@@ -241,9 +252,14 @@ fn load_stream(
     (saved.warrants.0, saved.unread) = (fold(warrants).collect(), fold(unread).collect());
     let (roster, bans, invites, purged): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
         changes.into_iter().collect();
-    let mut names = names::Pages::new(store, names);
-    let named = |(user, member)| Ok((user, names.named(member)?));
-    saved.state.roster = fold(roster).map(named).collect::<Result<_, StoreError>>()?;
+    let roster = Vec::from_iter(fold(roster));
+    let names = names::Pages::read(store, names, roster.iter().map(|(_, member)| member))?;
+    let named = |(user, member): &(PublicKey, Member)| Ok((*user, names.named(member.clone())?));
+    let build = |run: &[_]| run.iter().map(named).collect::<Result<_, StoreError>>();
+    for part in parallel::runs(roster.len(), &roster, build) {
+        saved.state.roster.merge(part?);
+    }
+    drop((roster, names));
     saved.state.bans = fold(bans).collect();
     saved.state.invites = fold(invites).collect();
     saved.state.turns = fold(turns).collect();

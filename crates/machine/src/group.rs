@@ -283,10 +283,12 @@ impl Group {
 
     pub fn with_streams(tenure: Arc<TenureState>, streams: OrdMap<StreamId, Arc<Stream>>) -> Self {
         let circles = streams.iter().filter(|(_, stream)| !stream.tip().is_group_wide());
-        let circles = Circles::new(circles.map(|(id, stream)| (*id, stream.state())));
+        let circles = || Circles::new(circles.map(|(id, stream)| (*id, stream.state())));
         let sealed = streams.values().filter(|it| it.tip().tenure() == tenure.id.number).count();
         let roster = streams.get(&tenure.id.group.stream()).map(|stream| &stream.state().roster);
-        let homes = roster.map(Homes::new).unwrap_or_default();
+        let homes = || roster.map(Homes::new).unwrap_or_default();
+        let (circles, homes) =
+            crate::parallel::both(roster.map_or(0, |it| it.len() as usize), circles, homes);
         let mut group = Self { tenure, streams, circles, homes, outsiders: 0, sealed };
         if group.tenure.source().is_some() {
             group.outsiders = group.circles.users().filter(|it| group.member(it).is_none()).count();

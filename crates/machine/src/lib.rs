@@ -40,6 +40,7 @@ mod links;
 mod mandates;
 mod manifest;
 mod offers;
+mod parallel;
 #[cfg(feature = "planted")]
 pub mod planted;
 mod refusals;

@@ -56,7 +56,10 @@ impl State {
     /// Completes a state whose rows were stored.
     pub fn index_names(&mut self) {
         let named = self.roster.iter().filter_map(|(user, it)| Some((it.naming?.position, *user)));
-        self.names.users = named.collect();
+        // A tree grows several times faster in order.
+        let mut named = Vec::from_iter(named);
+        named.sort_by_key(|(position, _)| *position);
+        self.names.users = named.into_iter().collect();
     }
 
     fn uses_text_at(&self, position: u64) -> bool {

@@ -38,28 +38,30 @@ pub fn save(batch: &mut Batch, space: Space, old: Option<&Names>, new: &State) {
     }
 }
 
-/// Gives stored rows their names back, reading each page when it is first needed.
-pub struct Pages<'a> {
-    store: &'a dyn Store,
-    space: Space,
-    read: BTreeMap<u64, BTreeMap<u64, (Cover, String)>>,
-}
+/// Gives stored rows their names back. Each page ascends.
+pub struct Pages(BTreeMap<u64, Vec<(u64, Cover, String)>>);
 
-impl<'a> Pages<'a> {
-    pub fn new(store: &'a dyn Store, space: Space) -> Self {
-        Self { store, space, read: BTreeMap::new() }
+impl Pages {
+    /// Those that `members` need.
+    pub fn read<'a>(
+        store: &dyn Store,
+        space: Space,
+        members: impl Iterator<Item = &'a Member>,
+    ) -> Result<Self, StoreError> {
+        let indexes = members.filter_map(|it| Some(it.naming?.position / PAGE_POSITIONS));
+        let read = |index| {
+            let page = store.get(Key { space, index })?.unwrap_or_default();
+            Ok((index, decode(&page).map_err(damaged)?))
+        };
+        BTreeSet::from_iter(indexes).into_iter().map(read).collect::<Result<_, _>>().map(Self)
     }
 
-    pub fn named(&mut self, mut member: Member) -> Result<Member, StoreError> {
+    pub fn named(&self, mut member: Member) -> Result<Member, StoreError> {
         let Some(naming) = &mut member.naming else { return Ok(member) };
-        let index = naming.position / PAGE_POSITIONS;
-        if !self.read.contains_key(&index) {
-            let page = self.store.get(Key { space: self.space, index })?.unwrap_or_default();
-            let page: Vec<_> = decode(&page).map_err(damaged)?;
-            self.read.insert(index, page.into_iter().collect());
-        }
-        let name = self.read.get_mut(&index).and_then(|page| page.remove(&naming.position));
-        (naming.cover, member.profile.name) = name.ok_or_else(|| damaged("a name is missing"))?;
+        let page = &self.0[&(naming.position / PAGE_POSITIONS)];
+        let found = page.binary_search_by_key(&naming.position, |name| name.0);
+        (_, naming.cover, member.profile.name) =
+            page[found.map_err(|_| damaged("a name is missing"))?].clone();
         Ok(member)
     }
 }
