@@ -40,9 +40,18 @@ pub struct Room {
 }
 
 impl Room {
+    /// More waiters than this are a crowd.
+    pub const CROWD: usize = 128;
+
     /// For equal keys, whose callers give up if they wait long.
     pub const fn for_crowds(places: usize, waiting_max: usize, waiting_per_key_max: usize) -> Self {
-        Self { places, waiting_max, waiting_per_key_max, in_order_max: 128, keys_in_order_max: 128 }
+        Self {
+            places,
+            waiting_max,
+            waiting_per_key_max,
+            in_order_max: Self::CROWD,
+            keys_in_order_max: Self::CROWD,
+        }
     }
 }
 

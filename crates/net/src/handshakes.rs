@@ -40,10 +40,31 @@ pub(crate) async fn hello(
     Ok((accepted, io.into_inner()))
 }
 
+/// What [`hello`] gave for these bytes. One who waits keeps only those, which take a tenth of the memory.
+pub(crate) fn hello_again(mut read: &[u8]) -> Option<Accepted> {
+    let mut acceptor = Acceptor::default();
+    while !read.is_empty() {
+        acceptor.read_tls(&mut read).ok()?;
+    }
+    acceptor.accept().ok()?
+}
+
+/// A caller in line, and how much of [`ANSWER_PREFIX`] it has had. One who loses their seat gets the
+/// rest, and so stays away for a while.
+struct Told<'a>(&'a TcpStream, usize);
+
+impl Drop for Told<'_> {
+    fn drop(&mut self) {
+        if self.1 < ANSWER_PREFIX.len() {
+            metrics::counter!("guildhall_handshakes_shed_total").increment(1);
+            let _ = self.0.try_write(&ANSWER_PREFIX[self.1..]);
+        }
+    }
+}
+
 /// Tells a caller that there is no room, so that it stays away for a while.
 pub(crate) fn turn_away(socket: &TcpStream) -> io::Error {
-    metrics::counter!("guildhall_handshakes_shed_total").increment(1);
-    let _ = socket.try_write(&ANSWER_PREFIX);
+    drop(Told(socket, 0));
     io::Error::other("too many callers")
 }
 
@@ -77,11 +98,11 @@ impl Handshakes {
 
     /// The same, and tells the caller meanwhile. Returns how much of [`ANSWER_PREFIX`] that took.
     pub async fn wait_aloud(&self, claim: Claim, socket: &TcpStream) -> io::Result<usize> {
-        let mut told = 0;
+        let mut told = Told(socket, 0);
         let tell = async {
             sleep(TIMEOUT_MIN / 4).await;
-            while let Some(next) = ANSWER_PREFIX.get(told..=told) {
-                told += socket.try_write(next)?;
+            while let Some(next) = ANSWER_PREFIX.get(told.1..=told.1) {
+                told.1 += socket.try_write(next)?;
                 sleep(WAIT_LIMIT).await;
             }
             Err(io::ErrorKind::TimedOut.into())
@@ -91,6 +112,7 @@ impl Handshakes {
             outcome = self.wait(claim, socket) => outcome,
             failure = tell => failure,
         };
+        let told = std::mem::replace(&mut told.1, ANSWER_PREFIX.len());
         outcome.map(|()| told)
     }
 }

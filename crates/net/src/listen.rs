@@ -18,7 +18,7 @@ const BACKLOG: u32 = 65_535;
 /// Eight bytes of the kernel's memory each.
 const DESCRIPTORS_RESERVED: usize = 1 << 16;
 /// Other tasks run after so many, or a large enough crowd would take all the time just to be told to wait.
-const ACCEPTS_PER_THREAD: usize = 8;
+const ACCEPTS_PER_THREAD: usize = 64;
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
 /// Binds a listener that can take a rush of connections, and can be bound again at once after a

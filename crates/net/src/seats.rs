@@ -13,6 +13,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use guildhall_flow::Room;
 use guildhall_host::{Connected, Handler, Origin, Origins, Pacer, ServerKey};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
@@ -37,8 +38,10 @@ pub struct Connections(Arc<Mutex<Table>>, Arc<Unsent>, Pacer, Origins);
 #[derive(Debug, Default)]
 struct Table {
     seats: HashMap<u64, Holder>,
-    /// Seats that can be taken, by when they were last used: of users with no call, and the rest.
+    /// Seats that can be taken, by when they were last used: of users with no call, of users in
+    /// line, and the rest.
     idle_users: BTreeMap<u64, u64>,
+    in_line: BTreeMap<u64, u64>,
     unproven: BTreeMap<u64, u64>,
     kept: HashMap<ServerKey, usize>,
     /// Numbers both seats and uses.
@@ -60,6 +63,8 @@ struct Holder {
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Standing {
     Connecting,
+    /// A user who waits for a handshake.
+    InLine,
     User {
         calls: usize,
     },
@@ -90,6 +95,7 @@ impl Table {
         match holder.standing {
             Standing::User { calls: 0 } => _ = self.idle_users.insert(holder.used, seat),
             Standing::User { .. } => {}
+            Standing::InLine => _ = self.in_line.insert(holder.used, seat),
             Standing::Connecting | Standing::Server(_) => {
                 _ = self.unproven.insert(holder.used, seat)
             }
@@ -101,6 +107,7 @@ impl Table {
     fn remove(&mut self, seat: u64) -> Option<Holder> {
         let holder = self.seats.remove(&seat)?;
         self.idle_users.remove(&holder.used);
+        self.in_line.remove(&holder.used);
         self.unproven.remove(&holder.used);
         if let Standing::Kept(key) = holder.standing
             && let Some(count @ 2..) = self.kept.remove(&key)
@@ -219,8 +226,8 @@ impl Seat {
         });
     }
 
-    /// Whether a user may stay. Past `limit` one replaces the longest idle user, and nobody else,
-    /// so a crowd of users never undoes handshakes or displaces a server.
+    /// Whether a user may stay. Past `limit` one replaces the first of a crowd in line, who would be
+    /// served last, or else the longest idle user. So a crowd undoes no handshake, and displaces no server.
     pub async fn fit_user(&self, limit: usize, refusals: &Refusals) -> bool {
         if !self.fit_address(refusals) {
             return false;
@@ -230,7 +237,8 @@ impl Seat {
             if table.seats.len() <= limit {
                 return true;
             }
-            table.idle_users.values().next().copied()
+            let is_crowd = table.in_line.len() > Room::CROWD;
+            if is_crowd { &table.in_line } else { &table.idle_users }.values().next().copied()
         };
         refusals.note(limit);
         let Some(seat) = idlest else { return false };
@@ -246,7 +254,7 @@ impl Seat {
                 if table.seats.len() <= limit {
                     return true;
                 }
-                let firsts = [&table.idle_users, &table.unproven]
+                let firsts = [&table.idle_users, &table.in_line, &table.unproven]
                     .map(|order| order.iter().find(|(_, seat)| **seat != self.1));
                 let Some((_, &seat)) = firsts.into_iter().flatten().min() else {
                     refusals.note(limit);
@@ -328,5 +336,25 @@ impl Refusals {
             let listener = self.listener;
             tracing::warn!(listener, limit, "closing callers: the limit on {what} is reached");
         }
+    }
+}
+
+#[tokio::test]
+async fn at_the_limit_a_user_replaces_the_first_of_a_crowd_in_line_and_else_the_longest_idle() {
+    for (in_line, replaced) in [(Room::CROWD, 0), (Room::CROWD + 1, 1)] {
+        let (connections, from) = (Connections::default(), IpAddr::from([127, 0, 0, 1]));
+        let enter = |standing| {
+            let (seat, lease) = connections.enter(from);
+            seat.prove(standing);
+            tokio::spawn(lease.run(std::future::pending()))
+        };
+        let standings = [vec![Standing::User { calls: 0 }], vec![Standing::InLine; in_line]];
+        let open = Vec::from_iter(standings.concat().into_iter().map(enter));
+        let (newcomer, _lease) = connections.enter(from);
+        assert!(newcomer.fit_user(open.len(), &Refusals::new("test")).await);
+        assert_eq!(
+            Vec::from_iter((0..open.len()).filter(|it| open[*it].is_finished())),
+            [replaced]
+        );
     }
 }

@@ -16,7 +16,7 @@ use crate::answer::answer;
 use crate::drive::{self, Endpoint, drive};
 use crate::gate::{Gate, Limits, Peer};
 use crate::gauge::Gauge;
-use crate::handshakes::{ANSWER_PREFIX, Claim, Handshakes, hello, turn_away};
+use crate::handshakes::{ANSWER_PREFIX, Claim, Handshakes, hello, hello_again, turn_away};
 use crate::listen::accept_all;
 use crate::mux::{self, Driver};
 use crate::path::Path;
@@ -65,6 +65,22 @@ impl ServeOptions {
     }
 }
 
+/// What becomes of a caller who is not turned away.
+enum Turn {
+    Own(Hello),
+    /// The rest of the life of a connection that a front passes on.
+    Passed(BoxFuture<'static, ()>),
+}
+
+struct Hello {
+    socket: TcpStream,
+    read: Vec<u8>,
+    claim: Claim,
+    lane: Lane,
+    /// How much of [`ANSWER_PREFIX`] has been sent.
+    told: usize,
+}
+
 struct Server {
     identity: Identity,
     replica: Option<usize>,
@@ -101,8 +117,13 @@ pub async fn serve(
     let run = |socket, seat| {
         let server = server.clone();
         async move {
-            let accepted = Box::pin(server.accept(socket, seat)).await;
-            match accepted {
+            let accepted = async {
+                match Box::pin(server.line_up(socket, &seat)).await? {
+                    Turn::Own(hello) => Box::pin(server.accept(hello, seat)).await,
+                    Turn::Passed(connection) => Ok(connection),
+                }
+            };
+            match accepted.await {
                 Ok(connection) => connection.await,
                 Err(error) => tracing::debug!(%error, "a handshake failed"),
             }
@@ -123,13 +144,13 @@ impl Server {
         seat.fit(limit.saturating_sub(kept), &*self.gate.handler, &self.refusals).await
     }
 
-    /// Shakes hands, and returns the rest of the connection's life.
-    async fn accept(&self, socket: TcpStream, seat: Seat) -> io::Result<BoxFuture<'static, ()>> {
-        let (gate, limit) = (self.gate.clone(), self.gate.limits.handshake_timeout);
-        let mut read = Vec::new();
-        let (hello, mut socket) = timeout(limit, hello(socket, &mut read)).await??;
-        let (called, claim, lane) =
-            read_name(hello.client_hello().server_name().unwrap_or_default());
+    /// All that comes before any cryptography.
+    async fn line_up(&self, socket: TcpStream, seat: &Seat) -> io::Result<Turn> {
+        let (limit, mut read) = (self.gate.limits.handshake_timeout, Vec::new());
+        let ((called, claim, lane), socket) = {
+            let (hello, socket) = Box::pin(timeout(limit, hello(socket, &mut read))).await??;
+            (read_name(hello.client_hello().server_name().unwrap_or_default()), socket)
+        };
         if called.zip(self.replica).is_some_and(|(called, own)| called != own) {
             return Err(io::Error::other("the caller wants another replica"));
         }
@@ -140,16 +161,27 @@ impl Server {
             let (mut caller, mut replica) = (socket, timeout(limit, connect()).await??);
             tokio::io::AsyncWriteExt::write_all(&mut replica, &read).await?;
             seat.prove(Standing::User { calls: 1 });
-            return Ok(Box::pin(async move {
-                let _seat = seat;
+            return Ok(Turn::Passed(Box::pin(async move {
                 drop(tokio::io::copy_bidirectional(&mut caller, &mut replica).await);
-            }));
+            })));
         }
-        let (limits, full) = (&gate.limits, || io::Error::other("too many connections"));
-        if claim == Claim::User && !seat.fit_user(limits.for_users(), &self.refusals).await {
-            return Err(turn_away(&socket));
+        if claim == Claim::User {
+            if !seat.fit_user(self.gate.limits.for_users(), &self.refusals).await {
+                return Err(turn_away(&socket));
+            }
+            seat.prove(Standing::InLine);
         }
         let told = self.handshakes.wait_aloud(claim, &socket).await?;
+        seat.prove(Standing::Connecting);
+        Ok(Turn::Own(Hello { socket, read, claim, lane, told }))
+    }
+
+    /// Shakes hands, and returns the rest of the connection's life.
+    async fn accept(&self, hello: Hello, seat: Seat) -> io::Result<BoxFuture<'static, ()>> {
+        let (Hello { mut socket, read, claim, lane, told }, gate) = (hello, self.gate.clone());
+        let (limits, full) = (&gate.limits, || io::Error::other("too many connections"));
+        let (hello, limit) =
+            (hello_again(&read).ok_or(io::ErrorKind::InvalidData)?, limits.handshake_timeout);
         let mut tls = match hello.into_connection(self.identity.serving()) {
             Ok(tls) => tls,
             Err((error, mut alert)) => {
