@@ -19,6 +19,7 @@ The log itself turns a blocked write away, so a replica that has missed the bloc
 **Who has stored what.** A stored count for each author would cost every commit a write to a persistent map, and a purge could not lower it without reading the slots. So `admin writers` reads the history: 260 MB took 0.16 s from the page cache.
 
 **What the tests found.** A tail that had lost its grant was sent all that was due, on the assumption that a removal commit lay ahead. A blocked user has none, so a reader who stayed behind could have read on. It now stops where the feed ended.
+Two of 200 seeds of `--focus Takedowns` deleted a group before its former server had heard that all three replicas held it. That server then kept its copy for good. A deleted tenure now counts as one that began.
 By reading, a deleted group would have looked lost to the next backup, and unanswered to `server retire`. So each deleted tenure keeps a row for good.
 
 **Left out.** A home does not stop its users from reaching another server's group, since they can call it directly.

@@ -54,6 +54,7 @@ impl View {
     pub fn has_activated(&self, id: TenureId) -> bool {
         match self.groups.get(&id) {
             Some(held) => !held.tenure.is_copy(),
+            None if self.check_undeleted(id).is_err() => true,
             None => self.directory.get(&id.group).is_some_and(|known| known.tenure() > id),
         }
     }
