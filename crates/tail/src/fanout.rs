@@ -15,21 +15,22 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::coop::consume_budget;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
-use crate::feed::HOLD;
+use crate::feed::{HOLD, TRUNK_HOLD};
 use crate::listener::Waker;
 use crate::rate_limit::RateLimit;
 use crate::ring::RING_AGE;
-use crate::sweep::{Sweep, TAILS, TRUNKS};
+use crate::sweep::{Sweep, TAILS, TRUNKS, until_notified};
 use crate::{Feed, Wakes};
 
 /// Busy feeds are filled once in each.
 const BEAT: Duration = Duration::from_millis(10);
 const BEATS_PER_TICK: u64 = 5;
-/// The first commit of a stream that has been quiet this long does not wait for a tick. Old
-/// batches are dropped with as much slack.
+/// The first commit of a stream that has been quiet this long does not wait for a tick.
 const LULL: Duration = Duration::from_secs(1);
+/// A feed is [aged](Feed::age) when one of its batches is as old as each of these.
+const AGES: [Duration; 3] = [TRUNK_HOLD, HOLD, RING_AGE];
 
 /// Whoever can fill a feed, or with none, find out whether its source has ended.
 pub(crate) trait Fill: Send + Sync {
@@ -67,9 +68,25 @@ struct State {
     /// When `queued` and `trunks` are next served, and when `tails` are. `None` while they are empty.
     beat_due: Option<Instant>,
     tick_due: Option<Instant>,
-    /// Feeds, each with the time at which it got a batch: until its hold ends, and then until it is dropped.
-    holding: VecDeque<(Instant, Weak<Feed>)>,
-    aging: VecDeque<(Instant, Weak<Feed>)>,
+    /// Feeds, each with the time at which it got a batch, by which of the [`AGES`] that reaches next.
+    aging: [VecDeque<(Instant, Weak<Feed>)>; AGES.len()],
+}
+
+impl State {
+    fn take_aged(&mut self, now: Instant) -> Vec<Arc<Feed>> {
+        let (mut aged, mut passed) = (Vec::new(), Vec::new());
+        for (queue, age) in self.aging.iter_mut().zip(AGES) {
+            queue.extend(passed);
+            let count = queue.partition_point(|(filled, _)| *filled + age <= now);
+            passed = Vec::from_iter(queue.drain(..count));
+            aged.extend(passed.iter().filter_map(|(_, feed)| feed.upgrade()));
+        }
+        aged
+    }
+
+    fn next_aged(&self) -> Option<Instant> {
+        self.aging.iter().zip(AGES).filter_map(|(queue, age)| Some(queue.front()?.0 + age)).min()
+    }
 }
 
 impl Fanout {
@@ -97,6 +114,18 @@ impl Fanout {
 
     fn beat(&self) -> u64 {
         (self.began.elapsed().as_millis() / BEAT.as_millis()) as u64
+    }
+
+    /// The first whole multiple of `step` from `at` on. What is due together wakes a thread once.
+    fn on_grid(&self, at: Instant, step: Duration) -> Instant {
+        let since = (at - self.began).as_nanos().next_multiple_of(step.as_nanos());
+        self.began + Duration::from_nanos(since as u64)
+    }
+
+    /// The start of the last tick that begins within `period`.
+    pub(crate) fn tick_within(&self, period: Duration) -> Instant {
+        let tick = BEAT * BEATS_PER_TICK as u32;
+        self.on_grid(Instant::now() + period + Duration::from_nanos(1), tick) - tick
     }
 
     /// Has the task run at the start of `beat`, if not before.
@@ -142,10 +171,10 @@ impl Fanout {
         let (rested, resting): (Vec<_>, Vec<_>) =
             wakers.into_iter().partition(|it| it.rests_until.load(Ordering::Relaxed) <= rested_by);
         let (mut state, now) = (self.state.lock(), Instant::now());
-        if state.holding.is_empty() && !filled.is_empty() {
+        if state.aging[0].is_empty() && !filled.is_empty() {
             self.work.notify_one();
         }
-        state.holding.extend(filled.into_iter().map(|feed| (now, feed)));
+        state.aging[0].extend(filled.into_iter().map(|feed| (now, feed)));
         for waker in resting {
             let rests_until = waker.rests_until.load(Ordering::Relaxed);
             if waker.is_trunk() {
@@ -178,7 +207,7 @@ impl Fanout {
     async fn keep_time(&self) {
         loop {
             let now = Instant::now();
-            let (queued, (is_beat, is_tick), held, old) = {
+            let (queued, (is_beat, is_tick), aged) = {
                 let state = &mut *self.state.lock();
                 let is_beat = state.beat_due.take_if(|due| *due <= now).is_some();
                 let is_tick = state.tick_due.take_if(|due| *due <= now).is_some();
@@ -186,15 +215,10 @@ impl Fanout {
                 if is_beat {
                     queued.append(&mut state.queued);
                 }
-                let held = state.holding.partition_point(|(filled, _)| *filled + HOLD <= now);
-                let held = Vec::from_iter(state.holding.drain(..held));
-                state.aging.extend(held.iter().cloned());
-                let old = state.aging.partition_point(|(filled, _)| *filled + RING_AGE <= now);
-                (queued, (is_beat, is_tick), held, Vec::from_iter(state.aging.drain(..old)))
+                (queued, (is_beat, is_tick), state.take_aged(now))
             };
-            let (mut wakes, upgrade) = (Wakes::default(), |it: (_, Weak<Feed>)| it.1.upgrade());
-            held.into_iter().filter_map(upgrade).for_each(|it| it.release_held(now, &mut wakes));
-            old.into_iter().filter_map(upgrade).for_each(|feed| feed.age(now, &mut wakes));
+            let mut wakes = Wakes::default();
+            aged.iter().for_each(|feed| feed.age(now, &mut wakes));
             for (hub, feed) in queued {
                 if hub.fill(feed.clone(), &mut wakes).await {
                     self.queue(hub, feed.as_ref());
@@ -210,14 +234,10 @@ impl Fanout {
             self.wake_paced(wakes);
             let due = {
                 let state = self.state.lock();
-                let aging = state.aging.front().map(|(filled, _)| *filled + RING_AGE + LULL);
-                let holding = state.holding.front().map(|(filled, _)| *filled + HOLD);
-                [state.beat_due, state.tick_due, holding, aging].into_iter().flatten().min()
+                let aged = state.next_aged().map(|at| self.on_grid(at, BEAT));
+                [state.beat_due, state.tick_due, aged].into_iter().flatten().min()
             };
-            match due {
-                Some(due) => drop(timeout_at(due, self.work.notified()).await),
-                None => self.work.notified().await,
-            }
+            until_notified(&self.work, due).await;
         }
     }
 }

@@ -1,10 +1,10 @@
 //! One stream's recent batches, and when each of its readers is due them.
 //!
-//! A trunk or a full tail is due every batch, and a tail of messages each that brings it a slot.
-//! All else is held back until it has waited for [`HOLD`]. None of that looks at any other stream.
+//! A full reader is due every batch, and a light one each that brings it a slot. All else is held
+//! back until it has waited for [`TRUNK_HOLD`] or [`HOLD`]. None of that looks at any other stream.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -20,7 +20,11 @@ use crate::ring::Ring;
 use crate::stretch::{Audience, Stretch};
 use crate::waiters::Waiters;
 
-/// How long a light tail's head may lag. A spot check allows it 10 s, and the ring keeps 8.
+/// A signed head costs a trunk as much as fifteen ids, so joins gather for this long, or until there
+/// are so many. More at once, to every home, would queue on the authority's link.
+pub(crate) const TRUNK_HOLD: Duration = Duration::from_millis(1500);
+const TRUNK_HELD_MAX: u64 = 128;
+/// How much longer a light tail's head may lag. A spot check allows it 10 s in all, and the ring keeps 8.
 pub(crate) const HOLD: Duration = Duration::from_millis(3500);
 /// Readers that wait their turn fall behind alike, so a few stretches serve them all.
 const SHARED_MAX: usize = 16;
@@ -91,6 +95,8 @@ pub struct Feed {
     ring: RwLock<Ring>,
     /// For each mode. A lighter one is never due more, and all are due what lies before the ring.
     tails: [Waiters; 3],
+    /// What a light trunk to another server is due, unless tails of messages are due more.
+    light_trunks_end: AtomicU64,
     /// The latest, each with the limit that it was made for.
     shared: RwLock<VecDeque<(u64, Arc<Stretch>)>>,
 }
@@ -112,6 +118,7 @@ impl Feed {
             moved,
             ring,
             tails,
+            light_trunks_end: AtomicU64::default(),
             shared,
         })
     }
@@ -123,6 +130,12 @@ impl Feed {
     /// The position after the last batch.
     pub fn end(&self) -> u64 {
         self.tails(TailMode::Full).due()
+    }
+
+    /// The position up to which a trunk is due the stream, if it `may_wait` for joins or not.
+    pub(crate) fn trunk_end(&self, may_wait: bool) -> u64 {
+        let light = || self.light_trunks_end.load(Ordering::Acquire);
+        if may_wait { light().max(self.tails(TailMode::Messages).due()) } else { self.end() }
     }
 
     /// Makes all before `end` due to tails of the `lightest` mode, and so to the others.
@@ -200,6 +213,9 @@ impl Feed {
         let has_news = batch.runs.iter().any(|run| run.kind >= TailMode::Messages.into());
         self.release(if has_news { TailMode::Messages } else { TailMode::Full }, batch.end, wakes);
         self.release(TailMode::Heads, ring.crowded_end(), wakes);
+        if !batch.removals.is_empty() || batch.end >= self.trunk_end(true) + TRUNK_HELD_MAX {
+            self.light_trunks_end.fetch_max(batch.end, Ordering::AcqRel);
+        }
         drop(ring);
         for (user, _) in &batch.removals {
             self.readers.upgrade().inspect(|it| it.hasten(*user, self.stream, wakes));
@@ -228,16 +244,16 @@ impl Feed {
         self.ring.read().filled_at()
     }
 
-    /// Ends the hold of the batches that have waited long enough.
-    pub(crate) fn release_held(&self, now: Instant, wakes: &mut Wakes) {
-        let end = self.ring.read().older_end(HOLD, now);
-        self.release(TailMode::Heads, end, wakes);
-    }
-
-    /// See [`Ring::age`].
+    /// Ends the holds that have lasted long enough, and [ages](Ring::age) the ring.
     pub(crate) fn age(&self, now: Instant, wakes: &mut Wakes) {
-        self.release_held(now, wakes);
         self.backfills.age(now);
+        let [for_trunks, for_tails] =
+            [TRUNK_HOLD, HOLD].map(|it| self.ring.read().older_end(it, now));
+        if for_trunks > self.trunk_end(true) {
+            self.light_trunks_end.fetch_max(self.end(), Ordering::AcqRel);
+            self.tell(wakes);
+        }
+        self.release(TailMode::Heads, for_tails, wakes);
         let mut ring = self.ring.write();
         ring.age(now);
         let start = ring.start().unwrap_or(u64::MAX);

@@ -2,6 +2,7 @@
 
 use guildhall_client::{Event, Session, View};
 use guildhall_protocol::{Content, Policy, Profile, Setting, TailMode};
+use guildhall_trunk::Up;
 
 use crate::harness::*;
 
@@ -111,5 +112,53 @@ fn a_full_tail_that_opens_at_a_light_home_in_a_rush_gets_every_commit() {
             (texts(&delivered(&events, stream)), reconnects(&events)),
             (vec!["after".into()], 0)
         );
+    });
+}
+
+#[test]
+fn a_join_does_not_wait_on_the_homes_link_behind_a_message_to_a_crowd() {
+    run(async {
+        let scene = Scene::new(Policy::SinceJoin).await;
+        let home = scene.home("home").await;
+        let crowd = (0..400).map(|_| reader(&scene, Some(&home), TailMode::Messages));
+        let mut crowd = futures::future::join_all(crowd).await;
+        let time_to_join = async |user: User| {
+            let (view, began) = (View { first_screen: 0, ..View::default() }, Instant::now());
+            user.group.join(&scene.link, &view).await.map(|_| began.elapsed()).unwrap()
+        };
+        let (first, second) = (scene.resident(&home).await, scene.resident(&home).await);
+        // All of the crowd's frames take it 80 ms.
+        scene.world.set_capacity(home.node(0).address(), 10_000);
+        sleep(seconds(8)).await;
+        let calm = time_to_join(first).await;
+        sleep(ms(200)).await;
+        let position = scene.say("to all").await;
+        sleep(ms(20)).await;
+        let in_burst = time_to_join(second).await;
+        assert!(in_burst < calm + ms(20), "{in_burst:?}, against {calm:?}");
+        for (_, session) in &mut crowd {
+            assert_eq!(reconnects(&reach(session, scene.stream, position).await), 0);
+        }
+    });
+}
+
+#[test]
+fn joins_cross_a_light_trunk_together() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, meter) = (scene.home("home").await, scene.first.meter());
+        let (_user, mut session) = reader(&scene, Some(&home), TailMode::Heads).await;
+        read_for(&mut session, seconds(5)).await;
+        let began = Instant::now();
+        for _ in 0..30 {
+            tokio::join!(rush(&scene, 10), sleep(ms(200)));
+        }
+        read_for(&mut session, seconds(6)).await;
+        let is_flush = |(called, at, frame): &(Called, Instant, bytes::Bytes)| {
+            matches!(called.up(), Some(Up::Open { .. })) && *at >= began && frame.len() > 300
+        };
+        assert_eq!(meter.frames_to(home.key()).iter().filter(|it| is_flush(it)).count(), 4);
+        let head = session.follower(scene.stream).unwrap().head();
+        assert_eq!(head.position + 1, scene.say("after").await);
     });
 }
