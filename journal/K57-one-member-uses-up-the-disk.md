@@ -2,7 +2,9 @@
 
 **Narrowed.** Writes of any size now take turns at the log, in bytes, and one group's waiting requests leave an eighth of their room, as its snapshots do. Both tests of floods pass, in `server/floods.rs`.
 With turns alone, another group's write took 1.04 s, and 1.2 s if a group left an eighth of the log's 4 MiB. So it now has at most half. What that costs its large writes was not measured.
-Shares within a group, floods spread over many groups, emptied circles and the room of names are as they were. What follows is the earlier record.
+At an authority, a member who finds the room full of others' snapshots now gets a small one, and reads the rest of its screens, as with any page that stops short. A share for each reader
+would only have taken a larger crowd. A home cannot shorten a signed page.
+Shares within a group at a home, floods spread over many groups, emptied circles and the room of names are as they were. What follows is the earlier record.
 
 **Found by** testers, models, with their scripts `older/15`, `18`, `19`, `21` and `22`.
 

@@ -29,7 +29,7 @@ const GAP_BYTES: usize = 64 << 10;
 
 fn parts(
     grants: &[Grant],
-    wants: &BTreeMap<StreamId, Want>,
+    (wants, page_bytes): (&BTreeMap<StreamId, Want>, usize),
     archive: &Archive,
     reach: Reach,
 ) -> Result<Vec<StreamSnapshot>, ReadError> {
@@ -39,7 +39,7 @@ fn parts(
         let window = |want: &Want| if left > 0 { want.window } else { Window::NONE };
         let want = wants.get(&grant.stream()).map(|want| Want { window: window(want), ..*want });
         let is_gap = want.is_some_and(|want| want.window.is_forwards());
-        let bytes = left.min(if is_gap { GAP_BYTES } else { PAGE_BYTES_MAX });
+        let bytes = left.min(page_bytes).min(if is_gap { GAP_BYTES } else { usize::MAX });
         let part = grant.snapshot(archive, reach, want.as_ref(), true, bytes)?;
         left = left.saturating_sub(part.page.as_ref().map_or(0, Page::weight));
         Ok(part)
@@ -110,10 +110,15 @@ impl LocalTenure {
         let returns = Vec::from_iter(grants.iter().filter_map(Grant::earlier_stay));
         let returns = (!returns.is_empty()).then_some(Verdict::Returns(returns));
         let wants = open.wants.iter().map(|want| (want.stream, *want)).collect();
+        // While others' unsent snapshots fill the room, this one stays small, and reads bring the rest of its screens.
+        let is_crowded = admission.in_flight(Load::ReaderSnapshots(reader)) == 0
+            && !admission.full(&Load::of_snapshots(group, reader)).is_empty();
+        let page_bytes =
+            if is_crowded { PAGE_PART_BYTES / open.wants.len().max(1) } else { PAGE_BYTES_MAX };
         let streams = self
             .shard()
             .state
-            .read(move |archive, reach| parts(&grants, &wants, archive, reach))
+            .read(move |archive, reach| parts(&grants, (&wants, page_bytes), archive, reach))
             .await?;
         let verdict = |written| match written {
             Written::Refused(refusal) => Verdict::Refused(refusal),

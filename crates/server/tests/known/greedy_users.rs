@@ -35,31 +35,6 @@ fn a_ban_and_a_purge_give_back_the_room_that_a_members_names_took() {
     });
 }
 
-#[test]
-#[should_panic(expected = "K57: a slow reader kept a fellow member from a large screen")]
-fn unread_snapshots_leave_room_for_a_member_of_the_same_group() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        // That is room for 8 MiB of snapshots, so one reader stands for a crowd.
-        *scene.first.memory_bytes.lock() = [Some(64 * MIB); 3];
-        scene.first.crash_all();
-        scene.first.start_all().await;
-        let (slow, fast) = (scene.member().await, scene.member().await);
-        scene.repeat(scene.stream, &"x".repeat(30_000), 30).await;
-        let (wire, at, mut unread) = (scene.wire(None), (&scene.first, 0), Vec::new());
-        let large = |user: &User| wire.ask(&user.key, open(vec![whole_screen(scene.stream)], None));
-        assert!(!is_busy(&wire.call(at, &large(&fast)).await));
-        for _ in 0..10 {
-            unread.push(wire.begin(at, &large(&slow)).await);
-            sleep(ms(20)).await;
-        }
-        assert!(
-            !is_busy(&wire.call(at, &large(&fast)).await),
-            "K57: a slow reader kept a fellow member from a large screen"
-        );
-    });
-}
-
 /// A writer's longest wait during a handoff, once so many members have each made and left 1,000
 /// circles. Signing takes no simulated time, so a slow link stands for the cost of a seal.
 async fn longest_wait_in_a_handoff(makers: usize) -> Duration {

@@ -147,3 +147,29 @@ fn unread_snapshots_of_one_group_leave_room_for_anothers() {
         });
     }
 }
+
+#[test]
+fn unread_snapshots_leave_room_for_a_member_of_the_same_group() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        // That is room for 8 MiB of snapshots, so one reader stands for a crowd.
+        *scene.first.memory_bytes.lock() = [Some(64 << 20); 3];
+        scene.first.crash_all();
+        scene.first.start_all().await;
+        let (slow, fast) = (scene.member().await, scene.member().await);
+        scene.repeat(scene.stream, &"x".repeat(30_000), 30).await;
+        let (wire, at, mut unread) = (scene.wire(None), (&scene.first, 0), Vec::new());
+        let large = |user: &User| wire.ask(&user.key, open(vec![whole_screen(scene.stream)], None));
+        assert!(!is_busy(&wire.call(at, &large(&fast)).await));
+        for replica in [0, 1, 2].repeat(10) {
+            unread.push(wire.begin((&scene.first, replica), &large(&slow)).await);
+            sleep(ms(20)).await;
+        }
+        assert!(is_busy(&wire.call(at, &large(&slow)).await));
+        assert!(!is_busy(&wire.call(at, &large(&fast)).await));
+        let (began, view) = (tokio::time::Instant::now(), guildhall_client::View::default());
+        let mut session = scene.user().group.join(&scene.link, &view).await.unwrap();
+        assert_eq!(texts(&delivered(&catch_up(&mut session).await, scene.stream)).len(), 30);
+        assert!(began.elapsed() < seconds(1));
+    });
+}
