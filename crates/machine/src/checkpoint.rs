@@ -217,7 +217,7 @@ fn load_group(
 }
 
 /// Folds the rows of homes, which each format has stored in its own way.
-fn with_homes<Name: Ord, Home>(
+fn with_homes<Name: Ord + Sync, Home: Sync>(
     changes: Vec<TenureChanges<Name, Home>>,
     convert: fn(Vec<(Name, Home)>) -> HomeRows,
 ) -> (Vec<Rows<StreamId, ()>>, Vec<RefusalRows>, HomeRows) {

@@ -14,7 +14,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::damaged;
-use crate::diff;
+use crate::{diff, parallel};
 
 /// What a value weighs beyond its length, so that many tiny ones also lead to a new base.
 const VALUE_WEIGHT: usize = 256;
@@ -76,11 +76,14 @@ pub fn load<Header: DeserializeOwned, Changes: DeserializeOwned>(
 }
 
 /// The rows that are left after a base and its later changes, in no order.
-pub fn fold<K: Ord, V>(changes: Vec<Rows<K, V>>) -> impl Iterator<Item = (K, V)> {
+pub fn fold<K: Ord + Sync, V: Sync>(changes: Vec<Rows<K, V>>) -> impl Iterator<Item = (K, V)> {
     let mut changes = changes.into_iter();
     let mut base = changes.next().unwrap_or_default();
     let mut later = BTreeMap::new();
     later.extend(changes.flatten());
-    base.retain(|(key, _)| !later.contains_key(key));
+    let search =
+        |run: &[(K, _)]| Vec::from_iter(run.iter().map(|(key, _)| later.contains_key(key)));
+    let mut are_changed = parallel::runs(base.len(), &base, search).into_iter().flatten();
+    base.retain(|_| are_changed.next() == Some(false));
     base.into_iter().chain(later).filter_map(|(key, value)| Some((key, value?)))
 }

@@ -88,6 +88,12 @@ impl OpenBlock {
         block
     }
 
+    /// The last `count` slots, if the last piece has them.
+    pub fn newest(&self, count: u64) -> Option<Slots> {
+        let slots = Slots(Bytes::copy_from_slice(&self.last_piece));
+        Some(slots.slice(slots.count().checked_sub(count)?, count))
+    }
+
     pub fn bytes(&self) -> usize {
         self.pieces.iter().map(Bytes::len).sum::<usize>() + self.last_piece.len()
     }

@@ -31,8 +31,8 @@ pub struct Reader<'a> {
     pub(super) stream: &'a Stream,
     pub(super) archive: &'a Archive,
     reach: Reach,
-    /// The blocks last used. A page returns to its first and last for proofs.
-    held: RefCell<BTreeMap<u64, Arc<Block>>>,
+    /// The blocks last used, and their bytes. A page returns to its first and last for proofs.
+    held: RefCell<(BTreeMap<u64, Arc<Block>>, usize)>,
     /// The blocks that are being read through, and those of them that the last disk read brought.
     ahead: RefCell<(Range<u64>, BTreeMap<u64, Block>)>,
 }
@@ -64,7 +64,7 @@ impl<'a> Reader<'a> {
             let open = stream.memo.open_block.get_or_init(|| Arc::new(stream.open.block()));
             return Ok(open.clone());
         }
-        if let Some(block) = self.held.borrow().get(&index) {
+        if let Some(block) = self.held.borrow().0.get(&index) {
             return Ok(block.clone());
         }
         let unsaved = match is_open {
@@ -78,12 +78,11 @@ impl<'a> Reader<'a> {
         let (group, id) = self.names();
         let purged = block.purged(group, id, &stream.purges);
         let block = purged.map_or(block, Arc::new);
-        let mut held = self.held.borrow_mut();
-        if held.len() >= HELD_MAX
-            || held.values().map(|it| it.slots.0.len()).sum::<usize>() >= HELD_BYTES_MAX
-        {
-            held.clear();
+        let (held, bytes) = &mut *self.held.borrow_mut();
+        if held.len() >= HELD_MAX || *bytes >= HELD_BYTES_MAX {
+            (*held, *bytes) = Default::default();
         }
+        *bytes += block.slots.0.len();
         held.insert(index, block.clone());
         Ok(block)
     }
@@ -131,6 +130,12 @@ impl<'a> Reader<'a> {
 
     /// The part of `positions` that lies in one block.
     pub(super) fn piece(&self, index: u64, positions: &Positions) -> Result<Slots, ReadError> {
+        // A feed asks for the last few slots of each version, which need not be made into a block.
+        if index == self.stream.size() / BLOCK_SLOTS
+            && let Some(slots) = self.stream.open.newest(self.stream.size() - positions.start)
+        {
+            return Ok(slots.slice(0, positions.end - positions.start));
+        }
         let block = self.block(index)?;
         let first = positions.start.max(block.start());
         Ok(block.slots.slice(first - block.start(), positions.end - first))
@@ -207,10 +212,12 @@ impl<'a> Reader<'a> {
     pub fn ids(&self, positions: Positions) -> Result<Vec<Hash>, ReadError> {
         let ((group, id), mut ids) = (self.names(), Vec::new());
         for index in blocks_of(&positions) {
-            let block = self.block(index)?;
-            let offset =
-                |position: u64| position.saturating_sub(block.start()).min(BLOCK_SLOTS) as usize;
-            ids.extend(&block.ids(group, id)[offset(positions.start)..offset(positions.end)]);
+            let offset = |at: u64| at.saturating_sub(index * BLOCK_SLOTS).min(BLOCK_SLOTS) as usize;
+            let within = offset(positions.start)..offset(positions.end);
+            match index == self.stream.size() / BLOCK_SLOTS {
+                true => ids.extend(&self.stream.open.ids[within]),
+                false => ids.extend(&self.block(index)?.ids(group, id)[within]),
+            }
         }
         Ok(ids)
     }
