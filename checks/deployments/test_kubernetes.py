@@ -137,6 +137,10 @@ class Kubernetes(Stage):
         eventually("a wrong pair is named", lambda: "not a usable pair" in run(*status))
         self.assertTrue(all_serve(renewed))
         self.project("anyone")
+        config = self.files / "guildhall.toml"
+        config.write_text(config.read_text().replace("8443", "9443"))
+        eventually("a new listener is named", lambda: "needs a restart" in run(*status))
+        self.project("anyone")
 
         for place in reversed(list(self.pods)):
             self.pods[place].was_ready = False

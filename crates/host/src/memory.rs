@@ -7,15 +7,15 @@ use rustix::process::{Resource, getrlimit};
 /// Assumed where the system does not say.
 const UNKNOWN_BYTES: u64 = 4 << 30;
 
-/// Caches and buffers have their full size from this much memory on.
+/// Caches and buffers have their full size from this much memory on, and never under a sixteenth of it.
 const AMPLE_BYTES: u64 = 4 << 30;
-/// They shrink no further below this, so a server needs as much.
-pub const MEMORY_BYTES_MIN: u64 = 256 << 20;
+/// Groups may take half of the memory, and a busy replica needs up to half of this besides.
+pub const MEMORY_BYTES_MIN: u64 = 512 << 20;
 
 impl crate::Host {
     /// The size that a cache or buffer of `full_bytes` has in this process's memory.
     pub fn buffer_bytes(&self, full_bytes: u64) -> u64 {
-        full_bytes * (self.memory_bytes.clamp(MEMORY_BYTES_MIN, AMPLE_BYTES) >> 20)
+        full_bytes * (self.memory_bytes.clamp(AMPLE_BYTES / 16, AMPLE_BYTES) >> 20)
             / (AMPLE_BYTES >> 20)
     }
 }

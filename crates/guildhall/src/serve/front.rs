@@ -33,6 +33,7 @@ pub async fn run(config: &Config, number: usize, key: &SecretKey, mut stop: Stop
     let _port = port.map(|port| Task::spawn(port.of_front(front.clone(), unloaded.clone())));
     let reloader = Reloader {
         started: config.clone(),
+        front: Some(number),
         certificate,
         origins: options.connections.origins(),
         apply: Box::new(|_| ()),

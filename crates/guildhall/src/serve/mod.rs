@@ -176,6 +176,7 @@ async fn start(
     let running = server.clone();
     let reloader = Reloader {
         started: config.clone(),
+        front: None,
         certificate: bound.certificate.clone(),
         origins: options.connections.origins(),
         apply: Box::new(move |later| running.reload(server_config(later, index, key.clone()))),

@@ -30,6 +30,8 @@ pub fn certificate(config: &Config) -> Outcome<Option<WebCertificate>> {
 pub struct Reloader {
     /// What it started on.
     pub started: Config,
+    /// Its number, if it is a front. No other process needs that table.
+    pub front: Option<usize>,
     pub certificate: Option<WebCertificate>,
     pub origins: guildhall_host::Origins,
     /// Takes what may change.
@@ -87,7 +89,8 @@ impl Reloader {
         let taken = self.started.reloaded(&later);
         self.origins.set_quotas(taken.quotas.of_addresses());
         (self.apply)(&taken);
-        match taken == later {
+        let keeps_table = |front: usize| later.fronts.get(front) == self.started.fronts.get(front);
+        match taken == later && self.front.is_none_or(keeps_table) {
             true => Ok(()),
             false => Err(Failure::local("the config has a change that needs a restart")),
         }

@@ -83,6 +83,7 @@ pub struct Archive {
     pub(super) spans: Cache<(Space, u64, u64), Span, BySize>,
     /// Held by whoever writes blocks, so that none changes between being read and being replaced.
     writing: Mutex<()>,
+    batch_bytes: usize,
     damaged: Mutex<BTreeSet<Key>>,
     damage_found: AtomicWaker,
     holes_written: AtomicU64,
@@ -93,7 +94,7 @@ impl Archive {
         Self::with_caches(store, |full| full)
     }
 
-    /// `sized` gives each cache's size from its full one.
+    /// `sized` gives the size of each cache and buffer from its full one.
     pub fn with_caches(store: Arc<dyn Store>, sized: impl Fn(u64) -> u64) -> Self {
         let items = |full: usize| sized(full as u64) as usize;
         Self {
@@ -106,6 +107,7 @@ impl Archive {
             summaries: Cache::new(items(SUMMARY_CACHE_ITEMS)),
             spans: Cache::with_weighter(256, sized(SPAN_CACHE_BYTES), BySize),
             writing: Mutex::default(),
+            batch_bytes: items(BATCH_BYTES),
             damaged: Mutex::default(),
             damage_found: AtomicWaker::new(),
             holes_written: AtomicU64::new(0),
@@ -329,7 +331,7 @@ impl BlockWriter<'_> {
     pub fn put(&mut self, key: Key, block: &Block) -> Result<(), StoreError> {
         assert_eq!(block.start(), key.index * BLOCK_SLOTS, "a block is stored under its own index");
         let step_bytes = self.archive.volumes.as_ref().map_or(usize::MAX, |it| it.step_bytes());
-        if self.bytes >= BATCH_BYTES.min(step_bytes) {
+        if self.bytes >= self.archive.batch_bytes.min(step_bytes) {
             self.write()?;
         }
         self.bytes += block.slots.0.len();
