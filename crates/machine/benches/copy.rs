@@ -1,7 +1,7 @@
-//! What a handoff's copy costs the machine of each of the target's replicas, which folds it on one
-//! thread. The group has the shape of `scenarios/full-house.toml`'s. An argument replaces its members.
+//! What a handoff's copy costs the machine of each of the target's replicas, which folds it.
+//! The group has the shape of `scenarios/full-house.toml`'s. An argument replaces its members.
 //!
-//! The figures are this thread's processor time, with no signature, log, network or checkpoint.
+//! There is no signature, log, network or checkpoint.
 
 #![allow(missing_docs)]
 
@@ -38,8 +38,8 @@ struct Copy {
     template: Entry,
     archive: Archive,
     target: View,
-    /// Time and commits, by kind.
-    costs: BTreeMap<&'static str, (Duration, u32)>,
+    /// The time that has passed, the log's thread's and all threads', by kind.
+    costs: BTreeMap<&'static str, [Duration; 3]>,
 }
 
 impl Copy {
@@ -49,17 +49,19 @@ impl Copy {
         Entry { author, annex, content, ..self.template.clone() }
     }
 
-    /// As in a replica, the last view is still shared while the next is made.
+    /// As in a replica, the last view is still shared while the next is made, and is freed elsewhere.
     #[inline(never)]
-    fn apply(&mut self, step: TargetStep) -> Duration {
+    fn apply(&mut self, step: TargetStep) -> [Duration; 3] {
         let tenure = TenureId::current(&self.chain).next();
         let command = Command::Target { tenure, attempt: 1, step }.encode();
-        let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+        let clocks = [ClockId::Monotonic, ClockId::ThreadCPUTime, ClockId::ProcessCPUTime];
+        let used = || clocks.map(|clock| Duration::try_from(clock_gettime(clock)).unwrap());
         let (before, published) = (used(), self.target.clone());
         let command = Command::decode(&command).unwrap().1;
         assert!(matches!(self.target.apply(NOW, command, &mut Changes::default()), Outcome::Done));
+        let after = used();
         drop(published);
-        used() - before
+        std::array::from_fn(|clock| after[clock] - before[clock])
     }
 
     /// Commits `entries` at the source, and has the target import them.
@@ -89,7 +91,7 @@ impl Copy {
             let took =
                 self.apply(TargetStep::Import { runs: vec![run.unwrap()], then: NextStep::Wait });
             let cost = self.costs.entry(kind).or_default();
-            *cost = (cost.0 + took, cost.1 + (ledger.tip().size() - start) as u32);
+            cost.iter_mut().zip(took).for_each(|(sum, took)| *sum += took);
             let (id, copy) = self.target.groups.get_min().unwrap().clone();
             self.target.forget(&[(id, copy.streams[&stream].clone())]);
         }
@@ -169,8 +171,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             Vec::from_iter((0..size).map(|number| user((number + rank * 99_991) % members)));
         copy.stream(rank, &users, if rank == 0 { 1 } else { 6 });
     }
-    for (kind, (took, commits)) in copy.costs {
-        println!("{took:.2?} for {commits} commits in {kind}");
+    for (kind, [took, own, all]) in copy.costs {
+        println!("{kind}: {took:.2?}, with {own:.2?} on the log's thread and {all:.2?} on all");
     }
     Ok(())
 }

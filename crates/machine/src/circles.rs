@@ -4,7 +4,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use guildhall_protocol::limits::{CIRCLES_MAX, DEADLINE_S_MAX};
-use guildhall_protocol::{Closing, Invite, PublicKey, State, StreamId, Time};
+use guildhall_protocol::{Closing, Invite, MerkleMap, PublicKey, State, StreamId, Time};
 use imbl::{OrdMap, OrdSet};
 
 const LAST: StreamId = StreamId([0xff; 32]);
@@ -94,7 +94,16 @@ impl Circles {
         self.place(id, user, state.roster.get(&user).is_some())
     }
 
-    fn place(&mut self, id: StreamId, user: PublicKey, is_in: bool) -> usize {
+    /// Follows all but the roster of the circle `id`, whose invites were `old` before some commits.
+    pub fn follow(&mut self, id: StreamId, state: &State, old: &MerkleMap<Invite>) {
+        for (user, invite) in state.invites.changes_from(old) {
+            set(&mut self.offers, (*user, id), invite.is_some_and(Invite::is_offer));
+        }
+        self.note_emptiness(id, state);
+    }
+
+    /// Notes whether `user` is in the circle `id`. Returns how many circles they are in.
+    pub fn place(&mut self, id: StreamId, user: PublicKey, is_in: bool) -> usize {
         let circles = self.of(&user);
         let circles = match (circles.binary_search(&id), is_in) {
             (Err(at), true) => [&circles[..at], &[id], &circles[at..]].concat(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use guildhall_protocol::{
     Card, Chain, CommitId, Content, Entry, GroupId, HandoffOutcome, Hash, Hint, Member, MerkleMap,
-    Order, PublicKey, SecretKey, Signed, StreamId, Succession, Tag, Time, hash,
+    Move, Order, PublicKey, SecretKey, Signed, StreamId, Succession, Tag, Time, hash,
 };
 use guildhall_store::Space;
 use imbl::OrdMap;
@@ -377,37 +377,33 @@ impl Group {
         self.outsiders > 0 && self.outsiders > self.dormant_users()
     }
 
-    /// Follows imported commits of `stream` that may have changed the places of `users`. `before` is its
-    /// earlier roster, if it is the group-wide one. Returns those who are now out of it, or in more than `circles_max` circles.
-    pub(super) fn index_imported(
-        &mut self,
-        (stream, before): (StreamId, Option<MerkleMap<Member>>),
-        mut users: Vec<PublicKey>,
-        circles_max: usize,
-    ) -> Vec<PublicKey> {
-        let count_in = |roster: &MerkleMap<Member>, users: &[PublicKey]| {
-            MerkleMap::count_found(users.iter().map(|user| (roster, user)), |_, _| true)
-        };
-        // In this order, neighbours share their way through the index.
-        users.sort_unstable();
-        users.dedup();
-        let held = self.streams[&stream].clone();
-        let (roster, is_wide) = (&held.state().roster, held.tip().is_group_wide());
-        let are_all_in = count_in(roster, &users) == users.len();
-        let (mut had_circles, mut have_circles) = (Vec::new(), Vec::new());
-        users.retain(|user| {
-            let had = self.circles_of(user).len();
-            let has = if is_wide { had } else { self.circles.update(stream, held.state(), *user) };
-            if is_wide || (had > 0) != (has > 0) {
-                had_circles.extend((had > 0).then_some(*user));
-                have_circles.extend((has > 0).then_some(*user));
+    /// Follows what an import does to the roster of `stream`, which it does not read. Returns the most
+    /// circles that any of those users is in.
+    pub(super) fn index_imported(&mut self, stream: StreamId, moves: &[Move]) -> usize {
+        let comings_and_goings = moves.iter().filter(|it| it.is_member[0] != it.is_member[1]);
+        // How many have become outsiders, and how many have ceased to be.
+        let (mut counts, mut most) = ([0, 0], 0);
+        if stream == self.id().group.stream() {
+            self.homes.follow(moves);
+            for it in comings_and_goings.filter(|it| !self.circles_of(&it.user).is_empty()) {
+                counts[usize::from(it.is_member[1])] += 1;
             }
-            has > circles_max || !are_all_in && roster.get(user).is_none()
-        });
-        let wide = self.group_wide().map(|it| it.state().roster.clone()).unwrap_or_default();
-        self.outsiders += have_circles.len() - count_in(&wide, &have_circles);
-        self.outsiders -= had_circles.len() - count_in(&before.unwrap_or(wide), &had_circles);
-        users
+        } else {
+            // Those who have entered their first circle, and those who have left their last.
+            let mut users = [Vec::new(), Vec::new()];
+            for &Move { ref user, is_member: [_, is_in], .. } in comings_and_goings {
+                let count = self.circles.place(stream, *user, is_in);
+                users[usize::from(!is_in)].extend((count == usize::from(is_in)).then_some(user));
+                most = most.max(count);
+            }
+            let wide = self.group_wide().map(|it| it.state().roster.clone()).unwrap_or_default();
+            counts = users.map(|users| {
+                users.len()
+                    - MerkleMap::count_found(users.iter().map(|it| (&wide, *it)), |_, _| true)
+            });
+        }
+        self.outsiders = self.outsiders + counts[0] - counts[1];
+        most
     }
 
     /// Keeps the index of circles in step with a change that `stream` has committed.

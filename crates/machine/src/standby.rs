@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use guildhall_protocol::limits::{DEADLINE_S_MAX, LINK_HOMES_MAX};
 use guildhall_protocol::{
-    Amendment, Chain, Content, GroupId, Hint, PublicKey, Record, Salt, SecretKey, Signature,
+    Amendment, Chain, Content, GroupId, Hint, Move, PublicKey, Record, Salt, SecretKey, Signature,
     Signed, StreamId, Time,
 };
 
@@ -64,13 +64,11 @@ impl Group {
     /// It costs only the circle's own rows.
     fn erase_circle(&mut self, id: StreamId) {
         Arc::make_mut(&mut self.tenure).backlog.remove(&id);
-        let blank = Arc::new(Stream::new(self.tenure.space(id), self.id().group, id, 0));
-        if let Some(circle) = self.streams.insert(id, blank) {
-            let users = circle.state().roster.iter().map(|(user, _)| *user).collect();
-            self.index_imported((id, None), users, usize::MAX);
+        if let Some(circle) = self.streams.remove(&id) {
+            let going = |(&user, _)| Move { user, is_member: [true, false], homes: [None; 2] };
+            self.index_imported(id, &Vec::from_iter(circle.state().roster.iter().map(going)));
             self.circles.remove(id, circle.state());
         }
-        self.streams.remove(&id);
     }
 }
 

@@ -308,8 +308,8 @@ impl View {
         if new.0.is_empty() {
             return Some(Ok(0));
         }
-        let imported =
-            group.import_awaited(checked, &new, self.time, &mut self.erasures).and_then(|users| {
+        let imported = group.import_awaited(checked, &new, self.time, &mut self.erasures).and_then(
+            |(users, most_circles)| {
                 let head = *group.streams[&stream].head();
                 if self.rules().has(Rule::OffersEndWithStays) && stream == group.id().group.stream()
                 {
@@ -322,14 +322,14 @@ impl View {
                 }
                 let is_ready =
                     group.tenure.incoming().is_some_and(|copy| copy.final_heads().is_some());
-                let is_crowded = |user| group.circles_of(user).len() > COPIED_CIRCLES_MAX;
                 match (head.class, head.position) {
                     _ if !self.rules().has(Rule::StrictImports) => Ok(()),
                     last if is_ready && last != (Class::Seal, size) => Err(Fault::Late),
-                    _ if users.iter().any(is_crowded) => Err(Fault::Circles),
+                    _ if most_circles > COPIED_CIRCLES_MAX => Err(Fault::Circles),
                     _ => Ok(()),
                 }
-            });
+            },
+        );
         Some(imported.map(|()| new.0.len()))
     }
 
@@ -497,7 +497,8 @@ impl Group {
         slots: &Slots,
         now: Time,
         erasures: &mut u64,
-    ) -> Result<Vec<PublicKey>, Fault> {
+    ) -> Result<(Vec<PublicKey>, usize), Fault> {
+        let mut most_circles = 0;
         let (stream, mut rest, mut users) = (checked.run.stream, slots.clone(), Vec::new());
         let mut size = self.streams.get(&stream).map_or(0, |held| held.size());
         while !rest.0.is_empty() {
@@ -505,37 +506,38 @@ impl Group {
             let piece =
                 stop.map_or(rest.clone(), |at| rest.slice(0, (at - size).saturating_add(1)));
             rest.0.advance(piece.0.len());
-            users.extend(self.import(checked, &piece, now, erasures)?);
+            let (out, circles) = self.import(checked, &piece, now, erasures)?;
+            users.extend(out);
+            most_circles = most_circles.max(circles);
             let head = self.streams[&stream].head().head();
             if stop == Some(head.position) {
                 Arc::make_mut(&mut self.tenure).awaited.note(head);
             }
             size = head.position + 1;
         }
-        Ok(users)
+        Ok((users, most_circles))
     }
 
     /// Appends `slots`, which are what is new of a run, and returns those whom they may have put
-    /// out, or in too many circles. After an error the group must be dropped.
+    /// out, and the most circles of anyone whom they put in. After an error the group must be dropped.
     fn import(
         &mut self,
         Checked { run, links, cited }: &Checked,
         slots: &Slots,
         now: Time,
         erasures: &mut u64,
-    ) -> Result<Vec<PublicKey>, Fault> {
+    ) -> Result<(Vec<PublicKey>, usize), Fault> {
         let tenure = self.tenure.clone();
-        let new = || {
-            Arc::new(Stream::new(tenure.space(run.stream), tenure.id.group, run.stream, run.born))
-        };
-        let stream = Arc::make_mut(self.streams.entry(run.stream).or_insert_with(new));
-        let old_roster = stream.tip().is_group_wide().then(|| stream.state().roster.clone());
+        let new = || Stream::new(tenure.space(run.stream), tenure.id.group, run.stream, run.born);
+        let mut stream = self.streams.remove(&run.stream).map_or_else(new, Arc::unwrap_or_clone);
+        let old_invites = stream.state().invites.clone();
         let was_open = stream.tip().tenure() != tenure.id.number;
-        let (mut roster, mut number, mut seals_fit) = (Vec::new(), stream.tip().tenure(), true);
-        let (mut homes, mut notice) = (Vec::new(), None);
+        let (mut users, mut number, mut seals_fit) = (Vec::new(), stream.tip().tenure(), true);
+        let (mut homes, mut notice, mut most_circles) = (Vec::new(), None, 0);
         stream
-            .import(&tenure.chain, (slots, links), cited, now, |entry| {
-                roster.extend(RosterChange::of(entry).map(|change| change.user));
+            .begin_import(&tenure.chain, (slots, links), cited, now, |entry| {
+                let change = RosterChange::of(entry).filter(|_| entry.admits().is_none());
+                users.extend(change.map(|change| change.user));
                 number = entry.content.begins().unwrap_or(number);
                 if let Content::Home { home, contacts } = &entry.content {
                     homes.push((number, *home, contacts.clone()));
@@ -549,17 +551,21 @@ impl Group {
                     seals_fit &= tenure.server_of(number) == Some(server);
                 }
             })
+            .and_then(|()| {
+                stream.finish_import(|moves| most_circles = self.index_imported(run.stream, moves))
+            })
             .map_err(|error| Fault::Import(error.into()))?;
         *erasures += u64::from(stream.has_purges());
         self.sealed += usize::from(was_open && stream.tip().tenure() == tenure.id.number);
-        if let Some(old) = &old_roster {
-            self.homes.follow((old, &stream.state().roster), homes);
+        match stream.tip().is_group_wide() {
+            true => self.homes.follow_contacts(homes),
+            false => self.circles.follow(run.stream, stream.state(), &old_invites),
         }
         if let Some(hint) = notice {
             Arc::make_mut(&mut self.tenure).noticed_standby = hint;
         }
-        let users = self.index_imported((run.stream, old_roster), roster, COPIED_CIRCLES_MAX);
-        seals_fit.then_some(users).ok_or(Fault::Seal)
+        self.streams.insert(run.stream, Arc::new(stream));
+        seals_fit.then_some((users, most_circles)).ok_or(Fault::Seal)
     }
 
     /// Whether the copy ends at `heads`, in the outgoing tenure, with every withheld slot justified,

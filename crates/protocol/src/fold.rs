@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Authorship, Class, Content, Entry, Hash, Invite, MerkleMap, NewOwner, Numbering, Positions,
-    Profile, PublicKey, Refusal, Role, Rule, Setting, Settings, State, Tenure, Time, Tip,
+    Authorship, Class, Content, Entry, Hash, Invite, NewOwner, Numbering, Positions, Profile,
+    PublicKey, Refusal, Role, Rule, Setting, Settings, State, Tenure, Time, Tip,
 };
 
 /// What stays known of a slot after a purge. See [`Content::cites`].
@@ -53,6 +53,12 @@ impl Content {
             }
             _ => Role::Moderator,
         }
+    }
+}
+
+impl crate::Member {
+    pub(crate) fn has_first_key(&self) -> bool {
+        self.keys.number == 0
     }
 }
 
@@ -131,17 +137,18 @@ impl State {
         self.roster.merge(admitted.into_iter().collect());
     }
 
-    /// [`Self::fold`] for messages whose form has been checked: while the rules let all
+    /// [`Self::fold`] for a message whose form has been checked: while the rules let all
     /// post, any member may write one, and it changes nothing.
-    pub(crate) fn fold_messages(&self, messages: &[Authorship]) -> Result<(), Refusal> {
-        let authors = messages.iter().map(|message| (&self.roster, &message.author));
-        let is_current = |at: usize, row: &crate::Member| match messages[at].keys.number {
-            0 => row.keys.number == 0,
-            _ => self.keys(&messages[at].author).admit(messages[at].keys),
+    pub(crate) fn fold_message(
+        &self,
+        Authorship { version, author, keys }: Authorship,
+    ) -> Result<(), Refusal> {
+        let is_current = |row: &crate::Member| match keys.number {
+            0 => row.has_first_key(),
+            _ => self.keys(&author).admit(keys),
         };
-        require(MerkleMap::count_found(authors, is_current) == messages.len(), Refusal::NoAccess)?;
-        let format = self.settings.format;
-        require(messages.iter().all(|message| message.version == format), Refusal::Misplaced)
+        require(self.roster.get(&author).is_some_and(is_current), Refusal::NoAccess)?;
+        require(version == self.settings.format, Refusal::Misplaced)
     }
 
     fn settings_after(&self, entry: &Entry, position: u64) -> Option<Settings> {

@@ -1,11 +1,15 @@
 //! A stream's tip together with its whole state: what an authority, an importer and an auditor hold.
 
+mod unsettled;
+
 use std::sync::Arc;
 
+pub use self::unsettled::Move;
+use self::unsettled::Unsettled;
 use crate::fold::Place;
 use crate::{
-    Authorship, Chain, Class, Entry, EntryHashes, Facts, GroupId, Header, LinkFault, Makers,
-    MerkleMap, Refusal, Roots, Slot, Slots, State, StreamId, Tagged, Time, Tip,
+    Authorship, Chain, Class, Content, Entry, EntryHashes, Facts, GroupId, Header, LinkFault,
+    Makers, Refusal, Roots, Slot, Slots, State, StreamId, Tagged, Time, Tip,
 };
 
 /// A recorded slot is not what the fold makes of its entry.
@@ -27,6 +31,7 @@ pub enum ReplayError {
 pub struct Ledger {
     tip: Tip,
     state: State,
+    unsettled: Option<Box<Unsettled>>,
 }
 
 /// [`Ledger::replay`] without the hashing, for linked slots that hold no seal or loss. Unless it is
@@ -35,8 +40,6 @@ pub struct Refold<'a> {
     ledger: &'a mut Ledger,
     chain: &'a Chain,
     end: (u64, Roots),
-    /// Of the messages since the state last changed, which are judged together.
-    authors: Vec<Authorship>,
 }
 
 impl Refold<'_> {
@@ -46,15 +49,16 @@ impl Refold<'_> {
     }
 
     /// Takes such a message, which need not be decoded. See [`Slot::message_author`].
-    pub fn message(&mut self, author: Authorship) {
-        self.authors.push(author);
+    pub fn message(&mut self, author: Authorship) -> Result<(), ReplayError> {
+        self.chain.tenure(self.ledger.tip.tenure()).ok_or(Refusal::StaleChain)?;
         self.end.0 += 1;
+        Ok(self.ledger.judge_message(author)?)
     }
 
-    /// Fetches at once what the joins among `slots` will read. See [`MerkleMap::warm_inserts`].
-    pub fn expect(&self, slots: &Slots) {
+    /// Looks up the joiners among `slots` together.
+    pub fn expect(&mut self, slots: &Slots) {
         let users = Vec::from_iter(slots.encoded().filter_map(Slot::joiner));
-        MerkleMap::warm_inserts(users.iter().map(|user| (&self.ledger.state.roster, user)));
+        self.ledger.state.roster.expect_inserts(&users);
     }
 
     /// Takes any slot.
@@ -64,14 +68,13 @@ impl Refold<'_> {
             Slot::Full { entry, .. }
                 if entry.content.class() == Class::Message && self.lets_all_post() =>
             {
-                self.authors.push(Authorship {
+                return self.message(Authorship {
                     version: entry.version,
                     author: entry.author,
                     keys: entry.keys(),
                 });
             }
             Slot::Full { changes, .. } | Slot::Stripped { changes, .. } => {
-                self.judge_messages()?;
                 self.ledger.fold_again(self.chain, self.end, slot, cited)?;
                 self.end.1 = self.end.1.with(changes);
             }
@@ -81,21 +84,11 @@ impl Refold<'_> {
     }
 
     /// Moves the ledger to `tip`, where linking the same slots ended.
-    pub fn finish(mut self, tip: Tip) -> Result<(), ReplayError> {
-        self.judge_messages()?;
+    pub fn finish(self, tip: Tip) -> Result<(), ReplayError> {
         if (self.end, self.ledger.tip.tenure()) != ((tip.size(), *tip.roots()), tip.tenure()) {
             return Err(LinkFault::Roots.into());
         }
         self.ledger.tip = tip;
-        Ok(())
-    }
-
-    fn judge_messages(&mut self) -> Result<(), Refusal> {
-        if !self.authors.is_empty() {
-            self.chain.tenure(self.ledger.tip.tenure()).ok_or(Refusal::StaleChain)?;
-            self.ledger.state.fold_messages(&self.authors)?;
-            self.authors.clear();
-        }
         Ok(())
     }
 }
@@ -117,12 +110,14 @@ impl Tip {
 impl Ledger {
     /// An empty stream that begins in `tenure`.
     pub fn start(group: GroupId, stream: StreamId, tenure: u32) -> Self {
-        Self { tip: Tip::start(group, stream, tenure), state: State::default() }
+        Self { tip: Tip::start(group, stream, tenure), state: State::default(), unsettled: None }
     }
 
     /// Pairs a stored tip with a stored state, if they belong together.
     pub fn restore(tip: Tip, state: State) -> Result<Self, LinkFault> {
-        (*tip.roots() == state.roots()).then_some(Self { tip, state }).ok_or(LinkFault::Roots)
+        (*tip.roots() == state.roots())
+            .then_some(Self { tip, state, unsettled: None })
+            .ok_or(LinkFault::Roots)
     }
 
     /// Completes a restored state that [needs it](State::needs_makers).
@@ -162,7 +157,8 @@ impl Ledger {
     ) -> Result<(Slot, Header), Refusal> {
         crate::fold::require(!entry.is_stripped(), Refusal::Misplaced)?;
         let time = time.max(self.tip.time());
-        let changes = self.fold(chain, self.end(), &entry, time, cited)?;
+        let changes =
+            self.fold(chain, self.end(), &entry, time, cited)?.changes_from(self.tip.roots());
         let facts = Facts { class: entry.content.class(), time, author: hashes.author };
         let header = self.tip.push(facts, (Some(&entry), hashes.entry), &changes);
         Ok((Slot::Full { time, entry, changes }, header))
@@ -188,7 +184,12 @@ impl Ledger {
         cited: Option<Facts>,
     ) -> Result<(), ReplayError> {
         let Some(entry) = slot.entry() else { return Ok(()) };
-        if self.fold(chain, end, entry, slot.time(), cited)? != slot.changes() {
+        if matches!(entry.content, Content::PassOwnership { .. } | Content::Loss { .. }) {
+            self.settle_so_far()?;
+        }
+        let roster = end.1.with(slot.changes()).roster;
+        let roots = Roots { roster, ..self.fold(chain, end, entry, slot.time(), cited)? };
+        if roots.changes_from(&end.1) != slot.changes() || !self.claim_roster(roster) {
             return Err(LinkFault::Roots.into());
         }
         self.state.settle_names((entry, end.0), slot.purge())
@@ -201,7 +202,7 @@ impl Ledger {
 
     /// Begins to replay slots that [`Tip::link`] has already taken on from this ledger's tip.
     pub fn refold<'a>(&'a mut self, chain: &'a Chain) -> Refold<'a> {
-        Refold { end: self.end(), ledger: self, chain, authors: Vec::new() }
+        Refold { end: self.end(), ledger: self, chain }
     }
 
     /// The next position, and the roots before it.
@@ -216,7 +217,7 @@ impl Ledger {
         entry: &Entry,
         time: Time,
         cited: Option<Facts>,
-    ) -> Result<Vec<crate::RootChange>, Refusal> {
+    ) -> Result<Roots, Refusal> {
         let tenure = chain.tenure_of(&entry.content, self.tip.tenure(), position);
         let tenure = tenure.ok_or(Refusal::StaleChain)?;
         let settings = Arc::as_ptr(&self.state.settings);
@@ -224,6 +225,6 @@ impl Ledger {
         // The fold makes the new settings before it drops the old, so the addresses differ.
         let unchanged = settings == Arc::as_ptr(&self.state.settings);
         let settings = if unchanged { old.settings } else { self.state.settings.digest() };
-        Ok(self.state.roots_with(settings).changes_from(&old))
+        Ok(self.state.roots_with(settings))
     }
 }

@@ -94,13 +94,13 @@ pub use ids::{
 pub use invite::{Hint, InviteLink, LinkError};
 pub use keyring::{KeyError, Keyring};
 pub use keys::{Claim, SecretKey, Signed};
-pub use ledger::{Ledger, Refold, ReplayError};
+pub use ledger::{Ledger, Move, Refold, ReplayError};
 pub use loss::{LOSS_STEP_MAX, Loss, LossOrder, NewOwner};
 pub use makers::Makers;
 pub use mandate::{Mandate, Terms};
 #[cfg(feature = "planted")]
 pub use map::ROWS_WALKED;
-pub use map::{MapProof, MapProofError, MapValue, MerkleMap, Token};
+pub use map::{Both, JOB_ROWS, MapProof, MapProofError, MapValue, MerkleMap, Token};
 pub use markers::{Markers, SealedMarkers};
 pub use message::{
     Additions, Mismatch, WIRE_VERSION, decode_message, decode_versioned, decode_weighed,

@@ -11,7 +11,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use guildhall_protocol::limits::{ADDRESSES_MAX, LINK_HOMES_MAX};
-use guildhall_protocol::{Contact, Hint, Member, MerkleMap, PublicKey};
+use guildhall_protocol::{Contact, Hint, Member, MerkleMap, Move, PublicKey};
 use imbl::OrdMap;
 
 pub use self::row::{HomeRow, Kept};
@@ -24,10 +24,6 @@ pub struct Homes {
     members: OrdMap<PublicKey, u64>,
     /// Only of homes in `members`.
     pub(super) rows: HomeRows,
-}
-
-fn home_of(member: Option<&Member>) -> Option<PublicKey> {
-    member?.profile.home
 }
 
 impl Homes {
@@ -52,16 +48,14 @@ impl Homes {
         }
     }
 
-    /// Follows any number of commits, among which were these `entries`, each with its tenure.
-    /// Arrivals go first, so a home keeps its row if it keeps a member.
-    pub(super) fn follow(
-        &mut self,
-        (old, new): (&MerkleMap<Member>, &MerkleMap<Member>),
-        entries: Vec<(u32, PublicKey, Vec<Contact>)>,
-    ) {
-        let changed = new.changes_from(old);
-        changed.iter().for_each(|(_, member)| self.moved(None, home_of(*member)));
-        changed.iter().for_each(|(user, _)| self.moved(home_of(old.get(user)), None));
+    /// Follows any number of commits. Arrivals go first, so a home keeps its row if it keeps a member.
+    pub(super) fn follow(&mut self, moves: &[Move]) {
+        moves.iter().for_each(|it| self.moved(None, it.homes[1]));
+        moves.iter().for_each(|it| self.moved(it.homes[0], None));
+    }
+
+    /// Takes the `entries` that were among those commits, each with its tenure.
+    pub(super) fn follow_contacts(&mut self, entries: Vec<(u32, PublicKey, Vec<Contact>)>) {
         for (tenure, home, contacts) in entries {
             if self.members.contains_key(&home) {
                 let since = self.rows.get(&home).map_or(tenure, |row| row.since);

@@ -3,6 +3,7 @@
 //! It is a binary trie on the bits of each key's hash. A leaf sits at the shortest prefix that
 //! is its own, so the shape, and thus the root, depends only on the contents.
 
+mod deferred;
 mod diff;
 mod proof;
 mod together;
@@ -12,6 +13,8 @@ use std::cell::Cell;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser::SerializeSeq};
 
+use self::deferred::Deferred;
+pub use self::deferred::{Both, JOB_ROWS};
 pub use self::proof::{MapProof, MapProofError, Token};
 use self::trie::{Link, Node, Row, bit, sort_distinct};
 use crate::{Hash, PublicKey, Tag, hash};
@@ -57,11 +60,12 @@ fn leaf_hash<V: MapValue>(key: &PublicKey, value: &V) -> Hash {
 pub struct MerkleMap<V> {
     root: Link<V>,
     len: u64,
+    deferred: Option<Box<Deferred<V>>>,
 }
 
 impl<V> Default for MerkleMap<V> {
     fn default() -> Self {
-        Self { root: Link::default(), len: 0 }
+        Self { root: Link::default(), len: 0, deferred: None }
     }
 }
 
@@ -83,6 +87,11 @@ impl<V: MapValue> MerkleMap<V> {
 
     /// The value of `key`.
     pub fn get(&self, key: &PublicKey) -> Option<&V> {
+        let deferred = self.deferred.as_ref().and_then(|deferred| deferred.get(key));
+        deferred.unwrap_or_else(|| self.get_in_trie(key))
+    }
+
+    fn get_in_trie(&self, key: &PublicKey) -> Option<&V> {
         // Most maps of bans and invites have one row or none, and need no path.
         if let Some(rows @ ([] | [_])) = self.root.node.list() {
             return rows.iter().find(|row| row.leaf.0 == *key).map(|row| &row.leaf.1);
@@ -96,6 +105,7 @@ impl<V: MapValue> MerkleMap<V> {
 
     /// The last of the rows with the highest [rank](MapValue::rank). It costs as much as a lookup.
     pub fn highest(&self) -> Option<(&PublicKey, &V)> {
+        debug_assert_eq!(self.deferred_edits(), 0);
         let mut node = &self.root.node;
         while let Node::Branch(halves) = node {
             let halves = halves.iter().filter(|half| !matches!(half.node, Node::Empty));
@@ -106,9 +116,7 @@ impl<V: MapValue> MerkleMap<V> {
 
     /// Sets the value of `key`.
     pub fn insert(&mut self, key: PublicKey, value: V) {
-        let path = path_of(&key);
-        let row = Row::new(key, &path, value);
-        self.len += u64::from(!self.root.replace(&key, &path, 0, Some(row)));
+        self.edit(key, Some(value));
     }
 
     /// Sets every row of `other`. Maps of different ranges of hashed keys merge at once.
@@ -126,11 +134,12 @@ impl<V: MapValue> MerkleMap<V> {
 
     /// Removes `key`, if it is there.
     pub fn remove(&mut self, key: &PublicKey) {
-        self.len -= u64::from(self.root.replace(key, &path_of(key), 0, None));
+        self.edit(*key, None);
     }
 
     /// Every row, in the order of the keys' hashes.
     pub fn iter(&self) -> impl Iterator<Item = (&PublicKey, &V)> {
+        debug_assert_eq!(self.deferred_edits(), 0);
         self.root.rows().map(|row| {
             #[cfg(feature = "planted")]
             ROWS_WALKED.set(ROWS_WALKED.get() + 1);
@@ -139,7 +148,7 @@ impl<V: MapValue> MerkleMap<V> {
     }
 
     fn rows(pairs: impl IntoIterator<Item = (PublicKey, V)>) -> Vec<Row<V>> {
-        pairs.into_iter().map(|(key, value)| Row::new(key, &path_of(&key), value)).collect()
+        pairs.into_iter().map(|(key, value)| Row::of((key, value).into(), &path_of(&key))).collect()
     }
 }
 
@@ -149,7 +158,7 @@ impl<V: MapValue> FromIterator<(PublicKey, V)> for MerkleMap<V> {
     fn from_iter<I: IntoIterator<Item = (PublicKey, V)>>(rows: I) -> Self {
         let mut leaves = Self::rows(rows);
         sort_distinct(&mut leaves);
-        Self { root: Link::build(&leaves, 0), len: leaves.len() as u64 }
+        Self { root: Link::build(&leaves, 0), len: leaves.len() as u64, deferred: None }
     }
 }
 
@@ -167,6 +176,6 @@ impl<'de, V: MapValue + Deserialize<'de>> Deserialize<'de> for MerkleMap<V> {
         if !leaves.is_sorted_by(|left, right| left.order(right).is_lt()) {
             return Err(de::Error::custom("map rows are out of order"));
         }
-        Ok(Self { root: Link::build(&leaves, 0), len: leaves.len() as u64 })
+        Ok(Self { root: Link::build(&leaves, 0), len: leaves.len() as u64, deferred: None })
     }
 }

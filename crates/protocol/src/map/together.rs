@@ -3,8 +3,8 @@
 use std::hint::black_box;
 use std::sync::Arc;
 
-use super::{MapValue, MerkleMap, Node, bit, path_of};
-use crate::PublicKey;
+use super::{Link, MapValue, MerkleMap, Node, bit, path_of};
+use crate::{Hash, PublicKey};
 
 impl<V: MapValue> MerkleMap<V> {
     /// How many of the keys have a value that `fits`, each in its own map. The searches go down together,
@@ -16,7 +16,9 @@ impl<V: MapValue> MerkleMap<V> {
     where
         V: 'a,
     {
-        Self::descend(searches, fits, |_| {})
+        let found =
+            Link::find(searches.map(|(map, key)| (&map.root, path_of(key), key)), 0, |_| {});
+        found.into_iter().filter(|(at, value)| fits(*at, value)).count()
     }
 
     /// Brings into the cache what inserting the keys will read: their paths, and the nodes beside
@@ -25,38 +27,57 @@ impl<V: MapValue> MerkleMap<V> {
     where
         V: 'a,
     {
-        let mut sum = 0;
-        Self::descend(inserts, |_, _| true, |node| sum ^= node.touch_children());
-        black_box(sum);
+        Link::warm(inserts.map(|(map, key)| (&map.root, path_of(key), key)), 0);
     }
+}
 
-    fn descend<'a>(
-        searches: impl Iterator<Item = (&'a Self, &'a PublicKey)>,
-        fits: impl Fn(usize, &V) -> bool,
-        mut copied: impl FnMut(&Node<V>),
-    ) -> usize
+/// A subtree, and the path and the key that are sought in it.
+type Search<'a, V> = (&'a Link<V>, Hash, &'a PublicKey);
+
+impl<V: MapValue> Link<V> {
+    /// See [`MerkleMap::warm_inserts`].
+    pub(super) fn warm<'a>(inserts: impl Iterator<Item = Search<'a, V>>, depth: usize)
     where
         V: 'a,
     {
-        let mut searches: Vec<_> =
-            searches.zip(0..).map(|((map, key), at)| (&map.root, path_of(key), key, at)).collect();
-        let (mut depth, mut ends) = (0, Vec::new());
-        while !searches.is_empty() {
-            searches.retain_mut(|(link, path, key, at)| {
-                copied(&link.node);
-                if let Node::Branch(halves) = &link.node {
-                    *link = &halves[bit(path, depth)];
-                    return true;
-                }
-                let rows = link.node.list().into_iter().flatten();
-                ends.extend(
-                    rows.filter(|row| row.may_be_at(path)).map(|row| (row.pair(), *key, *at)),
-                );
-                false
+        // They are read in a loop of their own, in which nothing waits for what it has read.
+        let mut copied = Vec::new();
+        Self::find(inserts, depth, |node| copied.push(node));
+        black_box(copied.into_iter().map(Node::touch_children).sum::<usize>());
+    }
+
+    /// The values that are found in subtrees at `depth`, each with the number of its search.
+    pub(super) fn find<'a>(
+        searches: impl Iterator<Item = Search<'a, V>>,
+        mut depth: usize,
+        mut passed: impl FnMut(&'a Node<V>),
+    ) -> Vec<(usize, &'a V)>
+    where
+        V: 'a,
+    {
+        let searches = Vec::from_iter(searches);
+        let mut nodes = Vec::from_iter(searches.iter().map(|(link, ..)| &link.node).enumerate());
+        let mut lists = Vec::with_capacity(nodes.len());
+        while !nodes.is_empty() {
+            nodes.retain_mut(|(at, node)| {
+                passed(node);
+                let Node::Branch(halves) = node else {
+                    lists.extend(node.list().map(|rows| (*at, rows)));
+                    return false;
+                };
+                *node = &halves[bit(&searches[*at].1, depth)].node;
+                true
             });
+            // A branch on what is not in the cache would hold up the reads behind it.
+            black_box(nodes.iter().filter(|(_, node)| matches!(node, Node::Empty)).count());
             depth += 1;
         }
-        ends.into_iter().filter(|((held, value), key, at)| held == key && fits(*at, value)).count()
+        let rows = || lists.iter().flat_map(|&(at, rows)| rows.iter().map(move |row| (at, row)));
+        let ends = || rows().filter(|(at, row)| row.may_be_at(&searches[*at].1));
+        black_box(ends().count());
+        let ends = Vec::from_iter(ends().map(|(at, row)| (at, row.pair())));
+        let found = ends.into_iter().filter(|(at, (key, _))| *key == searches[*at].2);
+        found.map(|(at, (_, value))| (at, value)).collect()
     }
 }
 

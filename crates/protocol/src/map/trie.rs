@@ -11,7 +11,7 @@ use crate::codec::hash_pair;
 use crate::{Hash, PublicKey, Tag};
 
 /// A subtree is a list exactly while it has no more rows than this.
-const LIST_ROWS_MAX: usize = 8;
+pub const LIST_ROWS_MAX: usize = 8;
 
 /// A subtree, with what its parent needs to know of it.
 #[derive(Clone, Debug)]
@@ -47,12 +47,8 @@ pub fn bit(path: &Hash, depth: usize) -> usize {
 }
 
 impl<V: MapValue> Row<V> {
-    pub fn new(key: PublicKey, path: &Hash, value: V) -> Self {
-        Self {
-            prefix: prefix_of(path),
-            hash: leaf_hash(&key, &value),
-            leaf: Arc::new((key, value)),
-        }
+    pub fn of(leaf: Arc<(PublicKey, V)>, path: &Hash) -> Self {
+        Self { prefix: prefix_of(path), hash: leaf_hash(&leaf.0, &leaf.1), leaf }
     }
 
     pub fn pair(&self) -> (&PublicKey, &V) {

@@ -142,12 +142,18 @@ fn an_audit_and_an_import_find_a_message_under_a_replaced_key() {
         group.force(group.main(), group.entry_under(&keys, message("forced")), |_| {});
         let slot = group.wide().slots.last().unwrap();
         assert_eq!(ledger().replay(&group.chain, slot, None).is_ok(), is_true);
-        let mut ledger = ledger();
-        let mut refold = ledger.refold(&group.chain);
-        match Slot::message_author(&encode(slot)) {
-            Some(author) => refold.message(author),
-            None => refold.slot(slot, None).unwrap(),
+        for is_long in [false, true] {
+            let mut ledger = ledger();
+            if is_long {
+                ledger.unsettle(|one, other| (one(), other()).0);
+            }
+            let mut refold = ledger.refold(&group.chain);
+            let taken = match Slot::message_author(&encode(slot)) {
+                Some(author) => refold.message(author),
+                None => refold.slot(slot, None),
+            };
+            let taken = taken.and_then(|()| refold.finish(group.wide().tip().clone()));
+            assert_eq!(taken.and_then(|()| ledger.settle()).is_ok(), is_true);
         }
-        assert_eq!(refold.finish(group.wide().tip().clone()).is_ok(), is_true);
     }
 }

@@ -250,7 +250,11 @@ impl Rig {
     pub fn checkpoint(&mut self) {
         let saved = self.runtime.block_on(async { self.machine.checkpoint(Vec::new()).await });
         saved.unwrap();
-        self.machine.checkpoint_saved();
+        self.runtime.block_on(async {
+            self.machine.checkpoint_saved();
+            // It leaves the last checkpoint's view to a task.
+            tokio::task::yield_now().await;
+        });
         self.note_files();
         self.state.checkpoints.erase(&self.state.archive).unwrap();
         self.note_files();

@@ -92,6 +92,11 @@ impl Machine {
         self.changes.streams.iter().filter_map(added).sum()
     }
 
+    /// Lets go of what may be the last of a large state, on a thread that no command waits for.
+    fn free(&self, state: impl Send + 'static) {
+        self.state.host.threads.spawn_bulk(Box::new(move || drop(state)));
+    }
+
     /// Frees the retry indexes of streams that have fallen idle, so that all of them together hold
     /// only the entries of the last few minutes.
     fn forget_retries(&mut self) {
@@ -151,7 +156,11 @@ impl guildhall_log::Machine for Machine {
             self.has_many_ranges |=
                 streams.any(|stream| stream.pending_ranges() >= PENDING_RANGES_MAX);
         }
+        let old = self.state.view();
         self.state.publish(Arc::new(self.view.clone()), std::mem::take(&mut self.changes));
+        if self.view.unsaved_copy_bytes() > old.unsaved_copy_bytes() {
+            self.free(old);
+        }
     }
 
     fn wants_checkpoint(&self) -> bool {
@@ -208,7 +217,8 @@ impl guildhall_log::Machine for Machine {
         self.has_many_ranges = false;
         self.publish();
         self.state.checkpoints.checkpointed(&self.state.archive, to_erase);
-        self.saved = Arc::new(view);
+        let old = std::mem::replace(&mut self.saved, Arc::new(view));
+        self.free((old, streams));
     }
 
     fn manifest(&self) -> Box<dyn FnOnce() -> Bytes + Send> {

@@ -66,19 +66,21 @@ fn a_start_folds_nothing_of_a_copy_whose_attempt_is_over() {
         let scene = Scene::new(Policy::Full).await;
         let site = scene.site("second").await;
         let (source, wire, tenure) = offer(&scene, &site).await;
-        let commits = history(&scene.owner, scene.stream).await;
+        let footprint = || site.statuses().iter().map(|status| status.group_memory_bytes).max();
+        let (unfolded, commits) = (footprint(), history(&scene.owner, scene.stream).await);
         let slots = Slots::from_iter(commits.iter().map(|commit| commit.slot()));
         let runs = vec![(Run { stream: scene.stream, born: 0, start: 0, slots }, None)];
         let copy = PeerRequest::Copy { tenure, attempt: 1, runs, then: NextStep::Wait };
         wire.raw((&site, 0), Route::Server, copy.to_bytes()).await;
         assert_eq!(commits_held(&site), commits.len() as u64);
+        assert!(footprint() > unfolded);
 
         site.crash_all();
         site.start_all().await;
-        assert!(site.is_in_phase("") && commits_held(&site) == 0);
+        assert_eq!((commits_held(&site), footprint()), (commits.len() as u64, unfolded));
         source.answer(|_| Some(PeerFrame::No.to_bytes()));
         within(seconds(5), "the copy is dropped", || {
-            assert_eq!(commits_held(&site), 0);
+            assert!(footprint() <= unfolded);
             !site.is_in_phase("")
         })
         .await;

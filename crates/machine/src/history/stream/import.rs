@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{
-    Chain, Due, Entry, Facts, Owed, Refusal, ReplayError, Slot, Slots, Time, Tip, Warrants, decode,
+    Chain, Due, Entry, Facts, JOB_ROWS, Move, Owed, Refusal, ReplayError, Slot, Slots, Time, Tip,
+    Warrants, decode,
 };
 
 use super::{Stream, entry_hash, note_purge};
+use crate::history::cores::both;
 use crate::history::links::{BlockLink, Links, by_block};
 use crate::history::{BLOCK_SLOTS, Block};
 
@@ -32,11 +34,40 @@ impl Stream {
     pub fn import(
         &mut self,
         chain: &Chain,
+        slots: (&Slots, &Links),
+        cited: &BTreeMap<u64, Facts>,
+        now: Time,
+        each: impl FnMut(&Entry),
+    ) -> Result<(), ImportError> {
+        self.begin_import(chain, slots, cited, now, each)?;
+        Ok(self.ledger.settle()?)
+    }
+
+    /// The rest of [`Self::import`]. `meanwhile` follows what that does to the roster.
+    pub(crate) fn finish_import(
+        &mut self,
+        mut meanwhile: impl FnMut(&[Move]) + Send,
+    ) -> Result<(), ImportError> {
+        let (moves, mut settled) = (self.ledger.moves(), Ok(()));
+        if moves.len() > JOB_ROWS {
+            both(&mut || meanwhile(&moves), &mut || settled = self.ledger.settle());
+        } else {
+            meanwhile(&moves);
+            settled = self.ledger.settle();
+        }
+        Ok(settled?)
+    }
+
+    /// The part of [`Self::import`] that takes one slot after another.
+    pub(crate) fn begin_import(
+        &mut self,
+        chain: &Chain,
         (slots, links): (&Slots, &Links),
         cited: &BTreeMap<u64, Facts>,
         now: Time,
         mut each: impl FnMut(&Entry),
     ) -> Result<(), ImportError> {
+        self.ledger.unsettle(both);
         for piece in by_block(self.size(), slots) {
             let mut read = |owed: &mut Owed, position, encoded: &[u8]| {
                 let slot: Slot = decode(encoded).or(Err(ImportError::Malformed))?;
@@ -88,7 +119,7 @@ impl Stream {
             if let Some(author) = Slot::message_author(encoded)
                 .filter(|_| is_old && !awaits_purge && refold.lets_all_post())
             {
-                refold.message(author);
+                refold.message(author)?;
                 continue;
             }
             let (facts, slot) = read(&mut self.owed, position, encoded)?;

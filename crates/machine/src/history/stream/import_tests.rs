@@ -140,7 +140,12 @@ fn a_linked_import_refuses_what_the_fold_refuses() {
     let withheld =
         |purge| Slot::Withheld { time: THEN, author: Hash::ZERO, entry: Hash::ZERO, purge };
     let add = Content::Offer { user: key(STRANGER).public() };
+    let mut misrooted = story.slots[ADDED_AT].clone();
+    if let Slot::Full { changes, .. } = &mut misrooted {
+        changes[0] = guildhall_protocol::RootChange::Roster { root: Hash([1; 32]), members: 2 };
+    }
     for (why, position, slot) in [
+        ("a false roster, which the kick puts right", ADDED_AT, misrooted),
         ("a stranger", 200, full(said(STRANGER))),
         ("a stranger, last in a block", 255, full(said(STRANGER))),
         ("before being added", ADDED_AT - 1, full(said(GUEST))),
