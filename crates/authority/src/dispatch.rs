@@ -116,8 +116,8 @@ impl Authority {
             ReplicaRequest::Reaches { tenure, attempt } => {
                 handoff::reaches(self.tenure(tenure), attempt).await
             }
-            ReplicaRequest::Checked { tenure, attempt, runs } => {
-                handoff::take_checked(&self.tenure(tenure), attempt, runs).await?
+            ReplicaRequest::Checked { tenure, attempt, extent, lent } => {
+                handoff::take_checked(&self.tenure(tenure), attempt, extent, lent).await?
             }
             ReplicaRequest::Vouch { vouch, leaves } => self.take_vouch(vouch, leaves),
             ReplicaRequest::HasInquired { log } => {

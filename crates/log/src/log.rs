@@ -26,8 +26,8 @@ use crate::verdict::Doubt;
 use crate::wal::{Opened, Wal};
 use crate::wire::{Letter, Request, Unreadable};
 use crate::{
-    Config, Machine, OpenError, Status, answers, election_timer, leader_watch, proposals, reads,
-    refill, rounds, rtt_probe, start, status, time, time_saver,
+    Config, Lent, Machine, OpenError, Status, answers, election_timer, leader_watch, proposals,
+    reads, refill, rounds, rtt_probe, start, status, time, time_saver,
 };
 
 /// One replica of a log. Dropping the last clone stops it as a crash would.
@@ -104,6 +104,24 @@ impl<M: Machine> Log<M> {
     pub async fn propose(&self, command: Bytes) -> Result<M::Outcome, Unavailable> {
         self.admit()?;
         self.0.proposals.add(command).ok_or(Unavailable)?.await.map_err(|_| Unavailable)
+    }
+
+    /// As [`Log::propose`], but `deliver` takes the command to the replica that leads, and says whether
+    /// that has [committed it](Log::commit_lent). So the caller can order commands across replicas.
+    pub async fn lend<F: Future<Output = bool>>(
+        &self,
+        command: Bytes,
+        deliver: impl Fn(usize, Lent) -> F,
+    ) -> Result<M::Outcome, Unavailable> {
+        self.admit()?;
+        (command.len() <= crate::COMMAND_BYTES_MAX).then_some(()).ok_or(Unavailable)?;
+        self.0.proposals.lend(&self.0.replica, command, deliver).await.ok_or(Unavailable)
+    }
+
+    /// Commits and applies a command, if this replica leads. They take their places as they are first polled.
+    pub async fn commit_lent(&self, lent: Lent) -> Result<(), Unavailable> {
+        self.admit()?;
+        self.0.replica.while_serving(lent.commit(&self.0.replica)).await.ok_or(Unavailable)
     }
 
     /// Waits until this replica has published every command that any replica had published when

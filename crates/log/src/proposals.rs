@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
@@ -11,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 use crate::entry::{CommandBatch, command_weight};
+use crate::lending::Lent;
 use crate::replica::{Replica, Route};
 use crate::timing;
 use crate::wire::{Answer, Request};
@@ -26,6 +28,8 @@ const BATCHES_IN_FLIGHT_MAX: usize = 2;
 
 pub struct Proposals<Outcome> {
     origin: u64,
+    /// The sequence of the last batch that was lent. Those count down, and the others up.
+    lent: AtomicU64,
     queue: Mutex<Queue<Outcome>>,
     queued: Notify,
     in_flight: Mutex<BTreeMap<u64, Callers<Outcome>>>,
@@ -51,10 +55,30 @@ impl<Outcome> Callers<Outcome> {
     }
 }
 
+/// Forgets a batch when it is dropped.
+struct Flight<'a, Outcome> {
+    proposals: &'a Proposals<Outcome>,
+    replica: &'a Replica,
+    sequence: u64,
+}
+
+impl<Outcome> Drop for Flight<'_, Outcome> {
+    fn drop(&mut self) {
+        self.proposals.in_flight.lock().remove(&self.sequence);
+        self.replica.echoes.forget(self.proposals.origin, self.sequence);
+    }
+}
+
 impl<Outcome> Proposals<Outcome> {
     pub fn new(origin: u64) -> Self {
         let queue = Mutex::new(Queue { commands: Default::default(), weight: 0, is_closed: false });
-        Self { origin, queue, queued: Notify::new(), in_flight: Mutex::default() }
+        Self {
+            origin,
+            lent: u64::MAX.into(),
+            queue,
+            queued: Notify::new(),
+            in_flight: Mutex::default(),
+        }
     }
 
     /// Queues a command, unless it is too large or too many are waiting.
@@ -72,6 +96,26 @@ impl<Outcome> Proposals<Outcome> {
             self.queued.notify_one();
         }
         Some(outcome)
+    }
+
+    /// See [`crate::Log::lend`].
+    pub async fn lend<F: Future<Output = bool>>(
+        &self,
+        replica: &Replica,
+        command: Bytes,
+        deliver: impl Fn(usize, Lent) -> F,
+    ) -> Option<Outcome> {
+        let sequence = self.lent.fetch_sub(1, Ordering::Relaxed);
+        let batch =
+            Arc::new(CommandBatch { origin: self.origin, sequence, commands: vec![command] });
+        let ((sender, outcome), _until_dropped) = (oneshot::channel(), oneshot::channel().0);
+        self.in_flight.lock().insert(sequence, Callers { senders: vec![sender], _until_dropped });
+        replica.echoes.keep(&batch);
+        let _flight = Flight { proposals: self, replica, sequence };
+        let lent = Lent { lender: replica.config.replica as u8, batch };
+        let is_taken =
+            replica.through_leader(|route| deliver(route.leader, lent.clone()).map(Some));
+        replica.while_serving(async { is_taken.await.then_some(outcome)?.await.ok() }).await
     }
 
     /// The callers of `batch`, if it was proposed here and this is its first time.
@@ -135,9 +179,8 @@ impl<Outcome> Proposals<Outcome> {
     }
 
     async fn see_through(&self, replica: &Replica, sequence: u64, settled: oneshot::Receiver<()>) {
+        let _flight = Flight { proposals: self, replica, sequence };
         replica.while_serving(async { settled.await.ok() }).await;
-        self.in_flight.lock().remove(&sequence);
-        replica.echoes.forget(self.origin, sequence);
     }
 
     /// Gives `batch` to each leader in turn, until one has committed it or nobody waits for it.

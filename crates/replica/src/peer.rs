@@ -1,7 +1,6 @@
 //! What servers say to each other, and replicas to their fellows.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,10 +11,9 @@ use guildhall_copy::{Found, Part, Wanted};
 use guildhall_flow::CALL_LIMIT;
 use guildhall_host::{Call, Frames, Host, Lane, NetError, Reply, Route};
 pub use guildhall_log::FOREIGN_LEAD_S_MAX;
+pub use guildhall_log::Lent;
 use guildhall_log::Standing;
-use guildhall_machine::{
-    Ancestry, Foretold, Hashed, Misdated, NextStep, Refused, Run, Span, TenureId,
-};
+use guildhall_machine::{Ancestry, Foretold, Misdated, NextStep, Refused, Run, Span, TenureId};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
     Amendment, Card, ChainPart, ClockFault, DecodeError, Frame, GroupId, Hash, Head, Hint, Order,
@@ -112,8 +110,8 @@ pub enum ReplicaRequest {
     Memory { from: usize, bytes: u64 },
     /// Send these streams to a handoff's target, each from its start.
     Share { tenure: TenureId, attempt: u64, starts: BTreeMap<StreamId, u64> },
-    /// Propose these runs of an incoming copy, which this replica has checked, in their turn.
-    Checked { tenure: TenureId, attempt: u64, runs: Arc<[Hashed]> },
+    /// Commit this import, whose runs this replica has checked, in its turn.
+    Checked { tenure: TenureId, attempt: u64, extent: Extent, lent: Lent },
     /// Has this replica, since its start, asked whether the groups of one log have gone on elsewhere?
     HasInquired { log: u8 },
     /// Do all this replica's logs and disks work? The asker's oldest call to a disk is so old.
@@ -187,6 +185,15 @@ pub enum PeerFrame {
         sizes: Vec<(StreamId, u64)>,
         is_whole: bool,
     },
+}
+
+/// Where an import goes in a copy, and the room that it needs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Extent {
+    pub runs: Vec<(StreamId, guildhall_protocol::Positions)>,
+    pub bytes: usize,
+    /// Of the copy's footprint, at most.
+    pub growth: u64,
 }
 
 /// Who in one group would lose the way to it, if a server that does not govern it were gone.

@@ -1,22 +1,22 @@
 //! Puts a copy's checked runs into the target's log, each stream's in order.
 //!
-//! A run need not wait until the one before it is applied: it can follow that one in the same
-//! replica's queue. So a run that is early goes to the leader, where they all meet. The machine
-//! takes no run out of order, and one that was overtaken after all is proposed again.
+//! A run need not wait until the one before it is applied: it can follow that one into the log. So each
+//! replica lends its runs to the leader, where they all meet. The machine takes no run out of order,
+//! and one that was overtaken after all is proposed again.
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt};
 use guildhall_copy::CHUNK_BYTES;
-use guildhall_flow::{CALL_LIMIT, TIMEOUT_MIN};
+use guildhall_flow::{CALL_LIMIT, Unavailable};
 use guildhall_machine::{
-    Checked, Command, Group, Hashed, Incoming, NextStep, Outcome, TargetStep, TenureId, View,
-    footprint,
+    Command, Group, Hashed, Incoming, NextStep, Outcome, TargetStep, TenureId, View, footprint,
 };
-use guildhall_protocol::{Problem, PublicKey};
-use guildhall_replica::peer::{PeerFrame, ReplicaRequest, call_replica};
+use guildhall_protocol::{Positions, Problem, PublicKey};
+use guildhall_replica::peer::{Extent, Lent, PeerFrame, ReplicaRequest, call_replica};
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, MemoryBooking};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::remainder;
 use crate::LocalTenure;
@@ -74,90 +74,97 @@ fn admit_owed(
     local.replica().space.admit((local.id.group, source), bytes + COMMAND_BYTES, allowance)
 }
 
-/// One request of a copy, checked.
+/// One request of a copy, on its way to the log.
 pub struct Import<'a> {
     pub local: &'a LocalTenure,
     pub source: PublicKey,
     pub attempt: u64,
-    pub runs: Arc<[Hashed]>,
+    pub extent: Extent,
     pub then: NextStep,
-    pub bytes: usize,
     /// A promise covers it.
     pub is_remainder: bool,
 }
 
+pub fn extent_of(runs: &[Hashed], bytes: usize) -> Extent {
+    let span = |it: &Hashed| (it.run().stream, it.run().start..it.end());
+    Extent {
+        runs: runs.iter().map(span).collect(),
+        bytes,
+        growth: runs.iter().map(Hashed::growth).sum(),
+    }
+}
+
 impl Import<'_> {
     /// Returns once this replica has applied it, so that a copy leaves no replica behind.
-    pub async fn land(&self) -> Answer<Outcome> {
-        let is_early = self
-            .copy(&self.local.shard().view())
-            .is_some_and(|it| !self.follows(&it, &Marks::new()));
-        if is_early && matches!(self.then, NextStep::Wait) && self.pass_to_leader().await {
-            let is_held = |group: &Group, _: &Marks| {
-                self.runs.iter().all(|it| it.end() <= group.received(&it.run().stream))
-            };
-            return Ok(self.until(is_held).await?.map_or(Outcome::NotNow, |_| Outcome::Done));
-        }
-        self.land_here().await
-    }
-
-    /// Whether another replica leads, and has applied it.
-    async fn pass_to_leader(&self) -> bool {
-        let (replica, log) = (self.local.replica(), &self.local.shard().log);
-        let Some(leader) = log.status().leader.filter(|it| *it != replica.config.replica) else {
-            return false;
+    pub async fn land(&self, runs: Arc<[Hashed]>) -> Answer<Outcome> {
+        // A purge is judged by the slot that it cites, so that must be here.
+        let has_cited = |group: &Group| {
+            runs.iter().all(|it| {
+                !it.cites_any(group.received(&it.run().stream).min(it.run().start)..it.run().start)
+            })
         };
-        if !matches!(self.until(|group, _| self.has_room(group)).await, Ok(Some(_))) {
-            return false;
-        }
-        let (tenure, attempt, runs) = (self.local.id, self.attempt, self.runs.clone());
-        let request = ReplicaRequest::Checked { tenure, attempt, runs };
-        let mut answers = call_replica(&replica.host, &replica.config, leader, &request);
-        loop {
-            tokio::select! {
-                biased;
-                answer = answers.next() => return matches!(answer, Some(PeerFrame::Yes)),
-                () = sleep(TIMEOUT_MIN) => if log.status().leader != Some(leader) {
-                    return false;
-                },
+        let (none, mut may_follow) = (Marks::new(), true);
+        if matches!(self.then, NextStep::Wait) {
+            let Some(group) =
+                self.until(|group, _| has_cited(group) && self.has_room(group)).await?
+            else {
+                return Ok(Outcome::NotNow);
+            };
+            let (log, command) = (&self.local.shard().log, self.command(group, &runs).await?);
+            match log.lend(command, |leader, lent| self.deliver(leader, lent)).await {
+                Ok(Outcome::Done) => return Ok(Outcome::Done),
+                _ => may_follow = false,
             }
         }
-    }
-
-    /// Proposes it from this replica, in its turn.
-    pub async fn land_here(&self) -> Answer<Outcome> {
-        let (none, mut may_follow) = (Marks::new(), true);
         loop {
             let is_turn = |group: &Group, marks: &Marks| {
-                self.follows(group, if may_follow { marks } else { &none }) && self.has_room(group)
+                self.is_turn(group, if may_follow { marks } else { &none }) && has_cited(group)
             };
             let Some(group) = self.until(is_turn).await? else { return Ok(Outcome::NotNow) };
-            let was_early = !self.follows(&group, &none);
-            match self.propose(group).await? {
+            let was_early = !self.is_turn(&group, &none);
+            let command = self.command(group.clone(), &runs).await?;
+            match self.take_turn(group, self.local.shard().log.propose(command)).await? {
                 Outcome::NotNow | Outcome::Rejected if was_early => may_follow = false,
                 outcome => return Ok(outcome),
             }
         }
     }
 
+    /// Whether `leader` has committed it.
+    async fn deliver(&self, leader: usize, lent: Lent) -> bool {
+        let replica = self.local.replica();
+        if leader == replica.config.replica {
+            return matches!(self.commit(lent).await, Ok(PeerFrame::Yes));
+        }
+        let (tenure, attempt, extent) = (self.local.id, self.attempt, self.extent.clone());
+        let request = ReplicaRequest::Checked { tenure, attempt, extent, lent };
+        let answer = call_replica(&replica.host, &replica.config, leader, &request).next().await;
+        matches!(answer, Some(PeerFrame::Yes))
+    }
+
+    /// The leader's part.
+    pub async fn commit(&self, lent: Lent) -> Answer<PeerFrame> {
+        let group =
+            self.until(|group, marks| self.is_turn(group, marks)).await?.ok_or(PeerFrame::No)?;
+        self.take_turn(group, self.local.shard().log.commit_lent(lent)).await?;
+        Ok(PeerFrame::Yes)
+    }
+
     fn copy(&self, view: &View) -> Option<Arc<Group>> {
         receiving(view, self.local.id, self.attempt, self.source).cloned()
     }
 
-    /// Whether all that must come before it is in `group`, or is among `marks`.
-    fn follows(&self, group: &Group, marks: &Marks) -> bool {
+    /// Whether there is room for it, and all that must come before it is in `group`, or is among `marks`.
+    fn is_turn(&self, group: &Group, marks: &Marks) -> bool {
         let is_proposed = |mark| marks.contains(&(self.local.id, mark));
-        let follows = |hashed: &Hashed| {
-            let (run, held) = (hashed.run(), group.received(&hashed.run().stream));
-            run.start <= held
-                || is_proposed(Mark::End(run.stream, run.start))
-                    && !hashed.cites_any(held..run.start)
+        let follows = |&(stream, Positions { start, .. }): &(_, _)| {
+            start <= group.received(&stream) || is_proposed(Mark::End(stream, start))
         };
         // Seals may overtake the remainder.
         let lacks_remainder = matches!(self.then, NextStep::Activate(_))
             && group.tenure.incoming().is_some_and(Incoming::is_promised)
             && !is_proposed(Mark::Remainder);
-        self.runs.iter().all(follows) && !lacks_remainder
+        self.extent.runs.iter().all(follows) && !lacks_remainder && self.has_room(group)
     }
 
     /// Whether this replica's checkpoints have kept up with its copies.
@@ -204,8 +211,13 @@ impl Import<'_> {
         }
     }
 
-    async fn propose(&self, group: Arc<Group>) -> Answer<Outcome> {
-        let Self { local, attempt, ref then, bytes, .. } = *self;
+    /// Books its room, and lets others follow it once `commit` has begun.
+    async fn take_turn<T>(
+        &self,
+        group: Arc<Group>,
+        commit: impl Future<Output = Result<T, Unavailable>>,
+    ) -> Answer<T> {
+        let Self { local, ref then, extent: Extent { ref runs, bytes, growth }, .. } = *self;
         // A ready copy takes nothing but a seal for each stream. Neither those nor the remainder
         // that was promised may be refused for lack of room.
         let is_last = self.is_remainder || matches!(then, NextStep::Activate(_));
@@ -217,38 +229,40 @@ impl Import<'_> {
             None
         } else {
             let is_promise = matches!(then, NextStep::Promise(_));
-            let growth = self.runs.iter().map(Hashed::growth).sum::<u64>()
-                + u64::from(is_promise) * footprint::REMAINDER_BYTES;
+            let growth = growth + u64::from(is_promise) * footprint::REMAINDER_BYTES;
             let is_bulk = bytes > CHUNK_BYTES / 2;
             let place = if is_bulk { Some(local.authority.proposed.place().await) } else { None };
             let disk = local.replica().space.book(Floor::Copies, bytes).await?;
             Some((place, disk, book_memory(local, growth).await?))
         };
-        let step = TargetStep::Import { runs: self.beyond(group).await?, then: then.clone() };
-        let command = Command::Target { tenure: local.id, attempt, step };
+        drop(group);
         // An election or an outage here must not use up the tries of a source that has released.
         let refund = |_: &_| {
             if is_owed {
                 local.replica().space.refund((local.id.group, self.source), bytes + COMMAND_BYTES);
             }
         };
-        let mut outcome = std::pin::pin!(local.shard().propose(&command).inspect_err(refund));
+        let mut outcome = std::pin::pin!(commit.inspect_err(refund));
         // Its first poll puts it in the queue, and only then may others follow it.
         if let std::task::Poll::Ready(outcome) = futures::poll!(&mut outcome) {
             return Ok(outcome?);
         }
-        let ends = self.runs.iter().map(|it| Mark::End(it.run().stream, it.end()));
+        let ends = runs.iter().map(|(stream, positions)| Mark::End(*stream, positions.end));
         let marks = ends.chain(matches!(then, NextStep::Ready(_)).then_some(Mark::Remainder));
         let _marked = local.authority.proposed.mark(local.id, marks);
         Ok(outcome.await?)
     }
 
-    /// What the runs add to `group`.
-    async fn beyond(&self, group: Arc<Group>) -> Answer<Vec<Checked>> {
-        let runs = self.runs.clone();
+    /// The command for what `runs` add to `group`.
+    async fn command(&self, group: Arc<Group>, runs: &Arc<[Hashed]>) -> Answer<Bytes> {
+        let runs = runs.clone();
         let read = move |archive: &_, reach| {
             runs.iter().map(|hashed| group.news_in(hashed, archive, reach)).collect()
         };
-        Ok(self.local.shard().state.read(read).await?)
+        let step = TargetStep::Import {
+            runs: self.local.shard().state.read(read).await?,
+            then: self.then.clone(),
+        };
+        Ok(Command::Target { tenure: self.local.id, attempt: self.attempt, step }.encode())
     }
 }

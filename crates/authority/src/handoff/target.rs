@@ -11,12 +11,14 @@ use guildhall_protocol::{
     Chain, ChainError, ClockFault, Hint, Order, Problem, PublicKey, Record, SecretKey, Signed,
     StreamId, Succession,
 };
-use guildhall_replica::peer::{FOREIGN_LEAD_S_MAX, PeerFrame, ReplicaRequest, all_replicas_say};
+use guildhall_replica::peer::{
+    Extent, FOREIGN_LEAD_S_MAX, Lent, PeerFrame, ReplicaRequest, all_replicas_say,
+};
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, HeldRequest, Load, Ticket, bad_request};
 use tokio::time::Instant;
 
 use super::fate::heed_homes;
-use super::import::{Import, book_memory, incoming, lack_of_memory, receiving};
+use super::import::{Import, book_memory, extent_of, incoming, lack_of_memory, receiving};
 use super::mandate::{await_mandate, check_admission, find_passed_heads};
 use super::remainder;
 use crate::rollback::WITNESS_WAIT;
@@ -189,9 +191,9 @@ pub async fn copy(
         }
     };
     let checked = came.elapsed();
-    let import =
-        Import { local, source: caller, attempt, runs: runs.into(), then, bytes, is_remainder };
-    let outcome = import.land().await?;
+    let extent = extent_of(&runs, bytes);
+    let import = Import { local, source: caller, attempt, extent, then, is_remainder };
+    let outcome = import.land(runs.into()).await?;
     let then = import.then;
     if is_step {
         let (has_seals, landed) = (matches!(then, NextStep::Activate(_)), came.elapsed() - checked);
@@ -224,23 +226,20 @@ pub async fn copy(
     })
 }
 
-/// Takes runs that a fellow replica has checked, and whose turn had not come there.
+/// Commits an import that a fellow replica has checked.
 pub async fn take_checked(
     local: &LocalTenure,
     attempt: u64,
-    runs: Arc<[Hashed]>,
+    extent: Extent,
+    lent: Lent,
 ) -> Answer<PeerFrame> {
-    let copy = local.glance().and_then(|cut| Some(cut.group.tenure.incoming()?.source.server));
-    let bytes = runs.iter().map(|it| it.run().slots.0.len()).sum();
-    let (source, _held) =
-        copy.zip(local.replica().memory.hold_request(local.id, bytes)).ok_or(PeerFrame::No)?;
-    let import =
-        Import { local, source, attempt, runs, then: NextStep::Wait, bytes, is_remainder: false };
-    Ok(if matches!(import.land_here().await?, Outcome::Done) {
-        PeerFrame::Yes
-    } else {
-        PeerFrame::No
-    })
+    let source = local.glance().and_then(|cut| Some(cut.group.tenure.source()?.server));
+    let (source, _held) = source
+        .zip(local.replica().memory.hold_request(local.id, extent.bytes))
+        .ok_or(PeerFrame::No)?;
+    Import { local, source, attempt, extent, then: NextStep::Wait, is_remainder: false }
+        .commit(lent)
+        .await
 }
 
 /// The answer about a copy that is not here. It may have been dropped for lack of room.
