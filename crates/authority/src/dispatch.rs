@@ -154,7 +154,6 @@ impl Authority {
     /// Whether `request` carries part of a copy that `caller` is sending here.
     fn is_piece_of_copy(&self, caller: PublicKey, request: &PeerRequest) -> bool {
         let (PeerRequest::Copy { tenure, attempt, .. }
-        | PeerRequest::Refusals { tenure, attempt, .. }
         | PeerRequest::Fragment { tenure, attempt, .. }) = request
         else {
             return false;
@@ -178,11 +177,8 @@ impl Authority {
             PeerRequest::Offer { attempt, records, order, source } => {
                 handoff::offer(&self, caller, attempt, (records, order, source)).await?
             }
-            PeerRequest::Copy { tenure, attempt, runs, then } => {
-                handoff::copy(&self.tenure(tenure), caller, attempt, runs, then).await?
-            }
-            PeerRequest::Refusals { tenure, attempt, rows } => {
-                handoff::refusals(&self.tenure(tenure), caller, attempt, rows).await?
+            PeerRequest::Copy { tenure, attempt, runs, refusals, then } => {
+                handoff::copy(&self.tenure(tenure), caller, attempt, (runs, refusals), then).await?
             }
             PeerRequest::Misdated { tenure, attempt, misdated, ancestry } => {
                 handoff::misdated(&self.tenure(tenure), caller, attempt, (misdated, ancestry))

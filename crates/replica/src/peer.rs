@@ -37,14 +37,12 @@ const PEER_TAG: u8 = 0x7f;
 pub enum PeerRequest {
     /// By a handoff's source, as often as it likes: take the group.
     Offer { attempt: u64, records: Vec<Record>, order: Signed<Order>, source: Hint },
-    /// By a handoff's source: more history, and perhaps the next step.
-    Copy { tenure: TenureId, attempt: u64, runs: Vec<Part>, then: NextStep },
+    /// By a handoff's source: more history, entries that must stay refused, and perhaps the next step.
+    Copy { tenure: TenureId, attempt: u64, runs: Vec<Part>, refusals: Vec<Refused>, then: NextStep },
     /// By a handoff's source: is the tenure active on all three replicas?
     Settled { tenure: TenureId },
     /// By a handoff's target: what became of the attempt to begin this tenure?
     Fate { tenure: TenureId, attempt: u64 },
-    /// By a handoff's source, before it asks for Ready: entries that must stay refused.
-    Refusals { tenure: TenureId, attempt: u64, rows: Vec<Refused> },
     /// By a handoff's source, once the target has accepted: is there room for this much more, on
     /// disk and in memory?
     Fits { tenure: TenureId, attempt: u64, bytes: u64, footprint: u64 },

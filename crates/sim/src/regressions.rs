@@ -227,8 +227,14 @@ fn seals_that_come_ahead_of_the_remainder_do_not_strand_the_group() {
             else {
                 unreachable!()
             };
-            seals.body =
-                PeerRequest::Copy { tenure, attempt, runs, then: NextStep::Wait }.to_bytes();
+            seals.body = PeerRequest::Copy {
+                tenure,
+                attempt,
+                refusals: Vec::new(),
+                runs,
+                then: NextStep::Wait,
+            }
+            .to_bytes();
             let sender = cast.stage.world.node("early:1").start(Some(source.hint().server.0));
             sender.net.call(seals).await.unwrap().next().await.unwrap().unwrap();
             cast.stage.hold(|_| false);

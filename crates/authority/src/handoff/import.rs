@@ -63,7 +63,7 @@ pub async fn book_memory(local: &LocalTenure, bytes: u64) -> Result<MemoryBookin
 }
 
 /// What may follow a release is taken even into the disk's reserve, a few times.
-fn admit_owed(
+pub fn admit_owed(
     local: &LocalTenure,
     copy: &Group,
     source: PublicKey,

@@ -14,7 +14,7 @@ enum Fault {
     RefusesRemainderWhenFull,
     DropsPromisedCopy,
     ReleasesAnySize,
-    ReleasesUnconfirmedRefusals,
+    RemainderLacksRefusals,
     ReleasesWithoutPromise,
     RepeatsOnlySeals,
 }
@@ -88,6 +88,9 @@ impl State {
             self.with(|it| {
                 let part = |cut: Cut| match step {
                     Step::Refusals => Cut { refusals: made.refusals, ..Cut::default() },
+                    Step::Ready if fault != Some(Fault::RemainderLacksRefusals) => {
+                        Cut { refusals: made.refusals, ..cut }
+                    }
                     _ => Cut { refusals: 0, ..cut },
                 };
                 it.wire.insert((step, part(sent), part(made)));
@@ -97,8 +100,6 @@ impl State {
                 }
             })
         };
-        let has_refusals = confirmed.refusals == made.refusals
-            || fault == Some(Fault::ReleasesUnconfirmedRefusals);
         let is_covered = (heard == Target::Promised
             || fault == Some(Fault::ReleasesWithoutPromise))
             && (made.beyond(confirmed) <= ROOM || fault == Some(Fault::ReleasesAnySize));
@@ -113,7 +114,7 @@ impl State {
             }
             Source::Frozen => {
                 next.extend([Step::Wait, Step::Refusals, Step::Ready].map(send));
-                if has_refusals && (is_covered || heard == Target::Ready) {
+                if is_covered || heard == Target::Ready {
                     next.push(self.with(|it| it.source = Source::Released));
                 }
             }
@@ -153,10 +154,8 @@ impl State {
             return None;
         }
         let mut next = self.clone();
-        match step {
-            Step::Refusals => next.held.refusals = to.refusals.max(self.held.refusals),
-            _ => next.held.sizes = [0, 1].map(|at| to.sizes[at].max(self.held.sizes[at])),
-        }
+        next.held.refusals = to.refusals.max(self.held.refusals);
+        next.held.sizes = [0, 1].map(|at| to.sizes[at].max(self.held.sizes[at]));
         next.target = match step {
             Step::Promise | Step::Ready if next.held.sizes != to.sizes => return None,
             Step::Promise => Target::Promised,
@@ -249,5 +248,5 @@ fn each_rule_is_needed() {
     ] {
         assert_eq!(search(Some(fault)), Err("the group is stranded"), "{fault:?}");
     }
-    assert_eq!(search(Some(ReleasesUnconfirmedRefusals)), Err("the target serves another history"));
+    assert_eq!(search(Some(RemainderLacksRefusals)), Err("the target serves another history"));
 }

@@ -46,7 +46,7 @@ impl Authority {
             }
             (Phase::Incoming(incoming), Some(parcel)) => {
                 let content = open(parcel, held.tenure.chain.current().key, &held)?;
-                let ((runs, then), _) = decode_weighed::<(Vec<Part>, NextStep)>(&content)?;
+                let ((runs, then), _) = decode_weighed::<((Vec<Part>, _), NextStep)>(&content)?;
                 match copy(&local, incoming.source.server, held.tenure.arrival, runs, then).await {
                     Ok(PeerFrame::Yes | PeerFrame::Ready { .. }) => Ok(holdings(&local)),
                     Ok(_) => Ok(Frame::Done),
@@ -110,5 +110,11 @@ async fn next_request(local: &LocalTenure, held: Arc<Group>, parcel: &Parcel) ->
         // No release leaves so much, so the target's parcel is older than it.
         (false, false) => return Ok(Frame::Done),
     };
-    Ok(pack(local, &held, target, &encode_versioned(&(runs, then)), RUNS_BYTES))
+    Ok(pack(
+        local,
+        &held,
+        target,
+        &encode_versioned(&((runs, super::remainder::refusals(&held)), then)),
+        RUNS_BYTES,
+    ))
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use guildhall_copy::{CHUNK_BYTES, Part, Pass, RUN_BYTES, Sizes, weight};
 use guildhall_machine::history::{Archive, Reach, ReadError};
-use guildhall_machine::{Group, NextStep, Phase, Refusals, Run, diff};
+use guildhall_machine::{Group, NextStep, Phase, Refusals, Refused, Run, diff};
 use guildhall_protocol::{HandoffOutcome, Slots, StreamId, Time};
 use guildhall_replica::COPY_PIECES_MAX;
 use guildhall_replica::peer::{PeerFrame, PeerRequest};
@@ -22,8 +22,8 @@ use crate::LocalTenure;
 /// long and lossy link full meanwhile.
 pub const REQUESTS_MAX: usize = 60;
 const _: () = assert!(REQUESTS_MAX < COPY_PIECES_MAX);
-/// Refusals in one request, which is then about 280 KiB.
-const REFUSALS_MAX: usize = 4096;
+/// Refusals in one request, to which they add about 70 KiB.
+const REFUSALS_MAX: usize = 1024;
 
 /// What a request carries.
 struct Cargo {
@@ -56,6 +56,8 @@ pub struct Sender {
     /// What the target said that it has, and then the view that the last pass sent.
     held: Sizes,
     sent: Option<Arc<Group>>,
+    /// They ride with the next request.
+    refusals: Vec<Refused>,
     requests: JoinSet<Result<(u64, Cargo, PeerFrame), Failure>>,
     /// The numbers of those, and of the next.
     numbers: (BTreeSet<u64>, u64),
@@ -90,6 +92,7 @@ impl Sender {
             is_shared: false,
             held,
             sent,
+            refusals: Vec::new(),
             requests,
             numbers: Default::default(),
             views: VecDeque::new(),
@@ -149,11 +152,25 @@ impl Sender {
             }
             let none = Refusals::default();
             let sent = self.sent.as_ref().map_or(&none, |sent| &sent.tenure.refusals);
-            for rows in Vec::from_iter(group.tenure.refusals.since(sent)).chunks(REFUSALS_MAX) {
-                let cargo = Cargo { ends: Vec::new(), bytes: size_of_val(rows), has_step: false };
-                let request = PeerRequest::Refusals { tenure, attempt, rows: rows.to_vec() };
+            let mut rows = Vec::from_iter(group.tenure.refusals.since(sent));
+            while rows.len() > REFUSALS_MAX {
+                let (runs, refusals) = (Vec::new(), rows.split_off(rows.len() - REFUSALS_MAX));
+                let cargo =
+                    Cargo { ends: Vec::new(), bytes: size_of_val(&refusals[..]), has_step: false };
+                let request =
+                    PeerRequest::Copy { tenure, attempt, runs, refusals, then: NextStep::Wait };
                 self.launch(request, cargo, is_bulk).await?;
             }
+            if matches!(then, NextStep::Ready(_)) {
+                let confirmed = self.views.front().filter(|_| self.is_confirmed(0));
+                let confirmed = confirmed.map_or(&none, |(_, group)| &group.tenure.refusals);
+                let mut last = remainder::refusals(&group);
+                last.retain(|it| {
+                    confirmed.find(it.deadline, it.entry).is_none() && !rows.contains(it)
+                });
+                rows.extend(last);
+            }
+            self.refusals = rows;
         }
         let mut pass = match self.sent.replace(group.clone()) {
             Some(sent) => Pass::after(group.clone(), &sent),
@@ -207,7 +224,7 @@ impl Sender {
     ) -> Result<(), Failure> {
         let (tenure, attempt) = (self.local.id.next(), self.attempt);
         let has_step = !matches!(then, NextStep::Wait);
-        let mut is_done = pass.is_done() && !has_step && is_bulk;
+        let mut is_done = pass.is_done() && !has_step && is_bulk && self.refusals.is_empty();
         while !is_done {
             // A step fails if a slot names a purge beyond the pass's own heads.
             pass.read_from =
@@ -228,7 +245,13 @@ impl Sender {
             if is_done && has_step {
                 self.follow_the_rest(&mut runs).await?;
             }
-            self.launch(PeerRequest::Copy { tenure, attempt, runs, then }, cargo, is_bulk).await?;
+            let refusals = std::mem::take(&mut self.refusals);
+            self.launch(
+                PeerRequest::Copy { tenure, attempt, runs, refusals, then },
+                cargo,
+                is_bulk,
+            )
+            .await?;
         }
         Ok(())
     }
@@ -286,7 +309,13 @@ impl Sender {
             let (tenure, attempt) = (self.local.id.next(), self.attempt);
             let then = NextStep::Ready(group.unsealed_heads_digest());
             let cargo = Cargo { ends: Vec::new(), bytes: 0, has_step: true };
-            self.launch(PeerRequest::Copy { tenure, attempt, runs, then }, cargo, is_bulk).await?;
+            let refusals = remainder::refusals(group);
+            self.launch(
+                PeerRequest::Copy { tenure, attempt, runs, refusals, then },
+                cargo,
+                is_bulk,
+            )
+            .await?;
             self.finish().await?;
         }
         Ok(())

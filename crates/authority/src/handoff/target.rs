@@ -18,7 +18,9 @@ use guildhall_replica::{Answer, COMMAND_BYTES, Floor, HeldRequest, Load, Ticket,
 use tokio::time::Instant;
 
 use super::fate::heed_homes;
-use super::import::{Import, book_memory, extent_of, incoming, lack_of_memory, receiving};
+use super::import::{
+    Import, admit_owed, book_memory, extent_of, incoming, lack_of_memory, receiving,
+};
 use super::mandate::{await_mandate, check_admission, find_passed_heads};
 use super::remainder;
 use crate::rollback::WITNESS_WAIT;
@@ -156,12 +158,12 @@ pub async fn copy(
     local: &LocalTenure,
     caller: PublicKey,
     attempt: u64,
-    parts: Vec<Part>,
+    (parts, refusals): (Vec<Part>, Vec<Refused>),
     then: NextStep,
 ) -> Answer<PeerFrame> {
     let (shard, id) = (local.shard(), local.id);
     let bytes = weight(&parts);
-    let _ticket = admit_piece(local, caller, attempt, bytes).await?;
+    let _ticket = admit_piece(local, caller, attempt, bytes + size_of_val(&refusals[..])).await?;
     let propose = async |step| shard.propose(&Command::Target { tenure: id, attempt, step }).await;
     if matches!(then, NextStep::Promise(_)) {
         check_time(local, caller)?;
@@ -176,8 +178,13 @@ pub async fn copy(
         find_passed_heads(local, attempt).await?;
     }
     let came = Instant::now();
-    let is_remainder = matches!(then, NextStep::Ready(_)) && remainder::is_covered(&parts);
-    let runs = match verify(local, parts, &then).await {
+    let is_remainder =
+        matches!(then, NextStep::Ready(_)) && remainder::is_covered(&parts, &refusals);
+    // A copy is ready only once it has those.
+    let refusals = take_refusals(local, (caller, attempt), refusals, is_remainder);
+    let (refusals, runs) = tokio::join!(biased; refusals, verify(local, parts, &then));
+    refusals?;
+    let runs = match runs {
         Ok(runs) => runs,
         // The copy stays until the source gives it up, or its other requests would be told another cause.
         Err(Flaw::Ahead(excess_s)) => {
@@ -259,19 +266,32 @@ pub async fn settled(local: &LocalTenure) -> Answer<PeerFrame> {
     Ok(if settled { PeerFrame::Yes } else { PeerFrame::No })
 }
 
-/// Takes entries that the source has refused.
-pub async fn refusals(
+/// Takes entries that the source has refused, or ends the request.
+async fn take_refusals(
     local: &LocalTenure,
-    caller: PublicKey,
-    attempt: u64,
+    (caller, attempt): (PublicKey, u64),
     rows: Vec<Refused>,
-) -> Answer<PeerFrame> {
-    let _ticket = admit_piece(local, caller, attempt, size_of_val(&rows[..])).await?;
-    let _booking = local.replica().space.book(Floor::Copies, size_of_val(&rows[..])).await?;
-    let _memory = book_memory(local, footprint::of_refusals(rows.len())).await?;
+    is_remainder: bool,
+) -> Answer<()> {
+    let copy = receiving(&local.shard().view(), local.id, attempt, caller).cloned();
+    let lacks = |copy: &Arc<Group>| {
+        rows.iter().any(|it| copy.tenure.refusals.find(it.deadline, it.entry).is_none())
+    };
+    let (Some(copy), bytes) = (copy.filter(lacks), size_of_val(&rows[..])) else { return Ok(()) };
+    let bookings = if is_remainder && !copy.is_unpromised_copy() {
+        admit_owed(local, &copy, caller, bytes)?;
+        None
+    } else {
+        let disk = local.replica().space.book(Floor::Copies, bytes).await?;
+        Some((disk, book_memory(local, footprint::of_refusals(rows.len())).await?))
+    };
     let command = Command::Target { tenure: local.id, attempt, step: TargetStep::Refusals(rows) };
-    let is_taken = matches!(local.shard().propose(&command).await?, Outcome::Done);
-    Ok(if is_taken { PeerFrame::Yes } else { PeerFrame::No })
+    // It fails only once the copy takes nothing more, which the import finds too.
+    let outcome = local.shard().propose(&command).await;
+    if outcome.is_err() && bookings.is_none() {
+        local.replica().space.refund((local.id.group, caller), bytes + COMMAND_BYTES);
+    }
+    Ok(outcome.map(drop)?)
 }
 
 /// Takes the circles that the source has erased. That needs no room.

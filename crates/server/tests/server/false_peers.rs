@@ -211,7 +211,13 @@ fn a_fork_of_the_chain_does_not_make_a_target_drop_a_ready_copy() {
         let heads = hash(Tag::Server, &("heads", wire.group, vec![commits.last().unwrap().id()]));
         let runs = vec![(Run { stream: scene.stream, born: 0, start: 0, slots }, None)];
         let tenure = TenureId::current(&chain).next();
-        let copy = PeerRequest::Copy { tenure, attempt: 1, runs, then: NextStep::Ready(heads) };
+        let copy = PeerRequest::Copy {
+            tenure,
+            attempt: 1,
+            refusals: Vec::new(),
+            runs,
+            then: NextStep::Ready(heads),
+        };
         scene.mandate(&chain, &second, 1).await;
         wire.raw(at, Route::Server, offer.to_bytes()).await;
         let ready = Heard::from_prefixed(&wire.raw(at, Route::Server, copy.to_bytes()).await);

@@ -100,7 +100,7 @@ impl Source {
             (Run { stream, born: 0, start: start as u64, slots }, None)
         });
         let tenure = TenureId::current(&self.chain).next();
-        PeerRequest::Copy { tenure, attempt: 1, runs: runs.collect(), then }
+        PeerRequest::Copy { tenure, attempt: 1, refusals: Vec::new(), runs: runs.collect(), then }
     }
 
     async fn offer(&self) -> Signed<Succession> {

@@ -95,8 +95,13 @@ fn a_strangers_requests_count_as_what_they_take_in_memory_on_every_route() {
     let tenure = TenureId { group: GroupId::ZERO, number: 1 };
     let run_of =
         Run { stream: StreamId::ZERO, born: 0, start: 0, slots: Slots(vec![0; 1_000_000].into()) };
-    let copy =
-        PeerRequest::Copy { tenure, attempt: 1, runs: vec![(run_of, None)], then: NextStep::Wait };
+    let copy = PeerRequest::Copy {
+        tenure,
+        attempt: 1,
+        refusals: Vec::new(),
+        runs: vec![(run_of, None)],
+        then: NextStep::Wait,
+    };
     // The opening has under 1 kB on the wire.
     for (route, body, count) in [
         (Route::Trunk, opening(vec![statement(257); 2]), 2500),

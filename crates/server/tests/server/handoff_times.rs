@@ -213,22 +213,14 @@ fn a_source_whose_time_passes_the_targets_limit_during_the_freeze_does_not_relea
             scene.first.each(|node| node.set_clock_offset(5 * HOUR_S));
             scene.first.start_all().await;
         };
-        // A refusal is not covered by the promise, so the release waits for the far target.
-        let refuse = async {
-            within(seconds(30), "a promise", || second.is_in_phase("promised")).await;
-            while !scene.first.is_in_phase("frozen") {
-                _ = scene.owner.kick(scene.stream, second.key()).await;
-            }
-        };
+        // The promise does not cover so many seals, so the release waits for the far target.
+        for _ in 0..2 {
+            assert!(crate::stage::make_circles(&scene, &scene.member().await, 512).await);
+        }
         let far = guildhall_testhost::Uplink { delay: ms(100), ..<_>::default() };
         scene.world.set_uplink(&second.config.replicas, far);
         let hint = second.hint();
-        let order = async {
-            tokio::select! {
-                ended = scene.owner.hand_off(&hint) => ended,
-                _ = async { (refuse.await, std::future::pending::<()>().await) } => unreachable!(),
-            }
-        };
+        let order = scene.owner.hand_off(&hint);
         let (ended, ()) =
             timeout(seconds(60), async { tokio::join!(order, strike) }).await.unwrap();
         assert_eq!(ended, Err(Error::HandoffFailed(HandoffOutcome::Stalled)));

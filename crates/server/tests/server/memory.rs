@@ -70,7 +70,13 @@ fn a_start_folds_nothing_of_a_copy_whose_attempt_is_over() {
         let (unfolded, commits) = (footprint(), history(&scene.owner, scene.stream).await);
         let slots = Slots::from_iter(commits.iter().map(|commit| commit.slot()));
         let runs = vec![(Run { stream: scene.stream, born: 0, start: 0, slots }, None)];
-        let copy = PeerRequest::Copy { tenure, attempt: 1, runs, then: NextStep::Wait };
+        let copy = PeerRequest::Copy {
+            tenure,
+            attempt: 1,
+            refusals: Vec::new(),
+            runs,
+            then: NextStep::Wait,
+        };
         wire.raw((&site, 0), Route::Server, copy.to_bytes()).await;
         assert_eq!(commits_held(&site), commits.len() as u64);
         assert!(footprint() > unfolded);
@@ -130,7 +136,13 @@ fn a_source_that_hides_its_circles_is_stopped_and_its_copy_is_gone_at_the_next_s
                 (Run { stream, born: 0, start: 0, slots }, None)
             };
             let runs = (0..100).map(run).collect();
-            PeerRequest::Copy { tenure, attempt: 1, runs, then: NextStep::Wait }
+            PeerRequest::Copy {
+                tenure,
+                attempt: 1,
+                refusals: Vec::new(),
+                runs,
+                then: NextStep::Wait,
+            }
         };
         assert!((5..15).contains(&pieces_taken(&scene, &small, circles).await));
         within(seconds(3), "the copy is dropped", || !small.is_in_phase("")).await;
@@ -153,7 +165,14 @@ fn refusals_and_withheld_slots_count_too() {
                 refusal: Refusal::NoAccess,
                 account: scene.first.key(),
             };
-            PeerRequest::Refusals { tenure, attempt: 1, rows: (0..4096).map(row).collect() }
+            let refusals = (0..4096).map(row).collect();
+            PeerRequest::Copy {
+                tenure,
+                attempt: 1,
+                refusals,
+                runs: Vec::new(),
+                then: NextStep::Wait,
+            }
         };
         assert!((5..15).contains(&pieces_taken(&scene, &small_site(&scene).await, refusals).await));
     });
@@ -170,7 +189,13 @@ fn refusals_and_withheld_slots_count_too() {
             };
             let slots = Slots::from_iter(&Vec::from_iter((start..start + 4096).map(slot)));
             let runs = vec![(Run { stream: scene.stream, born: 0, start, slots }, None)];
-            PeerRequest::Copy { tenure, attempt: 1, runs, then: NextStep::Wait }
+            PeerRequest::Copy {
+                tenure,
+                attempt: 1,
+                refusals: Vec::new(),
+                runs,
+                then: NextStep::Wait,
+            }
         };
         assert!((5..15).contains(&pieces_taken(&scene, &small_site(&scene).await, withheld).await));
     });

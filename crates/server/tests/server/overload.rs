@@ -118,8 +118,13 @@ fn a_source_may_have_only_so_many_pieces_of_a_copy_under_way() {
         wire.raw(at, Route::Server, offer.to_bytes()).await;
         target.each(|node| node.set_disk_delay(ms(50), ms(50)));
         let tenure = TenureId::current(&chain).next();
-        let piece =
-            PeerRequest::Copy { tenure, attempt: 1, runs: Vec::new(), then: NextStep::Wait };
+        let piece = PeerRequest::Copy {
+            tenure,
+            attempt: 1,
+            refusals: Vec::new(),
+            runs: Vec::new(),
+            then: NextStep::Wait,
+        };
         let is_refused = async |_| {
             let frame = wire.raw(at, Route::Server, piece.to_bytes()).await;
             decode_message(&frame[4..]).is_ok_and(|frame| is_busy(&frame))

@@ -192,7 +192,13 @@ fn a_full_target_takes_the_remainder_however_often_its_log_could_not() {
             let run = Run { stream: scene.stream, born: 0, start: start as u64, slots };
             let then = then(hash(Tag::Server, &("heads", wire.group, vec![commits[end - 1].id()])));
             let tenure = TenureId::current(&chain).next();
-            PeerRequest::Copy { tenure, attempt: 1, runs: vec![(run, None)], then }
+            PeerRequest::Copy {
+                tenure,
+                attempt: 1,
+                refusals: Vec::new(),
+                runs: vec![(run, None)],
+                then,
+            }
         };
         let send = async |request: PeerRequest| {
             Heard::from_prefixed(&wire.raw((&target, 0), Route::Server, request.to_bytes()).await)

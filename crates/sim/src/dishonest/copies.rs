@@ -57,7 +57,6 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         PeerRequest::Follow { group, .. } => Some(*group),
         PeerRequest::Copy { tenure, .. }
         | PeerRequest::Erased { tenure, .. }
-        | PeerRequest::Refusals { tenure, .. }
         | PeerRequest::Card { tenure, .. }
         | PeerRequest::Fragment { tenure, .. }
         | PeerRequest::Ping { tenure, .. }
@@ -108,7 +107,7 @@ fn accepted(answer: &[u8]) -> Option<Signed<Succession>> {
 /// The entries whose refusals `real` hands on, and `lie` does not.
 pub fn refusals_lost(route: Route, real: &Bytes, lie: &Bytes) -> Vec<Hash> {
     let rows = |body| match request(route, body) {
-        Some(PeerRequest::Refusals { rows, .. }) => rows,
+        Some(PeerRequest::Copy { refusals, .. }) => refusals,
         _ => Vec::new(),
     };
     let kept = rows(lie);
@@ -171,11 +170,18 @@ impl Liar {
             self.adversary.leaving.notify_waiters();
             self.stage().dice.pause(0..200).await;
         }
-        let Some(PeerRequest::Copy { tenure, attempt, runs, then }) = self.whole(request) else {
+        let Some(PeerRequest::Copy { tenure, attempt, runs, then, .. }) = self.whole(request)
+        else {
             return;
         };
         let piece = |run, then| {
-            let body = PeerRequest::Copy { tenure, attempt, runs: vec![(run, None)], then };
+            let body = PeerRequest::Copy {
+                tenure,
+                attempt,
+                refusals: Vec::new(),
+                runs: vec![(run, None)],
+                then,
+            };
             Call { body: body.to_bytes(), ..call.clone() }
         };
         let held = self.memory().copies.streams.get(&(tenure, attempt)).cloned();
@@ -339,7 +345,13 @@ mod tests {
     #[should_panic(expected = "K71: no lie may touch a fragment")]
     fn a_source_may_alter_a_fragment_of_a_request_with_no_seals() {
         let (tenure, attempt) = (TenureId { group: GROUP, number: 1 }, 1);
-        let whole = PeerRequest::Copy { tenure, attempt, runs: Vec::new(), then: NextStep::Wait };
+        let whole = PeerRequest::Copy {
+            tenure,
+            attempt,
+            refusals: Vec::new(),
+            runs: Vec::new(),
+            then: NextStep::Wait,
+        };
         let real = Fragment::cut(0, &whole.to_bytes(), 1).remove(0);
         let lie = Fragment { bytes: real.bytes.iter().map(|byte| !byte).collect(), ..real };
         let [real, lie] =

@@ -124,7 +124,14 @@ impl Peers {
             let slots = Slots::from_iter(commits.iter().take(count).map(|commit| commit.slot()));
             let opening = Tip::start(tenure.group, stream, 0).opening();
             let runs = vec![(Run { stream, born: 0, start: 0, slots }, Some(opening))];
-            PeerRequest::Copy { tenure: tenure.next(), attempt: 0, runs, then }.to_bytes()
+            PeerRequest::Copy {
+                tenure: tenure.next(),
+                attempt: 0,
+                refusals: Vec::new(),
+                runs,
+                then,
+            }
+            .to_bytes()
         };
         let settled = PeerRequest::Settled { tenure }.to_bytes();
         let to_target =

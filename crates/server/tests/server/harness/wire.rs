@@ -227,7 +227,13 @@ impl Wire {
         let (attempt, records) = (1, chain.records().to_vec());
         let steps = [self.id(), self.id().next()].into_iter().flat_map(|tenure| {
             [
-                PeerRequest::Copy { tenure, attempt, runs: Vec::new(), then: NextStep::Wait },
+                PeerRequest::Copy {
+                    tenure,
+                    attempt,
+                    refusals: Vec::new(),
+                    runs: Vec::new(),
+                    then: NextStep::Wait,
+                },
                 PeerRequest::Settled { tenure },
                 PeerRequest::Fate { tenure, attempt },
             ]
