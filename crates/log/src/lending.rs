@@ -9,8 +9,6 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::entry::CommandBatch;
-use crate::proposals::commit_as_leader;
-use crate::replica::Replica;
 
 /// See [`Log::lend`](crate::Log::lend).
 #[derive(Clone, Serialize, Deserialize)]
@@ -23,15 +21,5 @@ pub struct Lent {
 impl std::fmt::Debug for Lent {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "a command of replica {}", self.lender)
-    }
-}
-
-impl Lent {
-    pub(crate) async fn commit(self, replica: &Replica) -> Option<()> {
-        self.batch.loss_term().is_none().then_some(())?;
-        *replica.echoes.origins.lock().get_mut(usize::from(self.lender))? = Some(self.batch.origin);
-        commit_as_leader(replica, self.batch).await?;
-        let committed = *replica.committed.borrow();
-        replica.applied.subscribe().wait_for(|count| *count >= committed).await.ok().map(drop)
     }
 }

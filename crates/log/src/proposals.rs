@@ -206,6 +206,15 @@ pub async fn commit_as_leader(replica: &Replica, batch: Arc<CommandBatch>) -> Op
     replica.next_round.commit(batch).await
 }
 
+/// The same for a batch that was lent. It also waits until this replica has applied it.
+pub async fn commit_lent(replica: &Replica, Lent { lender, batch }: Lent) -> Option<()> {
+    batch.loss_term().is_none().then_some(())?;
+    *replica.echoes.origins.lock().get_mut(usize::from(lender))? = Some(batch.origin);
+    commit_as_leader(replica, batch).await?;
+    let committed = *replica.committed.borrow();
+    replica.applied.subscribe().wait_for(|count| *count >= committed).await.ok().map(drop)
+}
+
 /// Commits the record of a loss that still needs one. `None` unless this replica leads.
 pub async fn record_loss(replica: &Replica) -> Option<()> {
     match replica.losses.unrecorded() {
