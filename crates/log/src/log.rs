@@ -121,7 +121,11 @@ impl<M: Machine> Log<M> {
     /// Commits and applies a command, if this replica leads. They take their places as they are first polled.
     pub async fn commit_lent(&self, lent: Lent) -> Result<(), Unavailable> {
         self.admit()?;
-        self.0.replica.while_serving(proposals::commit_lent(&self.0.replica, lent)).await.ok_or(Unavailable)
+        self.0
+            .replica
+            .while_serving(proposals::commit_lent(&self.0.replica, lent))
+            .await
+            .ok_or(Unavailable)
     }
 
     /// Waits until this replica has published every command that any replica had published when
