@@ -32,6 +32,7 @@ A row takes 80 bytes, and is dropped an hour or two after one short message. An 
 | 5,000 raiders | 21 to 58 ms | 65 to 179 ms | 0 | 260 MiB and 5,159 circles, with 61 MiB of memory |
 
 `clear-raid` then took 8 s. In another run, 14,800 ordered writes through a home were counted once each.
+In a profile of `extra/steady-commits.toml`, quotas and blocks had at most 56 of the servers' 7,019 samples outside the kernel.
 
 **Addresses.** A balancer's one address must not lock everyone out after an upgrade. No stranger calls from loopback or a private network, so by default those are proxies and are not counted, and only they are believed about `X-Forwarded-For`.
 A household has a /56 of IPv6, so counting by /64 would give it 256 quotas. The PROXY protocol was not built, so behind a TCP balancer that hides addresses only tokens limit registrations.
