@@ -151,7 +151,10 @@ export async function startServer(
   // `server init` takes only consecutive ports for the operator.
   const [config, unused] = [join(directory, "guildhall.toml"), [...operatorPorts]];
   const operator = () => `operator = "127.0.0.1:${unused.shift()}"`;
-  writeFileSync(config, readFileSync(config, "utf8").replace(/^operator = .*/gm, operator));
+  // One key stands for a crowd here, and must reach the limits that lie behind a member's quotas.
+  const quotas = "[quotas]\nmember_mib_per_hour = 1000000000\nmember_circles = 1000000000";
+  const text = readFileSync(config, "utf8").replace("# [quotas]", quotas);
+  writeFileSync(config, text.replace(/^operator = .*/gm, operator));
   prepare?.(directory);
   const replicas = operatorPorts.map((port, at) => new Replica(directory, `${name} ${at}`, at, port, note));
   for (const replica of replicas) replica.start();

@@ -4,9 +4,10 @@ const SNAPSHOT = 2;
 const PROBLEM = 7;
 const STATUS = 8;
 const STATUSES = ["Waiting", "Idle", "UpstreamDown", "Check", "CutOff"];
-const PROBLEMS = "Busy Unavailable UnknownGroup NotRegistered HandleTaken NotAllowed BadRequest Stopped Full".split(
-  " ",
-);
+const PROBLEMS =
+  "Busy Unavailable UnknownGroup NotRegistered HandleTaken NotAllowed BadRequest Stopped Full Blocked OverQuota BadToken".split(
+    " ",
+  );
 /** The length, the variant, and the variant inside it. */
 const KEPT_BYTES = 4 + 1 + 1;
 
