@@ -20,6 +20,7 @@ import { admitterTo } from "./admissions.js";
 import { GroupCursors } from "./cursors.js";
 import { CallFailed, Forked, Refused, Unreachable } from "./errors.js";
 import type { Terms, Won } from "./exchange.js";
+import { type Overlap, pagesOf } from "./pages.js";
 import { smaller } from "./progress.js";
 import { type Held, LEFT, RECEIPTS_MAX } from "./receipts.js";
 import type { Reply, Requester } from "./requester.js";
@@ -28,8 +29,6 @@ import { failedAs, type History, isAboutHeads, isBreak, sealWithout, Unsealed } 
 import { excerptStatements, trim } from "./trim.js";
 import { Turns } from "./turns.js";
 
-/** Small enough that checking a page's signatures does not hold up a browser for long. */
-const PAGE_SLOTS = 1000;
 const LISTING_ROWS = 1000;
 
 const NO_SLOTS = newest(0);
@@ -39,6 +38,8 @@ export type Opening = Omit<Extract<Operation, { kind: "Open" }>, "kind" | "wants
   readonly expected: readonly Hash[];
   windowOf(stream: Hash): Window;
 };
+
+type ReadTerms = Pick<Terms, "isGap"> & Overlap;
 
 const BARE: Opening = { joins: [], tail: null, expected: [], windowOf: () => NO_SLOTS };
 
@@ -203,7 +204,13 @@ export class GroupReader {
     return value.answer;
   }
 
-  async read(stream: Hash, window: Window, signal: AbortSignal, isGap = false): Promise<StreamView> {
+  async read(
+    stream: Hash,
+    window: Window,
+    signal: AbortSignal,
+    isGap = false,
+    overlap: Overlap = {},
+  ): Promise<StreamView> {
     const bounds = [...("start" in window ? [window.start] : []), ...("end" in window ? [window.end] : [])];
     // The answer itself may be the first to show a loss, and then the window is asked for again.
     for (let tries = 0; tries < 3; tries++) {
@@ -212,15 +219,15 @@ export class GroupReader {
         stream,
         mapBounds(window, (at) => known.index(at)),
         signal,
-        isGap,
+        { isGap, ...overlap },
       );
       if (bounds.every((at) => view.numbering.index(at) === known.index(at))) return view;
     }
     throw new Unreachable([new CallFailed("the group's authority", new Lie("Settings"))]);
   }
 
-  private async readIndexes(stream: Hash, window: Window, signal: AbortSignal, isGap: boolean): Promise<StreamView> {
-    const view = await this.readPage(stream, window, signal, isGap);
+  private async readIndexes(stream: Hash, window: Window, signal: AbortSignal, terms: ReadTerms): Promise<StreamView> {
+    const view = await this.readPage(stream, window, signal, terms);
     await this.checkReceipts(view, signal);
     await this.checkFloor(view, window, signal);
     return view;
@@ -297,7 +304,12 @@ export class GroupReader {
    * Receipts outside the page are not checked. If time runs out while it is arriving, this asks for as many slots as
    * are sure to arrive. Later reads ask for as few, and for twice as many after each quick one.
    */
-  private async readPage(stream: Hash, window: Window, signal: AbortSignal, isGap = false): Promise<StreamView> {
+  private async readPage(
+    stream: Hash,
+    window: Window,
+    signal: AbortSignal,
+    terms: ReadTerms = {},
+  ): Promise<StreamView> {
     const [count, began] = [Math.min(window.count, this.pageSlotsMax), performance.now()];
     let heardBytes = 0;
     const heard = (bytes: number) => {
@@ -305,7 +317,7 @@ export class GroupReader {
     };
     try {
       const read = (): Operation => ({ kind: "Read", value: this.want(stream, { ...window, count }) });
-      const { value, hangUp } = await this.snapshot(read, { signal, isGap, heard });
+      const { value, hangUp } = await this.snapshot(read, { ...terms, signal, heard });
       hangUp();
       if (count === this.pageSlotsMax && performance.now() - began < this.requester.timeLimitMs / 4)
         this.pageSlotsMax = Math.min(2 * count, LIMITS.slots);
@@ -315,29 +327,21 @@ export class GroupReader {
       const slots = Math.floor(heardBytes / LIMITS.bodyBytes);
       if (!(error instanceof Unreachable) || slots === 0 || count <= 1) throw error;
       this.pageSlotsMax = Math.ceil(Math.min(slots, count) / 2);
-      return this.readPage(stream, { ...window, count: this.pageSlotsMax }, signal, isGap);
+      return this.readPage(stream, { ...window, count: this.pageSlotsMax }, signal, terms);
     }
   }
 
   /** The commits in `start..end` that the user may read, oldest first, a page at a time. Pages of messages skip. */
-  async *pages(
+  pages(
     stream: Hash,
     start: bigint,
     end: bigint,
     signal: AbortSignal,
     { isGap = false, ofMessages = false } = {},
   ): AsyncGenerator<readonly Commit[], void> {
-    for (let next = start, stop = end; next < stop; ) {
-      const from = { start: next, count: Math.min(Number(stop - next), PAGE_SLOTS) };
-      const window: Window = ofMessages ? { kind: "MessagesFrom", ...from, end: stop } : { kind: "From", ...from };
-      const { page, state, numbering } = await this.read(stream, window, signal, isGap);
-      stop = smaller(stop, numbering.position(state.head.position + 1n));
-      const wanted = page.filter(({ position }) => position < stop);
-      const last = wanted.at(-1);
-      if (!last) return;
-      yield wanted;
-      next = last.position + 1n;
-    }
+    const read = (window: Window, signal: AbortSignal, overlap: Overlap) =>
+      this.read(stream, window, signal, isGap, overlap);
+    return pagesOf(read, [start, end], signal, { isGap, ofMessages });
   }
 
   async members(stream: Hash, all: readonly Key[], signal: AbortSignal): Promise<Map<Key, Member>> {
@@ -509,14 +513,17 @@ export class GroupReader {
     if (shared) for (const [stream] of [...cursors, ...gone]) this.cursors.rewind(stream, positionIn(shared, 0n));
   }
 
-  private snapshot(make: () => Operation, terms: Terms): Promise<Won<Reply<Snapshot>>> {
+  private snapshot(make: () => Operation, terms: Terms & Overlap): Promise<Won<Reply<Snapshot>>> {
     const operation = make();
     const asked = wantOf(operation)?.stream;
     return this.continuation(make, terms).catch((error) => this.yieldToSeals(error, terms.signal, asked));
   }
 
   /** A snapshot that continues every head that is held. */
-  private async continuation(make: () => Operation, terms: Terms): Promise<Won<Reply<Snapshot>>> {
+  private async continuation(
+    make: () => Operation,
+    { linked, turn, ...terms }: Terms & Overlap,
+  ): Promise<Won<Reply<Snapshot>>> {
     const { ledger } = this.requester;
     const { receipts } = ledger;
     const binds = ({ stream }: Held) => !ledger.disputed.has(stream);
@@ -534,7 +541,7 @@ export class GroupReader {
     const frames = new WeakMap<Snapshot, Frame>();
     const verify = async (chain: Chain, ask: Ask, frame: Frame) => {
       try {
-        const snapshot = await verifySnapshot(chain, ask, held, frame);
+        const snapshot = await verifySnapshot(chain, ask, held, frame, linked);
         checkNotBefore(promised, snapshot.statement.value.heads);
         frames.set(snapshot, frame);
         return snapshot;
@@ -543,8 +550,13 @@ export class GroupReader {
         throw error;
       }
     };
-    const won = await this.requester.ask(current, verify, terms);
+    const won = await this.requester.ask(current, verify, terms).finally(() => turn);
     const { chain } = won.value;
+    // The tenure may have ended while the answer waited for its turn.
+    if (chain.current.record !== this.requester.chain?.current.record) {
+      won.hangUp();
+      return this.continuation(make, terms);
+    }
     const answer = operation.kind === "Open" ? this.withoutDisputed(won.value.answer) : won.value.answer;
     const { statement } = answer;
     try {

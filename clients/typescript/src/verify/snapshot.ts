@@ -80,12 +80,16 @@ export function wantOf(operation: Operation): Want | null {
   return operation.kind === "Read" ? operation.value : operation.kind === "Members" ? operation.want : null;
 }
 
-/** Checks the answer to an open or a read. `held` has the reader's heads as they were when it asked. */
+/**
+ * Checks the answer to an open or a read. `held` has the reader's heads as they were when it asked.
+ * `linked` is told where the first page ends, before any author is checked.
+ */
 export async function verifySnapshot(
   chain: Chain,
   ask: Ask,
   held: ReadonlyMap<Hash, Head>,
   frame: Frame,
+  linked?: (end: bigint) => void,
 ): Promise<Snapshot> {
   const { operation } = ask;
   const read = wantOf(operation);
@@ -150,6 +154,8 @@ export async function verifySnapshot(
     return { tip, settings: claimed.settings, member, rows: rows ?? [], numbering, seal, page, sent };
   });
   check(hashOfPages(checked.map(({ sent }) => sent)) === signedPages, "Pages");
+  const reached = checked[0]?.page.at(-1);
+  if (reached) linked?.(reached.position + 1n);
   const pass = await linker.finish();
   const streams = checked.map(({ tip, settings, member, rows, numbering, seal, page }) =>
     verified({
