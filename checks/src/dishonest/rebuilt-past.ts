@@ -36,7 +36,7 @@ class Past {
       let next = append(tip, slot);
       if (graft?.position === opening.position) {
         const id = hash.commit(graft);
-        next = { header: graft, tip: { ...next.tip, tree: tip.tree.push(id), previous: id } };
+        next = { ...next, header: graft, tip: { ...next.tip, tree: tip.tree.push(id), previous: id } };
       }
       this.commits.push({ opening, slot, ...next });
       tip = next.tip;

@@ -19,8 +19,7 @@ async function timed<T>(name: string, work: () => Promise<T>): Promise<T> {
   return result;
 }
 
-async function member(link: string) {
-  const key = new SecretKey();
+async function member(link: string, key = new SecretKey()) {
   const client = new Client({ key, home: parseHint(cluster.hearth), transport: pinned });
   await client.register(key.public.slice(0, 16));
   const { group, session } = await timed("join", () => client.join(link));
@@ -32,7 +31,10 @@ try {
   await cluster.as("owner", "group", "create", "bulk", "--server", cluster.ember, "--as", "Olga");
   const { link } = await cluster.as("owner", "invite", "create", "bulk");
   for (let joins = 0; joins < 3; joins++) await member(link);
-  const [writer, reader] = [await member(link), await member(link)];
+  const key = new SecretKey();
+  const [writer, reader] = [await member(link, key), await member(link)];
+  // A plain member's quota would run out.
+  await cluster.as("owner", "role", "bulk", key.public, "moderator");
   const [sent, read]: [string[], string[]] = [[], []];
   for (let round = 0; round < Number(process.argv[2] ?? 10); round++) {
     const texts = Array.from({ length: 10_000 }, () => randomUUID());

@@ -1,6 +1,7 @@
 // What the authority has signed lately, to catch it signing something else.
 
 import { Lie } from "../lie.js";
+import { Recent } from "../recent.js";
 import { headNamedBy } from "../rules/tip.js";
 import type { Chain } from "../verify/chain.js";
 import { verifyEvidence } from "../verify/evidence.js";
@@ -30,17 +31,14 @@ export class Ledger {
   hindsight = new Hindsight();
   /** That a signed head has a past without a head that is held, and who signed the two. */
   proof: { readonly evidence: Uint8Array; readonly tenures: readonly number[] } | null = null;
-  private readonly heads = new Map<string, { id: Hash; signer: number; statement: VerifiedStatement | null }>();
+  private readonly heads = new Recent<string, { id: Hash; signer: number; statement: VerifiedStatement | null }>();
 
   /** Throws `Forked` if the statement, or a commit under it, contradicts what came before. */
   record(chain: Chain, statement: VerifiedStatement, commits: readonly Commit[] = []): void {
     const { tenure } = statement.value;
     for (const head of vouched(statement)) this.note(chain, head, tenure, statement);
     for (const commit of commits) this.note(chain, headOfCommit(commit), tenure, null);
-    for (const name of this.heads.keys()) {
-      if (this.heads.size <= HEADS_MAX) break;
-      this.heads.delete(name);
-    }
+    this.heads.trim(HEADS_MAX);
   }
 
   /** Keeps the receipts in the answer to a write. */

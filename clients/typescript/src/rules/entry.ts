@@ -11,7 +11,7 @@ import { coversFit, newCovers, strippedEntry } from "./text.js";
 /** What the author signs. A circle is named after its `Create`, which therefore cannot name it. */
 export function entryDigest(group: Hash, stream: Hash, entry: Omit<Entry, "signature">): Hash {
   const createsCircle = entry.content.kind === "Create" && stream !== group;
-  return hash.entry({ ...strippedEntry(entry), group, stream: createsCircle ? ZERO : stream });
+  return hash.entry({ group, stream: createsCircle ? ZERO : stream, ...strippedEntry(entry) });
 }
 
 /** The circle that a `Create` makes. */

@@ -3,9 +3,9 @@
 import { check } from "../lie.js";
 import type { Head, Header, Opening, Slot } from "../wire/entries.js";
 import type { Skip } from "../wire/frames.js";
-import type { Hash, RootChange, Roots } from "../wire/state.js";
+import { type Hash, type RootChange, type Roots, ZERO } from "../wire/state.js";
 import { countsAfter } from "./counts.js";
-import { authorHash, classOf, entryHash } from "./entry.js";
+import { authorHash, classOf, entryDigest } from "./entry.js";
 import { hash } from "./hashes.js";
 import { isStripped } from "./text.js";
 import { Tree } from "./tree.js";
@@ -67,7 +67,8 @@ export function tipPast(tip: Tip, { positions, subtrees, last, changes }: Skip):
   return tipAfter(tip.group, last.value, before, roots);
 }
 
-export function append(tip: Tip, slot: Slot): { header: Header; tip: Tip } {
+/** `digest` is what the author of its entry signed. */
+export function append(tip: Tip, slot: Slot): { header: Header; tip: Tip; digest: Hash } {
   check(slot.time >= tip.time, "Link.Time");
   const { group, stream, tree } = tip;
   const full = slot.kind !== "Withheld";
@@ -76,6 +77,7 @@ export function append(tip: Tip, slot: Slot): { header: Header; tip: Tip } {
   const changes = full ? slot.changes : [];
   check(slotClass !== "Message" || changes.length === 0, "Link.Roots");
   const roots = changedRoots(tip.roots, changes);
+  const digest = full ? entryDigest(group, stream, slot.entry) : ZERO;
   const header: Header = {
     stream,
     position: tree.size,
@@ -88,9 +90,9 @@ export function append(tip: Tip, slot: Slot): { header: Header; tip: Tip } {
     messages: countsAfter(tip.messages, full ? slot.entry : null),
     state: hash.state(roots),
     author: full ? authorHash(slot.entry) : slot.author,
-    entry: full ? entryHash(group, { stream, entry: slot.entry }) : slot.entry,
+    entry: full ? hash.signedEntry([digest, slot.entry.signature]) : slot.entry,
   };
-  return { header, tip: advance(group, header, tree, roots) };
+  return { header, digest, tip: advance(group, header, tree, roots) };
 }
 
 const CHANGE_ORDER = ["Settings", "Roster", "Bans", "Invites"] as const;

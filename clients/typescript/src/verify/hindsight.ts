@@ -1,6 +1,7 @@
 // What commits that a reader has seen show about further ones, without the stream's whole state.
 
 import { check } from "../lie.js";
+import { Recent } from "../recent.js";
 import { isByAuthority, removedBy } from "../rules/entry.js";
 import { LIMITS } from "../rules/limits.js";
 import { needsOwner, refusalBy, rulesAfter } from "../rules/moderation.js";
@@ -49,7 +50,7 @@ class Deposed {
 /** Each page and tail frame is held to a new one. A reader who keeps one holds them to each other too. */
 export class Hindsight {
   /** The positions of the last entries seen, oldest first. */
-  private readonly entries = new Map<string, bigint>();
+  private readonly entries = new Recent<string, bigint>();
   private readonly rights = new Map<Hash, Rights>();
   private readonly deposed = new Map<Hash, Deposed>();
   private readonly settings = new PastSettings();
@@ -87,7 +88,7 @@ export class Hindsight {
     const seen = `${header.tenure} ${header.entry} ${header.author}`;
     check((this.entries.get(seen) ?? position) === position, "Entry");
     this.entries.set(seen, position);
-    if (this.entries.size > REMEMBERED_MAX) this.entries.delete(this.entries.keys().next().value as string);
+    this.entries.trim(REMEMBERED_MAX);
   }
 
   private checkRight(chain: Chain, { header, entry, stream, id }: Linked): void {

@@ -5,7 +5,7 @@ import { authorClaims } from "../rules/certificates.js";
 import { countLessPurges, countOfAll, countsAfter } from "../rules/counts.js";
 import { entryDigest, isByAuthority, isWellFormed } from "../rules/entry.js";
 import { hash } from "../rules/hashes.js";
-import { allHold, type Claim } from "../rules/keys.js";
+import { allHold } from "../rules/keys.js";
 import { LIMITS } from "../rules/limits.js";
 import { positionIn } from "../rules/positions.js";
 import { append, openTip, type Tip, tipPast } from "../rules/tip.js";
@@ -64,7 +64,7 @@ export function checkExpiry({ entry }: Linked, settings: Settings): void {
 
 /** Links the slots of one frame. Their authors' signatures, the costly part, wait for `finish`. */
 export class Linker {
-  private readonly signed: { readonly stream: Hash; readonly entry: Entry | null }[] = [];
+  private readonly signed: { readonly entry: Entry; readonly digest: Hash }[] = [];
 
   /** Whether the last step was a skip that only the next slot can prove. */
   isOwedASlot = false;
@@ -122,9 +122,12 @@ export class Linker {
         check(follows && content.first_lost === positionIn(reached, index), "Tenure");
       }
       this.checkEntry(slot.entry, header);
-      return { ...linked, entry: slot.entry, purge: slot.kind === "Full" ? null : positionIn(tenure, 0n) + slot.purge };
+      this.signed.push({ entry: slot.entry, digest: appended.digest });
+      return Object.assign(linked, {
+        entry: slot.entry,
+        purge: slot.kind === "Full" ? null : positionIn(tenure, 0n) + slot.purge,
+      });
     });
-    this.signed.push(...commits);
     return { tip, commits };
   }
 
@@ -190,16 +193,13 @@ export class Linker {
   /** See {@link checkWarrants}. */
   warrant(stream: Hash, reader: Member | null, commits: readonly Linked[], warrants: readonly Entry[]): void {
     checkWarrants(this.chain, stream, reader, commits, warrants);
-    for (const entry of warrants) this.signed.push({ stream, entry });
+    for (const entry of warrants) this.signed.push({ entry, digest: entryDigest(this.chain.group, stream, entry) });
   }
 
   /** Checks the authors of all that was linked, and returns the function that marks those commits verified. */
   async finish(): Promise<(commit: Linked) => Commit> {
-    const { group } = this.chain;
     const certified = new Set<string>();
-    const claims = this.signed.flatMap(({ stream, entry }): Claim[] =>
-      entry ? authorClaims(entry, entryDigest(group, stream, entry), certified) : [],
-    );
+    const claims = this.signed.flatMap(({ entry, digest }) => authorClaims(entry, digest, certified));
     check(await allHold(claims), "Author");
     return verified;
   }

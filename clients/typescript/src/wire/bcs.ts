@@ -317,7 +317,7 @@ export function struct<F extends Fields>(fields: F): Codec<Struct<F>> {
 /** The fields of `first` and then those of `second`, in one object. */
 export function joined<A extends object, B extends object>(first: Codec<A>, second: Codec<B>): Codec<A & B> {
   return {
-    read: (reader) => ({ ...first.read(reader), ...second.read(reader) }),
+    read: (reader) => Object.assign(first.read(reader), second.read(reader)),
     write(writer, value) {
       first.write(writer, value);
       second.write(writer, value);

@@ -104,7 +104,7 @@ const firstFields = struct({ version: u8, author: Key, salt: Salt, deadline: u32
 export const Unsigned: Codec<Infer<typeof firstFields> & { readonly annex: Annex }> = {
   read(reader) {
     const fields = firstFields.read(reader);
-    return { ...fields, annex: fields.version < FORMAT_3 ? NO_ANNEX : Annex.read(reader) };
+    return Object.assign(fields, { annex: fields.version < FORMAT_3 ? NO_ANNEX : Annex.read(reader) });
   },
   write(writer, value) {
     firstFields.write(writer, value);
