@@ -137,9 +137,8 @@ async fn run(group: WeakGroup, sending: Arc<Sending>) {
     while let Some(group) = group.upgrade() {
         let courier = Courier(&group);
         let before = courier.work();
-        if before > 0 {
-            sending.problem.send_replace(courier.round().await.err());
-        }
+        // Also with no work, since another process may have done it.
+        sending.problem.send_replace(if before > 0 { courier.round().await.err() } else { None });
         let left = courier.work();
         failures = if left < before.max(1) { 0 } else { failures + 1 };
         let pause = group.client().pause(failures);

@@ -17,7 +17,7 @@ use crate::joins::SavedJoins;
 use crate::keys::{SavedKeys, read_phrase};
 use crate::names::Search;
 use crate::output::Output;
-use crate::store::{Hold, Home, SavedGroup, Store};
+use crate::store::{Hold, Home, Store};
 use crate::visit::{Place, Visit, check_name};
 
 struct Opened {
@@ -103,11 +103,9 @@ impl Account {
         if !self.store.group(group.id()).is_ok_and(|saved| saved.is_some() || is_wanted) {
             return Ok(());
         }
-        self.store.update_group(group.id(), |saved| {
-            let mut saved = saved.unwrap_or_else(|| SavedGroup::new(group.state()));
-            saved.state.merge(group.state().with_cursors([], []));
-            saved
-        })
+        let file = GroupFile::new(self.store.clone(), group.id());
+        group.keep_in(file.clone());
+        file.save(group)
     }
 
     /// Ends a command that has given the user a group or a home, which is to list all their groups.

@@ -154,6 +154,26 @@ fn a_message_that_landed_unseen_is_not_sent_again_once_purged_nor_if_it_is_out_o
 }
 
 #[test]
+fn a_process_that_is_cut_off_learns_from_the_store_that_another_has_sent_its_item() {
+    run(async {
+        let device = Device::new(Policy::Full).await;
+        device.world.world.isolate(device.user.node.address());
+        let (away, online) =
+            (device.start().await, device.world.device(device.user.key.clone(), <_>::default()));
+        let other = async {
+            sleep(HOUR / 6).await;
+            away.outbox().problem().changed().await.unwrap();
+            let store = Memory(device.file.clone(), i32::MAX.into());
+            let group = online.client.open(store, async { panic!("it is stored") }).await?;
+            group.outbox().landed("a").await?;
+            away.persist()
+        };
+        let both = async { tokio::try_join!(say(&away, &["a"]), other) };
+        tokio::time::timeout(HOUR / 4, both).await.unwrap().unwrap();
+    });
+}
+
+#[test]
 fn a_refusal_fails_one_item_which_can_be_retried_or_discarded() {
     run(async {
         let device = Device::new(Policy::Full).await;
