@@ -20,7 +20,7 @@ with a merge. A new one is made only after a signed time past the last one's dea
 - **A restored outbox started by itself.** The libraries copy groups, for a new key or an inbox, and a copy has no store. One is now dormant until it is used.
 - **Rust sent a batch through the queue of writes.** That splits it into requests, and a later one can land after an earlier one has timed out.
 
-All four were found by reading, before a test met them.
+All four were found by reading, before a test met them. The page's tests found a fifth: a retry within a second of a refusal signed the same bytes, and met the refusal that the authority had kept.
 
 ## The order of writes
 

@@ -445,9 +445,10 @@ for (const mode of ["Messages", "Heads"] as const) {
       const [name, key] = [`Return-${mode}-${isOnline}`, new SecretKey()];
       const link = await cluster.found(name, "full");
       const { group, session } = await direct({ key }).join(link, { mode });
-      const delivered: bigint[] = [];
+      const [delivered, noticed]: [bigint[], bigint[]] = [[], []];
       const read = async (from: Session, isLast: (event: Event) => boolean) => {
         for await (const event of from) {
+          if (event.kind === "Commits") noticed.push(...event.notices.map(({ position }) => position));
           if (event.kind === "Commits") delivered.push(...event.commits.map(({ position }) => position));
           if (isLast(event)) break;
         }
@@ -460,7 +461,7 @@ for (const mode of ["Messages", "Heads"] as const) {
       // Online, the application stops before it gets `StreamRemoved`.
       const end = isOnline ? kicked : position;
       await read(session, (event) => event.kind === "Commits" && event.state.head.position >= end);
-      if (isOnline) assert.equal(delivered.at(-1), kicked);
+      if (isOnline) assert.deepEqual(noticed, [kicked]);
       else await cluster.owner("kick", name, key.public);
       await read(await group.join(parseLink(link), { mode }), ({ kind }) => kind === "CaughtUp");
       await read(await group.resume(), ({ kind }) => kind === "CaughtUp");

@@ -169,6 +169,10 @@ test("a refusal fails one item, which can be retried or discarded", limit, async
   await Promise.all([outbox.discard("a"), outbox.retry("b"), outbox.addText("a", stream, "again")]);
   await settled({ outbox });
   assert.deepEqual(await texts(), ["b"]);
+  await outbox.add("ban", stream, { kind: "Ban", user: new SecretKey().public });
+  await assert.rejects(outbox.landed("ban"), NotSent);
+  await cluster.owner("role", name, user, "moderator");
+  await outbox.retry("ban").then(() => outbox.landed("ban"));
   await assert.rejects(outbox.add("leave", stream, { kind: "Leave" }), RangeError);
   await assert.rejects(outbox.addText("bad", "no stream", ""), RangeError);
   outbox.close();

@@ -111,7 +111,8 @@ impl Courier<'_> {
         self.queues(|_| true).into_values().map(batch).collect()
     }
 
-    fn sign(&self, item: &Arc<Outgoing>, deadline: Time) {
+    fn sign(&self, item: &Arc<Outgoing>, earliest: Time) {
+        let deadline = earliest.max(item.last_deadline.saturating_add(1));
         let (group, Some(mut addressed)) = (self.0, item.addressed.clone()) else { return };
         let entry = Entry { deadline, ..addressed.entry };
         addressed.entry = group.client().keyring().sign_entry(entry, group.id(), item.stream);
@@ -125,7 +126,7 @@ impl Courier<'_> {
         let known = places.map(|it| it.position).max().unwrap_or(0);
         knowledge.outbox.change(item, |it| {
             it.since = if it.signings > 0 { it.since.min(known) } else { known };
-            it.signings += 1;
+            (it.signings, it.last_deadline) = (it.signings + 1, deadline);
             (it.stream, it.addressed) = (addressed.stream, Some(addressed));
         });
     }

@@ -52,6 +52,8 @@ pub struct Outgoing {
     pub(crate) changes: u32,
     /// No signing can have landed before this position.
     pub(crate) since: u64,
+    /// That of the last signing. The next has a later one, since a refusal of the same bytes would stand.
+    pub(crate) last_deadline: Time,
     pub(crate) addressed: Option<Addressed>,
 }
 
@@ -103,6 +105,7 @@ impl Items {
                 signings: 0,
                 changes: 0,
                 since: 0,
+                last_deadline: UNSIGNED,
                 addressed: Some(draft),
             })
         }));
@@ -196,7 +199,7 @@ fn the_rules_are_those_of_the_vectors() {
             let (is_discarded, signings, changes) = read(&it[name]);
             let status = if is_discarded { Status::Discarded } else { Status::Waiting };
             let (stream, author_hash) = (StreamId::ZERO, Hash::ZERO);
-            let (id, number, addressed) = Default::default();
+            let (id, number, last_deadline, addressed) = Default::default();
             let item = Outgoing {
                 id,
                 stream,
@@ -206,6 +209,7 @@ fn the_rules_are_those_of_the_vectors() {
                 signings,
                 changes,
                 since,
+                last_deadline,
                 addressed,
             };
             Items(vec![item.into()])

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use guildhall_client::{
     Direction, Error, FileStore, Group, GroupState, OUTBOX_ITEMS_MAX, Status, Store, Text, View,
 };
-use guildhall_protocol::{Content, Policy, Refusal, Request};
+use guildhall_protocol::{Content, Policy, Refusal, Request, Rule, Setting};
 use guildhall_testhost::run;
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -187,6 +187,16 @@ fn a_refusal_fails_one_item_which_can_be_retried_or_discarded() {
         assert_eq!(say(&group, &["a"]).await, Err(Error::NotSent(Status::Discarded)));
         outbox.landed("b").await.unwrap();
         assert_eq!(device.texts().await, ["b"]);
+
+        let lock = |is_on| world.owner.set(world.stream, Setting::Rule(Rule::ReadOnly(is_on)));
+        lock(true).await.unwrap();
+        assert_eq!(
+            say(&group, &["c"]).await,
+            Err(Error::NotSent(Status::Refused(Refusal::ReadOnly)))
+        );
+        lock(false).await.unwrap();
+        outbox.retry("c").await.unwrap();
+        outbox.landed("c").await.unwrap();
 
         assert_eq!(outbox.add("leave", world.stream, Content::Leave).await, Err(Error::CannotWait));
         let ids = Vec::from_iter((0..=OUTBOX_ITEMS_MAX).map(|it| it.to_string()));

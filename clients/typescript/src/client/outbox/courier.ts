@@ -77,7 +77,8 @@ export class Courier {
     return byStream(this.waiting()).map((queue) => queue.slice(0, Math.min(length(queue), LIMITS.entries)));
   }
 
-  private sign(item: Waiting, deadline: number): void {
+  private sign(item: Waiting, earliest: number): void {
+    const deadline = Math.max(earliest, item.lastDeadline + 1);
     const [{ id, chain }, { key }, { content, annex }] = [this.group, this.parts.user, item.addressed.entry];
     const signer = key.signerOf(content, false);
     const entry = { ...item.addressed.entry, deadline, annex: { ...annex, signer } };
@@ -88,7 +89,7 @@ export class Courier {
     const known = tenure ? positionIn(tenure, head.position) : 0n;
     const since = item.signings > 0 ? smaller(item.since, known) : known;
     const addressed = { stream, entry: { ...entry, signature } };
-    this.items.change(item, { stream, addressed, since, signings: item.signings + 1 });
+    this.items.change(item, { stream, addressed, since, lastDeadline: deadline, signings: item.signings + 1 });
   }
 
   private async send(batch: readonly Waiting[]): Promise<void> {

@@ -30,6 +30,8 @@ const Item = struct({
   authorHash: Hash,
   /** No signing can have landed before this position. */
   since: u64,
+  /** That of the last signing. The next has a later one, since a refusal of the same bytes would stand. */
+  lastDeadline: u32,
   status: Status,
   /** Null once it cannot be sent again. */
   addressed: option(Addressed),
@@ -60,7 +62,15 @@ export class Items {
   add(item: Pick<Waiting, "id" | "stream" | "authorHash" | "addressed">): void {
     if (!this.trim(ITEMS_MAX - 1)) throw new RangeError(`${ITEMS_MAX} entries are waiting in the outbox already`);
     const number = ++this.lastNumber;
-    this.byId.set(item.id, { ...item, number, signings: 0, changes: 0, since: 0n, status: { kind: "Waiting" } });
+    this.byId.set(item.id, {
+      ...item,
+      number,
+      signings: 0,
+      changes: 0,
+      since: 0n,
+      lastDeadline: 0,
+      status: { kind: "Waiting" },
+    });
     this.changed();
   }
 
