@@ -10,7 +10,9 @@
 //!   from where.
 //! - [`Thin`] leaves out of an answer what the home has, and a [`Dictionary`] what slots repeat.
 
+mod compact;
 mod dictionary;
+mod grant;
 mod home_end;
 mod message;
 mod passed;
@@ -20,10 +22,11 @@ mod subscriptions;
 mod thin;
 
 pub use dictionary::{Dictionary, PackedBatch};
+pub use grant::Grant;
 pub use home_end::{Action, Event, HomeEnd, LINGER, Links, RequestId};
 pub use message::{CHANGES_MAX, Change, Class, Down, FLUSH_BYTES, FRAME_BYTES_MAX, Up, ViaReplica};
 pub use passed::Passed;
-pub use section::{Batch, End, Ending, Grant, Section, Skipped};
+pub use section::{Batch, End, Ending, Section, Skipped};
 pub use seen::{SEEN_MAX, Seen};
 pub use subscriptions::{Cursor, Subscriptions};
 pub use thin::{Held, HeldStream, Kept, Messages, Thin};

@@ -9,6 +9,8 @@ use guildhall_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::Grant;
+
 /// One group's part of a flush, to be taken in the order of its fields.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Section<B = Batch> {
@@ -17,6 +19,7 @@ pub struct Section<B = Batch> {
     /// The tenure that is followed, and that gave the grants. They lapse with it.
     pub tenure: u32,
     /// Everything that each of these readers may read now.
+    #[serde(with = "crate::compact::grants")]
     pub grants: Vec<(PublicKey, Vec<Grant>)>,
     /// For those of them who have offers, a digest that changes with the offers.
     pub offers: BTreeMap<PublicKey, Hash>,
@@ -50,19 +53,6 @@ impl<B> Section<B> {
         let batches = batches.into_iter().map(map).collect::<Option<_>>()?;
         Some(Section { group, tenure, grants, offers, batches, skips, successor, end })
     }
-}
-
-/// A member's right to read one stream, until the commit that removes them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Grant {
-    /// The stream.
-    pub stream: StreamId,
-    /// The first position that they may read.
-    pub floor: u64,
-    /// The commit that admitted them. An earlier removal does not end this grant.
-    pub joined: u64,
-    /// The stream's size when the grant was made. A reader who starts past it could miss their removal.
-    pub size: u64,
 }
 
 /// Consecutive commits. The home links them, and so can rebuild the statement that was signed.

@@ -11,14 +11,15 @@ const SENDS_MAX: u32 = 3;
 /// A request leaves the trunk's replica for one that has so many fewer under way. So a quiet home
 /// keeps to one connection.
 const WRITE_MARGIN: usize = 4;
-/// A join is slower to leave, because any other replica must answer it in full.
+/// A join is slower to leave, because any other replica must answer it in full. So is a page, which
+/// needs a further connection there.
 const JOIN_MARGIN: usize = 16;
 
 fn margin(class: Class) -> usize {
     match class {
         Class::Live(_) => WRITE_MARGIN,
-        Class::Join(_) | Class::Resume(_) => JOIN_MARGIN,
-        Class::History(_) | Class::Control => usize::MAX,
+        Class::Join(_) | Class::Resume(_) | Class::History(_) => JOIN_MARGIN,
+        Class::Control => usize::MAX,
     }
 }
 
