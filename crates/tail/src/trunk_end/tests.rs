@@ -90,15 +90,15 @@ impl Bench {
         while let Some(tenure) = self.end.poll_lookup() {
             self.end.handle_hub(tenure, Ok(self.hub.clone()));
         }
-        loop {
-            match self.end.poll_flush() {
-                Flush::Behind(backfill) => {
-                    self.end.handle_backfill(backfill.now_or_never().unwrap())
+        guildhall_testhost::run(async {
+            loop {
+                match self.end.poll_flush() {
+                    Flush::Behind(backfill) => self.end.handle_backfill(backfill.await),
+                    Flush::Ready { sections, .. } => return sections,
+                    Flush::Closed => panic!("closed"),
                 }
-                Flush::Ready { sections, .. } => return sections,
-                Flush::Closed => panic!("closed"),
             }
-        }
+        })
     }
 
     /// Where each batch of the next flush starts, and whether it has an opening.
