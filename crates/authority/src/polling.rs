@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::Authority;
 use crate::peers::Peer;
 use crate::rollback::{hold_if_lost, keep_ticking, signed_tick};
-use crate::witnesses::witnesses_of;
+use crate::witnesses::{predecessor_of, witnesses_of};
 
 /// A reader takes a vouch for 10 s, so two in a row can be lost.
 const PERIOD: Duration = Duration::from_secs(3);
@@ -65,8 +65,8 @@ async fn lead(authority: Arc<Authority>) {
     loop {
         let began = Instant::now();
         let views = Vec::from_iter(replica.shards.iter().map(Shard::view));
-        let (own, now) = (replica.config.key.public(), replica.shards[0].log.now());
-        let witnessed = replica.host.threads.read(move || witnessed(&views, own, now)).await;
+        let own = authority.clone();
+        let witnessed = replica.host.threads.read(move || witnessed(&own, &views)).await;
         polls.retain(|hint, _| witnessed.contains_key(hint));
         for (hint, chains) in witnessed {
             let (sender, _) = polls.entry(hint).or_insert_with_key(|hint| {
@@ -83,7 +83,9 @@ async fn lead(authority: Arc<Authority>) {
     }
 }
 
-fn witnessed(views: &[Arc<View>], own: PublicKey, now: u32) -> BTreeMap<Hint, Witnessed> {
+fn witnessed(authority: &Authority, views: &[Arc<View>]) -> BTreeMap<Hint, Witnessed> {
+    let replica = &authority.replica;
+    let (own, now) = (replica.config.key.public(), replica.shards[0].log.now());
     let mut witnessed = BTreeMap::<Hint, Witnessed>::new();
     for group in views.iter().flat_map(|view| view.groups.values()) {
         let tenure = &group.tenure;
@@ -91,7 +93,8 @@ fn witnessed(views: &[Arc<View>], own: PublicKey, now: u32) -> BTreeMap<Hint, Wi
         let is_promised = tenure.incoming().is_some_and(|copy| copy.ready.is_some());
         // The members of a stopped group can be sent on, once a witness shows where it is served.
         if tenure.governs() || is_promised || matches!(tenure.phase, Phase::Halted(_)) {
-            for hint in witnesses_of(group, now).filter(|hint| hint.server != own) {
+            let former = predecessor_of(group, |server| authority.vouches.hint(server));
+            for hint in witnesses_of(group, now).chain(&former).filter(|hint| hint.server != own) {
                 witnessed.entry(hint.clone()).or_default().push(tenure.chain.clone());
             }
         }
@@ -117,7 +120,8 @@ async fn poll(
             .get()
             .filter(|_| has_answered)
             .and_then(|run| signed_tick(&authority.replica, *run));
-        let Some(tree) = authority.fetch_vouch(&link, &chains, tick, CALL_LIMIT).await else {
+        let Some(tree) = authority.fetch_vouch((&hint, &link), &chains, tick, CALL_LIMIT).await
+        else {
             // While a real witness has no vouch here, every joiner calls it instead.
             pause = if has_answered { PERIOD } else { PAUSE_MAX.min(2 * pause) };
             sleep(pause).await;
@@ -168,7 +172,7 @@ impl Authority {
     /// the ticks and the time that come with it. `None` if it has not answered within `limit`.
     pub(crate) async fn fetch_vouch(
         &self,
-        link: &Peer,
+        (hint, link): (&Hint, &Peer),
         chains: &[Arc<Chain>],
         tick: Option<Signed<Tick>>,
         limit: Duration,
@@ -191,6 +195,7 @@ impl Authority {
             return None;
         }
         self.replica.shards.iter().for_each(|shard| shard.log.hear_witness(vouch.value.time));
+        let vouch = (hint.clone(), vouch);
         let tree = self.vouches.keep(vouch.clone(), leaves.clone())?;
         let (replica, shared) = (self.replica.clone(), tree.clone());
         self.replica.spawn(async move {
@@ -209,7 +214,11 @@ impl Authority {
     }
 
     /// `No` asks for the leaves.
-    pub(crate) fn take_vouch(&self, vouch: Signed<Vouch>, leaves: Option<Vec<Hash>>) -> PeerFrame {
+    pub(crate) fn take_vouch(
+        &self,
+        vouch: (Hint, Signed<Vouch>),
+        leaves: Option<Vec<Hash>>,
+    ) -> PeerFrame {
         self.vouches.keep(vouch, leaves).map_or(PeerFrame::No, |_| PeerFrame::Yes)
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use guildhall_protocol::{Chain, Hash, PublicKey, Signed, Staple, Tagged, Vouch, VouchTree};
+use guildhall_protocol::{Chain, Hash, Hint, PublicKey, Signed, Staple, Tagged, Vouch, VouchTree};
 use parking_lot::RwLock;
 
 /// Long after any reader would take a vouch. Until then its leaves spare a witness the sending.
@@ -13,7 +13,8 @@ const FORGOTTEN_AFTER_S: u32 = 60;
 /// Anyone can be a witness, and vouch for groups that it has made up.
 const LEAVES_MAX: usize = 500_000;
 
-type Held = (Signed<Vouch>, Arc<VouchTree>);
+/// With where it was fetched.
+type Held = (Signed<Vouch>, Arc<VouchTree>, Hint);
 
 #[derive(Default)]
 pub struct Vouches(RwLock<HashMap<PublicKey, Held>>);
@@ -21,38 +22,47 @@ pub struct Vouches(RwLock<HashMap<PublicKey, Held>>);
 impl Vouches {
     /// What `witness` last vouched for.
     pub fn tree(&self, witness: &PublicKey) -> Arc<VouchTree> {
-        self.0.read().get(witness).map(|(_, tree)| tree.clone()).unwrap_or_default()
+        self.0.read().get(witness).map(|(_, tree, _)| tree.clone()).unwrap_or_default()
+    }
+
+    /// Where `witness` has lately answered.
+    pub fn hint(&self, witness: &PublicKey) -> Option<Hint> {
+        self.0.read().get(witness).map(|(.., hint)| hint.clone())
     }
 
     /// Keeps a verified `vouch`, and returns its tree. `None` if neither `leaves` nor the last
     /// vouch's have its root, or if there is no room for them.
-    pub fn keep(&self, vouch: Signed<Vouch>, leaves: Option<Vec<Hash>>) -> Option<Arc<VouchTree>> {
+    pub fn keep(
+        &self,
+        (hint, vouch): (Hint, Signed<Vouch>),
+        leaves: Option<Vec<Hash>>,
+    ) -> Option<Arc<VouchTree>> {
         let Vouch { witness, root, .. } = vouch.value;
         if leaves.as_ref().is_some_and(|leaves| !self.has_room(leaves.len())) {
             return None;
         }
         let tree = leaves.map_or_else(|| self.tree(&witness), |it| Arc::new(VouchTree::new(it)));
         (tree.root() == root).then(|| {
-            self.0.write().insert(witness, (vouch, tree.clone()));
+            self.0.write().insert(witness, (vouch, tree.clone(), hint));
             tree
         })
     }
 
     fn has_room(&self, leaves: usize) -> bool {
         let held = self.0.read();
-        let all: usize = held.values().map(|(_, tree)| tree.leaves().len()).sum();
+        let all: usize = held.values().map(|(_, tree, _)| tree.leaves().len()).sum();
         all + leaves <= LEAVES_MAX || leaves * held.len() <= LEAVES_MAX
     }
 
     /// Drops those that no reader would take at `now`, so that former witnesses hold no memory.
     pub fn forget_old(&self, now: u32) {
-        self.0.write().retain(|_, (it, _)| it.value.time.abs_diff(now) < FORGOTTEN_AFTER_S);
+        self.0.write().retain(|_, (it, ..)| it.value.time.abs_diff(now) < FORGOTTEN_AFTER_S);
     }
 
     /// The record before the last serves until the witness has been told of a handoff.
     pub fn staple(&self, witness: &PublicKey, chain: &Chain) -> Option<Staple> {
         let held = self.0.read();
-        let (vouch, tree) = held.get(witness)?;
+        let (vouch, tree, _) = held.get(witness)?;
         let before = || tree.staple(vouch, chain.records().iter().nth_back(1)?.digest());
         tree.staple(vouch, chain.last()).or_else(before)
     }

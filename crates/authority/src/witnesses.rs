@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 
 use guildhall_machine::Group;
 use guildhall_protocol::limits::LINK_HOMES_MAX;
-use guildhall_protocol::{Hint, Time};
+use guildhall_protocol::{Hint, PublicKey, Time};
 
 /// The homes with the most members that are a group's witnesses: those in a link, and the next.
 const HOMES_ASKED: usize = LINK_HOMES_MAX + 1;
-/// Those, the standby and the inviters' homes.
+/// Those, the standby, the inviters' homes, and then further homes: in a small group a few joins
+/// change which are the largest, and links go on naming the earlier ones.
 const WITNESSES_MAX: usize = 8;
 /// The latest tenures, whose servers older links name. The present one is a copy's source.
 const TENURES_ASKED: usize = 4;
@@ -27,7 +28,9 @@ pub fn witnesses_of(group: &Group, now: Time) -> impl Iterator<Item = &Hint> {
     });
     let standby = group.tenure.chain.provisions().standby;
     let mut seen = BTreeSet::new();
-    let servers = group.homes.largest().take(HOMES_ASKED).chain(standby).chain(inviters);
+    let mut homes = group.homes.largest();
+    let largest = Vec::from_iter(homes.by_ref().take(HOMES_ASKED));
+    let servers = largest.into_iter().chain(standby).chain(inviters).chain(homes);
     let mut servers = Vec::from_iter(servers.filter(|it| seen.insert(*it)).take(WITNESSES_MAX));
     // Only one that is a home too has addresses here, or is told of later handoffs.
     let tenures = group.tenure.chain.tenures().iter().rev().take(TENURES_ASKED);
@@ -35,4 +38,18 @@ pub fn witnesses_of(group: &Group, now: Time) -> impl Iterator<Item = &Hint> {
     let is_no_home = |hint: &&Hint| group.homes.hints_of(hint.server).next().is_none();
     let standby = group.tenure.standby().filter(is_no_home);
     servers.into_iter().flat_map(|server| group.homes.hints_of(server)).chain(standby)
+}
+
+/// The server that handed the group over, if it is no home of it. Every older link names it. The
+/// group has its addresses only until it has erased its copy, and from then on it is where it `answers`.
+pub fn predecessor_of(group: &Group, answers: impl Fn(&PublicKey) -> Option<Hint>) -> Option<Hint> {
+    let tenure = &group.tenure;
+    let former = || {
+        let mut servers = tenure.chain.tenures().iter().rev().map(|it| it.server);
+        let server = servers.find(|it| *it != tenure.chain.current().server)?;
+        let mut keepers = tenure.ancestry.keepers.iter().map(|it| &it.hint);
+        keepers.rfind(|it| it.server == server).cloned().or_else(|| answers(&server))
+    };
+    let hint = tenure.incoming().map(|it| it.source.clone()).or_else(former)?;
+    group.homes.hints_of(hint.server).next().is_none().then_some(hint)
 }

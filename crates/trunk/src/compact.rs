@@ -19,7 +19,9 @@ pub(crate) mod runs {
         deserializer: D,
     ) -> Result<Vec<(GroupId, u32, T)>, D::Error> {
         let runs = Vec::<(GroupId, u32, Vec<T>)>::deserialize(deserializer)?.into_iter();
-        Ok(runs.flat_map(|(id, tenure, run)| run.into_iter().map(move |it| (id, tenure, it))).collect())
+        Ok(runs
+            .flat_map(|(id, tenure, run)| run.into_iter().map(move |it| (id, tenure, it)))
+            .collect())
     }
 }
 
@@ -42,10 +44,12 @@ pub(crate) mod grants {
         all: &[(PublicKey, Vec<Grant>)],
         serializer: S,
     ) -> Result<S::Ok, S::Error> {
-        let terms_of = |it: &Grant| (it.stream, it.size, (it.floor != it.joined).then_some(it.floor));
+        let terms_of =
+            |it: &Grant| (it.stream, it.size, (it.floor != it.joined).then_some(it.floor));
         let terms = BTreeSet::from_iter(all.iter().flat_map(|(_, own)| own).map(terms_of));
         let terms: Vec<Terms> = terms.into_iter().collect();
-        let pack = |it: &Grant| (terms.partition_point(|each| *each < terms_of(it)) as u32, it.joined);
+        let pack =
+            |it: &Grant| (terms.partition_point(|each| *each < terms_of(it)) as u32, it.joined);
         let readers: Vec<Reader> =
             all.iter().map(|(user, own)| (*user, own.iter().map(pack).collect())).collect();
         (terms, readers).serialize(serializer)
@@ -59,7 +63,8 @@ pub(crate) mod grants {
             let &(stream, size, floor) = terms.get(number as usize)?;
             Some(Grant { stream, floor: floor.unwrap_or(joined), joined, size })
         };
-        let reader = |(user, own): Reader| Some((user, own.into_iter().map(unpack).collect::<Option<_>>()?));
+        let reader =
+            |(user, own): Reader| Some((user, own.into_iter().map(unpack).collect::<Option<_>>()?));
         let all: Option<_> = readers.into_iter().map(reader).collect();
         all.ok_or_else(|| D::Error::custom("a grant names terms that are not listed"))
     }

@@ -14,4 +14,3 @@ pub struct Grant {
     /// The stream's size when the grant was made. A reader who starts past it could miss their removal.
     pub size: u64,
 }
-

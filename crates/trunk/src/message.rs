@@ -32,7 +32,12 @@ pub enum Up {
     /// Changes to what the home follows, each for a group and tenure. The home has one such
     /// request under way at a time, so they apply in order. `serial` rises with each, and one that
     /// does not is ignored: a late copy must not undo the changes that followed it.
-    Change { trunk: u64, serial: u64, #[serde(with = "crate::compact::runs")] changes: Vec<(GroupId, u32, Change)> },
+    Change {
+        trunk: u64,
+        serial: u64,
+        #[serde(with = "crate::compact::runs")]
+        changes: Vec<(GroupId, u32, Change)>,
+    },
     /// Answered once the replica has shown, with a quorum, that it is current.
     Ping,
     /// A user's request, for `tenure` to answer as it would the user. With `held`, a snapshot

@@ -46,7 +46,7 @@ impl Authority {
     async fn first_vouch(&self, witness: &Hint) -> Option<Arc<VouchTree>> {
         let fetch = async || {
             let link = Peer::new(&self.replica, witness);
-            let tree = self.fetch_vouch(&link, &[], None, WITNESS_WAIT).await;
+            let tree = self.fetch_vouch((witness, &link), &[], None, WITNESS_WAIT).await;
             // Hundreds of servers may be asked, and only the leader asks them again.
             link.close();
             tree

@@ -73,20 +73,23 @@ fn a_crowds_vouches_cross_the_trunk_once_and_every_joiner_gets_them() {
 
 #[test]
 fn an_old_links_former_server_vouches_for_a_user_whose_home_is_the_authority() {
-    run(async {
-        let (scene, homes, link) = with_witnesses().await;
-        // Each of the others has more members, so the first server is not among the largest.
-        let second = scene.site("second").await;
-        for site in homes.iter().chain([&second, &second, &scene.first]) {
-            scene.join(&scene.resident(site).await).await;
-        }
-        scene.owner.hand_off(&second.hint()).await.unwrap();
-        for _ in 0..2 {
-            sleep(seconds(12)).await;
-            let (user, sites) = (scene.resident(&second).await, Vec::from_iter(&homes));
-            assert_eq!(cost_of_join(&scene, &user, &link, &sites).await, [1, 0]);
-        }
-    });
+    for is_home in [true, false] {
+        run(async {
+            let (scene, homes, link) = with_witnesses().await;
+            // Each of the others has more members, so the first server is not among the largest.
+            let second = scene.site("second").await;
+            let former = is_home.then_some(&scene.first);
+            for site in homes.iter().chain([&second, &second]).chain(former) {
+                scene.join(&scene.resident(site).await).await;
+            }
+            scene.owner.hand_off(&second.hint()).await.unwrap();
+            for quiet_s in [0, 12, 12, 600] {
+                sleep(seconds(quiet_s)).await;
+                let (user, sites) = (scene.resident(&second).await, Vec::from_iter(&homes));
+                assert_eq!(cost_of_join(&scene, &user, &link, &sites).await, [1, 0]);
+            }
+        });
+    }
 }
 
 #[test]
