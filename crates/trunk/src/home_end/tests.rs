@@ -291,11 +291,16 @@ fn a_home_is_cut_off_only_if_no_byte_comes_for_as_long_again_after_a_user_has_re
 #[test]
 fn changes_go_one_call_at_a_time_and_lapse_with_their_trunk() {
     let mut rig = Rig::established(0);
-    let change = || Event::Change(GroupId::ZERO, 0, Change::Close);
+    let change = || Event::Change(GroupId::ZERO, 0, Change::AddReader(PublicKey::ZERO));
     assert_eq!(rig.tell(change()), ["change 1"]);
     (0..3).for_each(|_| assert!(rig.tell(change()).is_empty()));
     assert!(rig.tell(Event::Changed).is_empty());
     assert_eq!(rig.wait(25), ["25 change 3"]);
+    // What waits for a tenure that is closed need not go.
+    [change(), Event::Change(GroupId::ZERO, 0, Change::Close), Event::Changed]
+        .into_iter()
+        .for_each(|it| drop(rig.tell(it)));
+    assert!(rig.wait(25)[0].ends_with("change 1"));
     rig.tell(change());
     rig.tell(Event::Closed);
     rig.wait(20);
