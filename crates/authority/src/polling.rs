@@ -12,9 +12,7 @@ use guildhall_flow::CALL_LIMIT;
 use guildhall_host::{Lane, Task};
 use guildhall_machine::{Phase, View};
 use guildhall_protocol::limits::VOUCHED_SERVERS_MAX;
-use guildhall_protocol::{
-    Chain, Frame, Hash, Hint, PublicKey, Request, Signed, Tick, Vouch, VouchTree,
-};
+use guildhall_protocol::{Chain, Frame, Hash, Hint, Request, Signed, Tick, Vouch, VouchTree};
 use guildhall_replica::Shard;
 use guildhall_replica::peer::{PeerFrame, ReplicaRequest, ask_replica};
 use tokio::sync::watch;

@@ -81,7 +81,8 @@ fn no_changed_byte_in_a_request_goes_unanswered_or_commits_anything() {
         server.via = Some(home.key());
         let passed = server.ask(&resident.key, Operation::Read(whole(scene.stream)));
         let steps = server.handoff_steps(&chain, order, home.hint());
-        let _trunk = server.trunk((&scene.first, 0), 1, []).await;
+        // One change makes a sound `Pass` that waits for this trunk's opening, at whichever replica.
+        let _trunks = join_all((0..3).map(|at| server.trunk((&scene.first, at), 1, []))).await;
         let follow = Change::Follow { stream: scene.stream, from: 5, is_light: false };
         let ups = [
             server.backfill(scene.stream, resident.id, 5),
@@ -97,7 +98,9 @@ fn no_changed_byte_in_a_request_goes_unanswered_or_commits_anything() {
                 wire.raw((&scene.first, index % 3), route, body.into())
             };
             let calls = (0..body.len()).flat_map(|index| [(index, 1), (index, 0xff)]).map(changed);
-            timeout(seconds(1), join_all(calls)).await.expect("quick answers");
+            let late = join_all(calls.map(|call| timeout(seconds(1), call))).await;
+            let late = late.iter().position(Result::is_err).map(|call| call / 2);
+            assert_eq!(late, None, "no quick answer, with that byte of {route:?} {:?}", &body[..2]);
         }
         assert_eq!(scene.say("unharmed").await, head + 1);
     });
