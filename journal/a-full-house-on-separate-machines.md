@@ -39,3 +39,8 @@ A machine of four cores carried 6,500 readers at 60%, so the smallest set is abo
 | The copy, 59 s | The source waited 47 s for the target, whose one applying thread was full on each replica. The leader sent its followers about 3 GB. |
 | From the switch on | The three largest homes never recovered. The p99 around the switch was 17,322 ms. |
 | The killed leader | Needed 7 s from its start until it served |
+
+## A fifth again, at `d0f9fac5`
+
+The question: does sharing a home's catch-ups end the collapse, on the links where it was found? The same seed and layout ([report](runs/full-house-fifth-27-d0f9fac5.txt)), now with six cores a replica.
+It does. The p99 around the switch fell from 2,267 to **486 ms**, the tails' lag from 31 s to 200 ms, and the new authority's processor time by a third. Six budgets still missed.
