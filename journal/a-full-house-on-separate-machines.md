@@ -44,3 +44,7 @@ A machine of four cores carried 6,500 readers at 60%, so the smallest set is abo
 
 The question: does sharing a home's catch-ups end the collapse, on the links where it was found? The same seed and layout ([report](runs/full-house-fifth-27-d0f9fac5.txt)), now with six cores a replica.
 It does. The p99 around the switch fell from 2,267 to **486 ms**, the tails' lag from 31 s to 200 ms, and the new authority's processor time by a third. Six budgets still missed.
+
+## The whole again, at `6d34f2c5`
+
+The question: does that hold with five times the readers, and does the faster import bring the handoff within 40 s on real links? The same seed and layout as the first whole run.
