@@ -48,3 +48,13 @@ It does. The p99 around the switch fell from 2,267 to **486 ms**, the tails' lag
 ## The whole again, at `6d34f2c5`
 
 The question: does that hold with five times the readers, and does the faster import bring the handoff within 40 s on real links? The same seed and layout as the first whole run.
+
+**Every gate held, and the p99 around the switch was 327 ms**, of 1,993 joins, with 254,880 tails ([report](runs/full-house-100-6d34f2c5.txt)). Six budgets missed.
+
+| Miss | What the machines showed |
+|---|---|
+| Handoff, 47 s | Two of the source's replicas ended their shares after 33 s. The longest stream then took 10 s more, with the target nearly idle. |
+| Write gap, 716 ms; calm again, 8.3 s | The killed leader's fellows began their election 0.6 s late. It served 5.9 s after its start. Meanwhile its trunks had gone to one fellow, whose link was full, and the other lost half its time to its host. |
+| Calm joins, 335 ms | The new authority's own users kept a p99 near 300 ms, with a median of 35 |
+| Reconnects, 3.1 s | Joins at the largest home also took up to 2 s when its front died |
+| Commits, 279 ms | The scenario sends 1% twice, and the lab sends the second of a causal pair from the first's site. In the quiet start and end, all others had a p99 of 126 ms. |
