@@ -237,6 +237,12 @@ pub enum TargetStep {
     Erased(Vec<StreamId>),
     /// Awaited heads that the proposer has found in what the copy had already.
     Found(Vec<Head>),
+    /// A [`Self::Mandate`] that is taken only while its copy is there, and so changes nothing else.
+    Demand {
+        order: Order,
+        terms: Demands,
+        missing: Vec<Head>,
+    },
 }
 
 /// What the target does after importing.

@@ -106,7 +106,10 @@ impl View {
         changes: &mut Changes,
     ) -> Option<Outcome> {
         match step {
-            TargetStep::Mandate { order, terms, missing } if self.has_copy(&order, attempt) => {
+            TargetStep::Mandate { order, terms, missing }
+            | TargetStep::Demand { order, terms, missing }
+                if self.has_copy(&order, attempt) =>
+            {
                 // After the promise the source may release at any moment, so nothing more is demanded.
                 let Some(copy) = self.unpromised_copy(&order, attempt) else {
                     return Some(Outcome::Done);

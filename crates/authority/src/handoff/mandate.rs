@@ -83,12 +83,16 @@ impl Authority {
         // The step is not taken if the copy has passed another head meanwhile.
         loop {
             let copy = shard.view().unpromised_copy(&order, attempt).cloned();
+            let has_copy = copy.is_some();
             if let Some(copy) = copy {
                 let passed = terms.heads.extract_if(.., |head| copy.must_look_up(head)).collect();
                 missing.extend(first_missing(shard, copy, passed).await?);
             }
             let (order, terms, missing) = (order.clone(), terms.clone(), missing.clone());
-            let step = TargetStep::Mandate { order, terms, missing };
+            let step = match has_copy {
+                true => TargetStep::Demand { order, terms, missing },
+                false => TargetStep::Mandate { order, terms, missing },
+            };
             let command = Command::Target { tenure, attempt, step };
             if matches!(shard.propose(&command).await?, Outcome::Done) {
                 return Ok(Frame::Done);

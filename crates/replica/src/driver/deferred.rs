@@ -52,26 +52,21 @@ impl Deferred {
     /// Keeps `command`, as it was `logged`, if it only adds to a copy that may still be dropped.
     /// Returns whether it did.
     pub fn keep(&mut self, view: &View, time: Time, command: &Command, logged: &Bytes) -> bool {
-        match *command {
-            Command::Target {
-                tenure,
-                attempt,
-                step: TargetStep::Import { then: NextStep::Wait, ref runs },
-            } if is_unpromised(view, (tenure, attempt)) => {
+        let Command::Target { tenure, attempt, ref step } = *command else { return false };
+        let ends = match step {
+            _ if !is_unpromised(view, (tenure, attempt)) => return false,
+            TargetStep::Import { then: NextStep::Wait, runs } => {
                 let runs = runs.iter().map(|it| &it.run);
-                let ends = runs
-                    .map(|run| (run.stream, run.start.saturating_add(run.slots.count())))
-                    .collect();
-                self.0.push(Import {
-                    copy: (tenure, attempt),
-                    time,
-                    command: logged.clone(),
-                    ends,
-                });
-                true
+                runs.map(|run| (run.stream, run.start.saturating_add(run.slots.count()))).collect()
             }
-            _ => false,
-        }
+            // These come between the runs, and go with the copy too.
+            TargetStep::Demand { .. } | TargetStep::Found(_) | TargetStep::Refusals(_) => {
+                Vec::new()
+            }
+            _ => return false,
+        };
+        self.0.push(Import { copy: (tenure, attempt), time, command: logged.clone(), ends });
+        true
     }
 
     /// Applies those that the outcome of `next` can depend on. Returns their size.

@@ -79,6 +79,10 @@ fn restarted_target() -> (Machine, TenureId) {
 fn a_copy_that_is_dropped_after_a_start_is_never_folded() {
     run(async {
         let (mut machine, tenure) = restarted_target();
+        let order = chain().order(key(SERVER).public());
+        let (terms, missing) = Default::default();
+        let step = guildhall_machine::TargetStep::Demand { order, terms, missing };
+        machine.replay(NOW + 1, Command::Target { tenure, attempt: 1, step }.encode());
         let step = guildhall_machine::TargetStep::Discard { even_ready: false };
         machine.apply(NOW + 1, Command::Target { tenure, attempt: 1, step }.encode());
         assert!(machine.view.groups.is_empty() && machine.deferred.is_empty());
