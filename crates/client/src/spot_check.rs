@@ -3,13 +3,14 @@
 //! A tail's frames are signed for everyone, so they cannot show that a relay is holding some back.
 
 use std::collections::BTreeMap;
+use std::pin::Pin;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{RemoteHandle, select_all};
 use guildhall_protocol::limits::STATUS_PERIOD;
 use guildhall_protocol::{Head, Operation, Statement};
-use tokio::time::{Instant, Sleep, sleep, sleep_until};
+use tokio::time::{Instant, Sleep, sleep};
 
 use crate::query::Query;
 use crate::question::Routing;
@@ -40,6 +41,8 @@ pub(crate) struct SpotChecks {
     is_answered: bool,
     /// When every word that the first snapshot rested on has lapsed, until a check since then is answered.
     lapse: Option<Instant>,
+    /// Kept, since every frame of the tail cancels the wait for it.
+    timer: Pin<Box<Sleep>>,
 }
 
 /// What the authority said, and what it had signed for the reader before it was asked.
@@ -78,7 +81,8 @@ impl SpotChecks {
             planned.1 = planned.1.min(term);
         }
         let lapse = Some(planned.0 + term);
-        Self { planned, is_hastened, under_way, owed, lacked, is_answered: true, lapse }
+        let timer = Box::pin(sleep(GRACE));
+        Self { planned, is_hastened, under_way, owed, lacked, is_answered: true, lapse, timer }
     }
 
     /// Whether the authority has answered since a check last went unanswered. Without that,
@@ -121,11 +125,11 @@ impl SpotChecks {
         (Instant::now(), least.saturating_add(group.client().jitter(least)))
     }
 
-    /// Returns when it is time to begin one. Each is given a moment before another joins it.
-    fn until_due(&self) -> Sleep {
+    /// When it is time to begin one, if ever. Each is given a moment before another joins it.
+    fn due(&self) -> Option<Instant> {
         let (began, wait) = self.planned;
         let wait = if self.under_way.is_empty() { wait } else { wait.max(STATUS_PERIOD) };
-        sleep(wait.saturating_sub(began.elapsed()))
+        began.checked_add(wait)
     }
 
     fn begin(&mut self, group: &Group) {
@@ -144,13 +148,17 @@ impl SpotChecks {
             self.begin(group);
         }
         let (outcome, index) = loop {
-            let (due, is_any) = (self.until_due(), !self.under_way.is_empty());
+            let (compared_at, is_any) = (self.lacked.0 + GRACE, !self.under_way.is_empty());
+            let due = self.due().filter(|due| *due <= compared_at);
+            self.timer.as_mut().reset(due.unwrap_or(compared_at));
             let ended = async { select_all(self.under_way.iter_mut().map(|it| &mut it.1)).await };
             tokio::select! {
                 biased;
                 (outcome, index, _) = ended, if is_any => break (outcome, index),
-                () = due => {}
-                () = sleep_until(self.lacked.0 + GRACE) => return Ok(()),
+                () = &mut self.timer => {}
+            }
+            if due.is_none() {
+                return Ok(());
             }
             self.begin(group);
             // Under a long time limit, a check that is held up would never fail.

@@ -4,6 +4,8 @@ use std::future::pending;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use guildhall_client::{Error, Group, Session, View};
 use guildhall_protocol::{InviteLink, StreamId};
 use tokio::sync::mpsc;
@@ -129,6 +131,13 @@ impl Member {
     }
 }
 
+/// Why a reader stops following their tail.
+enum Turn {
+    Leave,
+    Finish,
+    DropOut(PlannedReconnect),
+}
+
 impl Watcher {
     /// Stays online in the background: a resident until the run closes, others for `tail_hold_s`.
     pub fn stay(self) {
@@ -174,25 +183,32 @@ impl Watcher {
         loop {
             let (user, number, group) =
                 (self.member.user, self.member.number, self.member.group.clone());
-            let follow = async { while self.step().await {} };
-            tokio::select! {
-                biased;
-                never = world.help_if_stranded((user, number), &group, false) => return never,
-                () = &mut time_up => break,
-                () = &mut closing => {
-                    if !is_slow {
-                        self.finish_tails().await;
-                    }
-                    break;
+            let interruption = async {
+                tokio::select! {
+                    biased;
+                    never = world.help_if_stranded((user, number), &group, false) => never,
+                    () = &mut time_up => Turn::Leave,
+                    () = &mut closing => Turn::Finish,
+                    Some(order) = orders.recv() => Turn::DropOut(order),
                 }
-                Some(order) = orders.recv() => {
+            };
+            let follow = async {
+                while self.step().await {}
+                Turn::Leave
+            };
+            // Unlike a `select!`, this polls only the one that was woken.
+            let both = [interruption.boxed(), follow.boxed()];
+            let turn = FuturesUnordered::from_iter(both).select_next_some().await;
+            match turn {
+                Turn::Finish if !is_slow => break Box::pin(self.finish_tails()).await,
+                Turn::Finish | Turn::Leave => break,
+                Turn::DropOut(order) => {
                     let _work = world.work.token();
                     match Box::pin(self.drop_out(&order)).await {
                         Some(again) => *self = again,
                         None => return,
                     }
                 }
-                () = follow => break,
             }
         }
         self.close();
