@@ -91,6 +91,8 @@ impl WebCertificate {
         let key =
             PrivateKeyDer::from_pem_file(key).map_err(|error| WebError::Pem(key.into(), error))?;
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        // The first draw takes some 30 ms in a build without our flags, and no browser should wait for it.
+        provider.secure_random.fill(&mut [0]).map_err(rustls::Error::from)?;
         let mut config = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_no_client_auth()
