@@ -1,9 +1,9 @@
 // The bots of docs/guide.md, as processes that are killed while they work.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { copyFileSync, mkdtempSync, readFileSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -17,6 +17,15 @@ import { build, startCluster } from "./cluster.js";
 const fromRoot = (path: string) => fileURLToPath(new URL(`../../../${path}`, import.meta.url));
 const MATCHES = 12;
 
+/** A build of its own, since the shared one may be old, or be rewritten by another test while the bot starts. */
+function install(file: string, directory: string): void {
+  const project = fromRoot("clients/typescript/tsconfig.build.json");
+  execFileSync(fromRoot("node_modules/.bin/tsc"), ["--project", project, "--outDir", join(directory, "dist")]);
+  copyFileSync(fromRoot("clients/typescript/package.json"), join(directory, "package.json"));
+  symlinkSync(fromRoot("node_modules"), join(directory, "node_modules"));
+  copyFileSync(fromRoot(file), join(directory, "bot.mjs"));
+}
+
 for (const file of ["clients/typescript/examples/tournament.mjs", "crates/client/examples/tournament.rs"]) {
   test(`the guide shows ${file} as it is`, () => {
     assert.ok(readFileSync(fromRoot("docs/guide.md"), "utf8").includes(readFileSync(fromRoot(file), "utf8")));
@@ -28,8 +37,9 @@ for (const file of ["clients/typescript/examples/tournament.mjs", "crates/client
     const [cluster, transport] = [await startCluster(), new PinnedTransport()];
     const cwd = mkdtempSync(join(tmpdir(), "guildhall-guide-"));
     writeFileSync(join(cwd, "bot.key"), `${new SecretKey().exportSeed()}\n`);
+    if (!isRust) install(file, cwd);
     const start = async () => {
-      const words = isRust ? [cluster.ember] : [fromRoot(file), cluster.ember];
+      const words = isRust ? [cluster.ember] : ["bot.mjs", cluster.ember];
       const child = spawn(program, words, { cwd, stdio: ["ignore", "pipe", "inherit"] });
       const exited = once(child, "exit");
       const { value: link } = await createInterface(child.stdout)[Symbol.asyncIterator]().next();
