@@ -183,9 +183,11 @@ impl Follower {
         let is_settled = owed.all(|(stream, owed)| stream.is_settled() || owed.runs() > 0)
             && round.source.blocks.lock().is_empty();
         let (is_whole, last) = (update.is_whole(), self.part.view.clone());
+        // An empty directory is no earlier state of data that was upgraded, or laid out offline.
+        let is_first = self.part.label.is_none();
         let advance = move || {
             let view = update.apply(&last, streams);
-            view.first_loss_since(&last).map_or(Ok(view), Err)
+            view.first_loss_since(&last).filter(|_| !is_first).map_or(Ok(view), Err)
         };
         let view = self.host.threads.bulk(advance).await;
         let view = view.map_err(|lost| self.parted(format!("it lacks {lost}")))?;

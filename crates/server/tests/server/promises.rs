@@ -29,7 +29,7 @@ fn exhaust(target: &Site) {
 }
 
 /// Starts the scene's server again on data that also has `count` circles of `elder` in format 1.
-async fn plant_old_circles(scene: &Scene, elder: &SecretKey, count: u8) -> Vec<StreamId> {
+pub async fn plant_old_circles(scene: &Scene, elder: &SecretKey, count: u8) -> Vec<StreamId> {
     let (site, chain) = (&scene.first, Chain::clone(&scene.owner.chain().unwrap()));
     let tenure = site.secrets().into_iter().find(|it| it.public() == chain.current().key).unwrap();
     let (commits, now) = (history(&scene.owner, scene.stream).await, scene.wire(None).now());
