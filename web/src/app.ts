@@ -1,7 +1,8 @@
 // The way in: from the URL's fragment, or the form, to an open group.
 
-import { Forked, type InviteLink, parseLink, Refused, Stopped, Unreachable } from "guildhall";
+import { type Client, Forked, type InviteLink, parseLink, Refused, Stopped, Unreachable } from "guildhall";
 import { Checks } from "./checks.js";
+import { ask, labelled } from "./dialog.js";
 import { byId, element, ignoreRepeatedClicks, nameField, quoted, short } from "./dom.js";
 import { Hall } from "./hall.js";
 import { Account, type Home } from "./keyring.js";
@@ -10,8 +11,9 @@ import { showMe } from "./me.js";
 import { clearProblem, showProblem } from "./problems.js";
 import { outlast } from "./retry.js";
 import { askToKeep, KeptGroup, loadGroup, loadGroups, loadName, saveName } from "./storage.js";
+import { Unread } from "./unread.js";
 
-const VIEW = { mode: "Messages" } as const;
+const VIEW = { mode: "Messages", newestFirst: true } as const;
 const checks = new Checks();
 
 /** Whoever serves the page names the home. A server names itself. */
@@ -26,7 +28,7 @@ async function fetchHome(): Promise<Home> {
 /** Joins by the link, or returns to a group that this browser knows. */
 async function enter(account: Account, keys: Keys, id: string, link: InviteLink | null): Promise<void> {
   const client = account.client(loadName());
-  const kept = new KeptGroup(client, id, link);
+  const kept = await KeptGroup.open(client, id, link);
   const { group } = kept;
   // Messages are not stored, so each visit starts with the newest. They must still descend from the stored heads.
   group.clearCursors();
@@ -34,7 +36,9 @@ async function enter(account: Account, keys: Keys, id: string, link: InviteLink 
 
   const open = async () => {
     checks.set("chain", "running", "Asking your home");
-    await account.registerUnlessSilent(client);
+    await account.registerUnlessSilent(client).catch(async (error: unknown) => {
+      if (!needsToken(error) || !(await askForToken(account, client))) throw error;
+    });
     checks.set("snapshot", "running", link ? "Joining" : "Resuming");
     const opening = link ? group.join(link, VIEW) : group.resume(VIEW);
     return opening.finally(() => group.chain && checks.showChain(group.chain, group));
@@ -46,7 +50,7 @@ async function enter(account: Account, keys: Keys, id: string, link: InviteLink 
     clearProblem();
     askToKeep();
     kept.name = session.snapshot.streams[0]?.state.settings.name;
-    kept.setEnd(null);
+    await kept.setEnd(null);
     // The next visit tries again.
     account.list(client, group).catch(() => {});
 
@@ -54,16 +58,29 @@ async function enter(account: Account, keys: Keys, id: string, link: InviteLink 
     history.replaceState(null, "", `#${id}`);
     byId("welcome").hidden = true;
     showMe(account.home, keys, group);
-    await new Hall(kept, client.keyring.public, checks, () => account.register(client)).follow(session);
+    await new Hall(kept, client, account, checks).follow(session);
   } catch (error) {
     // The group may have given up a former authority's heads, which must not stop the next visit too.
-    if (error instanceof Forked) kept.save();
+    if (error instanceof Forked) await kept.save();
     if (link || !(error instanceof Refused && error.refusal === "NoAccess")) throw error;
     // The authority gives all outsiders one answer, so only this browser can know of a ban.
     if (kept.end === "banned") throw new Refused("Banned");
-    kept.setEnd("out");
+    await kept.setEnd("out");
     throw error;
   }
+}
+
+function askForToken(account: Account, client: Client): Promise<boolean> {
+  const token = Object.assign(element("input", ""), {
+    required: true,
+    autocomplete: "off",
+    autocapitalize: "off",
+    spellcheck: false,
+  });
+  const words = element("div", "", quoted(account.home.name), " takes new users only with a token from its operator.");
+  return ask("You need a token", [words, labelled("Registration token", token)], "Register", () =>
+    account.register(client, token.value.trim()),
+  );
 }
 
 function fail(error: unknown): void {
@@ -79,10 +96,7 @@ function welcome(account: Account, keys: Keys, fragment: string): void {
   byId("welcome").hidden = false;
   name.value = loadName();
   const groups = loadGroups().filter(({ end }) => !end);
-  const links = groups.map(({ id, name }) =>
-    Object.assign(element("a", "", element("span", "unseen", "Return to "), quoted(name)), { href: `#${id}` }),
-  );
-  byId("groups").replaceChildren(...links.map((link) => element("li", "", link)));
+  void new Unread(account.client(), account.home.web, byId("groups")).start();
   if (groups.length > 0) byId("greeting").textContent = "Welcome back";
 
   byId("join").addEventListener("submit", async (event) => {
@@ -140,6 +154,8 @@ async function start(): Promise<void> {
   // Only a header can forbid frames, and a host of static files may send none.
   if (top !== self) throw new Error("this page does not run inside another");
   addEventListener("hashchange", () => location.reload());
+  // Such as a save that finds no room.
+  addEventListener("unhandledrejection", ({ reason }) => showProblem(reason));
   ignoreRepeatedClicks();
   const account = new Account(
     await outlast(fetchHome, () => showProblem("this site cannot be reached. The page keeps trying")),

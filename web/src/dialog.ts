@@ -5,8 +5,9 @@ import { explain } from "./problems.js";
 
 const dialog = byId<HTMLDialogElement>("dialog");
 
-/** It closes once `act` has succeeded, unless that has shown the next step. */
-export function ask(title: string, parts: (Node | string)[], action: string, act: () => unknown): void {
+/** It closes once `act` has succeeded, unless that has shown the next step. The result says whether it has. */
+export function ask(title: string, parts: (Node | string)[], action: string, act: () => unknown): Promise<boolean> {
+  let isDone = false;
   const [problem, submit] = [element("p", ""), element("button", "", action)];
   [problem.role, submit.type, dialog.ariaLabel] = ["alert", "submit", title];
   const cancel = button("link", () => dialog.close(), "Not now");
@@ -16,6 +17,7 @@ export function ask(title: string, parts: (Node | string)[], action: string, act
     [submit.disabled, problem.textContent] = [true, ""];
     try {
       await act();
+      isDone = true;
       if (form.isConnected) dialog.close();
     } catch (error) {
       problem.append(explain(error));
@@ -27,6 +29,7 @@ export function ask(title: string, parts: (Node | string)[], action: string, act
   dialog.onclose = () => dialog.open || form.remove();
   if (!dialog.open) dialog.showModal();
   (form.querySelector<HTMLElement>("textarea, input") ?? submit).focus();
+  return new Promise((resolve) => dialog.addEventListener("close", () => resolve(isDone), { once: true }));
 }
 
 export function labelled(label: string, field: HTMLElement): HTMLElement {

@@ -73,6 +73,13 @@ export function avatar(key: string, name: string): HTMLElement {
   return made;
 }
 
+/** Shows how much is unread behind `place`, which is changed in place, so that no click misses it. */
+export function badge(place: HTMLElement, unread: number): void {
+  const shown = place.querySelector(".unread") ?? place.appendChild(element("span", "unread"));
+  shown.textContent = unread > 999 ? "999+" : `${unread}`;
+  if (unread === 0) shown.remove();
+}
+
 /** A line that the user can close. */
 export function banner(...words: (Node | string)[]): HTMLElement {
   const close = Object.assign(

@@ -1,13 +1,11 @@
 // A group on screen: it turns a session's events into streams, and the composer's text into entries.
 
 import {
-  type Chain,
+  type Client,
   type Commit,
   type Event,
   type Group,
   type Hash,
-  hash,
-  type Key,
   type Numbering,
   Refused,
   type Session,
@@ -18,11 +16,12 @@ import { Actions, type Place } from "./actions.js";
 import type { Checks } from "./checks.js";
 import { Composer } from "./composer.js";
 import { byId, count, nextTask, quoted } from "./dom.js";
+import type { Account } from "./keyring.js";
 import { Liveness } from "./liveness.js";
 import { LostCommits } from "./lost.js";
-import { Notices } from "./notices.js";
+import { describeMove, Notices } from "./notices.js";
 import { Offers } from "./offers.js";
-import { Outbox } from "./outbox.js";
+import { Pending } from "./pending.js";
 import { People } from "./people.js";
 import { clearProblem } from "./problems.js";
 import { Roster } from "./roster.js";
@@ -30,6 +29,7 @@ import type { RowContext } from "./rows.js";
 import type { KeptGroup } from "./storage.js";
 import { StreamButton } from "./stream-button.js";
 import { Timeline } from "./timeline.js";
+import { Unread } from "./unread.js";
 
 const OLDER_MESSAGES = 100;
 
@@ -39,7 +39,6 @@ interface Stream {
   readonly button: StreamButton;
   readonly numbering: Numbering;
   state: StreamState;
-  unread: number;
 }
 
 export class Hall {
@@ -50,7 +49,10 @@ export class Hall {
   private readonly context: RowContext;
   private readonly actions: Actions;
   private readonly composer: Composer;
-  private readonly outbox: Outbox;
+  private readonly pending: Pending;
+  private readonly unread: Unread;
+  private readonly counts = new Map<Hash, number>();
+  private lastRead: Commit | undefined;
   private readonly liveness: Liveness;
   /** Changes only by the user's choice, so it may be a stream that they have been removed from. */
   private selected: Hash;
@@ -60,11 +62,11 @@ export class Hall {
 
   constructor(
     private readonly kept: KeptGroup,
-    me: Key,
+    client: Client,
+    account: Account,
     private readonly checks: Checks,
-    register: () => Promise<void>,
   ) {
-    const { group } = kept;
+    const [{ group }, me] = [kept, client.keyring.public];
     this.group = group;
     this.people = new People(group, (user) =>
       this.notices.show(user, this.people.label(user), " has replaced their key."),
@@ -79,14 +81,19 @@ export class Hall {
       retract: (commit) => this.retract(commit),
     };
     this.composer = new Composer(group.id, (stream, text) => this.send(stream, text));
-    this.liveness = new Liveness(checks, register);
-    this.outbox = new Outbox(group, {
-      shown: (stream) => this.streams.get(stream)?.timeline.covered ?? null,
-      reveal: (stream) => this.streams.get(stream)?.timeline.scrollToEnd(),
-      doubtTail: () => this.liveness.reconnect(),
+    this.liveness = new Liveness(checks, () => account.register(client));
+    this.pending = new Pending(group.outbox, {
+      stream: (id) => {
+        const stream = this.streams.get(id);
+        return stream && { name: stream.state.settings.name, timeline: stream.timeline };
+      },
       setAwaited: (awaited) => this.liveness.setAwaited(awaited),
-      keepReceipt: () => kept.save(),
     });
+    const setUnread = (stream: Hash, count: number) => {
+      this.counts.set(stream, count);
+      this.draw(stream);
+    };
+    this.unread = new Unread(client, account.home.web, byId("others"), { group, setUnread });
   }
 
   /** Runs until the user is in no stream. */
@@ -102,11 +109,16 @@ export class Hall {
     const lost = new LostCommits(this.group, () => this.kept.save());
     byId("notice").after(offers.root, lost.root);
     this.liveness.watch(session);
+    await this.unread.start();
+    document.addEventListener("visibilitychange", () => {
+      this.drawTitle();
+      if (!document.hidden && this.streams.get(this.selected)?.timeline.isFollowing) this.showUnread();
+    });
     try {
       for await (const event of session) {
         this.handle(event);
         this.liveness.handle(event);
-        this.outbox.settle();
+        this.pending.saw("commits" in event ? event.commits : []);
         offers.handle(event);
         if (event.kind === "Lost") lost.draw();
         this.kept.name = this.streams.get(this.group.id)?.state.settings.name ?? this.kept.name;
@@ -118,7 +130,7 @@ export class Hall {
     }
     this.composer.close();
     offers.root.remove();
-    this.kept.setEnd(this.isBanned ? "banned" : "out");
+    await this.kept.setEnd(this.isBanned ? "banned" : "out");
     this.notices.show(
       this.group.id,
       this.isBanned ? "You have been banned from this group." : "You are no longer a member of this group.",
@@ -141,27 +153,22 @@ export class Hall {
         this.draw(event.stream);
         break;
       case "CaughtUp":
+        if (this.caughtUp) break;
         this.caughtUp = true;
+        this.showUnread();
+        this.pending.start();
+        break;
+      case "Newest":
+        this.streams.get(event.stream)?.timeline.jumpTo(event.commits);
         break;
       case "StreamRemoved":
         this.close(event.stream);
         break;
       case "Handoff":
         checks.showChain(event.chain, group);
-        this.notices.show("handoff", ...this.describeMove(event.chain));
+        this.notices.show("handoff", ...describeMove(event.chain, checks));
         break;
     }
-  }
-
-  private describeMove({ current: { copied, server }, tenures }: Chain): (Node | string)[] {
-    if (copied !== null)
-      return [
-        `The group has gone on from a copy. What was saved after ${new Date(copied * 1000).toLocaleString()} may be lost.`,
-      ];
-    const name = this.checks.server(server);
-    if (tenures.at(-2)?.server === server)
-      return ["The group's server, ", name, ", has a new key. The owner signed for it."];
-    return ["The group was just handed to ", name, ". The owner and both servers signed for it."];
   }
 
   private open({ state, member: row, numbering }: StreamView): void {
@@ -185,17 +192,18 @@ export class Hall {
     known?.timeline.root.remove();
     this.notices.drop(id);
     if (id === this.selected) clearProblem();
-    const timeline = new Timeline(member, this.context, async (end) => {
+    const readBefore = async (end: bigint) => {
       const { page } = await this.group.read(id, { kind: "MessagesBefore", start: 0n, end, count: OLDER_MESSAGES });
       this.noteVerified(page);
       return page.filter((commit, index) => index === 0 || !commit.isSkippable);
-    });
+    };
+    const timeline = new Timeline(member, this.context, readBefore, (last) => this.markRead(last));
     timeline.root.hidden = id !== this.selected;
     byId("timelines").append(timeline.root);
     const roster = new Roster(this.group, id, this.people, () => this.drawMembers());
     const button = known?.button ?? new StreamButton(id === this.group.id ? "wide" : "circle", () => this.select(id));
     if (!known) byId("streams").append(button.root);
-    this.streams.set(id, { timeline, roster, button, numbering, state, unread: 0 });
+    this.streams.set(id, { timeline, roster, button, numbering, state });
     if (id === this.selected) void roster.load(state);
     this.drawMembers();
   }
@@ -232,10 +240,29 @@ export class Hall {
       const last = commits.at(-1)?.entry?.content;
       this.isBanned = last?.kind === "Ban" && last.user === this.context.me;
     }
-    this.outbox.saw(commits);
     stream.timeline.append(commits, end);
-    if (this.caughtUp && id !== this.selected)
-      stream.unread += commits.filter(({ header }) => header.class === "Message").length;
+    if (document.hidden && this.caughtUp && commits.some(({ header }) => header.class === "Message"))
+      this.drawTitle(true);
+  }
+
+  /** A hidden page has no counts, so its title only says that something has come. */
+  private drawTitle(hasNews = document.hidden && document.title.startsWith("●")): void {
+    const name = this.streams.get(this.selected)?.state.settings.name;
+    if (name !== undefined) document.title = `${hasNews ? "● " : ""}${name} · Guildhall`;
+  }
+
+  /** Goes to where the user stopped reading the stream on screen. */
+  private showUnread(): void {
+    const timeline = this.streams.get(this.selected)?.timeline;
+    const next = this.group.markers.find(({ stream }) => this.selected.startsWith(stream))?.next ?? 0n;
+    void timeline?.showUnread(next > timeline.member.joined ? next : timeline.member.joined + 1n);
+  }
+
+  private markRead(last: Commit): void {
+    if (!this.caughtUp || document.hidden || last === this.lastRead) return;
+    this.lastRead = last;
+    this.unread.markRead(last);
+    this.kept.saveSoon();
   }
 
   private noteVerified(commits: readonly Commit[]): void {
@@ -245,15 +272,13 @@ export class Hall {
 
   private select(id: Hash): void {
     this.selected = id;
-    this.kept.open = id;
-    this.kept.saveSoon();
+    this.kept.setOpen(id);
     // One that ended the session is about every stream.
     if (this.liveness.isFollowing) clearProblem();
     this.composer.show(id);
     for (const [other, { timeline }] of this.streams) timeline.root.hidden = other !== id;
     const stream = this.streams.get(id);
-    if (stream) stream.unread = 0;
-    stream?.timeline.scrollToEnd();
+    this.showUnread();
     void stream?.roster.load(stream.state);
     this.drawMembers();
     for (const each of this.streams.keys()) this.draw(each);
@@ -284,11 +309,14 @@ export class Hall {
   private draw(id: Hash): void {
     const stream = this.streams.get(id);
     if (!stream) return;
-    const { state, unread } = stream;
+    const { state } = stream;
+    // The count can be ahead of the tail, whose message is then read at once.
+    const isRead = id === this.selected && this.lastRead?.stream === id && stream.timeline.isFollowing;
+    const unread = isRead ? 0 : (this.counts.get(id) ?? 0);
     stream.button.draw(state.settings.name, unread, id === this.selected);
     if (id === this.selected) {
       const { name, topic } = state.settings;
-      document.title = `${name} · Guildhall`;
+      this.drawTitle();
       byId("title").replaceChildren(quoted(name));
       byId("topic").replaceChildren(...(topic ? [quoted(topic)] : []));
       byId("subtitle").replaceChildren(
@@ -303,9 +331,5 @@ export class Hall {
     if (!stream) throw new Refused("NoAccess");
     this.liveness.checkHistory();
     this.outbox.add(id, stream.state.settings.name, text);
-  }
-
-  private async retract({ stream, position, entry }: Commit): Promise<void> {
-    if (entry) await this.group.write(stream, { kind: "Retract", position, salt_hash: hash.salt(entry.salt) });
   }
 }

@@ -45,8 +45,8 @@ export function unsavedPhrase(): string | undefined {
   return load().unsaved;
 }
 
-function savedGroups(client: Client): Group[] {
-  return loadGroups().map(({ saved }) => client.restore(saved));
+function savedGroups(client: Client): Promise<Group[]> {
+  return Promise.all(loadGroups().map(async ({ id }) => (await KeptGroup.open(client, id)).group));
 }
 
 function throwIfUntold({ home, groups }: Untold): void {
@@ -57,6 +57,7 @@ function throwIfUntold({ home, groups }: Untold): void {
 
 export interface Home extends Server {
   readonly name: string;
+  readonly web: string;
 }
 
 /** How long a visit waits for its registration. */
@@ -75,8 +76,8 @@ export class Account {
   }
 
   /** A user who came by their phrase may have another handle here. */
-  async register(client: Client): Promise<void> {
-    await client.register(handleOf(client)).catch((error: unknown) => {
+  async register(client: Client, token?: string): Promise<void> {
+    await client.register(handleOf(client), token).catch((error: unknown) => {
       if (!(error instanceof Declined && error.problem.kind === "HandleTaken")) throw error;
     });
   }
@@ -91,7 +92,7 @@ export class Account {
   async list(client: Client, group: Group): Promise<void> {
     const listed = [...new Set([group.id, ...loadGroups().map(({ id }) => id)])].sort().join();
     if (load().listed === listed || !client.keyring.certificate) return;
-    await client.deposit(handleOf(client), [group, ...savedGroups(client)]);
+    await client.deposit(handleOf(client), [group, ...(await savedGroups(client))]);
     store({ ...load(), listed });
   }
 
@@ -104,7 +105,7 @@ export class Account {
       if (error instanceof KeyError) store(old);
       throw error;
     });
-    throwIfUntold(await client.announceKeys(savedGroups(client)));
+    throwIfUntold(await client.announceKeys(await savedGroups(client)));
   }
 
   /** Takes the phrase out of this browser, once the home is known to have what it needs. */
@@ -112,13 +113,13 @@ export class Account {
     const client = this.client();
     client.keyring.unlocked(Phrase.parse(typed));
     await this.register(client);
-    await client.deposit(handleOf(client), savedGroups(client));
+    await client.deposit(handleOf(client), await savedGroups(client));
     store({ ...load(), unsaved: undefined });
   }
 
   async replaceKey(typed: string): Promise<void> {
     const old = this.client().withKeys(loadKey().unlocked(Phrase.parse(typed)));
-    const { client, groups } = await old.replacement(savedGroups(old));
+    const { client, groups } = await old.replacement(await savedGroups(old));
     store({ keyring: client.keyring.export() });
     throwIfUntold(await client.announceKeys(groups));
   }
@@ -132,10 +133,10 @@ export class Account {
     store({ keyring: (isSame && old.keys.number > client.keyring.keys.number ? old : client.keyring).export() });
     const keep = async (group: Group) => {
       const snapshot = await group.snapshot().catch(() => null);
-      const kept = new KeptGroup(client, group.id);
+      const kept = await KeptGroup.open(client, group.id);
       kept.group.merge(group.save());
       kept.name = snapshot ? snapshot.streams[0]?.state.settings.name : (kept.name ?? group.id.slice(0, 8));
-      kept.save();
+      await kept.save();
     };
     await Promise.all(groups.map(keep));
   }

@@ -9,6 +9,7 @@ const NAMED_MAX = 5;
 
 function named({ addressed }: Lost): Node | string {
   const { content } = addressed.entry;
+  if (content.kind === "SetName") return "a change of name";
   const isText = content.kind === "Message" && /^text\//i.test(content.content_type);
   return isText ? quoted(new TextDecoder().decode(content.body).slice(0, 80)) : `a ${content.kind.toLowerCase()}`;
 }

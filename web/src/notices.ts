@@ -1,5 +1,7 @@
 // The banners above the timeline. Each subject has one, until that is outdated or the user closes it.
 
+import type { Chain } from "guildhall";
+import type { Checks } from "./checks.js";
 import { banner, byId } from "./dom.js";
 
 export class Notices {
@@ -17,4 +19,15 @@ export class Notices {
     this.lines.get(subject)?.remove();
     this.lines.delete(subject);
   }
+}
+
+export function describeMove({ current: { copied, server }, tenures }: Chain, checks: Checks): (Node | string)[] {
+  if (copied !== null)
+    return [
+      `The group has gone on from a copy. What was saved after ${new Date(copied * 1000).toLocaleString()} may be lost.`,
+    ];
+  const name = checks.server(server);
+  if (tenures.at(-2)?.server === server)
+    return ["The group's server, ", name, ", has a new key. The owner signed for it."];
+  return ["The group was just handed to ", name, ". The owner and both servers signed for it."];
 }

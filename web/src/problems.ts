@@ -1,18 +1,9 @@
-import {
-  Declined,
-  Forked,
-  Full,
-  Incompatible,
-  OutcomeUnknown,
-  type Refusal,
-  Refused,
-  Stopped,
-  Unreachable,
-} from "guildhall";
-import { banner, button, byId } from "./dom.js";
+import { Declined, Forked, Full, OutcomeUnknown, type Refusal, Refused, Unreachable } from "guildhall";
+import { banner, button, byId, inOrder } from "./dom.js";
 import { loadKey } from "./keyring.js";
 import { lieIn } from "./retry.js";
 
+const OUTAGE = "No server could answer for this group. Try again in a moment.";
 const REFUSALS: Partial<Record<Refusal, string>> = {
   InviteInvalid:
     "This invite has expired, is used up or was revoked, or its circle has banned you or is holding it back. Ask for a new one.",
@@ -35,26 +26,32 @@ export function explain(error: unknown): string {
   if (error instanceof Declined && error.problem.kind === "Full") {
     return "This server is full, and takes no more accounts. Ask its operator for more room.";
   }
-  const unsigned = error instanceof OutcomeUnknown ? error.cause : error;
-  if (unsigned instanceof Full) {
+  if (error instanceof OutcomeUnknown)
+    return `No receipt came, so that may or may not be saved. ${explain(error.cause)}`;
+  if (error instanceof Full) {
     return "The server is full. Members can still read, leave and delete. Ask its operator for more room.";
   }
-  const says = (kind: string) => isSaid(unsigned, kind);
-  const doubt = error instanceof OutcomeUnknown ? "No receipt came, so that may or may not be saved. " : "";
-  if (says("Full")) return `${doubt}Your home says that the group's server is full. Ask its operator for more room.`;
-  if (says("Stopped")) return `${doubt}Your home says that the group is stopped. Ask the operator of its server.`;
-  // Only waiting helps with an outage. Any other cause has a step of its own.
-  if (error instanceof OutcomeUnknown) {
-    return unsigned instanceof Stopped || unsigned instanceof Incompatible ? doubt + explain(unsigned) : doubt.trim();
-  }
-  if (error instanceof Declined && error.problem.kind === "NotAllowed") {
-    return `This server does not let you register. Ask its operator to allow your key: ${loadKey().public}`;
-  }
+  const says = (kind: string) => isSaid(error, kind);
+  if (says("Full")) return "Your home says that the group's server is full. Ask its operator for more room.";
+  if (says("Stopped")) return "Your home says that the group is stopped. Ask the operator of its server.";
+  if (needsToken(error))
+    return `This server does not let you register. Ask its operator for a token, or to allow your key: ${loadKey().public}`;
   const lie = lieIn(error);
   if (lie) return `A server's answer failed the check “${lie.failure}”, and was thrown away.`;
-  if (error instanceof Unreachable) return "No server could answer for this group. Try again in a moment.";
-  const text = error instanceof Error ? error.message : String(error);
+  if (error instanceof Unreachable) return OUTAGE;
+  // It may quote an operator.
+  const text = inOrder(error instanceof Error ? error.message : String(error));
   return `${text.charAt(0).toUpperCase()}${text.slice(1)}.`;
+}
+
+/** The same for what holds the outbox up, which tries again by itself. */
+export function explainWait(problem: unknown): string {
+  const words = explain(problem instanceof OutcomeUnknown ? problem.cause : problem);
+  return `${words === OUTAGE ? "No receipt has come yet." : words} The page keeps trying.`;
+}
+
+export function needsToken(error: unknown): boolean {
+  return error instanceof Declined && error.problem.kind === "NotAllowed";
 }
 
 export function showProblem(error: unknown): void {

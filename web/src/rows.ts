@@ -4,14 +4,13 @@ import type { Commit, Content, Key, Rule, Setting } from "guildhall";
 import type { Checks } from "./checks.js";
 import { button, count, element, inOrder, quoted } from "./dom.js";
 import type { People } from "./people.js";
-import { once } from "./problems.js";
 
 export interface RowContext {
   readonly me: Key;
   readonly people: People;
   readonly checks: Checks;
   serverOf(tenure: number): Key | undefined;
-  retract(commit: Commit): Promise<void>;
+  retract(commit: Commit): void;
 }
 
 type Words = (Node | string)[];
@@ -68,7 +67,7 @@ export function commitRow(commit: Commit, context: RowContext): HTMLElement {
     text,
   );
   if (author === context.me) {
-    const retract = button("link retract", () => once(retract, () => context.retract(commit)), "Retract");
+    const retract = button("link retract", () => context.retract(commit), "Retract");
     shown.append(retract);
     // So that a tap shows the button.
     shown.tabIndex = -1;

@@ -1,6 +1,7 @@
-// What this browser keeps for this home: the user's name, and each group's chain and verified heads.
+// What this browser keeps for this site: the user's name and list of groups, and in IndexedDB each group's saved state.
 
-import type { Client, Group, InviteLink } from "guildhall";
+import type { Client, Group, InviteLink, Store } from "guildhall";
+import { type IDBPDatabase, openDB } from "idb";
 
 const GROUP_PREFIX = "guildhall.group.";
 /** A save takes as long as the user has streams, so a busy tail cannot have one for each event. */
@@ -24,7 +25,8 @@ type End = "out" | "banned" | null;
 export interface StoredGroup {
   readonly id: string;
   readonly name: string;
-  readonly saved: string;
+  /** Release 0.4.0 and earlier kept the state here. */
+  readonly saved?: string | undefined;
   /** The stream that was last on screen. */
   readonly open?: string;
   /** Why the user is no longer in the group. Its heads are kept for their return. */
@@ -36,44 +38,74 @@ export function loadGroups(): StoredGroup[] {
   return names.sort().map((name) => JSON.parse(localStorage.getItem(name) ?? ""));
 }
 
+let database: Promise<IDBPDatabase> | undefined;
+
+/** A transaction keeps tabs apart, which `localStorage` does not, so two of them never both send one message. */
+async function storeOf(id: string): Promise<Store> {
+  database ??= openDB("guildhall", 1, { upgrade: (empty) => empty.createObjectStore("groups") });
+  const opened = await database;
+  return {
+    read: async () => (await opened.get("groups", id)) ?? null,
+    async update(change) {
+      const { store, done } = opened.transaction("groups", "readwrite", { durability: "strict" });
+      await Promise.all([store.get(id).then((stored) => store.put(change(stored ?? null), id)), done]);
+    },
+  };
+}
+
 /** One group as this tab has it, and its place in the storage that all tabs share. */
 export class KeptGroup {
-  readonly group: Group;
-  /** As this tab last read or wrote it. */
-  private stored: StoredGroup | null;
   /** Nothing is saved until the group has one. */
   name: string | undefined;
   open: string;
   end: End;
   private state: "ready" | "pausing" | "owed" = "ready";
+  private isKept = false;
 
-  constructor(client: Client, id: string, link: InviteLink | null = null) {
-    this.stored = loadGroup(id);
-    this.name = this.stored?.name;
-    this.group = this.stored ? client.restore(this.stored.saved) : link ? client.invited(link) : client.group(id);
-    [this.open, this.end] = [this.stored?.open ?? id, this.stored?.end ?? null];
+  private constructor(
+    readonly group: Group,
+    private readonly store: Store,
+    listed: StoredGroup | null,
+  ) {
+    [this.name, this.open, this.end] = [listed?.name, listed?.open ?? group.id, listed?.end ?? null];
     const flush = () => this.state === "owed" && this.save();
     addEventListener("pagehide", flush);
     document.addEventListener("visibilitychange", flush);
   }
 
-  setEnd(end: End): void {
-    this.end = end;
-    this.save();
+  static async open(client: Client, id: string, link: InviteLink | null = null): Promise<KeptGroup> {
+    const [listed, store] = [loadGroup(id), await storeOf(id)];
+    const saved = (await store.read()) ?? listed?.saved;
+    return new KeptGroup(saved ? client.restore(saved) : link ? client.invited(link) : client.group(id), store, listed);
   }
 
-  save(): void {
-    const { group, name, open, end } = this;
-    if (name === undefined) return;
-    const found = loadGroup(group.id);
-    try {
-      if (found && found.saved !== this.stored?.saved) group.merge(found.saved);
-    } catch {
-      // A tab with a later release has written it.
-      return;
-    }
-    this.stored = { id: group.id, name, open, end, saved: group.save() };
-    localStorage.setItem(GROUP_PREFIX + group.id, JSON.stringify(this.stored));
+  /** From now on its outbox sends, and the group takes on what other tabs store, their cursors included. */
+  keep(): Group {
+    if (!this.isKept) this.group.keepIn(this.store);
+    this.isKept = true;
+    return this.group;
+  }
+
+  setEnd(end: End): Promise<void> {
+    this.end = end;
+    return this.save();
+  }
+
+  setOpen(stream: string): void {
+    this.open = stream;
+    this.list(loadGroup(this.group.id)?.saved);
+  }
+
+  async save(): Promise<void> {
+    if (this.name === undefined) return;
+    await this.keep().persist();
+    this.list(undefined);
+  }
+
+  private list(saved: string | undefined): void {
+    const { group, name = "", open, end } = this;
+    const listed: StoredGroup = { id: group.id, name, open, end, saved };
+    localStorage.setItem(GROUP_PREFIX + group.id, JSON.stringify(listed));
   }
 
   /** Saves now, or at the end of the pause after the last time. */
@@ -82,7 +114,7 @@ export class KeptGroup {
       this.state = "owed";
       return;
     }
-    this.save();
+    void this.save();
     this.state = "pausing";
     setTimeout(() => {
       const isOwed = this.state === "owed";

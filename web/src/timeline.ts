@@ -1,6 +1,6 @@
 // One stream's commits on screen, from the floor or the oldest that was loaded.
 
-import { type Commit, indexOf, type Member, type Numbering, withholds } from "guildhall";
+import { type Commit, indexOf, type Member, type Numbering, textOf, withholds } from "guildhall";
 import { button, count, element } from "./dom.js";
 import { showProblem } from "./problems.js";
 import { commitRow, continues, dayOf, type RowContext, withheldRow } from "./rows.js";
@@ -21,16 +21,21 @@ export class Timeline {
   readonly root = element("div", "timeline", this.top, this.list);
   private rows: Row[] = [];
   /** The position after the last that was shown or skipped. */
-  private end: bigint;
+  end: bigint;
   /** Where the list stood when it was last at its end. Only scrolling up from there stops it following. */
   private endPx = 0;
   /** Kept for a page that was read just before a purge, and arrives after it. */
   private purgesWhileLoading: Commit[] | null = null;
+  /** Set while the way to the first unread message is being loaded. Nothing counts as read meanwhile. */
+  private unreadFrom: bigint | null = null;
+  private firstNew: bigint | null = null;
 
   constructor(
     readonly member: Member,
     private readonly context: RowContext,
     private readonly readBefore: (end: bigint) => Promise<readonly Commit[]>,
+    /** Told of the last row whenever the reader is there. */
+    private readonly onRead: (last: Commit) => void,
   ) {
     this.end = member.floor;
     this.root.addEventListener("scroll", () => this.isAtEnd && this.noteEnd());
@@ -42,23 +47,51 @@ export class Timeline {
     return this.root.scrollHeight - this.root.scrollTop - this.root.clientHeight < SLACK_PX;
   }
 
-  private get isFollowing(): boolean {
+  get isFollowing(): boolean {
     // Measuring would lay the whole page out, also for a list that is hidden.
     return Boolean(this.root.hidden) || this.isAtEnd || this.root.scrollTop >= this.endPx;
   }
 
   private noteEnd(): void {
     this.endPx = this.root.scrollTop;
+    const last = this.rows.at(-1);
+    if (last && !this.root.hidden && this.unreadFrom === null) this.onRead(last.commit);
   }
 
-  /** From the floor up to and without the next position that the tail will bring, in the membership that began at `joined`. */
-  get covered(): { floor: bigint; joined: bigint; end: bigint } {
-    const { floor, joined } = this.member;
-    return { floor, joined, end: this.end };
+  textAt(position: bigint): string | null {
+    const row = this.rows.find(({ commit, shown }) => commit.position === position && shown.className === "message");
+    return row ? textOf(row.commit) : null;
   }
 
-  append(commits: readonly Commit[], end: bigint): void {
-    this.end = end;
+  /** Shows the newest screen ahead of a long gap, unless the reader has scrolled up. The rest can be loaded as older. */
+  jumpTo(commits: readonly Commit[]): void {
+    const [first, last] = [commits[0], commits.at(-1)];
+    if (!first || !last || !this.isFollowing || this.purgesWhileLoading) return;
+    if (first.position > this.end) for (const { shown } of this.rows.splice(0)) shown.remove();
+    this.append(commits, last.position + 1n);
+  }
+
+  /** Draws a line at the first message from `position` on, and goes there. With no such message it goes to the end. */
+  async showUnread(position: bigint): Promise<void> {
+    this.unreadFrom = position;
+    const oldest = () => this.rows[0]?.commit.position ?? 0n;
+    for (let last = -1n; oldest() > position && oldest() !== last && this.rows.length < ROWS_MAX; ) {
+      last = oldest();
+      if (!this.purgesWhileLoading) await this.loadOlder(last);
+    }
+    const isNew = ({ commit }: Row) => commit.position >= position && commit.header.class === "Message";
+    const first = this.rows.find((row) => isNew(row) && row.commit.entry?.author !== this.context.me);
+    [this.firstNew, this.unreadFrom] = [first?.commit.position ?? null, null];
+    this.divide(0, this.rows.length);
+    if (!first || this.root.hidden) return this.scrollToEnd();
+    first.shown.scrollIntoView({ block: "start" });
+    this.endPx = Number.POSITIVE_INFINITY;
+    if (this.isAtEnd) this.scrollToEnd();
+  }
+
+  append(delivered: readonly Commit[], end: bigint): void {
+    const commits = delivered.filter(({ position }) => position >= this.end);
+    if (end > this.end) this.end = end;
     const following = this.isFollowing;
     const rows = this.rowsOf(commits);
     this.list.append(...rows.map(({ shown }) => shown));
@@ -100,8 +133,10 @@ export class Timeline {
       const [before, day] = [this.rows[start + at - 1], dayOf(commit)];
       const isNewDay = !before || dayOf(before.commit) !== day;
       shown.querySelector(".day")?.remove();
-      if (isNewDay) shown.prepend(element("div", "day", day));
-      const isRun = !isNewDay && [before.shown, shown].every(({ className }) => className === "message");
+      const isFirstNew = commit.position === this.firstNew;
+      const words = [isFirstNew && "New", isNewDay && day].filter(Boolean).join(" · ");
+      if (words) shown.prepend(element("div", isFirstNew ? "day new" : "day", words));
+      const isRun = !isNewDay && !isFirstNew && [before.shown, shown].every(({ className }) => className === "message");
       shown.toggleAttribute("data-continues", isRun && continues(before.commit, commit));
     });
   }

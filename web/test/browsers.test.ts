@@ -13,6 +13,7 @@ import { reservePort } from "../../clients/typescript/test/ports.js";
 import { findBrowser } from "./browser.js";
 
 const directory = mkdtempSync(join(tmpdir(), "guildhall-front-"));
+const config = ["--config", join(directory, "guildhall.toml")] as const;
 const servers: ChildProcess[] = [];
 let cluster: Cluster;
 let url: string;
@@ -21,11 +22,10 @@ before(async () => {
   cluster = await startCluster();
   const [replica, operator, front, frontOperator, web] = await Promise.all(Array.from({ length: 5 }, reservePort));
   url = `https://127.0.0.1:${web}`;
-  const init = `--name porch --replicas 127.0.0.1:${replica} --operator-port ${operator} --registrations anyone`;
+  const init = `--name porch --replicas 127.0.0.1:${replica} --operator-port ${operator}`;
   await cluster.owner("server", "init", directory, ...init.split(" "));
   const request = "req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out chain.pem -subj /CN=127.0.0.1";
   execFileSync("openssl", request.split(" "), { cwd: directory, stdio: "pipe" });
-  const config = ["--config", join(directory, "guildhall.toml")] as const;
   appendFileSync(
     config[1],
     `web = "127.0.0.1:${await reservePort()}"
@@ -55,7 +55,7 @@ for (const [browser, variable] of [
   ["chrome", "CHROMIUM"],
   ["firefox", "FIREFOX"],
 ] as const) {
-  test(`${browser}: a join, messages both ways, a handoff, a retraction and a restart`, async (context) => {
+  test(`${browser}: a token, a join, messages, a handoff, a retraction, a restart and a second group`, async (context) => {
     const visit = async (address: string) => {
       const running = await launch({
         browser,
@@ -76,6 +76,11 @@ for (const [browser, variable] of [
     const page = await visit(`${url}/#${await cluster.found(browser)}`);
     await page.locator("#name").fill("Wren");
     await page.locator("#join-button").click();
+    await page.locator("dialog input").fill("0".repeat(32));
+    await page.keyboard.press("Enter");
+    await sees(page, "dialog", "not valid");
+    await page.locator("dialog input").fill(` ${(await cluster.owner("admin", ...config, "token", "create")).token} `);
+    await page.keyboard.press("Enter");
     await page.locator("#check-tail.passed").wait();
     await sees(page, "#me", "porch");
     assert.equal(await page.evaluate(`performance.getEntriesByType("navigation")[0].nextHopProtocol`), "h2");
@@ -98,6 +103,13 @@ for (const [browser, variable] of [
     const shown = await later.$$eval(".text", (all) => all.map(({ textContent }) => textContent));
     assert.deepEqual(shown, ["kept", "from frost", "back again"]);
     await sees(later, "header", "2 members");
+
+    await later.goto("about:blank");
+    await later.goto(`${url}/#${await cluster.found(`${browser} too`)}`);
+    await later.locator("#join-button").click();
+    await later.locator("#check-tail.passed").wait();
+    for (const text of ["one", "two", "three"]) await cluster.owner("send", browser, text);
+    await later.waitForFunction(`document.querySelector("#others .unread")?.textContent >= 3`);
     assert.deepEqual(errors, []);
   });
 }

@@ -45,7 +45,7 @@ test("a double click on Discard drops one message", async (context) => {
     await route.abort();
   });
   await page.keyboard.type("keep\ndrop\n");
-  const second = page.locator("#outbox .failed").nth(1);
+  const second = page.locator("#outbox .held").nth(1);
   await second.waitFor();
   await doubleClick(page, second.getByRole("button", { name: "Discard" }), () => second.waitFor({ state: "detached" }));
   assert.deepEqual(await page.locator("#outbox .unsent").allTextContents(), ["keep"]);

@@ -14,7 +14,7 @@ describe("after the deadline", { concurrency: true }, () => {
     await interceptWrites(page, (route) => (isFailing ? route.abort() : route.continue()));
     await page.keyboard.type("A\nB\n");
     await sleep(PAST_DEADLINE_MS);
-    assert.equal(await page.locator("#outbox .failed").count(), 2);
+    assert.equal(await page.locator("#outbox .held").count(), 2);
     isFailing = false;
     await say(page, "C");
     assert.deepEqual(await messages("Expired"), ["A", "B", "C"]);
@@ -35,7 +35,7 @@ describe("after the deadline", { concurrency: true }, () => {
     while ((await messages("Unseen")).length === 0);
     await cluster.owner("purge", "Unseen", `${(await cluster.owner("history", "Unseen")).position}`);
     await sleep(PAST_DEADLINE_MS);
-    await sees(page, "#outbox .failed");
+    await sees(page, "#outbox .held");
     isCut = false;
     await page.context().setOffline(false);
     await sees(page, ".withheld");

@@ -2,24 +2,30 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { cluster, member, messages, say, sees } from "./stage.js";
+import { cluster, member, messages, press, say, sees } from "./stage.js";
 
-test("a lost message leaves the timeline, and its author is offered to send it again", async (context) => {
+test("a lost message is sent again by itself, once, and a lost change of name is offered", async (context) => {
   const page = await member(context, "Restored");
   await say(page, "kept");
   const restore = await cluster.backUpEmber();
   await say(page, "taken");
+  await press(page, "Your account");
+  await page.getByLabel("Your name in this group").fill("Robin");
+  await press(page, "Save");
+  await sees(page, "#members", "Robin");
   await restore();
-  await sees(page, "#lost", "taken");
+  await sees(page, "#lost", "1 commit of yours: a change of name");
+  await sees(page, "#members", "Wren");
+  while ((await messages("Restored")).length < 2);
   await say(page, "later");
-  assert.deepEqual(await page.locator(".text").allTextContents(), ["kept", "later"]);
+  assert.deepEqual(await page.locator(".text").allTextContents(), ["kept", "taken", "later"]);
 
   await page.reload();
-  await page.getByRole("button", { name: "Send again" }).click();
-  await sees(page, ".text", "taken");
+  await press(page, "Send again");
+  await sees(page, "#members", "Robin");
   await page.locator("#lost").waitFor({ state: "hidden" });
   await sees(page, "#check-tail.passed");
-  assert.deepEqual(await messages("Restored"), ["kept", "later", "taken"]);
+  assert.deepEqual(await messages("Restored"), ["kept", "taken", "later"]);
   assert.equal(await page.locator("#problem").textContent(), "");
 });
 
@@ -29,7 +35,7 @@ test("the page waits out a hold, and keeps a draft through it", async (context) 
   await say(page, "taken");
   await page.getByLabel("Message").fill("half a thought");
   await restore(() => sees(page, "#check-tail", /stopped/i));
-  await sees(page, "#lost", "taken");
+  await sees(page, "#notice", "gone on from a copy");
   await sees(page, "#check-tail.passed");
   assert.equal(await page.getByLabel("Message").inputValue(), "half a thought");
 });

@@ -62,7 +62,7 @@ test("a message that has run out of time is not overtaken by the next", async (c
     await route.abort();
   });
   await page.keyboard.type("first\n");
-  await sees(page, "#outbox .failed");
+  await sees(page, "#outbox .held");
   isFailing = false;
   await say(page, "second");
   assert.deepEqual(await messages("Overtaking"), ["first", "second"]);

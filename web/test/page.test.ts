@@ -136,7 +136,7 @@ test("typing goes on while a receipt is awaited, and messages keep their order",
   assert.deepEqual(await messages("Typing"), ["ok", "don't come at 5"]);
 });
 
-test("a send that fails keeps its text and the next draft, and can be repeated", async (context) => {
+test("a send that fails keeps its text and the next draft, and is repeated unasked", async (context) => {
   const page = await newcomer(context);
   await page.clock.install();
   await join(page, await cluster.found("Failing"));
@@ -149,10 +149,9 @@ test("a send that fails keeps its text and the next draft, and can be repeated",
     await route.abort();
   });
   await page.keyboard.type("first\nsecond");
-  await sees(page, "#outbox .failed", /first.*may or may not be saved/);
+  await sees(page, "#outbox .held", /first.*No receipt has come yet/);
   assert.equal(await page.getByLabel("Message").inputValue(), "second");
   failing = false;
-  await page.getByRole("button", { name: "Send again" }).click();
   await sees(page, ".text", "first");
   await page.locator("#outbox li").waitFor({ state: "detached" });
   assert.deepEqual(await messages("Failing"), ["first"]);

@@ -15,7 +15,7 @@ test("the tail is not green while a write is unanswered, nor once it has failed"
   await page.keyboard.type("anyone there?\n");
   await sees(page, "#outbox .waiting");
   assert.equal(await page.locator("#check-tail").getAttribute("class"), "running");
-  while ((await page.locator("#outbox .failed").count()) === 0) await page.clock.runFor(1000);
+  while ((await page.locator("#outbox .held").count()) === 0) await page.clock.runFor(1000);
   assert.equal(await page.locator("#check-tail").getAttribute("class"), "running");
 });
 

@@ -3,7 +3,8 @@
 import assert from "node:assert/strict";
 import { after, before, type TestContext } from "node:test";
 import type { Browser, BrowserContextOptions, Page, Route } from "playwright-core";
-import { decodeMessage } from "../../clients/typescript/src/wire/bcs.js";
+import { decodeMessage, encode } from "../../clients/typescript/src/wire/bcs.js";
+import { Frame, type Problem } from "../../clients/typescript/src/wire/frames.js";
 import { Request } from "../../clients/typescript/src/wire/requests.js";
 import { type Cluster, startCluster } from "../../clients/typescript/test/cluster.js";
 import { launch } from "./browser.js";
@@ -23,13 +24,13 @@ after(async () => {
 
 /** A page in a browser that has never been here. The test fails if the page throws or opens a dialog. */
 export async function newcomer(context: TestContext, options?: BrowserContextOptions): Promise<Page> {
-  const page = await browser.newPage(options);
+  const page = await (await browser.newContext(options)).newPage();
   page.setDefaultTimeout(60_000);
   const surprises: string[] = [];
   page.on("pageerror", (error) => surprises.push(error.message));
   page.on("dialog", (dialog) => surprises.push(dialog.message()));
   context.after(async () => {
-    await page.close();
+    await page.context().close();
     assert.deepEqual(surprises, []);
   });
   return page;
@@ -60,6 +61,14 @@ export function sees(page: Page, selector: string, hasText: string | RegExp = ""
 /** The texts of a stream's messages, as its owner reads them. */
 export async function messages(place: string): Promise<string[]> {
   return (await cluster.lines("owner", "history", place)).flatMap(({ text }) => text ?? []);
+}
+
+/** A server's whole answer, if that is `value`. */
+export function problemBody(value: Problem): Buffer {
+  const frame = encode(Frame, { kind: "Problem", value });
+  const body = Buffer.concat([Buffer.alloc(4), frame]);
+  body.writeUInt32LE(frame.length);
+  return body;
 }
 
 /** Holds each `Submit` back until `handle` lets it go on, whether it goes through the home or direct. */

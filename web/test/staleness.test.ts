@@ -4,27 +4,32 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { readSaved, writeSaved } from "../../clients/typescript/src/client/saved.js";
-import { decodeMessage, encode } from "../../clients/typescript/src/wire/bcs.js";
-import { Frame } from "../../clients/typescript/src/wire/frames.js";
+import { decodeMessage } from "../../clients/typescript/src/wire/bcs.js";
 import { Request } from "../../clients/typescript/src/wire/requests.js";
-import { cluster, enterCircle, holdTails, member, messages, sees } from "./stage.js";
+import { cluster, enterCircle, holdTails, member, messages, problemBody, sees } from "./stage.js";
+
+/** Reads the group's saved state, or replaces it by `text`. */
+function access(page: Page, text?: string): Promise<string> {
+  return page.evaluate(`new Promise((resolve) => {
+    indexedDB.open("guildhall").onsuccess = ({ target }) => {
+      const [id, store] = [location.hash.slice(1), target.result.transaction("groups", "readwrite").objectStore("groups")];
+      ${text ? `store.put("${text}", id);` : ""}
+      store.get(id).onsuccess = ({ target }) => resolve(target.result);
+    };
+  })`);
+}
 
 async function stored(page: Page) {
-  const [name, text] = await page.evaluate(
-    () => Object.entries(localStorage).find(([it]) => it.includes("group")) ?? [],
-  );
-  const kept = JSON.parse(text);
-  return { name, kept, saved: readSaved(kept.saved) };
+  return { saved: readSaved(await access(page)) };
 }
 
 /** Stores a head far beyond the group's, as another tab might. */
 async function storeLaterHead(page: Page): Promise<string> {
-  const [{ name, kept, saved }, id] = [await stored(page), "ab".repeat(32)];
+  const [{ saved }, id] = [await stored(page), "ab".repeat(32)];
   const heads = saved.heads.map((head) => ({ ...head, position: 1000n, id }));
-  const text = JSON.stringify({ ...kept, saved: writeSaved({ ...saved, heads }) });
-  await page.evaluate(([name = "", text = ""]) => localStorage.setItem(name, text), [name, text]);
-  await cluster.owner("send", kept.id, "news");
-  await page.waitForFunction(([name = "", text]) => localStorage.getItem(name) !== text, [name, text]);
+  const text = await access(page, writeSaved({ ...saved, heads }));
+  await cluster.owner("send", saved.group, "news");
+  while ((await access(page)) === text) await page.waitForTimeout(50);
   return id;
 }
 
@@ -34,8 +39,8 @@ test("a message in another stream costs no layout, no new list and no save of it
   await sees(page, "#check-tail.passed");
   await page.evaluate(`{
     window.costs = { saves: 0, layouts: 0, lists: 0 };
-    const setItem = Storage.prototype.setItem;
-    Storage.prototype.setItem = function (...call) { costs.saves++; setItem.apply(this, call); };
+    const put = IDBObjectStore.prototype.put;
+    IDBObjectStore.prototype.put = function (...call) { costs.saves++; return put.apply(this, call); };
     Object.defineProperty(document.querySelector(".timeline[hidden]"), "scrollHeight", { get: () => 0 * costs.layouts++ });
     new MutationObserver(() => costs.lists++).observe(document.querySelector("#streams"), { childList: true });
   }`);
@@ -87,9 +92,7 @@ test("a server that has lost verified commits is named as that, and is sent no m
 
 test("an open page registers again at a home that has lost its account", async (context) => {
   const page = await member(context, "Forgotten");
-  const frame = encode(Frame, { kind: "Problem", value: { kind: "NotRegistered" } });
-  const body = Buffer.concat([Buffer.alloc(4), frame]);
-  body.writeUInt32LE(frame.length);
+  const body = problemBody({ kind: "NotRegistered" });
   let isLost = true;
   await page.route("**/v1/client", (route) => {
     // As if the authority had no web address.
@@ -102,4 +105,22 @@ test("an open page registers again at a home that has lost its account", async (
   await cluster.owner("send", "Forgotten", "afterwards");
   await sees(page, ".text", "afterwards");
   assert.equal(isLost, false);
+});
+
+test("the state that an earlier release kept in localStorage is moved, and its heads still bind", async (context) => {
+  const page = await member(context, "Upgraded");
+  const [{ saved }, bookmark] = [await stored(page), page.url()];
+  const keepAsBefore = async (text: string) => {
+    await page.goto(new URL("icon.svg", bookmark).href);
+    const listed = JSON.stringify(JSON.stringify({ id: saved.group, name: "Upgraded", saved: text }));
+    await page.evaluate(`localStorage.setItem("guildhall.group.${saved.group}", ${listed}),
+      new Promise((resolve) => { indexedDB.deleteDatabase("guildhall").onsuccess = () => resolve(); })`);
+    await page.goto(bookmark);
+  };
+  await keepAsBefore(writeSaved(saved));
+  await sees(page, "#check-tail.passed");
+  assert.equal((await stored(page)).saved.group, saved.group);
+  assert.doesNotMatch(await page.evaluate(`localStorage.getItem("guildhall.group.${saved.group}")`), /saved/);
+  await keepAsBefore(writeSaved({ ...saved, heads: saved.heads.map((head) => ({ ...head, position: 1000n })) }));
+  await sees(page, "#problem", "Rollback");
 });

@@ -1,0 +1,143 @@
+// The library's outbox on screen. Each item stays in view until the tail shows it or the user drops it.
+
+import { type Commit, type Content, type Hash, hash, NotMember, type Outbox, type Outgoing, Refused } from "guildhall";
+import { button, byId, element, quoted } from "./dom.js";
+import { explain, explainWait, showProblem } from "./problems.js";
+import type { Timeline } from "./timeline.js";
+
+export interface Screen {
+  /** Undefined if the user is not in it. */
+  stream(id: Hash): { readonly name: string; readonly timeline: Timeline } | undefined;
+  /** What some item still waits for, if anything: its receipt, or the tail that is to bring it. */
+  setAwaited(awaited: "receipt" | "tail" | null): void;
+}
+
+interface Row {
+  readonly shown: HTMLElement;
+  /** The outbox forgets this once it is sent, and the screen the name once the user is out. */
+  readonly content: Content | null;
+  readonly streamName: string;
+  status: string;
+}
+
+export class Pending {
+  private readonly rows = new Map<string, Row>();
+  /** The waiting items that the tail has shown, whether or not their receipts come, and even if they are purged. */
+  private readonly seen = new Set<string>();
+  /** Until the first screens are in, it is not known what they show. */
+  private isStarted = false;
+
+  constructor(
+    private readonly outbox: Outbox,
+    private readonly screen: Screen,
+  ) {
+    outbox.onChange(() => this.draw());
+  }
+
+  start(): void {
+    this.isStarted = true;
+    this.draw();
+  }
+
+  send(stream: Hash, text: string): void {
+    this.added(this.outbox.addText(crypto.randomUUID(), stream, text));
+  }
+
+  retract({ stream, position, entry }: Commit): void {
+    const subject = `retract ${stream} ${position} `;
+    if (!entry || [...this.rows.keys()].some((id) => id.startsWith(subject))) return;
+    const content = { kind: "Retract", position, salt_hash: hash.salt(entry.salt) } as const;
+    this.added(this.outbox.add(subject + crypto.randomUUID(), stream, content));
+  }
+
+  /** Takes the commits that have just come on screen, if any, after the screen has changed. */
+  saw(commits: readonly Commit[]): void {
+    if (this.isStarted && this.rows.size === 0) return;
+    const authors = new Set(commits.map(({ header }) => header.author));
+    for (const { id, status, authorHash } of this.outbox.items())
+      if (status === "Waiting" && authors.has(authorHash)) this.seen.add(id);
+    this.draw();
+  }
+
+  private added(stored: Promise<void>): void {
+    stored.catch(showProblem);
+    this.start();
+    byId("outbox").lastElementChild?.scrollIntoView({ block: "nearest" });
+  }
+
+  private draw(): void {
+    if (!this.isStarted) return;
+    const listed = new Map(this.outbox.items().flatMap((item) => (this.isListed(item) ? [[item.id, item]] : [])));
+    for (const [id, { shown, content }] of this.rows) {
+      if (listed.has(id)) continue;
+      shown.remove();
+      this.rows.delete(id);
+      const sent = content?.kind === "Message" && this.outbox.get(id);
+      if (sent) this.screen.stream(sent.stream)?.timeline.scrollToEnd();
+    }
+    for (const item of listed.values()) this.drawRow(item);
+    const has = (status: Outgoing["status"]) =>
+      [...listed.values()].some((item) => item.status === status && this.isReadable(item));
+    this.screen.setAwaited(has("Sent") ? "tail" : has("Waiting") ? "receipt" : null);
+  }
+
+  private isListed(item: Outgoing): boolean {
+    const { id, stream, position } = item;
+    if (position === null) return !this.seen.has(id);
+    this.seen.delete(id);
+    return (
+      this.rows.has(id) && (!this.isReadable(item) || position >= (this.screen.stream(stream)?.timeline.end ?? 0n))
+    );
+  }
+
+  private isReadable({ stream, position }: Outgoing): boolean {
+    const floor = this.screen.stream(stream)?.timeline.member.floor;
+    return floor !== undefined && (position ?? floor) >= floor;
+  }
+
+  private drawRow(item: Outgoing): void {
+    const row = this.rows.get(item.id) ?? this.addRow(item);
+    const [state, before, after] = this.describe(item);
+    // Redrawing would take the buttons away from under a click.
+    if (row.status === state + after) return;
+    const act = (label: string, action: () => Promise<void>) =>
+      button("link", () => action().catch(showProblem), label);
+    const mayRetry = state === "held" || (state === "failed" && item.content);
+    const status = element("small", "", before, quoted(row.streamName), after);
+    if (mayRetry) status.append(act("Send again", () => this.outbox.retry(item.id)));
+    if (state !== "waiting" && state !== "saved")
+      status.append(act(mayRetry ? "Discard" : "Dismiss", () => this.outbox.discard(item.id)));
+    [row.status, row.shown.className] = [state + after, state];
+    row.shown.lastElementChild?.replaceWith(status);
+  }
+
+  private addRow({ id, stream, content }: Outgoing): Row {
+    const place = this.screen.stream(stream);
+    const words =
+      content?.kind === "Retract"
+        ? ["Retract: ", quoted(place?.timeline.textAt(content.position)?.slice(0, 80) ?? `#${content.position}`)]
+        : [quoted(content?.kind === "Message" ? new TextDecoder().decode(content.body) : "")];
+    const shown = element("li", "", element("p", "unsent", ...words), element("small", ""));
+    const row = { shown, content, streamName: place?.name ?? "a circle that you are no longer in", status: "" };
+    this.rows.set(id, row);
+    byId("outbox").append(shown);
+    return row;
+  }
+
+  /** Its state, and the words before and after its stream's name. */
+  private describe(item: Outgoing): readonly [string, string, string] {
+    const [{ status, failure }, { problem }] = [item, this.outbox];
+    if (failure) return ["failed", "To ", `: ${explainFailure(failure)}`];
+    if (status === "Waiting")
+      return problem ? ["held", "To ", `: ${explainWait(problem)}`] : ["waiting", "Sending to ", ""];
+    return this.isReadable(item)
+      ? ["saved", "Saved in ", ""]
+      : ["unreadable", "Saved in ", ", where you can no longer read it."];
+  }
+}
+
+function explainFailure(failure: NonNullable<Outgoing["failure"]>): string {
+  if (failure === "Unknown") return "It may have been saved before you were removed.";
+  if (failure === "Lost") return "The server has lost a message of yours, which this browser no longer has.";
+  return explain(failure === "NotMember" ? new NotMember() : new Refused(failure));
+}

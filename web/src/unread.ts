@@ -1,0 +1,80 @@
+// The user's groups with what is unread in each, by the library's inbox. That holds a tail for each group, so it runs
+// only while the page is in view.
+
+import type { Client, Commit, Group, Hash, Inbox } from "guildhall";
+import { badge, element, quoted } from "./dom.js";
+import { KeptGroup, loadGroups } from "./storage.js";
+
+/** Other groups that are counted. A connection carries only so many calls. */
+const COUNTED_MAX = 20;
+
+/** The group on screen, whose streams are counted one by one. */
+export interface Shown {
+  readonly group: Group;
+  setUnread(stream: Hash, count: number): void;
+}
+
+export class Unread {
+  private static current: Unread | undefined;
+  private readonly closed = new AbortController();
+  private readonly links = new Map<Hash, HTMLElement>();
+  private groups: readonly Group[] = [];
+  private inbox: Inbox | undefined;
+
+  /** Fills `list` with all groups but the one that is `shown`. It takes the place of any earlier list. */
+  constructor(
+    private readonly client: Client,
+    private readonly homeUrl: string,
+    list: HTMLElement,
+    private readonly shown?: Shown,
+  ) {
+    Unread.current?.closed.abort();
+    Unread.current?.inbox?.close();
+    Unread.current = this;
+    for (const { id, name } of loadGroups().filter(({ id, end }) => !end && id !== shown?.group.id)) {
+      const link = element("a", "", element("span", "unseen", "Return to "), quoted(name));
+      this.links.set(id, Object.assign(link, { href: `#${id}` }));
+    }
+    list.replaceChildren(...[...this.links.values()].map((link) => element("li", "", link)));
+  }
+
+  /** Opening the other groups also sends what waits in their outboxes. */
+  async start(): Promise<void> {
+    const opened = await Promise.allSettled([...this.links.keys()].map((id) => KeptGroup.open(this.client, id)));
+    const others = opened.flatMap((it) => (it.status === "fulfilled" ? [it.value.keep()] : []));
+    this.groups = [...(this.shown ? [this.shown.group] : []), ...others.slice(0, this.isMultiplexed ? COUNTED_MAX : 0)];
+    const { signal } = this.closed;
+    addEventListener("online", () => this.restart(), { signal });
+    document.addEventListener("visibilitychange", () => this.restart(), { signal });
+    if (!signal.aborted) void this.restart();
+  }
+
+  markRead(commit: Commit): void {
+    if (this.shown) this.inbox?.markRead(this.shown.group.id, commit);
+  }
+
+  /** Over HTTP/1.1 each tail takes one of the six connections that all tabs share. */
+  private get isMultiplexed(): boolean {
+    const calls = performance.getEntries() as PerformanceResourceTiming[];
+    const isOld = calls.some(
+      ({ name, nextHopProtocol }) => name.startsWith(this.homeUrl) && nextHopProtocol === "http/1.1",
+    );
+    return this.homeUrl.startsWith("https:") && !isOld;
+  }
+
+  private async restart(): Promise<void> {
+    // The markers are stored first, and the next inbox tells the home.
+    this.inbox?.sync().catch(() => {});
+    this.inbox?.close();
+    this.inbox = document.hidden || this.groups.length === 0 ? undefined : this.client.inbox(this.groups);
+    const [ofStream, ofGroup] = [new Map<Hash, number>(), new Map<Hash, number>()];
+    for await (const { group, stream, count } of this.inbox ?? []) {
+      const total = (ofGroup.get(group) ?? 0) - (ofStream.get(stream) ?? 0) + (count ?? 0);
+      ofGroup.set(group, total);
+      ofStream.set(stream, count ?? 0);
+      const link = this.links.get(group);
+      if (link) badge(link, total);
+      else this.shown?.setUnread(stream, count ?? 0);
+    }
+  }
+}
