@@ -23,7 +23,9 @@ try {
   await page.getByRole("button", { name: "Join" }).click();
   await page.locator("#check-tail.passed").waitFor();
 
+  await page.locator("#reminder .close").click();
   await as("ada", "send", GROUP, "Welcome, Wren! The lanterns go up at dusk.");
+  await as("ada", "send", GROUP, "Bring something warm. It gets cold by the river.");
   const { position } = await as("mei", "send", GROUP, "Sent to the wrong group.");
   await as("mei", "retract", GROUP, String(position));
   await owner("send", GROUP, "I am moving us to a new server. Keep talking.");

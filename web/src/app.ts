@@ -8,7 +8,7 @@ import { Hall } from "./hall.js";
 import { Account, type Home } from "./keyring.js";
 import { Keys } from "./keys.js";
 import { showMe } from "./me.js";
-import { clearProblem, showProblem } from "./problems.js";
+import { clearProblem, needsToken, showProblem } from "./problems.js";
 import { outlast } from "./retry.js";
 import { askToKeep, KeptGroup, loadGroup, loadGroups, loadName, saveName } from "./storage.js";
 import { Unread } from "./unread.js";

@@ -78,7 +78,7 @@ export class Hall {
       checks,
       people: this.people,
       serverOf: (tenure) => group.chain?.tenures[tenure]?.server,
-      retract: (commit) => this.retract(commit),
+      retract: (commit) => this.pending.retract(commit),
     };
     this.composer = new Composer(group.id, (stream, text) => this.send(stream, text));
     this.liveness = new Liveness(checks, () => account.register(client));
@@ -330,6 +330,6 @@ export class Hall {
     const stream = this.streams.get(id);
     if (!stream) throw new Refused("NoAccess");
     this.liveness.checkHistory();
-    this.outbox.add(id, stream.state.settings.name, text);
+    this.pending.send(id, text);
   }
 }

@@ -60,7 +60,7 @@ export class Timeline {
 
   textAt(position: bigint): string | null {
     const row = this.rows.find(({ commit, shown }) => commit.position === position && shown.className === "message");
-    return row ? textOf(row.commit) : null;
+    return (row && textOf(row.commit)?.text) ?? null;
   }
 
   /** Shows the newest screen ahead of a long gap, unless the reader has scrolled up. The rest can be loaded as older. */

@@ -79,7 +79,7 @@ for (const [browser, variable] of [
     await page.locator("dialog input").fill("0".repeat(32));
     await page.keyboard.press("Enter");
     await sees(page, "dialog", "not valid");
-    await page.locator("dialog input").fill(` ${(await cluster.owner("admin", ...config, "token", "create")).token} `);
+    await page.locator("dialog input").fill(` ${(await cluster.owner("admin", "token", "create", ...config)).token} `);
     await page.keyboard.press("Enter");
     await page.locator("#check-tail.passed").wait();
     await sees(page, "#me", "porch");
