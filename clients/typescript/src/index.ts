@@ -1,4 +1,5 @@
 export { Client, type Options, type Recovered, type Untold } from "./client/client.js";
+export type { Diagnosis, SourceReport } from "./client/diagnose.js";
 export {
   Blocked,
   Declined,

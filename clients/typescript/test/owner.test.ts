@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { readSaved, writeSaved } from "../src/client/saved.js";
 import { Client, type Group, type Hint, Keyring, type Options, parseHint } from "../src/index.js";
 import { type Cluster, frozen, startCluster } from "./cluster.js";
 import { pinned } from "./resident.js";
@@ -64,6 +65,34 @@ test("a group is handed off, renewed and passed to a new owner", { timeout: 120_
   await group.passOwnership(group.id, heir.keyring.public);
   await assert.rejects(group.moveTo(ember), { refusal: "NotAllowed" });
   assert.equal((await inherited.moveDespiteLoss(ember)).server, ember.server);
+});
+
+test("a target takes no copy that lacks a head of the owner's, unless she accepts the loss", {
+  timeout: 120_000,
+}, async () => {
+  const { client, group } = await founded();
+  await group.snapshot();
+  const saved = readSaved(group.save());
+  const heads = saved.heads.map((head) => ({ ...head, position: 1000n, id: "ab".repeat(32) }));
+  const misled = client.restore(writeSaved({ ...saved, heads }));
+  await assert.rejects(misled.moveTo(frost), { outcome: { kind: "CopyFailed" } });
+  assert.equal((await misled.moveDespiteLoss(frost)).server, frost.server);
+});
+
+test("a diagnosis says what each source of an old link knows", { timeout: 120_000 }, async () => {
+  const { group } = await founded();
+  const link = await group.invite();
+  await group.moveTo(frost);
+  await frozen([cluster.hearthProcess], async () => {
+    const { sources, chain, authority } = await new Client({ key: Keyring.generate(), transport: pinned }).diagnose(
+      link,
+    );
+    assert.deepEqual(
+      sources.map(({ tenure }) => (tenure instanceof Error ? tenure.name : tenure.number)),
+      [1, "Unreachable"],
+    );
+    assert.deepEqual([chain?.current.server, typeof authority], [frost.server, "number"]);
+  });
 });
 
 test("a handoff outlasts the client's time limit", { timeout: 120_000 }, async () => {

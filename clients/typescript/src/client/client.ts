@@ -9,6 +9,7 @@ import type { Note } from "../wire/keys.js";
 import type { Charter, Hint } from "../wire/records.js";
 import type { Request } from "../wire/requests.js";
 import type { Hash, Key, Policy, Signed } from "../wire/state.js";
+import { type Diagnosis, diagnose } from "./diagnose.js";
 import type { User } from "./directory.js";
 import { Dispatcher } from "./dispatcher.js";
 import { Blocked, OutcomeUnknown } from "./errors.js";
@@ -226,6 +227,11 @@ export class Client {
     const link = parseLink(pasted);
     const group = this.invited(link);
     return { group, session: await group.join(link, view) };
+  }
+
+  /** Asks every source of a pasted link on its own, and then the authority. It joins nothing. */
+  async diagnose(pasted: string): Promise<Diagnosis> {
+    return diagnose(this.user, parseLink(pasted));
   }
 
   /** The group of a link, with no request yet. */

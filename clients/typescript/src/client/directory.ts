@@ -234,7 +234,7 @@ export class Directory {
   }
 
   /** Gives why the source failed, if it did. */
-  private async askOnce(link: Link): Promise<readonly Error[]> {
+  async askOnce(link: Link): Promise<readonly Error[]> {
     const limitMs = Math.min(SOURCE_LIMIT_MS, this.user.timeLimitMs);
     const { errors } = await runErrand(({ signal }) => this.ask(link, { signal }), limitMs, never(), link);
     if (link !== this.user.home && link.server !== this.chain?.current.server) link.disconnect();
