@@ -11,9 +11,10 @@ import { showMe } from "./me.js";
 import { clearProblem, needsToken, showProblem } from "./problems.js";
 import { outlast } from "./retry.js";
 import { askToKeep, KeptGroup, loadGroup, loadGroups, loadName, saveName } from "./storage.js";
+import { SCREEN_MESSAGES } from "./timeline.js";
 import { Unread } from "./unread.js";
 
-const VIEW = { mode: "Messages", newestFirst: true } as const;
+const VIEW = { mode: "Messages", screen: SCREEN_MESSAGES, newestFirst: true } as const;
 const checks = new Checks();
 
 /** Whoever serves the page names the home. A server names itself. */

@@ -34,6 +34,8 @@ export function explain(error: unknown): string {
   const says = (kind: string) => isSaid(error, kind);
   if (says("Full")) return "Your home says that the group's server is full. Ask its operator for more room.";
   if (says("Stopped")) return "Your home says that the group is stopped. Ask the operator of its server.";
+  if (error instanceof Declined && error.problem.kind === "BadToken")
+    return "That token is not valid. It may have expired, or be used up.";
   if (needsToken(error))
     return `This server does not let you register. Ask its operator for a token, or to allow your key: ${loadKey().public}`;
   const lie = lieIn(error);

@@ -7,6 +7,7 @@ import { commitRow, continues, dayOf, type RowContext, withheldRow } from "./row
 
 /** While the reader follows the newest, older rows are dropped. They can be loaded again. */
 const ROWS_MAX = 1000;
+export const SCREEN_MESSAGES = 50;
 /** A reader who is this near the end is at it. */
 const SLACK_PX = 80;
 
@@ -66,7 +67,8 @@ export class Timeline {
   /** Shows the newest screen ahead of a long gap, unless the reader has scrolled up. The rest can be loaded as older. */
   jumpTo(commits: readonly Commit[]): void {
     const [first, last] = [commits[0], commits.at(-1)];
-    if (!first || !last || !this.isFollowing || this.purgesWhileLoading) return;
+    // Less than a screen is the whole gap, which follows at once.
+    if (!first || !last || commits.length < SCREEN_MESSAGES || !this.isFollowing || this.purgesWhileLoading) return;
     if (first.position > this.end) for (const { shown } of this.rows.splice(0)) shown.remove();
     this.append(commits, last.position + 1n);
   }
