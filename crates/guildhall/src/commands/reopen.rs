@@ -51,6 +51,8 @@ impl Reopen {
             _ => output.warn(format_args!("reopened {reopened} of {}; {UNDONE}", groups.len())),
         }
         let Some((step, _)) = steps.into_iter().max_by_key(|(_, count)| *count) else {
+            // A replica catches up before it looks for held groups, so none shows one after this.
+            self.recipient.tell_each(reopen)?.for_each(drop);
             return Ok(());
         };
         let (left, kind): (usize, _) =

@@ -160,15 +160,25 @@ impl Recipient {
         next: &str,
         tell: impl Fn(SocketAddr, &SecretKey) -> Result<T, String>,
     ) -> Outcome<(usize, T)> {
-        let config = Config::load(&self.config)?;
-        let (key, mut reasons) = (files::read_key(&config.key_file())?, Vec::new());
-        for replica in chosen_replicas(&config, self.replica)? {
-            match tell(operator_port(&config, replica)?, &key) {
+        let mut reasons = Vec::new();
+        for (replica, answer) in self.tell_each(tell)? {
+            match answer? {
                 Ok(answer) => return Ok((replica, answer)),
                 Err(reason) => reasons.push(format!("replica {replica}: {reason}")),
             }
         }
         Err(Failure::new(Kind::Refused, format!("{refused}: {}", reasons.join("; "))).next(next))
+    }
+
+    /// Each replica's answer, asked for only when the last has been taken.
+    pub(super) fn tell_each<T>(
+        &self,
+        tell: impl Fn(SocketAddr, &SecretKey) -> T,
+    ) -> Outcome<impl Iterator<Item = (usize, Outcome<T>)>> {
+        let config = Config::load(&self.config)?;
+        let key = files::read_key(&config.key_file())?;
+        let replicas = Vec::from_iter(chosen_replicas(&config, self.replica)?).into_iter();
+        Ok(replicas.map(move |it| (it, operator_port(&config, it).map(|port| tell(port, &key)))))
     }
 }
 
