@@ -20,8 +20,6 @@ use guildhall_trunk::{Down, Held, HeldStream, Thin};
 use crate::LocalTenure;
 use crate::access::Grant;
 
-/// From this many pages in progress, which is more than one reader may have, they wait for a beat.
-const CROWD_PAGES: usize = 24;
 /// A snapshot's page of a gap stops short at this size. Snapshots take the live lane, where later
 /// answers wait behind them, so the rest is left to reads, which take another. A first screen is not
 /// cut so short, since its reader waits for all of it.
@@ -190,11 +188,6 @@ impl LocalTenure {
         let own = Load::Pages(Reader { user, relay });
         let share = admission.admit(vec![own])?;
 
-        if admission.in_flight(Load::History) + admission.in_flight(Load::HomesHistory)
-            >= CROWD_PAGES
-        {
-            self.shard().state.page_beat().await;
-        }
         let cut = self.current().await?;
         self.check_reader(&cut, &ask.value)?;
         let grant = |stream| {

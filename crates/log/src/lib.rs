@@ -23,6 +23,7 @@
 
 mod answers;
 mod applier;
+mod beat;
 mod clocks;
 mod config;
 mod delays;

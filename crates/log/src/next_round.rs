@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, sleep_until};
 
+use crate::beat::Beat;
 use crate::entry::CommandBatch;
 
 /// A batch, and whom to tell once it is committed.
@@ -27,14 +27,12 @@ impl NextRound {
         committed.await.ok()
     }
 
-    /// Waits until there are any, and it is `due`.
-    pub async fn take_at(&self, due: Instant) -> Vec<Waiting> {
+    /// Waits until there are any, and for the `beat`.
+    pub async fn take_on(&self, beat: &Beat) -> Vec<Waiting> {
         while self.waiting.lock().is_empty() {
             self.arrived.notified().await;
         }
-        if due > Instant::now() {
-            sleep_until(due).await;
-        }
+        beat.until_due().await;
         std::mem::take(&mut self.waiting.lock())
     }
 }

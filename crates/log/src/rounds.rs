@@ -1,33 +1,27 @@
 //! The leader's side of a proposal: batches from all three replicas share a round.
 //!
-//! A round costs three syncs, ten messages and three new views, whatever it carries. So while callers
-//! compete, rounds keep to a beat. A caller who is alone never waits for it.
+//! A round costs three syncs, ten messages and three new views, so rounds keep to a [`Beat`].
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use openraft::ReadPolicy;
 use tokio::sync::oneshot;
-use tokio::time::Instant;
 
+use crate::beat::Beat;
 use crate::entry::{CommandBatch, Stamped};
 use crate::next_round::Waiting;
 use crate::replica::Replica;
 
-const BEAT: Duration = Duration::from_millis(3);
-/// After a quiet time, so many rounds may come early.
-const BURST: u32 = 8;
-
 pub async fn run(replica: Arc<Replica>) {
-    let (mut rounds, mut due, mut last_origin) = (FuturesUnordered::new(), Instant::now(), None);
+    let (mut rounds, mut beat, mut last_origin) = (FuturesUnordered::new(), Beat::new(), None);
     loop {
         let mut waiting = tokio::select! {
             biased;
             Some(()) = rounds.next() => continue,
-            waiting = replica.next_round.take_at(due) => waiting,
+            waiting = replica.next_round.take_on(&beat) => waiting,
         };
         waiting.retain(|(_, sender)| !sender.is_closed());
         let commands: usize = waiting.iter().map(|(batch, _)| batch.commands.len()).sum();
@@ -35,7 +29,7 @@ pub async fn run(replica: Arc<Replica>) {
         let origin = waiting.first().map(|(batch, _)| batch.origin);
         let is_another = std::mem::replace(&mut last_origin, origin) != origin;
         if commands > 1 || is_another && !rounds.is_empty() {
-            due += due.elapsed().saturating_sub(BURST * BEAT) + BEAT;
+            beat.count(commands);
         }
         rounds.push(round(&replica, waiting));
     }

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use guildhall_host::Host;
 use guildhall_machine::footprint::Footprint;
@@ -13,15 +12,12 @@ use guildhall_protocol::{Hint, Salt};
 use guildhall_tail::{Fanout, Hub, Hubs, Wakes};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep_until};
 
 use crate::Config;
 use crate::checkpoints::Checkpoints;
 use crate::cuts::Cuts;
 use crate::disk::{Calls, Chores, Usage};
 use crate::peer::Digests;
-
-const PAGE_BEAT: Duration = Duration::from_millis(10);
 
 /// The blocks of copies that wait for a checkpoint may take this part of the memory, in all logs.
 const UNSAVED_DIVISOR: u64 = 16;
@@ -71,7 +67,6 @@ pub struct ShardState {
     /// Damaged values of which no fellow gave a copy when they were last asked.
     pub uncopied_values: AtomicUsize,
     are_reads_given_up: watch::Sender<bool>,
-    next_page_beat: Mutex<Instant>,
     /// Drawn with the first salt.
     process: OnceLock<Process>,
 }
@@ -107,7 +102,6 @@ impl ShardState {
             is_unmended: AtomicBool::new(false),
             uncopied_values: AtomicUsize::new(0),
             are_reads_given_up: watch::Sender::new(false),
-            next_page_beat: Mutex::new(Instant::now()),
         }
     }
 
@@ -173,19 +167,6 @@ impl ShardState {
         for id in changes.homes {
             self.untold.lock().take_if(|leader| leader.send(id).is_err());
         }
-    }
-
-    /// Gathers a crowd's pages, so that they share few quorum rounds. Those are the one part of a
-    /// page that live threads pay for.
-    pub async fn page_beat(&self) {
-        let beat = {
-            let (mut next, now) = (self.next_page_beat.lock(), Instant::now());
-            if *next <= now {
-                *next = now + PAGE_BEAT;
-            }
-            *next
-        };
-        sleep_until(beat).await;
     }
 
     /// For a store whose disk calls are noted in `disk_calls`.

@@ -1,4 +1,4 @@
-//! Writers who compete share rounds, and one who is alone waits for none.
+//! Callers who compete share rounds, and one who is alone waits for none.
 
 use futures::future::join_all;
 use guildhall_testhost::run;
@@ -40,5 +40,30 @@ fn writers_at_all_three_replicas_share_the_leaders_writes_to_disk() {
         };
         let (apart, together) = (changes(10).await, changes(1).await);
         assert!(5 * together < 2 * apart, "{together} of {apart}");
+    });
+}
+
+#[test]
+fn a_lone_reader_waits_for_no_beat_and_a_crowd_shares_few_rounds() {
+    run(async {
+        let cluster = &Cluster::running(1).await;
+        cluster.world.set_delay(ms(1), ms(1));
+        for replica in cluster.replicas() {
+            sleep(ms(100)).await;
+            let began = Instant::now();
+            for _ in 0..100 {
+                cluster.log(replica).confirm().await.unwrap();
+            }
+            assert_eq!(began.elapsed(), ms(200), "replica {replica}");
+            let read = |number: u64| async move {
+                sleep(ms(number / 2)).await;
+                let began = Instant::now();
+                cluster.log(replica).confirm().await.unwrap();
+                assert!(began.elapsed() < ms(10));
+                Instant::now()
+            };
+            let rounds = std::collections::BTreeSet::from_iter(join_all((0..1200).map(read)).await);
+            assert!(rounds.len() < 160, "{} rounds in 600 ms", rounds.len());
+        }
     });
 }
