@@ -170,18 +170,20 @@ fn large_snapshots_that_nobody_reads_are_capped_and_hold_up_no_small_one() {
         for reader in &readers[1..12] {
             hoard(reader).await;
         }
-        assert!(is_busy(&wire.call(at, &large(&readers[12])).await));
+        let mut shortened = Vec::new();
+        for _ in 0..30 {
+            shortened.push(wire.begin(at, &large(&readers[12])).await);
+        }
+        let answer = wire.call(at, &large(&readers[12])).await;
+        assert!(!is_busy(&answer) && answer.to_bytes().len() < 128 << 10);
+        assert!(scene.first.fired("snapshot_bytes") > 0);
         assert!(!is_busy(&wire.call(at, &wire.ask(&readers[0].key, open(Vec::new(), None))).await));
 
-        // A join that is refused for its snapshot's size goes through when there is room again.
-        let (joiner, refused) = (scene.user(), scene.first.fired("snapshot_bytes"));
+        let joiner = scene.user();
         (1..3)
             .for_each(|it| scene.world.cut(joiner.node.address(), scene.first.node(it).address()));
-        tokio::join!(scene.join(&joiner), async {
-            within(seconds(10), "a refusal", || scene.first.fired("snapshot_bytes") > refused)
-                .await;
-            drop(unread);
-        });
+        scene.join(&joiner).await;
+        drop(unread);
     });
 }
 
