@@ -20,7 +20,7 @@ use crate::ring::Ring;
 use crate::stretch::{Audience, Stretch};
 use crate::waiters::Waiters;
 
-/// A signed head costs a trunk as much as fifteen ids, so joins gather for this long, or until there
+/// A signed head costs a trunk as much as seven ids, so joins gather for this long, or until there
 /// are so many. More at once, to every home, would queue on the authority's link.
 pub(crate) const TRUNK_HOLD: Duration = Duration::from_millis(1500);
 const TRUNK_HELD_MAX: u64 = 128;

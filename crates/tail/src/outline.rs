@@ -58,17 +58,18 @@ impl Outline {
                     outline.push(&mut peaks, position, tip.previous().into());
                 }
             } else {
-                let skipped @ Skipped { header, roots, .. } = skipped.next()?;
+                let skipped = skipped.next()?;
                 for (position, id) in (tip.size()..).zip(skipped.ids()) {
                     outline.push(&mut peaks, position, id);
                 }
+                let subtrees = outline.cover(tip.size()..skipped.position);
+                let tree = tip.tree().clone().filled(skipped.position, &subtrees)?;
+                let (header, roots) = skipped.last(tip, tree.root());
                 // Its readers would take a skip over anything that they are due for this relay's lie.
-                let is_light = (header.stream, header.messages, roots.settings)
-                    == (tip.stream(), tip.counts().0, tip.roots().settings);
-                let subtrees = outline.cover(tip.size()..header.position);
-                let tree = tip.tree().clone().filled(header.position, &subtrees);
-                *tip = Tip::after(tip.group(), header, tree.filter(|_| is_light)?, *roots).ok()?;
-                last = Some(*header);
+                (roots.settings == tip.roots().settings).then_some(())?;
+                *tip = Tip::after(tip.group(), &header, tree, roots).ok()?;
+                outline.push(&mut peaks, header.position, tip.previous().into());
+                last = Some(header);
             }
             outline.lasts.push((last?, *tip.roots()));
         }

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
 use guildhall_protocol::tree::{self, Node};
 use guildhall_protocol::{
-    Due, Entry, Frame, Hash, Last, Opening, Positions, PublicKey, Skip, Slots, Step, TailFrame,
-    TailMode, Warrants,
+    Due, Entry, Frame, Hash, Header, Last, Opening, Positions, PublicKey, RootChange, Skip, Slots,
+    Step, TailFrame, TailMode, Warrants,
 };
 use guildhall_trunk::Skipped;
 
@@ -76,6 +76,19 @@ type Piece<'a> = (Run, &'a Batch, usize);
 fn concat<'a>(runs: impl IntoIterator<Item = &'a Piece<'a>>) -> Slots {
     let slots = runs.into_iter().flat_map(|(run, ..)| &run.slots);
     Slots(Vec::from_iter(slots.map(|slots| &slots.0[..])).concat().into())
+}
+
+/// Where `pieces` start, their last header, and what they change of the roots.
+fn summary(pieces: &[Piece]) -> (u64, Header, Vec<RootChange>) {
+    let (_, batch, index) = &pieces[pieces.len() - 1];
+    let (header, roots) = batch.outline().lasts[*index];
+    let (Run { positions: Positions { start, .. }, .. }, batch, index) = pieces[0];
+    let before = match index.checked_sub(1) {
+        _ if start > batch.runs[index].positions.start => with_unknown_maps(roots),
+        Some(earlier) => batch.outline().lasts[earlier].1,
+        None => *batch.tip.roots(),
+    };
+    (start, header, roots.changes_from(&before))
 }
 
 impl Batch {
@@ -182,14 +195,7 @@ impl Stretch {
 
     /// Passes over `pieces`. `next` is the kind of the slot that follows them in the frame.
     fn skip(&self, pieces: &[Piece], next: Option<Kind>) -> Skip {
-        let (_, batch, index) = &pieces[pieces.len() - 1];
-        let (header, roots) = batch.outline().lasts[*index];
-        let (Run { positions: Positions { start, .. }, .. }, batch, index) = pieces[0];
-        let before = match index.checked_sub(1) {
-            _ if start > batch.runs[index].positions.start => with_unknown_maps(roots),
-            Some(earlier) => batch.outline().lasts[earlier].1,
-            None => *batch.tip.roots(),
-        };
+        let (start, header, changes) = summary(pieces);
         let is_proven_by_next = next.is_some_and(|kind| kind < Kind::Settings)
             && self.audience == Audience::Tail(TailMode::Messages);
         Skip {
@@ -200,7 +206,7 @@ impl Stretch {
             } else {
                 Last::Header(header.into())
             },
-            changes: roots.changes_from(&before),
+            changes,
         }
     }
 
@@ -213,17 +219,17 @@ impl Stretch {
         let is_sent = |(run, ..): &Piece| self.audience.gets(run.kind) && run.slots.is_some();
         let (pieces, mut sent, mut skipped) = (self.pieces(), Vec::new(), Vec::new());
         for alike in pieces.chunk_by(|left, right| is_sent(left) == is_sent(right)) {
-            let ((first, ..), (last, batch, index)) = (&alike[0], &alike[alike.len() - 1]);
-            let before_last = first.positions.start..last.positions.end - 1;
-            // One slot is shorter than its header and its roots.
-            if is_sent(&alike[0]) || before_last.is_empty() && first.slots.is_some() {
+            if is_sent(&alike[0]) {
                 sent.extend(alike);
                 continue;
             }
-            let ids =
-                Vec::from_iter(before_last.map(|start| self.node(Node { level: 0, start }).0));
-            let (header, roots) = batch.outline().lasts[*index];
-            skipped.push(Skipped { before: ids.into_flattened().into(), header, roots });
+            let (start, header, changes) = summary(alike);
+            let ids = (start..header.position).map(|start| self.node(Node { level: 0, start }).0);
+            skipped.push(Skipped::new(
+                Vec::from_iter(ids).into_flattened().into(),
+                &header,
+                changes,
+            ));
         }
         let slots = concat(sent);
         guildhall_trunk::Batch {

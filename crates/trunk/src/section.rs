@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use guildhall_protocol::{
-    Card, ChainPart, Entry, GroupId, Hash, Header, Opening, Positions, PublicKey, Roots, Signature,
-    Signed, Slots, StreamId,
+    Card, ChainPart, Class, CommitId, Entry, GroupId, Hash, Header, Opening, Positions, PublicKey,
+    RootChange, Roots, Signature, Signed, Slots, StreamId, Tagged, Time, Tip,
 };
 use serde::{Deserialize, Serialize};
 
@@ -90,28 +90,68 @@ impl Batch {
 pub struct Skipped {
     /// The ids of all but the last, one after another.
     pub before: Bytes,
-    /// The last.
-    pub header: Header,
-    /// The roots after it.
-    pub roots: Roots,
+    /// Where the last is. This and the rest are what of its header the home cannot work out.
+    pub position: u64,
+    /// See [`Header::tenure`].
+    pub tenure: u32,
+    /// See [`Header::time`].
+    pub time: Time,
+    /// See [`Header::class`].
+    pub class: Class,
+    /// See [`Header::author`].
+    pub author: Hash,
+    /// See [`Header::entry`].
+    pub entry: Hash,
+    /// From the roots before the first to those after the last.
+    pub changes: Vec<RootChange>,
 }
 
 impl Skipped {
-    /// Their positions, unless it is malformed.
-    pub fn positions(&self) -> Option<Positions> {
-        let ((ids, []), last) = (self.before.as_chunks::<32>(), self.header.position) else {
-            return None;
-        };
-        Some(last.checked_sub(ids.len() as u64)?..last.checked_add(1)?)
+    /// For the commits with the ids `before`, and `last`.
+    pub fn new(before: Bytes, last: &Header, changes: Vec<RootChange>) -> Self {
+        let Header { position, tenure, time, class, author, entry, .. } = *last;
+        Self { before, position, tenure, time, class, author, entry, changes }
     }
 
-    /// All their ids.
-    pub fn ids(&self) -> impl Iterator<Item = Hash> {
-        self.before.as_chunks().0.iter().copied().map(Hash).chain([self.header.id().into()])
+    /// Their positions, unless it is malformed.
+    pub fn positions(&self) -> Option<Positions> {
+        let (ids, []) = self.before.as_chunks::<32>() else { return None };
+        Some(self.position.checked_sub(ids.len() as u64)?..self.position.checked_add(1)?)
+    }
+
+    /// The ids of all but the last.
+    pub fn ids(&self) -> impl DoubleEndedIterator<Item = Hash> {
+        self.before.as_chunks().0.iter().copied().map(Hash)
+    }
+
+    /// The last header and the roots after it, given the tip before the first commit and the root
+    /// of the `tree` before the last. No message can lie between them.
+    pub fn last(&self, tip: &Tip, tree: Hash) -> (Header, Roots) {
+        let Self { position, tenure, time, class, author, entry, .. } = *self;
+        let previous = self.ids().next_back().map_or(tip.previous(), |id| CommitId(id.0));
+        let (stream, messages, roots) =
+            (tip.stream(), tip.counts().0, tip.roots().with(&self.changes));
+        let state = roots.digest();
+        (
+            Header {
+                stream,
+                position,
+                previous,
+                tree,
+                tenure,
+                time,
+                class,
+                messages,
+                state,
+                author,
+                entry,
+            },
+            roots,
+        )
     }
 
     pub(crate) fn size_bytes(&self) -> usize {
-        self.before.len() + size_of::<Self>()
+        self.before.len() + size_of::<Self>() + size_of_val(&self.changes[..])
     }
 }
 

@@ -118,35 +118,35 @@ fn a_removed_reader_gets_that_commit_and_no_earlier_removal() {
 }
 
 #[test]
-fn a_relay_refuses_a_skip_that_does_not_link_or_that_passes_what_a_light_reader_is_due() {
+fn a_skip_that_is_changed_or_passes_what_a_light_reader_is_due_does_not_lead_to_the_signed_head() {
     let story = Story::new("mjjjm");
     let (honest, link) = (story.batches[0].for_trunk(true), |sent| {
-        Batch::linked(&mut story.tips[0].clone(), 0, sent).is_some()
+        Batch::linked(&mut story.tips[0].clone(), 0, sent).map(|it| it.statement().clone())
     });
-    assert!(link(honest.clone()));
+    assert_eq!(link(honest.clone()).as_ref(), Some(story.batches[0].statement()));
     let lies: [fn(&mut Skipped); 7] = [
         |it| it.before = it.before.slice(32..),
         |it| it.before = it.before.slice(1..),
         |it| it.before = vec![0; 64].into(),
         |it| it.before = vec![0; 6400].into(),
-        |it| it.header.position = u64::MAX,
-        |it| it.header.position += 1,
-        |it| it.roots.members += 1,
+        |it| it.position = u64::MAX,
+        |it| it.position += 1,
+        |it| it.changes.clear(),
     ];
     for lie in lies {
         let mut sent = honest.clone();
         lie(&mut sent.skipped[0]);
-        assert!(!link(sent));
+        assert_ne!(link(sent).as_ref(), Some(story.batches[0].statement()));
     }
     for word in ["j", "m", "s"] {
         let batch = Story::new(word).batches.remove(0);
         let (header, roots) = batch.outline().lasts[0];
+        let changes = roots.changes_from(batch.tip.roots());
         let (slots, skipped) =
-            (Slots::default(), vec![Skipped { before: Bytes::new(), header, roots }]);
-        assert_eq!(
-            link(guildhall_trunk::Batch { slots, skipped, ..batch.for_trunk(true) }),
-            word == "j"
-        );
+            (Slots::default(), vec![Skipped::new(Bytes::new(), &header, changes)]);
+        let linked = link(guildhall_trunk::Batch { slots, skipped, ..batch.for_trunk(true) });
+        assert_eq!(linked.as_ref() == Some(batch.statement()), word == "j");
+        assert_eq!(linked.is_none(), word == "s");
     }
 }
 
