@@ -252,11 +252,13 @@ fn load_stream(
     (saved.warrants.0, saved.unread) = (fold(warrants).collect(), fold(unread).collect());
     let (roster, bans, invites, purged): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
         changes.into_iter().collect();
-    let roster = Vec::from_iter(fold(roster));
-    let names = names::Pages::read(store, names, roster.iter().map(|(_, member)| member))?;
-    let named = |(user, member): &(PublicKey, Member)| Ok((*user, names.named(member.clone())?));
-    let build = |run: &[_]| run.iter().map(named).collect::<Result<_, StoreError>>();
-    for part in parallel::runs(roster.len(), &roster, build) {
+    let roster = table::settle(roster);
+    let names = names::Pages::read(store, names, roster.iter().flatten().flat_map(|row| &row.1))?;
+    let named = |(user, member): &(PublicKey, Option<Member>)| {
+        Some(names.named(member.clone()?).map(|member| (*user, member)))
+    };
+    let build = |run: &[_]| run.iter().filter_map(named).collect::<Result<_, StoreError>>();
+    for part in roster.iter().flat_map(|rows| parallel::runs(rows.len(), rows, build)) {
         saved.state.roster.merge(part?);
     }
     drop((roster, names));

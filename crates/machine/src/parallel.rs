@@ -35,3 +35,12 @@ pub fn runs<T: Sync, U: Send>(rows: usize, items: &[T], work: impl Fn(&[T]) -> U
             .collect()
     })
 }
+
+#[test]
+fn runs_cover_all_items_in_order_whatever_their_weight() {
+    for (rows, count) in [(0, 0), (0, 5), (9 * ROWS_MIN, 0), (9 * ROWS_MIN, 1), (3 * ROWS_MIN, 100)]
+    {
+        let items = Vec::from_iter(0..count);
+        assert_eq!(runs(rows, &items, <[u32]>::to_vec).concat(), items);
+    }
+}

@@ -38,8 +38,18 @@ pub fn save(batch: &mut Batch, space: Space, old: Option<&Names>, new: &State) {
     }
 }
 
-/// Gives stored rows their names back. Each page ascends.
-pub struct Pages(BTreeMap<u64, Vec<(u64, Cover, String)>>);
+/// Gives stored rows their names back.
+pub struct Pages(BTreeMap<u64, Page>);
+
+struct Page {
+    /// Where each name is within it, ascending. Rows come in no order of theirs, and these stay in the cache.
+    offsets: Vec<u16>,
+    names: Vec<(u64, Cover, String)>,
+}
+
+fn offset(position: u64) -> u16 {
+    (position % PAGE_POSITIONS) as u16
+}
 
 impl Pages {
     /// Those that `members` need.
@@ -51,7 +61,8 @@ impl Pages {
         let indexes = members.filter_map(|it| Some(it.naming?.position / PAGE_POSITIONS));
         let read = |index| {
             let page = store.get(Key { space, index })?.unwrap_or_default();
-            Ok((index, decode(&page).map_err(damaged)?))
+            let names: Vec<(u64, _, _)> = decode(&page).map_err(damaged)?;
+            Ok((index, Page { offsets: names.iter().map(|it| offset(it.0)).collect(), names }))
         };
         BTreeSet::from_iter(indexes).into_iter().map(read).collect::<Result<_, _>>().map(Self)
     }
@@ -59,9 +70,9 @@ impl Pages {
     pub fn named(&self, mut member: Member) -> Result<Member, StoreError> {
         let Some(naming) = &mut member.naming else { return Ok(member) };
         let page = &self.0[&(naming.position / PAGE_POSITIONS)];
-        let found = page.binary_search_by_key(&naming.position, |name| name.0);
+        let found = page.offsets.binary_search(&offset(naming.position));
         (_, naming.cover, member.profile.name) =
-            page[found.map_err(|_| damaged("a name is missing"))?].clone();
+            page.names[found.map_err(|_| damaged("a name is missing"))?].clone();
         Ok(member)
     }
 }

@@ -77,6 +77,11 @@ pub fn load<Header: DeserializeOwned, Changes: DeserializeOwned>(
 
 /// The rows that are left after a base and its later changes, in no order.
 pub fn fold<K: Ord + Sync, V: Sync>(changes: Vec<Rows<K, V>>) -> impl Iterator<Item = (K, V)> {
+    settle(changes).into_iter().flatten().filter_map(|(key, value)| Some((key, value?)))
+}
+
+/// The same without a copy: what stands of the base, and the last change of each other key.
+pub fn settle<K: Ord + Sync, V: Sync>(changes: Vec<Rows<K, V>>) -> [Rows<K, V>; 2] {
     let mut changes = changes.into_iter();
     let mut base = changes.next().unwrap_or_default();
     let mut later = BTreeMap::new();
@@ -85,5 +90,5 @@ pub fn fold<K: Ord + Sync, V: Sync>(changes: Vec<Rows<K, V>>) -> impl Iterator<I
         |run: &[(K, _)]| Vec::from_iter(run.iter().map(|(key, _)| later.contains_key(key)));
     let mut are_changed = parallel::runs(base.len(), &base, search).into_iter().flatten();
     base.retain(|_| are_changed.next() == Some(false));
-    base.into_iter().chain(later).filter_map(|(key, value)| Some((key, value?)))
+    [base, Vec::from_iter(later)]
 }
