@@ -16,7 +16,7 @@ use guildhall_serving::{Answer, Load};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::home::Asking;
-use crate::way::first_replica;
+use crate::way::order_number;
 use crate::{Home, Inquiry, SiblingRequest};
 
 /// How long a lookup waits for a hint that is silent, and how long an answer stands for others.
@@ -84,13 +84,18 @@ impl Home {
                 Some(owner) => {
                     let siblings =
                         Hint { server: own.hint.server, addresses: own.replicas.clone() };
-                    (siblings, owner, Route::Sibling, SiblingRequest::Inquiry(inquiry).to_bytes())
+                    (
+                        siblings,
+                        owner as u64,
+                        Route::Sibling,
+                        SiblingRequest::Inquiry(inquiry).to_bytes(),
+                    )
                 }
                 None => {
                     let chain = self.base.directory.known(group).map(|known| known.chain.clone());
                     let known = chain.as_ref().map_or(0, |chain| chain.records().len() as u32);
                     let request = Request::Chain { group, known, last: chain.map(|it| it.last()) };
-                    let first = first_replica(own, &inquiry.hint);
+                    let first = order_number(own, &inquiry.hint);
                     (inquiry.hint, first, Route::Client, request.to_bytes())
                 }
             };
@@ -98,7 +103,7 @@ impl Home {
             let watched = sibling.map_or(hint.ways(), |it| vec![own.replicas[it].clone()]);
             let (net, random) =
                 (self.base.serving.host.net.clone(), self.base.serving.host.random.clone());
-            let link = Link::starting_at(&hint, net, random, first);
+            let link = Link::in_order(&hint, net, random, first);
             let ((done, answered), home) = (oneshot::channel(), self.clone());
             self.base.serving.spawn(async move {
                 let until = Instant::now() + LOOKUP_WAIT;

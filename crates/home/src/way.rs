@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use guildhall_host::{Call, Frames, Lane, Net, NetError, Reply, Route, ServerKey};
+use guildhall_link::order;
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{Card, Hint, PublicKey, Signed, encode_versioned};
 use guildhall_trunk::{Class, Links, Up, ViaReplica};
@@ -49,16 +50,16 @@ pub(crate) struct Way {
 impl Ways {
     pub fn new(base: &Base, card: Signed<Card>, owner: u8) -> Self {
         let (own, hint) = (&base.place, &card.value.hint);
-        let first = first_replica(own, hint);
+        let number = order_number(own, hint);
         let ranked =
             rotated(&own.replicas, owner.into()).take_while(|(index, _)| *index != own.replica);
-        let (ways, first) = match (own.is_front(), hint.server == base.server()) {
-            (false, _) => (hint.ways(), first),
+        let (ways, number) = match (own.is_front(), hint.server == base.server()) {
+            (false, _) => (hint.ways(), number),
             (true, false) => (Vec::new(), 0),
-            (true, true) => (own.replicas.clone(), own.replica),
+            (true, true) => (own.replicas.clone(), own.replica as u64),
         };
         let ranked = ranked.filter(|_| !own.is_front() || ways.is_empty());
-        let all = ranked.chain(rotated(&ways, first));
+        let all = ranked.chain(order(ways.len(), number).into_iter().map(|it| (it, &ways[it])));
         let addresses = Vec::from_iter(all.map(|(_, address)| address.as_str().into()));
         let (net, siblings) = (base.serving.host.net.clone(), addresses.len() - ways.len());
         Self {
@@ -189,9 +190,9 @@ impl Way {
     }
 }
 
-/// Which of its replicas `authority` is called at first, so that homes spread over them.
-pub(crate) fn first_replica(own: &Place, authority: &Hint) -> usize {
-    usize::from(own.hint.server.0[2] ^ authority.server.0[3]) % authority.addresses.len().max(1)
+/// Picks the [`order`] in which the replicas of `authority` are called, so that homes spread over them.
+pub(crate) fn order_number(own: &Place, authority: &Hint) -> u64 {
+    (own.hint.server.0[2] ^ authority.server.0[3]).into()
 }
 
 /// Each item with its index, in turn from the one at `first`.

@@ -1,6 +1,7 @@
 //! Calls to a server, by way of whichever of its replicas works.
 
 mod call;
+mod order;
 mod reply;
 mod silence;
 
@@ -10,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use guildhall_flow::{CALL_LIMIT, Rtt, TIMEOUT_MIN, WAIT_LIMIT};
 use guildhall_host::{Frames, Lane, Net, NetError, Random, Route, Stage};
-use guildhall_protocol::limits::{ADDRESSES_MAX, FRAME_BYTES_MAX, STATUS_PERIOD};
+use guildhall_protocol::limits::{FRAME_BYTES_MAX, STATUS_PERIOD};
 use guildhall_protocol::{DecodeError, Frame, Hint, PublicKey, decode_message};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -18,6 +19,7 @@ use tokio::time::Instant;
 
 use crate::call::Calling;
 pub use crate::call::{Hedge, Observer};
+pub use crate::order::order;
 pub use crate::reply::Reply;
 
 /// A server that works sends a frame in each status period. This allows half of one more.
@@ -57,6 +59,8 @@ impl CallError {
 pub struct Link {
     server: PublicKey,
     addresses: Vec<Arc<str>>,
+    /// Each replica once. A failure leads on to the next in here.
+    order: Vec<usize>,
     net: Arc<dyn Net>,
     random: Arc<dyn Random>,
     health: Mutex<Health>,
@@ -80,30 +84,30 @@ struct Health {
 impl Link {
     /// A link to `server`. It opens nothing yet.
     pub fn new(server: &Hint, net: Arc<dyn Net>, random: Arc<dyn Random>) -> Self {
-        let count = server.addresses.len().min(ADDRESSES_MAX);
-        let first = random.below(count as u64) as usize;
-        Self::starting_at(server, net, random, first)
+        let number = u64::from_le_bytes(random.bytes());
+        Self::in_order(server, net, random, number)
     }
 
-    /// A link that calls the replica at this index first.
-    pub fn starting_at(
+    /// A link that calls the replicas in the [`order`] of that `number`.
+    pub fn in_order(
         server: &Hint,
         net: Arc<dyn Net>,
         random: Arc<dyn Random>,
-        preferred: usize,
+        number: u64,
     ) -> Self {
         let addresses = Vec::from_iter(server.ways().into_iter().map(Arc::from));
-        let preferred = preferred % addresses.len().max(1);
+        let order = order(addresses.len(), number);
+        let preferred = order.first().copied().unwrap_or(0);
         let health = Mutex::new(Health { preferred, ..Health::default() });
         let deserted = addresses.iter().map(|_| watch::Sender::new(())).collect();
-        Self { server: server.server, addresses, net, random, health, deserted }
+        Self { server: server.server, addresses, order, net, random, health, deserted }
     }
 
     /// A link to this one of the replicas alone.
     pub fn only(&self, replica: usize) -> Self {
         let hint =
             Hint { server: self.server, addresses: vec![self.addresses[replica].to_string()] };
-        Self::starting_at(&hint, self.net.clone(), self.random.clone(), 0)
+        Self::in_order(&hint, self.net.clone(), self.random.clone(), 0)
     }
 
     /// The key that every call is pinned to.
@@ -149,7 +153,7 @@ impl Link {
     pub fn avoid(&self, replica: usize) {
         let mut health = self.health.lock();
         if health.preferred == replica {
-            health.preferred = (replica + 1) % self.addresses.len().max(1);
+            health.preferred = self.onwards(replica).nth(1).unwrap_or(replica);
         }
     }
 
@@ -226,11 +230,16 @@ impl Link {
         Calling::new(self, call, FRAME_BYTES_MAX, observer).run(hedge).await
     }
 
+    /// Each replica once, from `first` on.
+    fn onwards(&self, first: usize) -> impl Iterator<Item = usize> {
+        let at = self.order.iter().position(|it| *it == first).unwrap_or(0);
+        self.order[at..].iter().chain(&self.order[..at]).copied()
+    }
+
     /// The next replica to ask, of those that `may` be. Nobody waits in line who is in already.
     fn choose(&self, lane: Lane, may: impl Fn(usize) -> bool) -> Option<usize> {
-        let (mut health, count) = (self.health.lock(), self.addresses.len());
-        let mut order =
-            (0..count).map(|step| (health.preferred + step) % count).filter(|it| may(*it));
+        let mut health = self.health.lock();
+        let mut order = self.onwards(health.preferred).filter(|it| may(*it));
         let mut replica = order.next()?;
         if self.stage(replica, lane) == Some(Stage::InLine) {
             replica =

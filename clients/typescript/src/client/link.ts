@@ -59,7 +59,9 @@ export class Links {
  */
 export class Link {
   readonly path = new Path();
-  private preferred: number;
+  /** Drawn for each link, so that a dead replica's callers go to all the others, and not to its neighbour. */
+  private readonly order: string[] = [];
+  private preferred = 0;
 
   /** With `isCrowded`, a home's other users may be calling too, and only silence is a reason to ask a second replica. */
   constructor(
@@ -68,7 +70,10 @@ export class Link {
     readonly addresses: readonly string[],
     private readonly isCrowded = false,
   ) {
-    this.preferred = Math.floor(Math.random() * addresses.length);
+    for (const left = [...addresses]; left.length > 0; ) {
+      left.push(...left.splice(0, Math.floor(Math.random() * left.length)));
+      this.order.push(...left.splice(0, 1));
+    }
   }
 
   /** The same server, at one of its replicas. */
@@ -77,7 +82,7 @@ export class Link {
   }
 
   avoid(address: string): void {
-    if (this.addresses[this.preferred] === address) this.preferred = (this.preferred + 1) % this.addresses.length;
+    if (this.order[this.preferred] === address) this.preferred = (this.preferred + 1) % this.order.length;
   }
 
   /** Closes the connections that carry no call. */
@@ -114,7 +119,7 @@ export class Link {
     const [{ path, server }, { lane = "live", isErrand, isUrgent }] = [this, options];
     const failed = new Map<string, CallFailed>();
     for (let silences = 0, rounds = 0; ; ) {
-      const order = [...this.addresses.slice(this.preferred), ...this.addresses.slice(0, this.preferred)];
+      const order = [...this.order.slice(this.preferred), ...this.order.slice(0, this.preferred)];
       const address = order.find((it) => !failed.has(it) && ![...running].some(({ address }) => address === it));
       let newest: Pick<ReplicaCall, "dueAt" | "isLate">;
       if (address !== undefined) {
@@ -165,7 +170,7 @@ export class Link {
 
   /** A replica that lost in silence may be frozen, and a tail there would take half a minute to find that out. */
   private win(winner: Connection, losers: Set<ReplicaCall>): Connection {
-    this.preferred = this.addresses.indexOf(winner.address);
+    this.preferred = this.order.indexOf(winner.address);
     for (const { own, address, isLate, heardAt } of losers) {
       own.abort();
       for (const other of this.path.open)
