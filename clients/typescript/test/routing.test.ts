@@ -348,7 +348,7 @@ test("a registration waits for a busy home, up to the time limit", async (contex
   assert.ok((await settled(client.register("ada"))) instanceof Declined);
 });
 
-test("clients begin at different replicas", async () => {
+test("clients begin at different replicas, and go on to different ones", async () => {
   const firsts = new Set<string>();
   for (let count = 0; count < 200; count++) {
     const called: string[] = [];
@@ -357,7 +357,7 @@ test("clients begin at different replicas", async () => {
     await assert.rejects(new Client({ key: new SecretKey(), transport, home }).register("ada"), Unreachable);
     firsts.add(called.join());
   }
-  assert.deepEqual(firsts, new Set(["h0,h1,h2", "h1,h2,h0", "h2,h0,h1"]));
+  assert.deepEqual(firsts, new Set(["h0,h1,h2", "h0,h2,h1", "h1,h0,h2", "h1,h2,h0", "h2,h0,h1", "h2,h1,h0"]));
 });
 
 test("a server of another wire version is named as that, at once", async (context) => {

@@ -70,8 +70,10 @@ export class Link {
     readonly addresses: readonly string[],
     private readonly isCrowded = false,
   ) {
+    let number = Math.floor(Math.random() * 0xffff_ffff);
     for (const left = [...addresses]; left.length > 0; ) {
-      left.push(...left.splice(0, Math.floor(Math.random() * left.length)));
+      left.push(...left.splice(0, number % left.length));
+      number = Math.floor(number / left.length);
       this.order.push(...left.splice(0, 1));
     }
   }
