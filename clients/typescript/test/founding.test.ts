@@ -2,7 +2,18 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import { type Call, Client, type Group, Keyring, parseHint, parseLink, SecretKey } from "../src/index.js";
+import {
+  type Call,
+  Client,
+  type Group,
+  Keyring,
+  OutcomeUnknown,
+  parseHint,
+  parseLink,
+  SecretKey,
+} from "../src/index.js";
+import { decodeMessage } from "../src/wire/bcs.js";
+import { Request } from "../src/wire/requests.js";
 import { type Cluster, startCluster } from "./cluster.js";
 import { pinned } from "./resident.js";
 
@@ -63,14 +74,34 @@ test("a founding whose answer was lost is finished, and not repeated", { timeout
   assert.equal(bodies[0], first);
   assert.notEqual((await client.found(ember, "Once")).id, group.id);
 
-  const charter = JSON.stringify(client.charterFor(ember.server));
+  const charter = JSON.stringify(client.charterFor(ember.server, "Full"));
   const again = async () => {
     const chartered = await client.chartered(ember, JSON.parse(charter));
     await chartered.create("Stored");
-    return chartered.id;
+    return chartered;
   };
-  assert.equal(await again(), await again());
+  const stored = await again();
+  assert.equal((await again()).id, stored.id);
+  const newcomer = await join(user("Bob"), await stored.invite());
+  assert.equal((await newcomer.snapshot()).streams[0]?.member.floor, 0n);
   await assert.rejects(client.found(ember, "x".repeat(201)), RangeError);
+});
+
+test("a founding whose `Create` was saved unanswered is finished with that one", { timeout: 120_000 }, async () => {
+  let isCut = true;
+  async function* call(call: Call) {
+    const isWrite = decodeMessage(Request, call.body.subarray(1)).kind === "Submit";
+    for await (const chunk of pinned.call(call)) yield isCut && isWrite ? assert.fail("cut") : chunk;
+  }
+  const [ember, transport] = [parseHint(cluster.ember), { addresses: pinned.addresses, call }];
+  const client = new Client({ key: Keyring.generate(), transport, timeLimitMs: 5000 });
+  const failure = await client.found(ember, "Unanswered").catch((error: unknown) => error);
+  assert.ok(failure instanceof OutcomeUnknown);
+  isCut = false;
+  const group = await client.found(ember, "Unanswered");
+  const { page } = await group.read(group.id, { kind: "From", start: 0n, count: 1 });
+  assert.equal(page[0]?.entry?.salt, failure.entries[0]?.entry.salt);
+  assert.equal(group.chain?.provisions.owner_key, client.keyring.certificate?.recovery);
 });
 
 test("each of a member's and a moderator's calls has its effect", { timeout: 120_000 }, async () => {

@@ -6,7 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { readSaved, writeSaved } from "../src/client/saved.js";
 import { Client, type Group, type Hint, Keyring, type Options, parseHint } from "../src/index.js";
 import { type Cluster, frozen, startCluster } from "./cluster.js";
-import { pinned } from "./resident.js";
+import { pinned, textsIn } from "./resident.js";
 
 let cluster: Cluster;
 let ember: Hint;
@@ -36,13 +36,6 @@ async function founded(options: Partial<Options> = {}) {
   return { client, group, circle };
 }
 
-async function texts(group: Group, stream: string): Promise<string[]> {
-  const all = [];
-  for await (const page of group.messages(stream))
-    for (const { entry } of page) if (entry?.content.kind === "Message") all.push(`${Buffer.from(entry.content.body)}`);
-  return all;
-}
-
 test("a group is handed off, renewed and passed to a new owner", { timeout: 120_000 }, async () => {
   const { client, group, circle } = await founded();
   const link = await group.invite();
@@ -56,7 +49,7 @@ test("a group is handed off, renewed and passed to a new owner", { timeout: 120_
   assert.equal(await group.finishHandoff(frost), true);
   assert.equal((await group.handOff(frost)).number, 2);
   await group.sendText(circle, "later");
-  assert.deepEqual(await texts(group, circle), ["kept", "later"]);
+  assert.deepEqual(await textsIn(group, circle), ["kept", "later"]);
 
   const heir = new Client({ key: Keyring.generate(), transport: pinned });
   const { group: inherited, session } = await heir.join(link);
@@ -126,7 +119,7 @@ test("a standby rescues the group, for an owner whose key was replaced", { timeo
     assert.ok(tenure.server === frost.server && tenure.copied !== null);
     assert.deepEqual(await group.rescue(), tenure);
     await group.sendText(first.circle, "rescued");
-    assert.deepEqual(await texts(group, first.circle), ["kept", "rescued"]);
+    assert.deepEqual(await textsIn(group, first.circle), ["kept", "rescued"]);
   });
 });
 
@@ -142,5 +135,5 @@ test("an owner withdraws the standing order, and reopens a restored group", { ti
     assert.deepEqual([tenure.number, tenure.copied !== null], [1, true]);
     assert.deepEqual(await group.reopen(), tenure);
   });
-  assert.deepEqual(await texts(group, circle), ["kept"]);
+  assert.deepEqual(await textsIn(group, circle), ["kept"]);
 });

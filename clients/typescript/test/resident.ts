@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { setTimeout } from "node:timers/promises";
-import { type Call, Client, type Event, type Options, parseHint, SecretKey } from "../src/index.js";
+import { type Call, Client, type Event, type Group, type Options, parseHint, SecretKey } from "../src/index.js";
 import { PinnedTransport } from "../src/net/pinned.js";
 import { type Frames, framesOf } from "../src/net/transport.js";
 import { decodeMessage, encode } from "../src/wire/bcs.js";
@@ -71,4 +71,11 @@ export async function resident(
     return assert.fail("no offer");
   };
   return { key, client, group, session, owner, requests, texts, until, only, count, enter };
+}
+
+export async function textsIn(group: Group, stream: string): Promise<string[]> {
+  const all = [];
+  for await (const page of group.messages(stream))
+    for (const { entry } of page) if (entry?.content.kind === "Message") all.push(`${Buffer.from(entry.content.body)}`);
+  return all;
 }

@@ -1,6 +1,6 @@
 // A member's and a moderator's calls, under the Rust client's names. Each is built on the few that `Group` has itself.
 
-import { circleOf } from "../rules/entry.js";
+import { circleOf, markedPolicy } from "../rules/entry.js";
 import { SecretKey } from "../rules/keys.js";
 import { LIMITS } from "../rules/limits.js";
 import { formatLink, type InviteLink, isValidHint } from "../rules/link.js";
@@ -13,7 +13,7 @@ import { type Hash, type Key, type Member, type Policy, type Profile, type Role,
 import { errorForEntry, PartlyDone, Refused } from "./errors.js";
 import type { Group } from "./group.js";
 import { protectOwnership } from "./keys.js";
-import { latest } from "./orders.js";
+import { knownChain, latest } from "./orders.js";
 import { retraction } from "./retraction.js";
 import type { GroupParts } from "./session.js";
 import { never } from "./timing.js";
@@ -52,9 +52,10 @@ export abstract class MemberCalls {
     return (await this.members(stream, [user])).get(user) ?? null;
   }
 
-  /** Makes the first commit of a group that is `chartered`, unless an earlier call has. */
-  async create(this: Group, name: string, history: Policy = "SinceJoin"): Promise<void> {
-    const { user } = this.parts;
+  /** Makes the first commit of a group that is `chartered`, with its charter's history policy, unless an earlier call has. */
+  async create(this: Group, name: string): Promise<void> {
+    const [{ user }, [genesis]] = [this.parts, (await knownChain(this.parts)).records];
+    const history = (genesis?.kind === "Genesis" && markedPolicy(genesis.charter.value.salt)) || "SinceJoin";
     const profile = { name: user.name, home: user.home?.server ?? null };
     await this.write(this.id, { kind: "Create", name, history, profile }).catch(async (error: unknown) => {
       const isTaken = error instanceof Refused && error.refusal === "NoAccess";

@@ -200,7 +200,7 @@ export class Client {
     this.unfounded.delete(founding);
     try {
       const group = await this.chartered(server, charter);
-      await group.create(name, history);
+      await group.create(name);
       return group;
     } catch (error) {
       this.unfounded.set(founding, charter);

@@ -4,7 +4,7 @@ import { SecretKey } from "../rules/keys.js";
 import { contentFits, LIMITS } from "../rules/limits.js";
 import type { InviteLink } from "../rules/link.js";
 import type { Row } from "../rules/map.js";
-import { type Marker, mergeMarkers } from "../rules/markers.js";
+import { type Marker, mergeMarkers, prefixOf } from "../rules/markers.js";
 import { indexOf } from "../rules/positions.js";
 import { newest } from "../rules/window.js";
 import type { Chain } from "../verify/chain.js";
@@ -219,6 +219,13 @@ export class Group extends OwnerCalls {
   /** Follows the user's streams from where the last session stopped. */
   resume(view: View = {}): Promise<Session> {
     return this.follow(view, []);
+  }
+
+  /** Moves each stream's read marker past all that has been delivered, as for a state that was saved before there were markers. */
+  markDeliveredRead(): void {
+    const { cursors } = this.parts.cursors.saved();
+    const delivered = cursors.map(([stream, { messages }]) => ({ stream: prefixOf(stream), next: messages, time: 0 }));
+    this.markers = mergeMarkers(this.markers, delivered);
   }
 
   /** Makes the next session start each stream with a first screen. The verified heads are kept. */

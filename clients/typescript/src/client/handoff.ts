@@ -11,7 +11,7 @@ import { Declined, Forked, isDeclined, PartlyDone, Refused, Unreachable } from "
 import { runErrand } from "./link.js";
 import { bareTerms, pinned } from "./mandate.js";
 import { knownChain, latest, linkTo, type Named, nextRecord, ownerKey } from "./orders.js";
-import { hasPromised, onceFinished, SERVERS_WAIT_MS, seeThrough } from "./parcels.js";
+import { onceFinished, SERVERS_WAIT_MS, seeThrough, untilServed } from "./parcels.js";
 import { isAboutTime } from "./requester.js";
 import type { GroupParts } from "./session.js";
 import { soleCall } from "./sole-call.js";
@@ -58,7 +58,7 @@ export async function handOff(parts: GroupParts, target: Named, wish: Wish): Pro
   }
   parts.directory.expect(0, [target]);
   try {
-    await onceFinished(parts, target, () => parts.requester.learnTime(never()));
+    await untilServed(parts, tenure.number, target);
     return tenure;
   } catch (error) {
     throw isThere || error instanceof Forked ? error : new PartlyDone(error as Error);
@@ -159,10 +159,7 @@ class Order {
           throw error;
         });
       } catch (error) {
-        if (isVerdict(error) || error instanceof Forked) throw error;
-        // A source that is down may have released the group, and need the owner to carry it.
-        if (!(error instanceof Unreachable && (await hasPromised(this.parts, this.tenure, this.target))))
-          throw new HandoffUnknown(error);
+        throw isVerdict(error) || error instanceof Forked ? error : new HandoffUnknown(error);
       }
     }
   }

@@ -55,9 +55,9 @@ export abstract class OwnerCalls extends MemberCalls {
     return setStandby(this.parts, server);
   }
 
-  /** Asks the standby, if there is one, how far behind it is. A new owner should call this until it succeeds. */
-  standby(): Promise<Standby | null> {
-    return standby(this.parts);
+  /** Asks the standby, if there is one, how far behind it is. A new owner should call this until it succeeds. A browser must name it. */
+  standby(server?: Named): Promise<Standby | null> {
+    return standby(this.parts, server);
   }
 
   /** Has the group go on from its standby's copy, by a declared loss. While the authority works, `moveTo` loses nothing. */

@@ -28,15 +28,20 @@ export async function finishHandoff(parts: GroupParts, target: Named): Promise<b
   return last?.server === target.server && carry(parts, last.number, target, never());
 }
 
+/** Returns once `target` serves `tenure`, whose record shows only that the source has released it. */
+export async function untilServed(parts: GroupParts, tenure: number, target: Named): Promise<void> {
+  const probe = (signal: AbortSignal) => parts.requester.learnTime(signal);
+  const ways = (signal: AbortSignal) => [
+    probe(signal),
+    seeThrough(parts, tenure, target, signal).then(() => probe(signal)),
+  ];
+  await onceFinished(parts, target, () => race(ways, Infinity, never()));
+}
+
 /** Returns once `target` has begun `tenure`, and carries what that takes. */
 export async function seeThrough(parts: GroupParts, tenure: number, target: Named, signal: AbortSignal): Promise<void> {
   do await sleep(SERVERS_WAIT_MS, signal);
   while (!(await carry(parts, tenure, target, signal)));
-}
-
-/** Whether `target` says that it awaits the rest of its copy. No release comes before that. */
-export async function hasPromised(parts: GroupParts, tenure: number, target: Named): Promise<boolean> {
-  return (await deliver(parts, linkTo(parts, target), tenure, null, never()))?.kind === "Parcel";
 }
 
 async function carry(parts: GroupParts, tenure: number, target: Named, signal: AbortSignal): Promise<boolean> {

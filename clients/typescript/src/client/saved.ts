@@ -35,7 +35,7 @@ const Saved = struct({
   markers: list(Marker),
 });
 /** Written by release 0.4.0. */
-const Version4 = struct(proven);
+export const Version4 = struct(proven);
 const NO_LOSSES: SavedLosses = { numberings: [], aside: [], own: [] };
 type Saved = Omit<Infer<typeof Saved>, "unused">;
 export type SavedHeads = Pick<Saved, "heads" | "receipts" | "own" | "statements">;

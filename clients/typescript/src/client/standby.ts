@@ -31,11 +31,11 @@ export async function setStandby(parts: GroupParts, server: Named | null): Promi
   if (server) directory.expect(0, [server]);
 }
 
-export async function standby(parts: GroupParts): Promise<Standby | null> {
+export async function standby(parts: GroupParts, named?: Named): Promise<Standby | null> {
   const { user } = parts;
   const { group, records, provisions } = owned(user, await knownChain(parts));
   if (!provisions.standby) return null;
-  const server = await hintOf(parts, provisions.standby);
+  const server = named?.server === provisions.standby ? named : await hintOf(parts, provisions.standby);
   const chain = { skipped: 0, records, card: null };
   const word = user.key.first.signed(hash.endorsement, { server: server.server, group, chain });
   const request = { kind: "Lag", word, cosignature: cosign(user, hash.endorsement(word.value)) } as const;

@@ -5,16 +5,17 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client, parseHint, SecretKey } from "../../src/index.js";
 import { PinnedTransport } from "../../src/net/pinned.js";
-import { startPartitionable } from "../partition.js";
+import { shut, startServers } from "../servers.js";
 
 test("users whose home is cut off write and read again within 5 s", { timeout: 120_000 }, async (context) => {
-  const servers = await startPartitionable();
+  const servers = startServers();
   context.after(() => servers.stop());
-  const link = await servers.found("Cut");
+  const [authority, home] = [await servers.serve("authority", 3), await servers.serve("home", 1)];
+  const link = await servers.found("Cut", authority.hint);
   const join = async () => {
     const [key, transport] = [new SecretKey(), new PinnedTransport()];
     context.after(() => transport.close());
-    const client = new Client({ key, transport, home: parseHint(servers.home) });
+    const client = new Client({ key, transport, home: parseHint(home.hint) });
     await client.register(key.public.slice(0, 16));
     return client.join(link, { signal: context.signal });
   };
@@ -22,7 +23,7 @@ test("users whose home is cut off write and read again within 5 s", { timeout: 1
   const [{ group }] = members;
   await group.sendText(group.id, "before");
 
-  servers.setCut(true);
+  servers.setGate(shut);
   const began = performance.now();
   const written = group
     .sendText(group.id, "during")

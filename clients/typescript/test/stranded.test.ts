@@ -1,0 +1,152 @@
+// An owner's calls when a handoff's servers lose contact or die, and when the chain has two branches.
+
+import assert from "node:assert/strict";
+import { describe, type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Client, Keyring, Phrase, parseHint, SecretKey, WebTransport } from "../src/index.js";
+import { PinnedTransport } from "../src/net/pinned.js";
+import { textsIn } from "./resident.js";
+import { shut, startServers } from "./servers.js";
+
+const LIMIT = { timeout: 240_000 };
+
+/** A group on `source`, whose member has a circle that is hidden from the owner. */
+async function scene(context: TestContext) {
+  const [servers, transport] = [startServers(), new PinnedTransport()];
+  context.after(() => {
+    transport.close();
+    return servers.stop();
+  });
+  const [source, target, hearth] = await Promise.all([
+    servers.serve("source", 3),
+    servers.serve("target", 3),
+    servers.serve("hearth", 1),
+  ]);
+  const [from, to, home] = [parseHint(source.hint), parseHint(target.hint), parseHint(hearth.hint)];
+  const owner = new Client({ key: Keyring.generate(), transport, home });
+  await owner.register("olga");
+  const group = await owner.found(from, "Guild", "Full");
+  await owner.deposit("olga", [group]);
+  const { group: member, session } = await new Client({ key: new SecretKey(), transport }).join(await group.invite());
+  session.close();
+  const hidden = await member.createCircle("hidden");
+  const written = ["before"];
+  await member.sendText(hidden, "before");
+
+  return {
+    ...{ servers, transport, owner, source, target, hearth, from, to, group, member, hidden, written },
+    /** Returns once the source has released the group, of which no other server hears. The member writes until then. */
+    async released(): Promise<void> {
+      let isReleased = false;
+      servers.setGate(async () => {
+        isReleased = (await source.isIn("released")) || isReleased;
+        if (isReleased) await shut();
+      });
+      const write = async () => {
+        while (!isReleased) {
+          const text = `during ${written.length}`;
+          await member.sendText(hidden, text);
+          written.push(text);
+        }
+      };
+      write().catch(() => {});
+      while (!isReleased) await sleep(5);
+    },
+    /** The owner's group on a new device, which has only her phrase. */
+    async recovered() {
+      const phrase = Phrase.parse(owner.keyring.phrase?.words() ?? "");
+      return (await Client.recover(phrase, { transport, home })).groups[0] ?? assert.fail();
+    },
+    async assertWhole(): Promise<void> {
+      await member.sendText(hidden, "after");
+      const [receipted, texts] = [[...written], await textsIn(member, hidden)];
+      assert.deepEqual(texts.slice(0, receipted.length), receipted);
+      assert.equal(texts.at(-1), "after");
+    },
+  };
+}
+
+describe("each on servers of its own", { concurrency: 3 }, () => {
+  test("the owner carries the end of a handoff between servers that have lost contact", LIMIT, async (context) => {
+    const { group, to, released, assertWhole } = await scene(context);
+    const [tenure] = await Promise.all([group.moveTo(to), released()]);
+    assert.deepEqual([tenure.number, tenure.server, tenure.copied], [1, to.server, null]);
+    await assertWhole();
+  });
+
+  test(
+    "an owner who has learnt of the release carries before a member's write runs out of time",
+    LIMIT,
+    async (context) => {
+      const { group, transport, from, to, released, assertWhole } = await scene(context);
+      const moved = group.moveTo(to);
+      await released();
+      const { records } = await new Client({ key: new SecretKey(), transport }).group(group.id, [from]).locate();
+      group.learn({ skipped: 0, records, card: null });
+      await assertWhole();
+      assert.equal((await moved).number, 1);
+    },
+  );
+
+  test(
+    "a waiting owner still carries after the source has died at the release and restarted",
+    LIMIT,
+    async (context) => {
+      const { group, source, to, released, assertWhole } = await scene(context);
+      const [tenure] = await Promise.all([group.moveTo(to), released().then(source.kill).then(source.start)]);
+      assert.deepEqual([tenure.number, tenure.copied], [1, null]);
+      await assertWhole();
+    },
+  );
+
+  test("an order whose source died is finished later, by the phrase on a new device", LIMIT, async (context) => {
+    const { group, source, to, released, recovered, assertWhole } = await scene(context);
+    await Promise.all([assert.rejects(group.moveTo(to), /HandoffUnknown|PartlyDone/), released().then(source.kill)]);
+    await source.start();
+    const tenure = await (await recovered()).moveTo(to);
+    assert.deepEqual([tenure.number, tenure.copied], [1, null]);
+    await assertWhole();
+  });
+
+  test("a target's copy is reopened once its source is lost for good", LIMIT, async (context) => {
+    const { servers, group, member, hidden, source, to, released } = await scene(context);
+    await Promise.all([
+      assert.rejects(group.moveTo(to), /HandoffUnknown|PartlyDone/),
+      released()
+        .then(source.kill)
+        .then(() => servers.setGate(() => {})),
+    ]);
+    const tenure = await group.reopen(to);
+    assert.ok(tenure.server === to.server && tenure.copied !== null);
+    await member.sendText(hidden, "after");
+    const texts = await textsIn(member, hidden);
+    assert.deepEqual([texts[0], texts.at(-1)], ["before", "after"]);
+  });
+
+  test(
+    "an owner whose own branch has lost its server overrules it, and keeps the rival's commits",
+    LIMIT,
+    async (context) => {
+      const { group, member, hidden, source, target, hearth, from, to } = await scene(context);
+      const restoreOld = await source.backUp();
+      await group.moveTo(to);
+      await group.sendText(group.id, "on the lost branch");
+      await Promise.all([target.kill(), hearth.kill()]);
+      await restoreOld();
+      await source.reopenAnyway();
+      await member.sendText(hidden, "on the rival");
+      await (await source.backUp())();
+      await hearth.start();
+
+      const tenure = await group.reopen(from);
+      const last = group.chain?.records.at(-1);
+      assert.ok(tenure.server === from.server && last?.kind === "Loss" && last.value.order?.value.overrules);
+      assert.deepEqual(await group.reopen(from), tenure);
+      await member.sendText(hidden, "after");
+      assert.deepEqual(await textsIn(member, hidden), ["before", "on the rival", "after"]);
+      assert.deepEqual(await textsIn(group, group.id), []);
+      for (const lost of group.lost()) await group.repeat(lost);
+      assert.deepEqual(await textsIn(member, group.id), ["on the lost branch"]);
+    },
+  );
+});
