@@ -5,7 +5,7 @@ import { Checks } from "./checks.js";
 import { ask, labelled } from "./dialog.js";
 import { byId, element, ignoreRepeatedClicks, nameField, quoted, short } from "./dom.js";
 import { Hall } from "./hall.js";
-import { Account, type Home } from "./keyring.js";
+import { Account, type Home, reloadOnOtherKey } from "./keyring.js";
 import { Keys } from "./keys.js";
 import { showMe } from "./me.js";
 import { clearProblem, needsToken, showProblem } from "./problems.js";
@@ -158,6 +158,7 @@ async function start(): Promise<void> {
   // Such as a save that finds no room.
   addEventListener("unhandledrejection", ({ reason }) => showProblem(reason));
   ignoreRepeatedClicks();
+  reloadOnOtherKey();
   const account = new Account(
     await outlast(fetchHome, () => showProblem("this site cannot be reached. The page keeps trying")),
   );

@@ -15,11 +15,11 @@ import {
 import { Actions, type Place } from "./actions.js";
 import type { Checks } from "./checks.js";
 import { Composer } from "./composer.js";
-import { byId, count, nextTask, quoted } from "./dom.js";
+import { byId, count, inOrder, nextTask, quoted } from "./dom.js";
 import type { Account } from "./keyring.js";
 import { Liveness } from "./liveness.js";
 import { LostCommits } from "./lost.js";
-import { describeMove, Notices } from "./notices.js";
+import { describeLoss, describeMove, Notices } from "./notices.js";
 import { Offers } from "./offers.js";
 import { Pending } from "./pending.js";
 import { People } from "./people.js";
@@ -99,12 +99,15 @@ export class Hall {
   /** Runs until the user is in no stream. */
   async follow(session: Session): Promise<void> {
     byId("hall").hidden = false;
-    const { open } = this.kept;
+    const { open, lastTenure } = this.kept;
     if (session.snapshot.streams.some(({ state }) => state.head.stream === open)) this.select(open);
     this.composer.focus();
     if (session.snapshot.refusals.some((refusal) => refusal && refusal !== "AlreadyMember")) {
       this.notices.show("invite", "Part of this invite is no longer good.");
     }
+    const { chain } = this.group;
+    const copied = chain?.tenures.findLast((tenure) => tenure.copied !== null)?.copied;
+    if (lastTenure && copied && !chain?.continues(lastTenure)) this.notices.show("handoff", describeLoss(copied));
     const offers = new Offers(this.group, this.people);
     const lost = new LostCommits(this.group, () => this.kept.save());
     byId("notice").after(offers.root, lost.root);
@@ -248,7 +251,7 @@ export class Hall {
   /** A hidden page has no counts, so its title only says that something has come. */
   private drawTitle(hasNews = document.hidden && document.title.startsWith("●")): void {
     const name = this.streams.get(this.selected)?.state.settings.name;
-    if (name !== undefined) document.title = `${hasNews ? "● " : ""}${name} · Guildhall`;
+    if (name !== undefined) document.title = `${hasNews ? "● " : ""}${inOrder(name)} · Guildhall`;
   }
 
   /** Goes to where the user stopped reading the stream on screen. */

@@ -41,6 +41,13 @@ export function loadKey(): Keyring {
   return Keyring.import(load().keyring);
 }
 
+/** Tabs share an outbox, so one that went on with a replaced key would have the others' messages refused too. */
+export function reloadOnOtherKey(): void {
+  const nameOf = ({ public: user, keys }: Keyring) => `${user} ${keys.number}`;
+  const own = nameOf(loadKey());
+  addEventListener("storage", ({ key }) => key === "guildhall.keys" && nameOf(loadKey()) !== own && location.reload());
+}
+
 export function unsavedPhrase(): string | undefined {
   return load().unsaved;
 }

@@ -12,6 +12,11 @@ export class Keys {
     this.remind();
   }
 
+  /** The home's, which has the user's groups. The page may be hosted apart from it. */
+  private get host(): string {
+    return new URL(this.account.home.web).host;
+  }
+
   private remind(): void {
     const [hasPhrase, isUnsaved] = [loadKey().certificate !== null, unsavedPhrase() !== undefined];
     const words = hasPhrase
@@ -39,7 +44,7 @@ export class Keys {
   private showWords(phrase: string): void {
     const list = element("ol", "", ...phrase.split(" ").map((word) => element("li", "", word)));
     list.translate = false;
-    const words = `Write these words down in their order, with ${location.host}. Whoever has them is you.`;
+    const words = `Write these words down in their order, with ${this.host}. Whoever has them is you.`;
     ask("Your recovery phrase", [words, list], "I have written them down", async () => this.confirm());
   }
 
@@ -62,7 +67,7 @@ export class Keys {
   }
 
   private restore(): void {
-    const words = `If ${location.host} is your home, the phrase brings back your key and your groups.`;
+    const words = `If ${this.host} is your home, the phrase brings back your key and your groups.`;
     this.show("Restore from your phrase", [words], "Restore", async (typed) => {
       await this.account.restore(typed);
       location.reload();

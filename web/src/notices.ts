@@ -21,11 +21,12 @@ export class Notices {
   }
 }
 
+export function describeLoss(copied: number): string {
+  return `The group has gone on from a copy. What was saved after ${new Date(copied * 1000).toLocaleString()} may be lost.`;
+}
+
 export function describeMove({ current: { copied, server }, tenures }: Chain, checks: Checks): (Node | string)[] {
-  if (copied !== null)
-    return [
-      `The group has gone on from a copy. What was saved after ${new Date(copied * 1000).toLocaleString()} may be lost.`,
-    ];
+  if (copied !== null) return [describeLoss(copied)];
   const name = checks.server(server);
   if (tenures.at(-2)?.server === server)
     return ["The group's server, ", name, ", has a new key. The owner signed for it."];

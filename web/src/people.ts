@@ -1,7 +1,7 @@
 // What the group's members call themselves.
 
 import { type Commit, type Group, type Key, type Member, Refused } from "guildhall";
-import { avatar, element, firstVisible, initialOf, nextTask, quoted, short } from "./dom.js";
+import { avatar, element, firstVisible, initialOf, inOrder, nextTask, quoted, short } from "./dom.js";
 import { showProblem } from "./problems.js";
 import { outlast } from "./retry.js";
 
@@ -158,6 +158,6 @@ export class People {
 
   private nameOf(key: Key): string {
     const name = this.names.get(key) ?? "";
-    return firstVisible(name) ? name : "someone";
+    return firstVisible(name) ? inOrder(name) : "someone";
   }
 }

@@ -6,6 +6,7 @@ import { type IDBPDatabase, openDB } from "idb";
 const GROUP_PREFIX = "guildhall.group.";
 /** A save takes as long as the user has streams, so a busy tail cannot have one for each event. */
 const SAVE_PAUSE_MS = 1000;
+const BY_NAME = new Intl.Collator(undefined, { numeric: true });
 
 /** A browser may otherwise drop the only copy of the key, when it is short of room or the site is long unused. */
 export function askToKeep(): void {
@@ -29,13 +30,16 @@ export interface StoredGroup {
   readonly saved?: string | undefined;
   /** The stream that was last on screen. */
   readonly open?: string;
+  /** When it was last on screen. */
+  readonly visitedMs?: number;
   /** Why the user is no longer in the group. Its heads are kept for their return. */
   readonly end?: End;
 }
 
 export function loadGroups(): StoredGroup[] {
   const names = Object.keys(localStorage).filter((name) => name.startsWith(GROUP_PREFIX));
-  return names.sort().map((name) => JSON.parse(localStorage.getItem(name) ?? ""));
+  const groups = names.sort().map((name): StoredGroup => JSON.parse(localStorage.getItem(name) ?? ""));
+  return groups.sort((one, other) => BY_NAME.compare(one.name, other.name));
 }
 
 let database: Promise<IDBPDatabase> | undefined;
@@ -59,6 +63,8 @@ export class KeptGroup {
   name: string | undefined;
   open: string;
   end: End;
+  /** The record of the tenure that governed at the last visit. */
+  readonly lastTenure: string | undefined;
   private state: "ready" | "pausing" | "owed" = "ready";
   private isKept = false;
 
@@ -68,6 +74,7 @@ export class KeptGroup {
     listed: StoredGroup | null,
   ) {
     [this.name, this.open, this.end] = [listed?.name, listed?.open ?? group.id, listed?.end ?? null];
+    this.lastTenure = group.chain?.current.record;
     const flush = () => this.state === "owed" && this.save();
     addEventListener("pagehide", flush);
     document.addEventListener("visibilitychange", flush);
@@ -75,8 +82,12 @@ export class KeptGroup {
 
   static async open(client: Client, id: string, link: InviteLink | null = null): Promise<KeptGroup> {
     const [listed, store] = [loadGroup(id), await storeOf(id)];
-    const saved = (await store.read()) ?? listed?.saved;
-    return new KeptGroup(saved ? client.restore(saved) : link ? client.invited(link) : client.group(id), store, listed);
+    const stored = await store.read();
+    const saved = stored ?? listed?.saved;
+    const group = saved ? client.restore(saved) : link ? client.invited(link) : client.group(id);
+    // Release 0.4.0 kept no markers, so all since the user's join would be new.
+    if (stored === null) group.markDeliveredRead();
+    return new KeptGroup(group, store, listed);
   }
 
   /** From now on its outbox sends, and the group takes on what other tabs store, their cursors included. */
@@ -104,7 +115,7 @@ export class KeptGroup {
 
   private list(saved: string | undefined): void {
     const { group, name = "", open, end } = this;
-    const listed: StoredGroup = { id: group.id, name, open, end, saved };
+    const listed: StoredGroup = { id: group.id, name, open, end, saved, visitedMs: Date.now() };
     localStorage.setItem(GROUP_PREFIX + group.id, JSON.stringify(listed));
   }
 

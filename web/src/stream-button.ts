@@ -1,6 +1,6 @@
 // One stream in the list of the user's. It is changed in place, so no message takes it away from under a click.
 
-import { badge, button, element, quoted } from "./dom.js";
+import { badge, button, element, inOrder, quoted } from "./dom.js";
 
 export class StreamButton {
   readonly root: HTMLElement;
@@ -13,7 +13,7 @@ export class StreamButton {
   }
 
   draw(name: string, unread: number, isCurrent: boolean): void {
-    if (this.name.textContent !== name) this.name.textContent = name;
+    if (this.name.textContent !== inOrder(name)) this.name.textContent = inOrder(name);
     badge(this.choose, unread);
     this.choose.ariaCurrent = String(isCurrent);
   }

@@ -5,7 +5,7 @@ import type { Client, Commit, Group, Hash, Inbox } from "guildhall";
 import { badge, element, quoted } from "./dom.js";
 import { KeptGroup, loadGroups } from "./storage.js";
 
-/** Other groups that are counted. A connection carries only so many calls. */
+/** Other groups that are counted, the last visited first. A connection carries only so many calls. */
 const COUNTED_MAX = 20;
 
 /** The group on screen, whose streams are counted one by one. */
@@ -40,7 +40,9 @@ export class Unread {
 
   /** Opening the other groups also sends what waits in their outboxes. */
   async start(): Promise<void> {
-    const opened = await Promise.allSettled([...this.links.keys()].map((id) => KeptGroup.open(this.client, id)));
+    const listed = loadGroups().filter(({ id }) => this.links.has(id));
+    listed.sort((one, other) => (other.visitedMs ?? 0) - (one.visitedMs ?? 0));
+    const opened = await Promise.allSettled(listed.map(({ id }) => KeptGroup.open(this.client, id)));
     const others = opened.flatMap((it) => (it.status === "fulfilled" ? [it.value.keep()] : []));
     this.groups = [...(this.shown ? [this.shown.group] : []), ...others.slice(0, this.isMultiplexed ? COUNTED_MAX : 0)];
     const { signal } = this.closed;

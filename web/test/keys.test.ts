@@ -66,6 +66,20 @@ test("a phrase that was saved brings its user to another browser, which shuts th
   assert.deepEqual(await messages("Kept"), ["from the laptop", "perhaps a thief's", "under a new key", "back again"]);
 });
 
+test("a second tab takes on a key that the first has replaced", async (context) => {
+  const page = await member(context, "Tabs");
+  await press(page, "Save your recovery phrase");
+  const [phrase, second] = [await save(page), await page.context().newPage()];
+  await second.goto(page.url());
+  await sees(second, "#check-tail.passed");
+  await press(page, "Your account");
+  await press(page, "Your key");
+  await Promise.all([page.waitForEvent("load"), enterPhrase(page, phrase, "Replace my key")]);
+  await sees(second, "#check-tail.passed");
+  await say(second, "from the second tab");
+  await sees(page, ".text", "from the second tab");
+});
+
 test("a user of an earlier release is asked to add a phrase, and no restore takes their place", async (context) => {
   const earlier = (page: Page) => page.addInitScript(`localStorage.setItem("guildhall.key", "${"07".repeat(32)}")`);
   const page = await member(context, "Earlier", earlier);

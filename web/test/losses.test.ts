@@ -29,6 +29,21 @@ test("a lost message is sent again by itself, once, and a lost change of name is
   assert.equal(await page.locator("#problem").textContent(), "");
 });
 
+test("a loss that was declared while the page was closed is told at the next visit, once", async (context) => {
+  const page = await member(context, "Away");
+  const [bookmark, restore] = [page.url(), await cluster.backUpEmber()];
+  await cluster.owner("send", "Away", "taken");
+  await sees(page, ".text", "taken");
+  await page.goto("about:blank");
+  await restore();
+  await cluster.owner("send", "Away", "later");
+  await page.goto(bookmark);
+  await sees(page, "#notice", "gone on from a copy");
+  await page.reload();
+  await sees(page, ".text", "later");
+  assert.deepEqual(await page.locator(".text, #notice p").allTextContents(), ["later"]);
+});
+
 test("the page waits out a hold, and keeps a draft through it", async (context) => {
   const page = await member(context, "Held");
   const restore = await cluster.backUpEmber();

@@ -60,6 +60,21 @@ test("no name looks blank, and no text is turned around", async (context) => {
   assert.equal(await page.locator(".text").textContent(), "open gnp.exe");
 });
 
+test("no name of a member, a circle or the group is markup or turns text around, anywhere", async (context) => {
+  const name = "<img src=x>\u202egnp.exe";
+  const link = await cluster.found(name, "full");
+  await cluster.as("turner", "join", link, "--as", name);
+  await cluster.as("turner", "send", name, "hello");
+  const page = await newcomer(context);
+  await join(page, link);
+  await sees(page, ".message .who", "<img src=x>");
+  await press(page, "+ New circle");
+  await page.keyboard.insertText(`in ${name}`);
+  await press(page, "Create");
+  await sees(page, "#title", "in <img src=x>gnp.exe");
+  assert.doesNotMatch(await page.content(), /\p{Bidi_Control}/u);
+});
+
 test("a member who opens an invite again is asked for no name, and can change theirs", async (context) => {
   const page = await member(context, "Again");
   await page.goto("about:blank");

@@ -9,7 +9,7 @@ import { type TestContext, test } from "node:test";
 import { Keyring } from "guildhall";
 import { frozen } from "../../clients/typescript/test/cluster.js";
 import { listening } from "../../clients/typescript/test/ports.js";
-import { cluster, join, member, messages, newcomer, say, sees } from "./stage.js";
+import { cluster, join, member, messages, newcomer, press, say, sees } from "./stage.js";
 
 const TYPES: Record<string, string> = { ".html": "text/html", ".js": "text/javascript", ".css": "text/css" };
 
@@ -89,6 +89,13 @@ test("a newcomer joins while their home is frozen, and is registered once it is 
   await page.reload();
   await say(page, "through the home");
   assert.deepEqual(await messages("Frozen"), ["without a home", "through the home"]);
+});
+
+test("the phrase is written down with the home's name, and not the site's", async (context) => {
+  const page = await newcomer(context);
+  await page.goto(await hostApart(context));
+  await press(page, "Your account");
+  await sees(page, "#dialog", new URL(cluster.web).host);
 });
 
 test("a copy keeps its content security policy, and runs in no frame", async (context) => {

@@ -1,0 +1,25 @@
+// The way back into one of several groups.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { cluster, join, member, newcomer, sees } from "./stage.js";
+
+test("groups are listed by name", async (context) => {
+  const page = await newcomer(context);
+  for (const name of ["Round 10", "archers", "Zebras", "Round 9"]) {
+    await page.goto("about:blank");
+    await join(page, await cluster.found(name));
+    await sees(page, "#title", name);
+  }
+  await page.goto(new URL(cluster.web).origin);
+  await sees(page, "#groups");
+  assert.deepEqual(await page.locator("#groups bdi").allTextContents(), ["archers", "Round 9", "Round 10", "Zebras"]);
+});
+
+test("the page is not blank while no server answers", async (context) => {
+  const page = await member(context, "Slow");
+  assert.ok(await page.locator("#opening").isHidden());
+  await page.route("**/v1/client", () => {});
+  await page.reload();
+  await sees(page, "#opening");
+});
