@@ -149,4 +149,17 @@ describe("each on servers of its own", { concurrency: 3 }, () => {
       assert.deepEqual(await textsIn(member, group.id), ["on the lost branch"]);
     },
   );
+
+  test("an owner in a browser asks her standby for its lag, and has it rescue the group", LIMIT, async (context) => {
+    const { owner, group: saved, member, hidden, source, target, to } = await scene(context);
+    const group = new Client({ key: owner.keyring, transport: new WebTransport() }).restore(saved.save());
+    const standby = { ...to, web: target.url };
+    await group.setStandby(standby);
+    // K548
+    while (!(await target.isIn("standby"))) await sleep(100);
+    while ((await group.standby(standby))?.lagS === null) await sleep(100);
+    await source.kill();
+    assert.equal((await group.rescue(standby)).server, to.server);
+    assert.deepEqual(await textsIn(member, hidden), ["before"]);
+  });
 });
