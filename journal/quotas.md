@@ -11,7 +11,7 @@ By calculation the busiest author of `firehose.toml` writes about 10 MB in 35 s.
 | **For the first day, four quotas divided by the roster, and at least 64 KiB** | 1.1 GB at worst | Chosen. The roster and the time of joining are in the fold, so it takes no memory and shows nothing hidden. |
 
 A newcomer's message is at most a sixteenth of their quota. Otherwise 17 raiders' messages make every honest first screen 1 MiB.
-Raiders who wait for a day have whole quotas, and only their group's share stops them. Joins of circles are not counted ([K510](K510-raiders-join-each-others-circles.md)).
+Raiders who wait for a day have whole quotas, and only their group's share stops them. Joins of circles are not counted, but newcomers' circles have a smaller share ([K510](K510-raiders-join-each-others-circles.md)).
 
 **Where it is counted.**
 

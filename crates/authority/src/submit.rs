@@ -3,9 +3,10 @@
 use guildhall_machine::history::{ReadError, Reader};
 use guildhall_machine::{Finality, Sender, Write, Written};
 use guildhall_protocol::{
-    Addressed, Claim, Content, Frame, PublicKey, Refusal, Role, StreamId, Submit, Tagged, Verdict,
+    Addressed, Claim, Content, Entry, Frame, PublicKey, Refusal, Role, StreamId, Submit, Tagged,
+    Verdict,
 };
-use guildhall_replica::{Answer, Load, one, parts_of_text};
+use guildhall_replica::{Answer, Load, Retraction, one, parts_of_text};
 
 use crate::{ConfirmedCut, Cut, LocalTenure};
 
@@ -146,7 +147,9 @@ impl LocalTenure {
             writes.extend(outcome.is_none().then_some(write));
             known.push(outcome);
         }
-        let _quotas = self.replica().book_quotas((&recent.group, recent.time), &writes)?;
+        let retractions = self.cite(&mut writes).await?;
+        let _quotas =
+            self.replica().book_quotas((&recent.group, recent.time), &writes, &retractions)?;
         let parts = parts_of_text(writes.iter().map(|write| &write.addressed));
         let _held =
             self.replica().admission.admit(vec![Load::GroupWrites(self.id.group); parts])?;
@@ -155,7 +158,6 @@ impl LocalTenure {
         let _booking = self.replica().space.book_writes(&recent.group, &writes).await?;
         // A cut that waits for the log keeps all that changes meanwhile from being freed and reused.
         drop(recent);
-        self.cite(&mut writes).await?;
         let mut written = Vec::with_capacity(writes.len());
         let cut = loop {
             let rest = writes.split_off(command_end(self.id.group.stream(), &writes));
@@ -170,9 +172,10 @@ impl LocalTenure {
     }
 
     /// Reads the slots that retractions and purges cite, if their authors are in those streams.
-    async fn cite(&self, writes: &mut [Write]) -> Answer<()> {
-        let mut current = None;
-        for write in writes {
+    /// It says of each write whether it retracts one of its author's.
+    async fn cite(&self, writes: &mut [Write]) -> Answer<Vec<Option<Retraction>>> {
+        let (mut current, mut retractions) = (None, vec![None; writes.len()]);
+        for (write, retraction) in writes.iter_mut().zip(&mut retractions) {
             let Addressed { stream, entry } = &write.addressed;
             let Some(index) = entry.content.cites() else { continue };
             let cut = match &current {
@@ -186,12 +189,22 @@ impl LocalTenure {
                 if matches!(entry.content, Content::Purge { .. }) && role == Some(Role::Owner) {
                     continue;
                 }
-                let facts =
-                    move |archive: &_, reach| Reader::new(&stream, archive, reach).facts(index);
-                write.cited = self.shard().state.read(facts).await?;
+                let read = move |archive: &_, reach| {
+                    let slot = || Reader::new(&stream, archive, reach).slot(index);
+                    (index < stream.size()).then(slot).transpose()
+                };
+                let Some(slot) = self.shard().state.read(read).await? else { continue };
+                let facts = *write.cited.insert(slot.facts());
+                if let Content::Retract { salt_hash, .. } = entry.content
+                    && facts.author == Entry::author_hash(entry.author, salt_hash)
+                {
+                    let takes_text = slot.entry().is_some_and(Entry::is_authors_text);
+                    *retraction =
+                        Some(Retraction { slot: (write.addressed.stream, index), takes_text });
+                }
             }
         }
-        Ok(())
+        Ok(retractions)
     }
 }
 

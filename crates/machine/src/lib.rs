@@ -39,6 +39,7 @@ mod lineage;
 mod links;
 mod mandates;
 mod manifest;
+mod newcomers;
 mod offers;
 mod parallel;
 #[cfg(feature = "planted")]

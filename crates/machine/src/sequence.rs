@@ -155,14 +155,19 @@ impl Sequencer<'_> {
         }
         let sender = Sender::of(self.group.id().group, &write.addressed);
         let charge = crate::charge(self.group.id().group, signed);
+        let is_retraction = matches!(signed.content, Content::Retract { .. });
         let written = match form.and_then(|()| self.write_new(write)) {
             Ok(header) => Written::New(header),
             Err(refusal) => Written::Refused(self.settle(sender, (deadline, entry), refusal)),
         };
         // A refused entry has taken room in the log too. But unless its refusal is kept, whoever has
         // relayed it could have it counted again and again.
-        let is_settled = !matches!(written, Written::Refused(refusal) if !refusal.is_final());
-        self.changes.charges.extend(charge.filter(|_| is_settled));
+        let counts = match written {
+            Written::Refused(refusal) => refusal.is_final(),
+            // Only the replica that let it in has seen whether it took any text back.
+            _ => !is_retraction,
+        };
+        self.changes.charges.extend(charge.filter(|_| counts));
         written
     }
 

@@ -56,7 +56,7 @@ pub use fitness::Unfit;
 pub use guildhall_serving::*;
 pub use memory::{HeldRequest, MemoryBooking};
 pub use open::OpenError;
-pub use quotas::MemberQuotas;
+pub use quotas::{MemberQuotas, Retraction};
 pub use replica::Replica;
 pub use shard::Shard;
 pub use space::{Booking, COMMAND_BYTES, DiskStatus};

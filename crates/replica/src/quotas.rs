@@ -4,16 +4,14 @@
 //! the rest of the room, it is judged before a command is proposed. The answer depends on the author's
 //! own entries and circles and on the group-wide roster, so it shows nothing that they cannot see.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use guildhall_flow::Tallies;
 use guildhall_machine::{Charge, ENTRY_BYTES, Group, Subject, View, Write, charge, removes};
 use guildhall_protocol::limits::CIRCLES_MAX;
-use guildhall_protocol::{Addressed, Content, GroupId, PublicKey, Quota, Role, Time};
+use guildhall_protocol::{Addressed, Content, GroupId, PublicKey, Quota, Role, StreamId, Time};
 use parking_lot::Mutex;
 
-/// For so long a plain member is a *newcomer*. Keys cost nothing, and time in a group does.
-const NEWCOMER_S: Time = 24 * 3600;
 /// A newcomer has so many quotas divided by the group's members. So one who comes alone to a small
 /// group can work at once, and a crowd gets little more than a few would.
 const NEWCOMERS_QUOTAS: u64 = 4;
@@ -33,20 +31,31 @@ pub struct MemberQuotas {
     pub bytes: u64,
     /// The circles that they own. By default it follows the server's memory.
     pub circles: Option<u64>,
+    /// For so long a plain member is a *newcomer*, and has less.
+    pub newcomer_s: Time,
 }
 
 impl MemberQuotas {
     /// Quotas that nobody reaches.
-    pub const NONE: Self = Self { bytes: u64::MAX, circles: Some(u64::MAX) };
+    pub const NONE: Self = Self { bytes: u64::MAX, circles: Some(u64::MAX), newcomer_s: 0 };
 }
 
 impl Default for MemberQuotas {
     fn default() -> Self {
-        Self { bytes: 32 << 20, circles: None }
+        Self { bytes: 32 << 20, circles: None, newcomer_s: 24 * 3600 }
     }
 }
 
 type Author = (GroupId, PublicKey);
+
+/// A retraction of its author's own slot.
+#[derive(Clone, Copy)]
+pub struct Retraction {
+    /// The stream, and the index there.
+    pub slot: (StreamId, u64),
+    /// Whether that still has its text.
+    pub takes_text: bool,
+}
 
 /// What one author's entries ask for.
 #[derive(Clone, Copy, Default)]
@@ -64,11 +73,14 @@ struct Books {
     applied: Tallies<Author>,
     /// The bytes and circles that this replica has let in, and not applied yet.
     under_way: HashMap<Author, (u64, u64)>,
+    /// The slots whose free retraction is among that.
+    retracting: BTreeSet<(StreamId, u64)>,
 }
 
 impl Default for Authors {
     fn default() -> Self {
-        Self(Books { applied: Tallies::new(ENTRY_BYTES), under_way: HashMap::new() }.into())
+        let (under_way, retracting) = Default::default();
+        Self(Books { applied: Tallies::new(ENTRY_BYTES), under_way, retracting }.into())
     }
 }
 
@@ -86,22 +98,32 @@ impl Authors {
     }
 }
 
-/// A part of an author's quota, held until their entries have been applied.
-pub struct QuotaBooking<'a>(&'a Authors, Author, Demand);
+/// What a request holds of its authors' quotas, until its entries have been applied.
+pub struct QuotaBooking<'a> {
+    authors: &'a Authors,
+    demands: BTreeMap<Author, Demand>,
+    retracting: Vec<(StreamId, u64)>,
+}
 
 impl Drop for QuotaBooking<'_> {
     fn drop(&mut self) {
-        let (Self(_, author, own), under_way) = (&*self, &mut self.0.0.lock().under_way);
-        if let Some((bytes, circles)) = under_way.remove(author).filter(|all| all.0 > own.bytes) {
-            under_way.insert(*author, (bytes - own.bytes, circles - own.circles));
+        let Books { under_way, retracting, .. } = &mut *self.authors.0.lock();
+        self.retracting.iter().for_each(|slot| _ = retracting.remove(slot));
+        for (author, own) in &self.demands {
+            if let Some(all) = under_way.remove(author).filter(|all| all.0 > own.bytes) {
+                under_way.insert(*author, (all.0 - own.bytes, all.1 - own.circles));
+            }
         }
     }
 }
 
 /// Leaving the group asks for nothing, so that nobody is kept in.
-fn demands(group: GroupId, writes: &[Write]) -> BTreeMap<Author, Demand> {
+fn demands<'a>(
+    group: GroupId,
+    writes: impl Iterator<Item = &'a Write>,
+) -> BTreeMap<Author, Demand> {
     let mut demands = BTreeMap::<_, Demand>::new();
-    for Addressed { stream, entry } in writes.iter().map(|write| &write.addressed) {
+    for Addressed { stream, entry } in writes.map(|write| &write.addressed) {
         let is_in_circle = *stream != group.stream();
         let charge =
             charge(group, entry).filter(|_| is_in_circle || entry.content != Content::Leave);
@@ -118,16 +140,6 @@ fn demands(group: GroupId, writes: &[Write]) -> BTreeMap<Author, Demand> {
         }
     }
     demands
-}
-
-/// The part of `whole` that `user` has. `time` is the group's.
-fn part_of(whole: u64, (group, time): (&Group, Time), user: &PublicKey) -> u64 {
-    let is_newcomer = group.member(user).is_none_or(|member| {
-        member.role == Role::Member && time.saturating_sub(member.joined_at) < NEWCOMER_S
-    });
-    let members =
-        group.group_wide().filter(|_| is_newcomer).map_or(0, |it| it.state().roster.len());
-    whole.min(whole.saturating_mul(NEWCOMERS_QUOTAS) / members.max(1))
 }
 
 /// Those that `user` owns, and those that they have just closed, which still take their room.
@@ -174,47 +186,73 @@ pub(crate) struct Terms<'a> {
     pub at: (&'a Group, Time),
 }
 
+impl Terms<'_> {
+    fn is_exempt(&self, user: &PublicKey) -> bool {
+        self.view.rulings.contains_key(&Subject::Exempt(*user))
+    }
+
+    pub fn is_newcomer(&self, user: &PublicKey) -> bool {
+        let (group, time) = self.at;
+        group.is_newcomer(user, time.saturating_sub(self.quotas.newcomer_s))
+            && !self.is_exempt(user)
+    }
+
+    /// The part of `whole` that `user` has.
+    fn part_of(&self, whole: u64, user: &PublicKey) -> u64 {
+        let wide = self.at.0.group_wide().filter(|_| self.is_newcomer(user));
+        let members = wide.map_or(0, |it| it.state().roster.len());
+        whole.min(whole.saturating_mul(NEWCOMERS_QUOTAS) / members.max(1))
+    }
+}
+
 impl Authors {
+    /// `retractions` has an item for each of `writes`. The first retraction of a text is free, since
+    /// that text has been paid for. The log counts no retraction that commits, so any other counts here.
     pub(crate) fn book(
         &self,
         terms: &Terms,
         writes: &[Write],
-    ) -> Result<Vec<QuotaBooking<'_>>, Quota> {
-        demands(terms.at.0.id().group, writes)
-            .into_iter()
-            .map(|it| self.book_one(terms, it))
-            .collect()
+        retractions: &[Option<Retraction>],
+    ) -> Result<QuotaBooking<'_>, Quota> {
+        let (group, mut books) = (terms.at.0.id().group, self.0.lock());
+        let (free, paid): (Vec<_>, Vec<_>) = writes.iter().zip(retractions).partition(|(_, it)| {
+            it.is_some_and(|it| it.takes_text && books.retracting.insert(it.slot))
+        });
+        let demands = demands(group, paid.iter().map(|(write, _)| *write));
+        for (author, demand) in &demands {
+            let all = books.under_way.entry(*author).or_default();
+            *all = (all.0 + demand.bytes, all.1 + demand.circles);
+        }
+        drop(books);
+        let retracting = free.into_iter().flat_map(|(_, it)| it).map(|it| it.slot).collect();
+        let booking = QuotaBooking { authors: self, demands, retracting };
+        booking.demands.iter().try_for_each(|(&author, &own)| self.check(terms, (author, own)))?;
+        let repeats = paid.iter().filter(|(_, retraction)| retraction.is_some());
+        let charges = repeats.filter_map(|(write, _)| charge(group, &write.addressed.entry));
+        self.count(&Vec::from_iter(charges), terms.now);
+        Ok(booking)
     }
 
-    fn book_one(
-        &self,
-        terms: &Terms,
-        (author, demand): (Author, Demand),
-    ) -> Result<QuotaBooking<'_>, Quota> {
-        let (&Terms { quotas, memory_bytes, view, now, at }, user) = (terms, author.1);
+    /// Whether `demand`, which is among what is under way, is within its author's quotas.
+    fn check(&self, terms: &Terms, (author, demand): (Author, Demand)) -> Result<(), Quota> {
+        let (&Terms { quotas, memory_bytes, now, at, .. }, user) = (terms, author.1);
         let (circles, fits_any_quota) = {
-            let books = &mut *self.0.lock();
-            let all = books.under_way.entry(author).or_default();
-            *all = (all.0 + demand.bytes, all.1 + demand.circles);
-            (all.1, books.check((author, demand), BYTES_MIN, now).is_ok())
+            let books = self.0.lock();
+            (books.under_way[&author].1, books.check((author, demand), BYTES_MIN, now).is_ok())
         };
-        let booking = QuotaBooking(self, author, demand);
         // Most writes end here, before a search of the roster that would wait for memory.
-        if fits_any_quota && demand.circles == 0
-            || view.rulings.contains_key(&Subject::Exempt(user))
-        {
-            return Ok(booking);
+        if fits_any_quota && demand.circles == 0 || terms.is_exempt(&user) {
+            return Ok(());
         }
         if demand.circles > 0 {
             let by_memory = (memory_bytes / MEMORY_PER_CIRCLE).min(CIRCLES_MAX as u64);
-            let most = part_of(quotas.circles.unwrap_or(by_memory), at, &user).max(1);
+            let most = terms.part_of(quotas.circles.unwrap_or(by_memory), &user).max(1);
             // From that many on, the protocol's own limit gives a signed answer.
             if most < CIRCLES_MAX as u64 && circles_held(user, at) + circles > most {
                 return Err(Quota::Circles { most: most as u32 });
             }
         }
-        let bytes = part_of(quotas.bytes, at, &user).max(BYTES_MIN);
-        let checked = self.0.lock().check((author, demand), bytes, now);
-        checked.map(|()| booking)
+        let bytes = terms.part_of(quotas.bytes, &user).max(BYTES_MIN);
+        self.0.lock().check((author, demand), bytes, now)
     }
 }

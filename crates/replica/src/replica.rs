@@ -17,7 +17,7 @@ use crate::disk::Volumes;
 use crate::fitness::Finding;
 use crate::memory::Memory;
 use crate::open::{open_shard, open_store, survey};
-use crate::quotas::{QuotaBooking, Terms};
+use crate::quotas::{QuotaBooking, Retraction, Terms};
 use crate::shard::Shard;
 use crate::space::Space;
 use crate::unfiled::Unfiled;
@@ -61,11 +61,15 @@ impl Replica {
         &self,
         at: (&Group, Time),
         writes: &[Write],
-    ) -> Result<Vec<QuotaBooking<'_>>, Problem> {
+        retractions: &[Option<Retraction>],
+    ) -> Result<QuotaBooking<'_>, Problem> {
         let shard = self.shard(at.0.id().group);
         let (quotas, memory_bytes) = (self.policy.read().quotas, self.memory.least_bytes());
         let terms = Terms { quotas, memory_bytes, view: &shard.view(), now: shard.log.now(), at };
-        shard.state.authors.book(&terms, writes).map_err(|quota| {
+        if quotas.newcomer_s > 0 {
+            self.memory.check_newcomers(at, writes, |user| terms.is_newcomer(user))?;
+        }
+        shard.state.authors.book(&terms, writes, retractions).map_err(|quota| {
             let is_circles = matches!(quota, Quota::Circles { .. });
             self.admission.note_refusal(if is_circles {
                 Load::MemberCircles

@@ -55,6 +55,7 @@ impl Quotas {
         MemberQuotas {
             bytes: bytes.unwrap_or(MemberQuotas::default().bytes),
             circles: self.member_circles.map(|circles| circles.get().into()),
+            ..MemberQuotas::default()
         }
     }
 }

@@ -4,7 +4,7 @@
 //! refused first, and leaves room to all smaller ones, however many keys its members have.
 
 use guildhall_machine::{Group, TenureId, Write, footprint};
-use guildhall_protocol::{Addressed, Content, Problem, Refusal, Role, Setting, Time};
+use guildhall_protocol::{Addressed, Content, Problem, PublicKey, Refusal, Role, Setting, Time};
 
 use super::{Memory, MemoryBooking};
 use crate::Load;
@@ -27,7 +27,10 @@ const BOOKED_DIVISOR: u64 = 16;
 /// What a command keeps, as the part of its group's footprint that it must leave free.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Growth {
-    /// A row or a stream. These stop first, so that the group's members can go on talking.
+    /// A row or a stream that a newcomer [answers for](Group::sponsor). These stop first, so that a
+    /// raid leaves room for joins.
+    Newcomers = 1,
+    /// Any other. These stop next, so that the group's members can go on talking.
     Lasting = 3,
     /// At most a last block, and what a retry needs.
     Passing = 7,
@@ -67,6 +70,20 @@ fn may_be_idle(group: &Group, Addressed { stream, entry }: &Addressed) -> bool {
 }
 
 impl Memory {
+    /// Refuses what newcomers would add past their part of the group's share.
+    pub fn check_newcomers(
+        &self,
+        (group, time): (&Group, Time),
+        writes: &[Write],
+        is_newcomer: impl Fn(&PublicKey) -> bool,
+    ) -> Result<(), Problem> {
+        let entries = writes.iter().map(|write| &write.addressed);
+        let rows = entries.filter(|it| Growth::of(group, it) == Some(Growth::Lasting));
+        let is_refused = self.room_for(Claim::Group(group.id(), Growth::Newcomers)).is_none()
+            && rows.filter_map(|it| group.sponsor(it, writes, time)).any(|it| is_newcomer(&it));
+        if is_refused { Err(self.refuse(Load::GroupMemory)) } else { Ok(()) }
+    }
+
     /// Lets in a request's entries, whose signatures hold. `time` is the group's.
     pub async fn book_writes(
         &self,

@@ -67,30 +67,3 @@ fn emptied_circles_do_not_stretch_a_handoffs_pause() {
         "K57: emptied circles made a handoff pause writes for over 3 s: {wait:?} for {calm:?}"
     );
 }
-
-#[test]
-#[should_panic(expected = "K510: raiders who joined each other's circles kept a newcomer out")]
-fn raiders_in_each_others_circles_leave_room_for_a_newcomer() {
-    run(async {
-        let scene = Scene::with_quotas(1).await;
-        // So 100 raiders stand for 5,000.
-        *scene.first.memory_bytes.lock() = [Some(8 * MIB); 3];
-        scene.first.crash_all();
-        scene.first.start_all().await;
-        let raiders = join_all((0..100).map(|_| scene.member())).await;
-        let mut link = scene.link.clone();
-        for raider in &raiders {
-            let circle = raider.group.create_circle("den", Policy::Full).await.unwrap();
-            link.invites.extend(raider.group.invite(&[circle], HOUR, None).await.unwrap().invites);
-        }
-        let view = guildhall_client::View { first_screen: 0, tail: None, ..<_>::default() };
-        for raider in &raiders {
-            drop(raider.group.join(&link, &view).await);
-        }
-        let joined = scene.user().group.join(&scene.link, &view).await.map(drop);
-        assert!(
-            joined.is_ok(),
-            "K510: raiders who joined each other's circles kept a newcomer out: {joined:?}"
-        );
-    });
-}
