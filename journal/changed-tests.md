@@ -386,3 +386,19 @@ Read by a model that wrote none of them.
 | The judge's exception for a waiting circle (`fb11ed04`) | **Looser than its reason, and still so.** Any timely `Close` in the user's name excuses the stay. It asks for no moderator, guard or last member, so a circle kept after a leave or the owner's ban would pass. |
 | The judge's privacy rules, while that circle waits | **Looser, and still so.** The stay never ends, so the rules on a stranger's write and on text sent out still count the kicked member. Their reads are checked against the group. |
 | `repeatLost` takes only certain entries (`1e3a0d3c`) | Looser than its reason: the last, settled pass filtered too. **That pass takes all again.** It also hid that the page called uncertain commits lost, and that TypeScript's manual lacked `isCertain`. The page now says "may have", with no test. |
+
+## Quotas, and growing a home
+
+Read against their commits by a model that wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| `the_room_that_is_left_does_not_tell_how_many_circles_are_hidden` (`7a40cece`) | Stricter in what it asserts, which is equal answers. **But narrower than its name:** at 2 MiB the quota is one circle, and it tries nothing else. The quota of bytes is a rate, so by calculation one key's bans still fill a small server's share within hours. The stated limit spoke only of many keys, and now says this too. |
+| Its old body, as `enough_keys_to_fill_the_group…` | As strict: the same seeds and assertion. It is fragile: one more draw of the server's randomness made it stop failing. |
+| No members' quotas in the harness of `server` (`7a40cece`) | As strict: each older test meets the limits that it met before, which quotas would have hidden. None of them says anything about the defaults. |
+| Raised quotas in `checks/` (`488cfbd6`) | The same, by reading. It was not run. |
+| `a_home_of_one_can_go_back…` (`c6db6ca1`) | Right, since the refusal became a feature. **Looser, and mended:** a count of accounts had replaced equal files. The home must now also take a write, and keep it over a crash. |
+| `a_silent_listener_times_out…` (`c6db6ca1`) | As strict: it is exact about the new words. |
+
+That reader changed `an_address_has_so_many_registrations_and_connections…` itself, and nobody has read that. It failed once under load. By reading, an ended command's connection still had one of the eight places, and freed it later.
+It now fills such a place again. The ninth connection must still be closed at once.

@@ -85,9 +85,13 @@ fn an_address_has_so_many_registrations_and_connections_at_a_replica_and_at_a_fr
         let by_token = format!("{} --token {token}", register(&eve));
         eve.ok(&by_token);
 
-        let held = [(); 9].map(|()| TcpStream::connect(web).unwrap());
+        let mut held = Vec::from([(); 9].map(|()| TcpStream::connect(web).unwrap()));
         assert!(!matches!(held[8].peek(&mut [0]), Ok(1..)));
-        eve.fails(&format!("{by_token} --timeout 1s"), Kind::Unreachable, "");
+        // An earlier command's connection may have had one of the eight places until now.
+        eventually("all places are held", || {
+            held.push(TcpStream::connect(web).unwrap());
+            eve.run(&format!("{by_token} --timeout 1s"), b"").0 == Kind::Unreachable as i32
+        });
         drop(held);
         eventually("there is room again", || eve.run(&by_token, b"").0 == 0);
     }

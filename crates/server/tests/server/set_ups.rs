@@ -41,5 +41,9 @@ fn a_home_of_one_can_go_back_if_its_two_new_replicas_never_come() {
         growing.shutdown().await;
         alone.start_all().await;
         assert_eq!(alone.statuses()[0].accounts, 1);
+        scene.resident(&alone).await;
+        alone.crash_all();
+        alone.start_all().await;
+        assert_eq!(alone.statuses()[0].accounts, 2);
     });
 }
