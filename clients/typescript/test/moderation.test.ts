@@ -83,3 +83,12 @@ test("a moderator clears a raid, and a member retracts all after a return", { ti
   assert.equal(await retractAll(moe, id), 563);
   assert.deepEqual(await texts(bob), ["bob"]);
 });
+
+test("an owner bans again, and once, whom a moderator has cleared out", { timeout: 60_000 }, async () => {
+  const { link, moe, invite } = await moderated("Twice");
+  const [heir, raid] = [await join(link, "heir"), { stream: moe.id, invite, since: 1 }];
+  await join(link, "eve");
+  await cluster.owner("owner", "Twice", "heir");
+  const banned = async (user: Group) => (await clearRaid(user, raid)).banned;
+  assert.deepEqual([await banned(moe), await banned(heir), await banned(heir), await banned(moe)], [1, 1, 0, 0]);
+});

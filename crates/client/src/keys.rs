@@ -91,13 +91,16 @@ impl Group {
             }
             Ok(())
         };
-        match as_member.await {
-            Err(Error::NotMember | Error::Blocked { .. }) => Ok(()),
-            Err(Error::OutcomeUnknown { cause, .. }) if matches!(*cause, Error::Blocked { .. }) => {
-                Ok(())
-            }
-            Err(error) => Err(error),
-            Ok(()) => self.protect_ownership().await,
+        let named = as_member.await;
+        let cause = named.as_ref().err().map(|error| match error {
+            Error::OutcomeUnknown { cause, .. } => cause,
+            error => error,
+        });
+        match cause {
+            // The key is taken, although its thief may have used up the quota that the home needs.
+            None | Some(Error::OverQuota { .. }) => self.protect_ownership().await,
+            Some(Error::NotMember | Error::Blocked { .. }) => Ok(()),
+            Some(_) => named,
         }
     }
 

@@ -41,7 +41,8 @@ pub struct Raid {
 pub struct Raider {
     /// As they joined, unless that has been purged.
     pub name: String,
-    /// Whether they are banned already.
+    /// Whether they are banned already. For the group's owner a moderator's ban does not count, since
+    /// it leaves their circles waiting.
     pub is_banned: bool,
 }
 
@@ -80,6 +81,9 @@ impl Group {
     /// Whom [`Self::clear_raid`] would take for raiders. It finds no join below the user's floor.
     pub async fn raiders(&self, raid: &Raid) -> Result<BTreeMap<PublicKey, Raider>, Error> {
         let (mut raiders, mut trusted) = (BTreeMap::new(), BTreeSet::new());
+        let role = self.read(raid.stream, Window::NONE).await?.stream.member().role;
+        let is_owner = role == Role::Owner && raid.stream == self.id().stream();
+        let owner = is_owner.then(|| self.client().user());
         let note = |_, entry: &Entry| {
             entry.removes().map(|user| trusted.remove(&user));
             match entry.content {
@@ -90,7 +94,11 @@ impl Group {
                     );
                 }
                 Content::Ban { user } | Content::Unban { user } => {
-                    raiders.entry(user).and_modify(|it| it.is_banned = entry.removes().is_some());
+                    let counts = owner.is_none_or(|owner| owner == entry.author);
+                    let is_banned = entry.removes().is_some();
+                    raiders
+                        .entry(user)
+                        .and_modify(|it| it.is_banned = is_banned && (counts || it.is_banned));
                 }
                 Content::SetRole { user, role: Role::Member } => _ = trusted.remove(&user),
                 Content::SetRole { user, .. } | Content::PassOwnership { user, .. } => {

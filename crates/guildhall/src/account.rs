@@ -344,9 +344,11 @@ impl Account {
             None => failure,
         });
         for Opened { group, .. } in &self.opened {
-            if let count @ 1.. = group.lost().len() {
+            let lost = group.lost();
+            if let count @ 1.. = lost.len() {
+                let has = if lost.iter().all(|it| it.is_certain) { "has" } else { "may have" };
                 self.output.warn(format_args!(
-                    "your commits that a declared loss has taken: {count}; any bans and purges among \
+                    "your commits that a declared loss {has} taken: {count}; any bans and purges among \
                      them are undone until you repeat them: guildhall lost {:.8} --repeat",
                     group.id()
                 ));

@@ -12,7 +12,7 @@ import type { Hash, Key, Policy, Signed } from "../wire/state.js";
 import { type Diagnosis, diagnose } from "./diagnose.js";
 import type { User } from "./directory.js";
 import { Dispatcher } from "./dispatcher.js";
-import { Blocked, OutcomeUnknown } from "./errors.js";
+import { Blocked, OutcomeUnknown, OverQuota } from "./errors.js";
 import { charterFor, genesisAt } from "./founding.js";
 import { Group } from "./group.js";
 import { Inbox } from "./inbox/inbox.js";
@@ -176,10 +176,11 @@ export class Client {
       () => null,
       (error: unknown) => error,
     );
-    // A blocked group takes a key before it says so, and a deleted one needs none.
-    const isBlocked = (error: unknown) => (error instanceof OutcomeUnknown ? error.cause : error) instanceof Blocked;
+    // A blocked group takes a key before it says so, and a deleted one needs none. A quota holds up only the home.
+    const isTaken = (error: unknown) =>
+      [Blocked, OverQuota].some((kind) => (error instanceof OutcomeUnknown ? error.cause : error) instanceof kind);
     await each(groups, (group) =>
-      group.announceKeys().catch((error: unknown) => isBlocked(error) || untold.set(group.id, error)),
+      group.announceKeys().catch((error: unknown) => isTaken(error) || untold.set(group.id, error)),
     );
     return { home: await home, groups: untold };
   }

@@ -23,13 +23,16 @@ export interface Raid {
 /** Whom `clearRaid` would take for raiders. It finds no join below the user's floor. */
 export async function raiders(group: Group, raid: Raid): Promise<Map<Key, { name: string; isBanned: boolean }>> {
   const [found, trusted] = [new Map<Key, { name: string; isBanned: boolean }>(), new Set<Key | null>()];
+  const isOwner = raid.stream === group.id && (await group.read(group.id, NO_SLOTS)).member.role === "Owner";
   for await (const [, entry] of scan(group, raid.stream, raid.since)) {
     const { author, content } = entry;
     trusted.delete(removedBy(entry));
     if (content.kind === "Join" && content.invite === raid.invite)
       found.set(author, { name: content.profile.name, isBanned: false });
     const judged = (content.kind === "Ban" || content.kind === "Unban") && found.get(content.user);
-    if (judged) judged.isBanned = content.kind === "Ban";
+    // A moderator's ban leaves a raider's circles waiting, so the owner bans them again.
+    const counts = !isOwner || author === group.chain?.owner;
+    if (judged) judged.isBanned = content.kind === "Ban" && (counts || judged.isBanned);
     if (content.kind === "SetRole" && content.role === "Member") trusted.delete(content.user);
     else if (content.kind === "SetRole" || content.kind === "PassOwnership") trusted.add(content.user);
   }

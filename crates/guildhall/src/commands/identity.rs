@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use futures::{StreamExt, stream};
 use guildhall_client::{Client, Error, Group};
 use guildhall_protocol::verify::VerifiedSnapshot;
-use guildhall_protocol::{GroupId, Hint, Problem, Time};
+use guildhall_protocol::{Blocked, GroupId, Hint, Problem, Time};
 use serde_json::json;
 
 use super::keys::KeyCommand;
@@ -214,7 +214,7 @@ async fn tell_groups(
         let tell = move |group| async move {
             let told = match silence.get() {
                 Some(cause) => Err(Failure::new(Kind::Unreachable, cause)),
-                None => tell_group(group).await.map_err(Failure::from),
+                None => tell_group(group).await.map(Some).or_else(unless_deleted),
             };
             if let Err(Failure { kind: Kind::Unreachable, cause, .. }) = &told {
                 silence.get_or_init(|| cause.clone());
@@ -224,10 +224,19 @@ async fn tell_groups(
         stream::iter(groups).map(tell).buffer_unordered(TOLD_AT_ONCE)
     }));
     while let Some((id, answer)) = answers.next().await {
-        let noted = answer.and_then(|it| note_told(account, client, id, it));
+        let noted =
+            answer.and_then(|it| it.map_or(Ok(()), |it| note_told(account, client, id, it)));
         missed.extend(noted.err().map(|failure| (id, failure)));
     }
     missed
+}
+
+/// No home can read in a deleted group. If it is rescued, each command warns of the home that it names.
+fn unless_deleted(error: Error) -> Outcome<Option<Told>> {
+    match error {
+        Error::Blocked { block, .. } if block.what == Blocked::DeletedGroup => Ok(None),
+        error => Err(error.into()),
+    }
 }
 
 /// The group's time, and its snapshot if the user is a member.

@@ -151,11 +151,10 @@ async fn find(account: &mut Account, groups: Vec<Group>) -> Outcome {
             Err(Error::NotMember) => {}
             Err(error) => {
                 account.keep_group();
-                missed = Some(warn(
-                    account,
-                    format_args!("group {:.8} was not opened", group.id()),
-                    error,
-                ));
+                // No repeat gets past an operator's block.
+                let is_missed = !matches!(error, Error::Blocked { .. });
+                let what = format_args!("group {:.8} was not opened", group.id());
+                missed = Some(warn(account, what, error)).filter(|_| is_missed).or(missed);
             }
         }
     }

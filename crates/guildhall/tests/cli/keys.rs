@@ -3,6 +3,7 @@
 use guildhall::failure::Kind;
 use rustix::process::Signal;
 
+use crate::administration::admin;
 use crate::backups::{config, destroy};
 use crate::fixture::*;
 
@@ -215,4 +216,52 @@ fn a_closed_account_frees_its_handle_and_leaves_nothing_to_restore() {
     assert_eq!(ada.with("", "send Guild homeless", 0), "");
     world.user("laptop").with(&phrase, &format!("key restore {}", hearth.hint), REFUSED);
     world.user("other").ok(&register);
+}
+
+#[test]
+fn a_deleted_group_holds_up_no_new_home_or_key_and_its_rescue_lets_no_thief_back() {
+    let world = World::new();
+    let (ember, frost) = (world.server("ember", 3), world.server("frost", 3));
+    let (hearth, (ada, link), bob) =
+        (world.server("hearth", 1), world.guild(&ember), world.user("bob"));
+    ada.ok(&format!("register {} ada", hearth.hint));
+    bob.ok(&format!("register {} bob", ember.hint));
+    let phrase = bob.save_phrase();
+    bob.ok(&format!("join {link}"));
+    bob.ok("send Guild before");
+    ada.ok(&format!("standby name Guild {}", frost.hint));
+    eventually("the copy is whole", || ada.ok("standby show Guild").contains("whole, and"));
+    let (thief, laptop) = (bob.copied(&world, "thief"), world.user("laptop"));
+    admin(&world, &ember, "group block Guild");
+    admin(&world, &ember, "group delete Guild");
+
+    bob.ok(&format!("home change {}", hearth.hint));
+    let restored = laptop.with(&phrase, &format!("key restore {}", hearth.hint), 0);
+    assert!(restored.contains("has deleted this group"), "{restored}");
+    laptop.with(&phrase, "key replace", 0);
+
+    ada.ok("rescue Guild");
+    bob.with(&phrase, "key restore", 0);
+    let refused = thief.with("", "send Guild stolen", REFUSED);
+    assert!(refused.contains("may have taken") && refused.contains("been replaced"), "{refused}");
+    assert!(bob.with("", "send Guild after", 0).contains("names another home for you"));
+    assert_eq!(bob.messages("Guild"), ["before", "after"]);
+}
+
+#[test]
+fn a_thief_who_has_used_up_the_quota_is_shut_out_all_the_same() {
+    let world = World::new();
+    let (mut ember, hearth) = (world.stopped_server("ember", 3), world.server("hearth", 1));
+    edit_config(&ember, "# [quotas]", "[quotas]\nmember_mib_per_hour = 2");
+    start(&mut ember);
+    let (ada, _) = world.guild(&ember);
+    ada.ok(&format!("register {} ada", hearth.hint));
+    let (phrase, thief) = (ada.save_phrase(), ada.copied(&world, "thief"));
+    (0..20).for_each(|_| _ = thief.ok(&format!("send Guild {}", "x".repeat(60_000))));
+    stop_all(&mut ember, Signal::KILL);
+    edit_config(&ember, "member_mib_per_hour = 2", "member_mib_per_hour = 1");
+    start(&mut ember);
+    thief.fails("send Guild more", Kind::OutcomeUnknown, "all that you may");
+    ada.with(&phrase, "key replace", 0);
+    thief.fails("history Guild", Kind::Refused, "has been replaced");
 }

@@ -139,6 +139,9 @@ fn clear_a_raid_of(raiders: usize) {
     assert_eq!(counts(&moe.json(&clear)[0]), json!([0, 0]));
     assert!(moe.run(&clear, b"").2.contains("give --since 20"));
     assert_eq!(moe.column("invite list Guild/Lobby", "paused"), [true]);
+    // Only the owner's bans erase the raiders' circles at once.
+    assert_eq!(counts(&ada.json(&clear)[0]), json!([raiders, 0]));
+    assert_eq!(counts(&ada.json(&clear)[0]), json!([0, 0]));
 
     assert_eq!(bob.messages("Guild"), vec!["honest"; honest]);
     assert!(!(bob.ok("history Guild") + &bob.ok("history Guild/Lobby")).contains("RAIDER"));
