@@ -13,7 +13,7 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::entry::{CommandBatch, command_weight};
 use crate::lending::Lent;
-use crate::replica::{Replica, Route};
+use crate::replica::{Replica, Route, Service};
 use crate::timing;
 use crate::wire::{Answer, Request};
 
@@ -115,7 +115,13 @@ impl<Outcome> Proposals<Outcome> {
         let lent = Lent { lender: replica.config.replica as u8, batch };
         let is_taken =
             replica.through_leader(|route| deliver(route.leader, lent.clone()).map(Some));
-        replica.while_serving(async { is_taken.await.then_some(outcome)?.await.ok() }).await
+        // Its turn may be long in coming, and only the leader's server knows whether it will.
+        tokio::select! {
+            biased;
+            _ = replica.until_service(|service| service == Service::Refusing) => return None,
+            is_taken = is_taken => is_taken.then_some(())?,
+        }
+        replica.while_serving(async { outcome.await.ok() }).await
     }
 
     /// The callers of `batch`, if it was proposed here and this is its first time.

@@ -119,6 +119,11 @@ impl ShardState {
         self.footprint.lock().clone()
     }
 
+    /// Whether a checkpoint must begin, so that copies can go on while it is written.
+    pub fn copies_need_checkpoint(&self, view: &View) -> bool {
+        2 * view.unsaved_copy_bytes() >= unsaved_bytes_max(self.host.memory_bytes, self.config.logs)
+    }
+
     /// Whether copies take no more until a checkpoint has stored the blocks that `view` holds of them.
     pub fn copies_await_checkpoint(&self, view: &View) -> bool {
         view.unsaved_copy_bytes() >= unsaved_bytes_max(self.host.memory_bytes, self.config.logs)

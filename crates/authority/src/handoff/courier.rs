@@ -11,15 +11,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use guildhall_flow::{BulkWindow, CALL_LIMIT, FRAGMENT_BYTES_MIN, RETRY_MAX, Rtt};
 use guildhall_host::{Call, Expected, Frames, Lane, Route};
 use guildhall_machine::TenureId;
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{Frame, HandoffOutcome, Hint, Problem, PublicKey};
-use guildhall_replica::Replica;
 use guildhall_replica::peer::{Fragment, Heard, PeerFrame, PeerRequest};
-use tokio::sync::{Mutex, OwnedMutexGuard, watch};
+use guildhall_replica::{COPY_PIECES_MAX, Replica};
+use tokio::sync::{Mutex, OwnedMutexGuard, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::patience::Patience;
@@ -70,6 +71,8 @@ pub struct Courier {
     health: watch::Sender<Vec<Health>>,
     window: watch::Sender<BulkWindow>,
     turns: Arc<Mutex<()>>,
+    /// This sender's third of the requests that each replica takes. The slowest would gather them all.
+    places: Vec<Semaphore>,
     dealt: parking_lot::Mutex<usize>,
     /// The next number for a request in fragments. Each of the source's replicas has its own range.
     number: AtomicU64,
@@ -87,6 +90,7 @@ impl Courier {
             window: watch::Sender::new(BulkWindow::new(Instant::now())),
             patience: Patience::default(),
             turns: Arc::default(),
+            places: addresses.iter().map(|_| Semaphore::new(COPY_PIECES_MAX / 3)).collect(),
             requests_under_way: watch::Sender::new(0),
             replica,
             target: target.server,
@@ -201,6 +205,8 @@ impl Courier {
             let rank = |it: Health| (it.is_silent, !(it.leads || is_bulk));
             untried.sort_by_key(|&replica| rank(health.borrow()[replica]));
             let replica = untried.remove(0);
+            // One that is sent again takes none, since those that have them may be waiting for it.
+            let places = Some(&self.places[replica]).filter(|_| is_bulk && pace.is_some());
             let pace = match pace.take() {
                 Some(pace) => pace,
                 None if is_bulk => Pace::Bulk(self.turn().await),
@@ -209,9 +215,13 @@ impl Courier {
             let has_better = |all: &Vec<Health>| {
                 all[replica].is_silent && untried.iter().any(|&other| !all[other].is_silent)
             };
+            let send = async {
+                let _place = OptionFuture::from(places.map(Semaphore::acquire)).await;
+                self.send_to(replica, &body, pace, may_cut).await
+            };
             failure = tokio::select! {
                 biased;
-                answer = self.send_to(replica, &body, pace, may_cut) => match answer {
+                answer = send => match answer {
                     Err(failure @ Failure::Again(_)) => failure,
                     answer => return answer,
                 },

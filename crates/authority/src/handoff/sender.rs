@@ -9,7 +9,6 @@ use guildhall_copy::{CHUNK_BYTES, Part, Pass, RUN_BYTES, Sizes, weight};
 use guildhall_machine::history::{Archive, Reach, ReadError};
 use guildhall_machine::{Group, NextStep, Phase, Refusals, Refused, Run, diff};
 use guildhall_protocol::{HandoffOutcome, Slots, StreamId, Time};
-use guildhall_replica::COPY_PIECES_MAX;
 use guildhall_replica::peer::{PeerFrame, PeerRequest};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -21,7 +20,6 @@ use crate::LocalTenure;
 /// Requests wait for their turn and for the target's log as well as on the wire. This many keep a
 /// long and lossy link full meanwhile.
 pub const REQUESTS_MAX: usize = 60;
-const _: () = assert!(REQUESTS_MAX < COPY_PIECES_MAX);
 /// Refusals in one request, to which they add about 70 KiB.
 const REFUSALS_MAX: usize = 1024;
 
@@ -51,8 +49,9 @@ pub struct Sender {
     pub pass_bytes_max: usize,
     /// The target folds only whole cuts, so each pass ends with one, and a long one has several.
     pub is_kept_whole: bool,
-    /// Other replicas send the rest of this pass.
-    is_shared: bool,
+    /// How much of `requests_max` this pass may use. Those that share one go by its division, and so
+    /// end together.
+    thirds: usize,
     /// What the target said that it has, and then the view that the last pass sent.
     held: Sizes,
     sent: Option<Arc<Group>>,
@@ -89,7 +88,7 @@ impl Sender {
             requests_max,
             pass_bytes_max: usize::MAX,
             is_kept_whole: false,
-            is_shared: false,
+            thirds: 3,
             held,
             sent,
             refusals: Vec::new(),
@@ -112,12 +111,12 @@ impl Sender {
     /// Leaves `streams` out of the first pass, since other replicas send them meanwhile.
     pub fn leave_out(&mut self, streams: impl Iterator<Item = StreamId>) {
         self.held.extend(streams.map(|stream| (stream, u64::MAX)));
-        self.is_shared = true;
+        self.thirds = 1;
     }
 
     /// Sends a fellow's share of a pass, which is the streams in `starts`, and waits for its end.
     pub async fn send_share(&mut self, group: Arc<Group>, starts: &Sizes) -> Result<(), Failure> {
-        self.is_shared = true;
+        self.thirds = 2;
         self.send(Pass::of_streams(group, starts), NextStep::Wait, true, &mut 0).await?;
         self.finish().await.map(drop)
     }
@@ -192,7 +191,7 @@ impl Sender {
             then => then,
         };
         self.send(pass, then, is_bulk, &mut bytes).await?;
-        self.is_shared = false;
+        self.thirds = 3;
         self.views.push_back((self.numbers.1, group));
         self.forget_views();
         Ok(bytes)
@@ -343,8 +342,7 @@ impl Sender {
         is_bulk: bool,
     ) -> Result<(), Failure> {
         let began = Instant::now();
-        let senders = if self.is_shared { self.local.replica().config.replicas.len() } else { 1 };
-        self.until_fewer_than(self.requests_max.div_ceil(senders)).await?;
+        self.until_fewer_than((self.requests_max * self.thirds).div_ceil(3)).await?;
         let for_target = began.elapsed();
         let courier = self.courier.clone();
         let pace = match is_bulk {

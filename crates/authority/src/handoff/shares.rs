@@ -53,7 +53,9 @@ pub async fn divide(
         }));
         lacking.sort_unstable();
         for (Reverse(bytes), id, start) in lacking {
-            let load = |it: &&mut Share| if it.fellow == own { 2 * it.bytes } else { it.bytes };
+            let load = |it: &&mut Share| {
+                (it.bytes + bytes as usize) * if it.fellow == own { 2 } else { 1 }
+            };
             let least = shares.iter_mut().min_by_key(load).expect("one is this replica's");
             least.starts.insert(id, start);
             least.bytes += bytes as usize;

@@ -167,14 +167,12 @@ impl guildhall_log::Machine for Machine {
         let state_bytes = self.state.checkpoints.state_bytes.load(Ordering::Relaxed);
         let erasing = self.awaits_erasure() || self.state.checkpoints.has_strays();
         let rewriting = self.state.checkpoints.rewrite.load(Ordering::Relaxed);
-        // A copy that waits adds no more bytes, so it could never make a checkpoint due by those.
-        let has_waiting_copy = self.state.copies_await_checkpoint(&self.view);
         // Replicas apply the same bytes, and should not all be busy saving at one moment.
         let due_bytes =
             (self.state.host.buffer_bytes(CHECKPOINT_BYTES as u64) as usize).max(4 * state_bytes);
         self.bytes_since >= due_bytes - due_bytes / 8 * self.state.config.replica
             || self.has_many_ranges
-            || has_waiting_copy
+            || self.state.copies_need_checkpoint(&self.view)
             || self.state.checkpoints.is_asked_for.load(Ordering::Relaxed)
             // Nothing more will come, and the log takes the room that it lacks until this is stored.
             || self.bytes_since > 0 && self.state.usage.sits_out()

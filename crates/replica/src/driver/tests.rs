@@ -111,11 +111,13 @@ fn a_copy_that_waits_for_a_checkpoint_gets_one_however_large_the_states_are() {
     run(async {
         let (mut machine, id) = target(&World::new(1));
         machine.state.checkpoints.state_bytes.store(2 * CHECKPOINT_BYTES, Ordering::Relaxed);
+        let mut was_wanted = Vec::new();
         while !machine.state.copies_await_checkpoint(&machine.view) {
-            assert!(!machine.wants_checkpoint());
+            was_wanted.push(machine.wants_checkpoint());
             import_blocks(&mut machine, id, 512);
         }
-        assert!(machine.wants_checkpoint());
+        was_wanted.dedup();
+        assert!(was_wanted == [false, true] && machine.wants_checkpoint());
         assert!(!machine.state.promised_copies_await_checkpoint(&machine.view));
         machine.checkpoint(Vec::new()).await.unwrap();
         machine.checkpoint_saved();
