@@ -138,6 +138,22 @@ export const DOCTORS: Record<RuleName, Doctor> = {
     const skim = some(only(facts, "skim").findLast(({ stream, positions }) => positions.some(isMessage(stream))));
     skim.positions = [];
   },
+  lightTailsMissNoMessage(facts) {
+    const { reader, group } = some(only(facts, "lastLightReader")[0]);
+    const own = only(facts, "lightDelivery").filter((it) => it.reader === reader && it.stream === group);
+    drop(facts, [some(own.at(-2))]);
+  },
+  lightScreensAreTheNewest(facts) {
+    const screen = some(only(facts, "lightScreen").find(({ slots }) => slots.some(({ entry }) => entry?.deed.mark)));
+    screen.slots.splice(
+      screen.slots.findLastIndex(({ entry }) => entry?.deed.mark),
+      1,
+    );
+  },
+  copiesOutlastAReplica(facts) {
+    some(only(facts, "fault").find(({ what }) => what.endsWith("in mid-copy")));
+    mistrial(facts, "a handoff", "exit 6");
+  },
   removalsAreTrue(facts) {
     const { reader, group } = some(only(facts, "lastReader").find(({ tapped }) => !tapped));
     facts.push({

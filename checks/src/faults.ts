@@ -8,8 +8,10 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { parseHint } from "guildhall";
 import { type Replica, restartAll, type Server } from "./cluster.js";
 import { Dice } from "./dice.js";
-import { run } from "./program.js";
+import { must, run } from "./program.js";
 import { type Note, now } from "./record.js";
+
+const COPY_LIMIT_MS = 60_000;
 
 type Fault = (replica: Replica, server: Server, dice: Dice) => Promise<void>;
 
@@ -94,7 +96,7 @@ async function ambush(_: Replica, { replicas }: Server, dice: Dice): Promise<voi
   keeper.signal("SIGCONT");
 }
 
-const FAULTS = {
+export const FAULTS = {
   ambush,
   damage: restart(damage),
   kill: restart(backUp),
@@ -220,4 +222,20 @@ export async function handOff({ group, profile }: Owned, target: Server, note: N
   if (code === 0) note({ kind: "fault", what: "handoff", start, end: now() });
   else note({ kind: [3, 6, 7].includes(code) ? "unanswered" : "trouble", what: `handoff: ${code} ${errors}` });
   return code === 0;
+}
+
+export async function nameStandby({ group, profile }: Owned, standby: Server, note: Note): Promise<void> {
+  note({ kind: "standby", group, server: parseHint(standby.hint).server });
+  await must("--profile", profile, "standby", "name", group, standby.hint);
+}
+
+/** Waits until the standby's copy is whole, and gives a time before which it says that it has everything. */
+export async function wholeAsOf({ group, profile }: Owned): Promise<number | null> {
+  for (const limit = now() + COPY_LIMIT_MS; now() < limit; await sleep(100)) {
+    const asked = now();
+    const { code, output } = await run("--json", "--profile", profile, "standby", "show", group);
+    const lagS: number | null = code === 0 ? JSON.parse(output).lag_s : null;
+    if (lagS !== null) return asked - (lagS + 1) * 1000;
+  }
+  return null;
 }

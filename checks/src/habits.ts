@@ -91,6 +91,7 @@ export function memberHabits(user: User, others: readonly string[], world: World
     [10, async () => user.isFollowing || user.join(world.link)],
     [12, accept],
     [3, () => user.resume()],
+    [8, () => user.glance(somewhere())],
     [1, () => user.write(somewhere(), { kind: "Leave" })],
     [1, () => user.write(somewhere(), { kind: "Kick", user: other() })],
   ];

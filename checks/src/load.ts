@@ -26,9 +26,14 @@ export interface Orders {
   /** If set, the first authority lies to some of its users, and pries. */
   dishonest?: Dishonest;
   mayBeFull?: boolean;
+  /** A home whose members read only messages, so that its trunk is light. */
+  lightHome?: string;
+  /** So much history is written first, and a large message now and then. */
+  ballastMiB?: number;
 }
 
 const RETENTION_S = 8;
+const LARGE_BYTES = 32 << 10;
 /** For so long, on request, it sends only messages. A refusal would make a handoff's source wait for its target. */
 const PLAIN_MS = 1000;
 /** Long enough for retention to run its course, and for every tail to find its way back. */
@@ -62,10 +67,22 @@ const note = recorder(orders.record);
 if (!orders.dishonest) noteEveryLie(note);
 const { world, key, scarceLink } = await found(orders, note);
 const owner = new User(world, { key });
+const lasting = [world.group, ...world.circles.toSpliced(2, 1)];
+async function writeLarge(count: number, dice: Dice): Promise<void> {
+  const sign = () => owner.group.sign(dice.pick(lasting), message(LARGE_BYTES));
+  await owner.submit(await Promise.all(Array.from({ length: count }, sign)));
+}
+for (let left = 2 * (orders.ballastMiB ?? 0); left > 0; left--)
+  await writeLarge(16, new Dice(`${orders.seed} ${left}`));
 const members: User[] = [];
 for (const home of [orders.home, orders.home, orders.first, undefined, undefined]) {
   const member = new User(world, { home });
   if (home) await member.client.register(member.id.slice(0, 12));
+  members.push(member);
+}
+for (const home of orders.lightHome ? Array<string>(3).fill(orders.lightHome) : []) {
+  const member = new User(world, { home, mode: "Messages" });
+  await member.client.register(member.id.slice(0, 12));
   members.push(member);
 }
 const besieger = orders.dishonest && (await Besieger.of(orders.dishonest, world, orders.seed));
@@ -93,8 +110,9 @@ async function live(user: User, name: string, pauseMs: number, habitsOf: (dice: 
     await user.attempt(now() < plainUntil ? () => owner.write(world.group, message()) : dice.weighted(habits));
 }
 
-async function visit(link: string): Promise<void> {
-  const newcomer = new User(world);
+async function visit(link: string, lightHome?: string): Promise<void> {
+  const newcomer = new User(world, lightHome ? { home: lightHome, mode: "Messages" } : {});
+  if (lightHome) await newcomer.client.register(newcomer.id.slice(0, 12));
   await newcomer.join(link);
   await sleep(300);
   await newcomer.hangUp();
@@ -117,6 +135,10 @@ const lives = [
   // Each asks one replica only, so that a stale replica cannot hide behind a quicker one.
   ...witnesses.map((user, at) => live(user, `witness ${at}`, 600, () => [[1, () => user.snapshot()]])),
   live(owner, "newcomers", 3000, (dice) => [[1, () => visit(dice.pick([world.link, scarceLink]))]]),
+  ...(orders.lightHome
+    ? [live(owner, "light newcomers", 3000, () => [[1, () => visit(world.link, orders.lightHome)]])]
+    : []),
+  ...(orders.ballastMiB ? [live(owner, "ballast", 600, (dice) => [[1, () => writeLarge(4, dice)]])] : []),
   live(owner, "shell", 400, (dice) => [[1, () => send(dice.below(3) === 0)]]),
 ];
 process.send?.(world.group);

@@ -1,11 +1,12 @@
 // A server is backed up, destroyed, restored and reopened as docs/recovery.md says, again and again, while members write and follow.
+// Or two servers rescue the group from each other.
 
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { SecretKey } from "guildhall";
-import { type Replica, restartAll, startServer } from "./cluster.js";
+import { type Replica, restartAll, type Server, startServer } from "./cluster.js";
 import { Dice } from "./dice.js";
-import { erase } from "./faults.js";
+import { erase, FAULTS, nameStandby, wholeAsOf } from "./faults.js";
 import { Founder } from "./founder.js";
 import { startWithFronts } from "./fronts.js";
 import { readEverything } from "./histories.js";
@@ -19,7 +20,7 @@ const REOPENING_LIMIT_MS = 30_000;
 /** For every tail to find its way back. */
 const SETTLE_MS = 15_000;
 
-const { root, record, seed, seconds, fronts } = JSON.parse(process.argv[2] ?? "");
+const { root, record, seed, seconds, fronts, byRescue } = JSON.parse(process.argv[2] ?? "");
 const [note, dice] = [recorder(record), new Dice(seed)];
 noteEveryLie(note);
 const [ember, hearth] = fronts
@@ -81,7 +82,7 @@ async function reopen(): Promise<void> {
   await must("server", "reopen", ...config);
 }
 
-for (let round = 0, until = now() + seconds * 1000; now() < until; round++) {
+async function restore(round: number): Promise<void> {
   const directory = join(root, `backup-${round}`);
   await dice.pause(4000);
   await backUp(directory);
@@ -103,6 +104,36 @@ for (let round = 0, until = now() + seconds * 1000; now() < until; round++) {
   await reopen();
   note({ kind: "fault", what, start: end, end: now() });
 }
+
+/** The standby is struck first, so that it is behind when the authority dies. The old server comes back afterwards. */
+async function rescue(lost: Server, standby: Server): Promise<void> {
+  const owned = { group: world.group, profile: founder.profile };
+  await nameStandby(owned, standby, note);
+  await wholeAsOf(owned);
+  await FAULTS[dice.pick(["kill", "pause", "wipe"] as const)](dice.pick(standby.replicas), standby, dice);
+  await Promise.all(standby.replicas.map((replica) => replica.serving()));
+  const start = await wholeAsOf(owned);
+  if (start === null) throw new Error("the standby's copy did not become whole");
+  let end = 0;
+  await restartAll(standby.replicas, async () => {
+    await dice.pause(2000);
+    await Promise.all(lost.replicas.map((replica) => replica.stop()));
+    end = now();
+  });
+  await dice.pause(2000);
+  note({ kind: "loss", start, end, reopening: now() });
+  const order = ["--profile", founder.profile, "rescue", world.group];
+  if (dice.below(2) === 0)
+    await Promise.all([run(...order), dice.pause(100).then(() => restartAll(standby.replicas, () => {}))]);
+  await must(...order);
+  await dice.pause(2000);
+  await restartAll(lost.replicas, () => {});
+  note({ kind: "fault", what: "rescue", start: end, end: now() });
+}
+
+const frost = byRescue ? await startServer(root, "frost", 3, note) : null;
+for (let round = 0, until = now() + seconds * 1000; now() < until; round++)
+  await (!frost ? restore(round) : round % 2 === 0 ? rescue(ember, frost) : rescue(frost, ember));
 running = false;
 await Promise.all(lives);
 await sleep(SETTLE_MS);

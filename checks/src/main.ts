@@ -28,8 +28,16 @@ async function exercise(root: string, record: string, seed: string, seconds: num
   const hearth = await (fronts
     ? startWithFronts(root, "hearth", "balancer", note)
     : startServer(root, "hearth", 1, note));
+  const nook = await startServer(root, "nook", 1, note);
   const orders = (name: string, first: string): Orders => {
-    return { seed: seed + name, record, profile: join(root, `owner-${name}`), first, home: hearth.hint };
+    return {
+      seed: seed + name,
+      record,
+      profile: join(root, `owner-${name}`),
+      first,
+      home: hearth.hint,
+      lightHome: nook.hint,
+    };
   };
   const large = await startLoad("large-load.ts", orders("large", ember.hint));
   const small = [ember, frost].map(({ name, hint }) => startLoad("load.ts", orders(name, hint)));
@@ -44,14 +52,14 @@ async function exercise(root: string, record: string, seed: string, seconds: num
   ]);
   for (const load of loads) load.stop();
   await Promise.all([sleep(ERASURE_MS), start("edges.ts", { root, record }).ended, ...loads.map(({ ended }) => ended)]);
-  for (const { hint, replicas } of [ember, frost, hearth]) {
+  for (const { hint, replicas } of [ember, frost, hearth, nook]) {
     for (const replica of replicas)
       note({ kind: "disk", server: parseHint(hint).server, replica: replica.number, marks: await replica.marks() });
     await Promise.all(replicas.map((replica) => replica.stop()));
   }
 }
 
-const PARTS = ["faults", "stories", "siege", "switch", "losses"];
+const PARTS = ["faults", "stories", "siege", "switch", "copies", "losses", "rescues"];
 
 const { values, positionals } = parseArgs({
   allowPositionals: true,
@@ -80,6 +88,8 @@ const PLANS: Record<string, (root: string, record: string) => Promise<void>> = {
   siege: (root, record) => siege(root, record, seed, seconds),
   switch: (root, record) => start("switch.ts", { root, record, seed, seconds }, OWN_MOUNTS).ended,
   losses: (root, record) => start("losses.ts", { root, record, seed, seconds, fronts }).ended,
+  copies: (root, record) => start("copies.ts", { root, record, seed, seconds, fronts }).ended,
+  rescues: (root, record) => start("losses.ts", { root, record, seed, seconds, fronts, byRescue: true }).ended,
   upgrade: (root, record) => upgrade(root, recorder(record), new Dice(seed), older ?? ""),
 };
 

@@ -30,7 +30,17 @@ const LEAST_RANK: Record<string, number> = { Message: 0, Leave: 0, Retract: 0, S
 export const TAKE_TURNS = ["Join", "Accept", "Leave", ...PROFILES];
 /** For so long a tail that is behind may still be sent what was purged. */
 export const PURGE_GRACE_MS = 11_000;
-export const BY_TENURE = ["Removal", "Expire", "Seal", "HandoffAborted", "Upgrade", "Close", "Home", "Certify"];
+export const BY_TENURE = [
+  "Removal",
+  "Expire",
+  "Seal",
+  "HandoffAborted",
+  "Upgrade",
+  "Close",
+  "Home",
+  "Certify",
+  "Standby",
+];
 
 /** Why a user's entry would be refused in this state, or null. */
 export function refusal(state: State, author: string, deed: Deed, inCircle: boolean): string | null {
@@ -186,7 +196,7 @@ function sightings(fact: Fact): Sighting[] {
   if (fact.kind === "snapshot") return fact.streams.map((values) => seen(values.stream, fact.end)(values));
   if (fact.kind === "page") return [fact.values, ...fact.slots].map(seen(fact.values.stream, fact.end));
   if (fact.kind === "skim") return [seen(fact.stream, fact.end)(fact)];
-  return fact.kind === "delivery" ? fact.slots.map(seen(fact.stream, fact.end)) : [];
+  return fact.kind === "delivery" || fact.kind === "lightDelivery" ? fact.slots.map(seen(fact.stream, fact.end)) : [];
 }
 
 export function entryName({ salt, deed }: { salt: string | null; deed: Deed }): string | null {

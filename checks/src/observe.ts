@@ -37,6 +37,8 @@ function deedOfContent(content: Content): Deed {
     case "Seal":
     case "HandoffAborted":
       return { kind, server: content.server };
+    case "Standby":
+      return content.value ? { kind, server: content.value.server } : { kind };
     case "Home":
       return { kind, server: content.home, hasCard: content.contacts.some((it) => it.kind === "Card") };
     case "SetRole":

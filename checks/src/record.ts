@@ -96,6 +96,7 @@ interface EdgeKinds {
     story:
       | "kept"
       | "switch"
+      | "copies"
       | "rebuilt"
       | "rival"
       | "restore"
@@ -167,6 +168,14 @@ interface Kinds extends LossKinds, LargeKinds, EdgeKinds, DishonestKinds {
   screen: { values: StreamValues; count: number; positions: number[] };
   /** A head that an owner's tail reached in a mode that skips, and the positions that came with it. */
   skim: Place & { mode: string; stream: string; end: number; positions: number[] };
+  /** What a member who reads only messages was given. */
+  lightDelivery: { user: string; reader: string; stream: string; end: number; slots: Slot[] };
+  /** What a member was given of one stream, having asked for the newest `count` messages. */
+  lightScreen: { values: StreamValues; count: number; slots: Slot[] };
+  /** A reader of messages who was still following at the end. */
+  lastLightReader: { user: string; reader: string; group: string };
+  /** The owner named a standby. */
+  standby: { group: string; server: string };
   /** A frame of a tail arrived. */
   pulse: { user: string; status: string | null; end: number };
   /** A response's unsigned advice. */

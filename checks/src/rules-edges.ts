@@ -30,6 +30,15 @@ export const UPGRADE_RULES = {
   }),
 } satisfies Record<string, Rule>;
 
+export const COPY_RULES = {
+  /** Only one replica of each side is ever down, and every server is honest. */
+  copiesOutlastAReplica: outcomes("copies", {
+    "a handoff": ["exit 0"],
+    "a standby": ["whole"],
+    "the logs": ["0 copies did not verify"],
+  }),
+} satisfies Record<string, Rule>;
+
 export const SWITCH_RULES = {
   noGroupIsStranded: outcomes("switch", {
     "the target's disk": ["full"],

@@ -55,7 +55,8 @@ export const LOSS_RULES = {
         for (const fact of facts) {
           if (!("reader" in fact && "stream" in fact && fact.reader === reader && fact.stream === stream)) continue;
           if (fact.kind === "delivery") stored.push(...fact.slots);
-          else stored = stored.filter(({ position }) => position < fact.first || fact.last <= position);
+          else if (fact.kind === "dropped")
+            stored = stored.filter(({ position }) => position < fact.first || fact.last <= position);
         }
         const due = slots.filter(({ position }) => position >= (stored[0]?.position ?? 0));
         const [got, truth] = [stored, due].map((places) => places.map(({ id }) => id));

@@ -15,8 +15,9 @@ import {
   TAKE_TURNS,
 } from "./model.js";
 import { type Fact, only, type Slot } from "./record.js";
-import { EDGE_RULES, SWITCH_RULES, UPGRADE_RULES } from "./rules-edges.js";
+import { COPY_RULES, EDGE_RULES, SWITCH_RULES, UPGRADE_RULES } from "./rules-edges.js";
 import { LARGE_RULES } from "./rules-large.js";
+import { LIGHT_RULES } from "./rules-light.js";
 import { LOSS_RULES } from "./rules-losses.js";
 import { OPENING_RULES, TAIL_RULES } from "./rules-sessions.js";
 import { TEXT_RULES } from "./rules-texts.js";
@@ -311,14 +312,18 @@ const secret = {
     }
     for (const read of only(facts, "refusedRead")) expect(read.refusal === "NoAccess", read);
   },
-  circlesLeaveNoTrace({ streams, firstSent }, expect) {
+  circlesLeaveNoTrace({ facts, streams, firstSent }, expect) {
+    const named = only(facts, "standby");
     // The command line and the join call send these, and their salts are not noted.
     const unnoted = ["Create", "Invite", "Join"];
     for (const { history, isCircle } of streams.values()) {
       for (const { entry, position } of isCircle ? [] : history.slots) {
         if (!entry || ["Seal", "HandoffAborted"].includes(entry.deed.kind)) continue;
         const sent = firstSent.get(entryName(entry));
-        const hasCause = unnoted.includes(entry.deed.kind) || areContactsDue(history.slots, position);
+        const isNamed = ({ group, server }: Fact<"standby">) =>
+          entry.deed.kind === "Standby" && group === history.group && server === entry.deed.server;
+        const hasCause =
+          unnoted.includes(entry.deed.kind) || areContactsDue(history.slots, position) || named.some(isNamed);
         expect(sent ? sent.stream === history.stream : hasCause, { position, entry });
       }
     }
@@ -402,6 +407,8 @@ export const RULES = {
   ...DISHONEST_RULES,
   ...SIEGE_RULES,
   ...SWITCH_RULES,
+  ...COPY_RULES,
+  ...LIGHT_RULES,
   ...LOSS_RULES,
   ...UPGRADE_RULES,
 };
@@ -421,7 +428,7 @@ const NOT_UNDER_SIEGE = [
 
 /** By which each part of the check is judged. */
 export const RULES_OF: Record<string, RuleName[]> = {
-  faults: names(saved, whole, OPENING_RULES, TAIL_RULES, LARGE_RULES, secret, oneHistory, EDGE_RULES),
+  faults: names(saved, whole, OPENING_RULES, TAIL_RULES, LIGHT_RULES, LARGE_RULES, secret, oneHistory, EDGE_RULES),
   stories: [...names(DISHONEST_RULES), "noLiesOrCrashes"],
   siege: [
     ...names(saved, whole, OPENING_RULES, secret, oneHistory, SIEGE_RULES).filter(
@@ -430,9 +437,13 @@ export const RULES_OF: Record<string, RuleName[]> = {
     "removalsAreTrue",
     "skimsMissNoMessage",
   ],
-  switch: names(saved, whole, OPENING_RULES, TAIL_RULES, secret, oneHistory, SWITCH_RULES).filter(
+  switch: names(saved, whole, OPENING_RULES, TAIL_RULES, LIGHT_RULES, secret, oneHistory, SWITCH_RULES).filter(
     (it) => !OF_DISKS.includes(it),
   ),
+  copies: names(saved, whole, OPENING_RULES, TAIL_RULES, LIGHT_RULES, secret, oneHistory, COPY_RULES).filter(
+    (it) => !OF_DISKS.includes(it),
+  ),
+  rescues: [...names(LOSS_RULES), "noLiesOrCrashes"],
   losses: [...names(LOSS_RULES), "noLiesOrCrashes"],
   upgrade: [...names(UPGRADE_RULES), "noLiesOrCrashes"],
 };

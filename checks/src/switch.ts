@@ -133,6 +133,7 @@ async function unheard({ target }: Sides, until: ReturnType<typeof watch>): Prom
 
 const servers = [await onAVolume("ember"), await onAVolume("frost")] as const;
 const hearth = await startServer(root, "hearth", 1, note);
+const nook = await startServer(root, "nook", 1, note);
 const loads = await Promise.all(
   servers.map(({ name, hint }) => {
     const profile = join(root, `owner-${name}`);
@@ -142,6 +143,7 @@ const loads = await Promise.all(
       profile,
       first: hint,
       home: hearth.hint,
+      lightHome: nook.hint,
       mayBeFull: true,
     });
   }),

@@ -15,6 +15,7 @@ import {
   type Session,
   type Snapshot,
   Stopped,
+  type StreamView,
   type TailMode,
   Unreachable,
 } from "guildhall";
@@ -49,6 +50,7 @@ interface Traits {
   home?: string | undefined;
   replica?: number;
   spotCheckAfterMs?: number;
+  mode?: "Full" | "Messages";
 }
 
 export class User {
@@ -57,13 +59,15 @@ export class User {
   group: Group;
   /** The last head that the user saw of each of their streams. */
   heads = new Map<string, number>();
+  private readonly view: { screen: number; mode: TailMode };
   private readonly reader = randomUUID();
   private following: { session: Session; ended: Promise<void> } | null = null;
 
   constructor(
     private readonly world: World,
-    { key = new SecretKey(), home, replica, spotCheckAfterMs = 60_000 }: Traits = {},
+    { key = new SecretKey(), home, replica, spotCheckAfterMs = 60_000, mode = "Full" }: Traits = {},
   ) {
+    this.view = { screen: SCREEN, mode };
     this.id = key.public;
     const transport = tapped(this.id, world.circles, world.note, replica);
     this.client = new Client({
@@ -179,17 +183,27 @@ export class User {
     }
   }
 
+  /** Reads the newest messages, as a first screen does. */
+  glance(stream: string): Promise<void> {
+    return this.read(stream, async () =>
+      this.noteLightScreen(
+        await this.group.read(stream, { kind: "MessagesBefore", start: 0n, end: 2n ** 62n, count: SCREEN }),
+      ),
+    );
+  }
+
   async join(pasted: string): Promise<void> {
     await this.hangUp();
     const link = parseLink(pasted);
     const start = now();
     const isNew = this.group.chain === null;
     try {
-      const session = await this.group.join(link, { screen: SCREEN });
+      const session = await this.group.join(link, this.view);
       for (const view of isNew ? session.snapshot.streams : []) {
         const positions = view.page.map(({ position }) => Number(position));
-        if (link.invites.some(([stream]) => stream === view.state.head.stream))
-          this.world.note({ kind: "screen", values: valuesOf(view), count: SCREEN, positions });
+        if (!link.invites.some(([stream]) => stream === view.state.head.stream)) continue;
+        if (this.view.mode !== "Full") this.noteLightScreen(view);
+        else this.world.note({ kind: "screen", values: valuesOf(view), count: SCREEN, positions });
       }
       this.follow(start, session);
     } catch (error) {
@@ -212,7 +226,7 @@ export class User {
   async resume(): Promise<void> {
     await this.hangUp();
     this.group = this.client.restore(this.group.save());
-    await this.read(this.world.group, async (start) => this.follow(start, await this.group.resume({ screen: SCREEN })));
+    await this.read(this.world.group, async (start) => this.follow(start, await this.group.resume(this.view)));
   }
 
   async hangUp(): Promise<void> {
@@ -221,7 +235,10 @@ export class User {
   }
 
   noteLastReader(): void {
-    this.world.note({ kind: "lastReader", user: this.id, reader: this.reader, group: this.world.group, tapped: true });
+    const last = { user: this.id, reader: this.reader, group: this.world.group };
+    this.world.note(
+      this.view.mode === "Full" ? { kind: "lastReader", ...last, tapped: true } : { kind: "lastLightReader", ...last },
+    );
   }
 
   private follow(opened: number, session: Session): void {
@@ -237,7 +254,8 @@ export class User {
         if (event.kind === "Commits" || event.kind === "StreamRemoved") {
           const slots = event.kind === "Commits" ? event.commits.map(slotOf) : [];
           const { stream } = event;
-          this.world.note({ kind: "delivery", user: this.id, reader: this.reader, stream, end: now(), slots });
+          const kind = this.view.mode === "Full" ? "delivery" : "lightDelivery";
+          this.world.note({ kind, user: this.id, reader: this.reader, stream, end: now(), slots });
           const last = slots.at(-1);
           if (last) this.heads.set(stream, last.position);
           else this.heads.delete(stream);
@@ -265,6 +283,10 @@ export class User {
     const streams = snapshot.streams.map(valuesOf);
     this.heads = new Map(streams.map(({ stream, position }) => [stream, position]));
     this.world.note({ kind: "snapshot", ...this.since(start), group: this.world.group, streams });
+  }
+
+  private noteLightScreen(view: StreamView): void {
+    this.world.note({ kind: "lightScreen", values: valuesOf(view), count: SCREEN, slots: view.page.map(slotOf) });
   }
 
   private since(start: number): Asked {

@@ -141,7 +141,7 @@ export async function formerAuthority({ root, keep, dice, note }: Stage): Promis
   for (const attempt of [1n, 2n, 99n]) {
     const { order } = handoff.succession.value;
     const offer = { kind: "Offer", attempt, records: [genesis], order, source: parseHint(ash.hint) } as const;
-    const copy = { kind: "Copy", group, tenure: 1, attempt, nothing: "0000" } as const;
+    const copy = { kind: "Copy", group, tenure: 1, attempt, nothing: "000000" } as const;
     for (const request of [offer, copy]) {
       const answer = await dice.pick(spies).first("server", versioned(Peer, request));
       // A malformed request would prove nothing.

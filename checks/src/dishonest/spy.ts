@@ -89,7 +89,7 @@ export class Spy {
       kind: "Change",
       trunk,
       serial: ++this.serial,
-      changes: wishes.map((change) => ({ group, tenure, change })),
+      changes: [{ group, tenure, changes: wishes }],
     });
   }
 

@@ -82,7 +82,15 @@ export async function thinPrying({ root, keep, den, note }: Stage): Promise<void
       const held: Held["streams"] = [
         [
           stream,
-          { runs: [[0n, end]], messages: [0n, 0n], skips: [0n, 0n], is_flowing: true, settings: null, seal: null },
+          {
+            runs: [[0n, end]],
+            messages: [0n, 0n],
+            purges_from: 0n,
+            skips: [0n, 0n],
+            is_flowing: true,
+            settings: null,
+            seal: null,
+          },
         ],
       ];
       return (await spy.passThin(0, request, held)).length;

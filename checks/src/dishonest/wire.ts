@@ -56,6 +56,7 @@ const Held = struct({
       struct({
         runs: list(pair(u64, u64)),
         messages: pair(u64, u64),
+        purges_from: u64,
         skips: pair(u64, u64),
         is_flowing: bool,
         settings: option(Hash),
@@ -70,7 +71,7 @@ export type Held = Infer<typeof Held>;
 /** From a home, on its trunk. */
 export const Up = variants({
   Open: { trunk: fixed(8), card: option(signed(Card)), seen: list(signed(Statement)) },
-  Change: { trunk: fixed(8), serial: u64, changes: list(struct({ group: Hash, tenure: u32, change: Change })) },
+  Change: { trunk: fixed(8), serial: u64, changes: list(struct({ group: Hash, tenure: u32, changes: list(Change) })) },
   Ping: {},
   // With no `held`, the answer is whole.
   Pass: {
@@ -86,10 +87,10 @@ export const Up = variants({
 });
 export type Up = Infer<typeof Up>;
 
-/** From a handoff's source. A `Copy` here has no runs, and asks for no next step. */
+/** From a handoff's source. A `Copy` here has no runs or refusals, and asks for no next step. */
 export const Peer = variants({
   Offer: { attempt: u64, records: list(ChainRecord), order: signed(Order), source: Hint },
-  Copy: { group: Hash, tenure: u32, attempt: u64, nothing: fixed(2) },
+  Copy: { group: Hash, tenure: u32, attempt: u64, nothing: fixed(3) },
 });
 
 /** From an owner to a handoff's target. Its `terms` here are present, and their three lists are empty. */
@@ -104,6 +105,7 @@ const Skipped = list(struct({ before: bytes, header: Header, roots: Roots }));
 
 const Batch = struct({
   stream: Hash,
+  tenure: u32,
   start: u64,
   opening: option(Opening),
   slots: bytes,
@@ -116,10 +118,12 @@ export type Batch = Infer<typeof Batch>;
 const Section = struct({
   group: Hash,
   tenure: u32,
-  grants: list(pair(Key, list(struct({ stream: Hash, floor: u64, joined: u64, size: u64 })))),
+  terms: list(struct({ stream: Hash, size: u64, floor: option(u64) })),
+  readers: list(pair(Key, list(struct({ number: u32, joined: u64 })))),
   offers: list(pair(Key, Hash)),
   batches: list(
     struct({
+      tenure: u32,
       start: u64,
       opening: option(Opening),
       packed: bytes,
@@ -163,8 +167,16 @@ export function frameOf(body: Uint8Array): Frame {
 export function downOf(body: Uint8Array, dictionary: Dictionary) {
   const down = body[0] === DOWN_TAG && body[1] !== THIN ? decodeMessage(Packed, body.subarray(1)) : null;
   if (down?.kind !== "Flush") return down;
-  const sections = down.sections.map((section) => ({
+  const sections = down.sections.map(({ terms, readers, ...section }) => ({
     ...section,
+    grants: readers.map(([user, all]) => {
+      const own = all.map(({ number, joined }) => {
+        const shared = terms[number];
+        if (!shared) throw new RangeError("a grant names terms that are not listed");
+        return { ...shared, floor: shared.floor ?? joined, joined };
+      });
+      return [user, own] as const;
+    }),
     batches: section.batches.map(({ packed, ...batch }): Batch => ({ ...batch, ...dictionary.unpack(packed) })),
   }));
   return { ...down, sections };
