@@ -230,6 +230,7 @@ impl View {
                 return Some(self.reject(group, Fault::Late, changes));
             }
             if group.receive(checked).is_none() {
+                self.group_mut(id)?.take_backlog();
                 return Some(self.reject(group, Fault::Link, changes));
             }
         }
@@ -248,6 +249,11 @@ impl View {
             NextStep::Promise(_) => return None,
             NextStep::Wait | NextStep::Cut { .. } => {}
             NextStep::Ready(heads) if final_heads == Some(heads) => {}
+            // As with a run that does not link, the fault may be in the backlog, and would keep the true rest out.
+            NextStep::Ready(_) => {
+                self.group_mut(id)?.take_backlog();
+                return Some(self.reject(group, Fault::Unfinished, changes));
+            }
             _ => return Some(self.reject(group, Fault::Unfinished, changes)),
         }
         Some(match group.has_room_for_backlog() {

@@ -148,6 +148,26 @@ fn a_ready_copy_can_be_reopened_until_its_last_seal_has_come() {
 }
 
 #[test]
+fn a_false_run_in_the_backlog_does_not_keep_the_true_remainder_out() {
+    // With a later time in the false slot, the true one after it does not even link.
+    for ahead_s in [0, 1] {
+        let mut pair = Pair::new();
+        let honest = pair.streams.clone();
+        pair.commit(OWNER, wide(), Content::Ban { user: key(STRANGER).public() });
+        if let Slot::Full { time, .. } = &mut pair.streams.get_mut(&wide()).unwrap().1[1] {
+            *time += ahead_s;
+        }
+        assert!(pair.send(&[(wide(), 1)], NextStep::Wait));
+        pair.streams = honest;
+        (0..2).for_each(|_| pair.say(wide()));
+        assert!(!pair.send(&[(wide(), 2)], NextStep::Ready(pair.heads())));
+        assert_eq!(pair.target.groups[&id()].received(&wide()), 1, "{ahead_s}");
+        assert!(pair.send(&[(wide(), 1)], NextStep::Ready(pair.heads())));
+        assert_eq!(pair.kept(), Ok(pair.heads()));
+    }
+}
+
+#[test]
 fn no_step_lets_half_of_the_seals_spoil_a_standbys_copy() {
     for step in 0..4 {
         let mut pair = Pair::with_standby(true);

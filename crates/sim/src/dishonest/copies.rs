@@ -3,12 +3,13 @@
 //! A server that governs a group can always throw it away, and the promises allow that. These
 //! servers never do, so a group that does not come back is an honest server's fault.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use guildhall_host::{Call, Net, Route};
 use guildhall_protocol::{
-    Content, GroupId, Hash, PublicKey, Setting, Signature, Signed, Slot, StreamId, Succession,
+    Content, GroupId, Hash, PublicKey, Setting, Signature, Signed, Slot, StreamId, Succession, Tag,
+    Tip, hash,
 };
 use guildhall_server::peers::{Assembly, Heard, NextStep, PeerFrame, PeerRequest, Run, TenureId};
 
@@ -19,8 +20,6 @@ use crate::Rule;
 #[derive(Default)]
 pub struct Copies {
     streams: BTreeMap<(TenureId, u64), BTreeMap<StreamId, Sent>>,
-    /// The tenures whose seals have left.
-    released: BTreeSet<TenureId>,
     assemblies: BTreeMap<u64, Assembly>,
 }
 
@@ -42,6 +41,18 @@ impl Sent {
             _ => None,
         })?
     }
+}
+
+/// The digest of the heads of a copy that has all of `held`, and then the last slot of `run`.
+fn heads_after(group: GroupId, held: &BTreeMap<StreamId, Sent>, run: &Run) -> Option<Hash> {
+    let last = run.slots.iter().flatten().last();
+    let head = |(&stream, sent): (_, &Sent)| {
+        let mut tip = Tip::start(group, stream, sent.born);
+        let slots = sent.slots.iter().chain(last.iter().filter(|_| stream == run.stream));
+        tip.append_all(&slots.collect()).map(|()| tip.previous())
+    };
+    let heads: Vec<_> = held.iter().map(head).collect::<Option<_>>()?;
+    Some(hash(Tag::Server, &("heads", group, heads)))
 }
 
 /// The request in `body`, if it is part of a handoff.
@@ -193,11 +204,13 @@ impl Liar {
                     return self.keep_runs((tenure, attempt), runs.iter().map(|(run, _)| run));
                 };
                 self.count(made, Role::Source);
-                let answer = self.ask(net, piece(run, NextStep::Wait)).await;
-                self.judge_import(made, PublicKey(call.server), tenure, answer);
+                // A promised copy folds a run only with its cut. Without one it stays in the backlog.
+                let heads = heads_after(tenure.group, &held, &run).filter(|_| dice.one_in(2));
+                let answer =
+                    self.ask(net, piece(run, heads.map_or(NextStep::Wait, NextStep::Ready))).await;
+                self.judge_import(made, PublicKey(call.server), answer);
             }
             NextStep::Activate(_) => {
-                self.memory().copies.released.insert(tenure);
                 let is_trying = self.tries(Move::WrongStep);
                 // Meanwhile users who have not heard of the release send it more entries.
                 dice.pause(0..if is_trying { 2000 } else { 0 }).await;
@@ -293,11 +306,10 @@ impl Liar {
         (dice.one_in(2) && self.tries(made)).then_some((made, run))
     }
 
-    /// An honest target must not take a false run. Once the tenure has begun, a yes means only that.
-    fn judge_import(&self, made: Move, target: PublicKey, tenure: TenureId, answer: Option<Bytes>) {
+    /// An honest target must not become ready with a false run.
+    fn judge_import(&self, made: Move, target: PublicKey, answer: Option<Bytes>) {
         let heard = answer.and_then(|frame| Heard::from_prefixed(&frame));
-        let is_taken = matches!(heard, Some(Heard::Peer(PeerFrame::Yes)))
-            && !self.memory().copies.released.contains(&tenure);
+        let is_taken = matches!(heard, Some(Heard::Peer(PeerFrame::Ready { .. })));
         if is_taken && !self.stage().is_dishonest(target) {
             let detail = format!("server {target:.6} imported a false run: {made:?}");
             self.stage().record.violate(Rule::Fold, detail);
