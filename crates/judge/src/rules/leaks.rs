@@ -13,6 +13,7 @@ fn gives_a_right(fact: &Fact) -> bool {
             | Fact::PassOwnership { .. }
             | Fact::SetRole(_, Role::Moderator)
             | Fact::Set(Setting::RetentionS(Some(_)) | Setting::FullHistory(false))
+            | Fact::Set(Setting::Guarded(false))
     )
 }
 
