@@ -283,6 +283,35 @@ fn a_standby_that_is_far_behind_a_purge_can_rescue_at_every_moment_of_catching_u
 }
 
 #[test]
+fn a_standby_whose_backlog_waits_for_a_purge_can_rescue_at_every_moment_too() {
+    for (lost_after_kb, has_all) in [(600, false), (1500, false), (usize::MAX, true)] {
+        run(async {
+            let it = Guarded::new().await;
+            let scene = &it.scene;
+            part(scene, &scene.first, &it.standby);
+            sleep(seconds(60)).await;
+            let purged = scene.say("purged").await;
+            scene.repeat(scene.stream, &"x".repeat(4000), 500).await;
+            scene.owner.purge(scene.stream, vec![purged..purged + 1; 1]).await.unwrap();
+            scene.world.set_uplink(&it.standby.config.replicas, link_of(5_000_000));
+            scene.world.heal();
+            let (meter, began) = (it.standby.meter(), Instant::now());
+            while meter.bytes_since(began, |_| true) / 1000 < lost_after_kb
+                && began.elapsed() < seconds(90)
+            {
+                sleep(ms(5)).await;
+            }
+            scene.first.crash_all();
+            sleep(seconds(30)).await;
+            it.standby.crash_all();
+            it.standby.start_all().await;
+            it.rescue().await;
+            assert_eq!(history(&scene.owner, scene.stream).await.len() > 700, has_all);
+        });
+    }
+}
+
+#[test]
 fn a_rescue_at_any_moment_of_a_long_catch_up_keeps_the_cause_of_each_commit() {
     const ROUNDS: usize = 40;
     // The source is lost after so much of the catch-up. The standby restarts in the middle of the last.
