@@ -402,3 +402,24 @@ Read against their commits by a model that wrote none of them.
 
 That reader changed `an_address_has_so_many_registrations_and_connections…` itself, and nobody has read that. It failed once under load. By reading, an ended command's connection still had one of the eight places, and freed it later.
 It now fills such a place again. The ninth connection must still be closed at once.
+
+## Whole cuts, lent runs and screens that skip purges
+
+Read by a model that wrote none of them, each against its commit.
+
+| Test | Verdict |
+|---|---|
+| The judge's first screens (`6ace6b2f`) | Stricter on the count, which is now of messages alone. A backward run may pass a purge, as the promise now says, and never a message. |
+| The simulation's first delivery, in that commit | **Looser than its reason:** a tail or a gap that came first could pass a purge too. **Now only a screen may.** |
+| A standby far behind a purge (`f95744ab`) | As strict for a second copy, with 10 MB where it had 2. But no test on servers was left for 2 MB, which now wait in the backlog. **One is added.** |
+| A source's time that passes the limit in the freeze (`b6c0671e`) | As strict. It holds the freeze open with 1,024 circles, since a refusal no longer does. |
+| The handoff's model, in that commit | As strict: a remainder without its refusals must give another history, as a release without them did. |
+| A start folds nothing of a dead copy (`95cfd726`) | As strict. It watches the footprint where it watched a count, and first shows that a fold raises it. |
+| A changed byte in a request (`c56a6533`) | The same changes and the same second. With a trunk at each replica, a `Change` for an unknown trunk comes only from a changed id. |
+| Changes go one call at a time (`a2bbc983`); a former server's vouch (`55d3ee0e`) | Stricter |
+| Large snapshots that nobody reads (`6aa2ff76`) | Right for the new rule, and the cap on large ones is asserted as before. **Nothing there bounds the short ones,** or has a join retry after `Busy`. Left. |
+| Lone readers (`3c6739a5`) | 206 ms where it had exactly 200. A beat for each read would take 300, so that still fails. |
+| A home of one that is given two more (`c6db6ca1`) | It tests growth where it tested a refusal. It no longer compares the files, only the count of accounts. Left. |
+
+That reader changed two rules, and **nobody else has read those**: the judge now counts the guard's lifting as a warrant, as [the protocol](../docs/protocol.md#warrants) does,
+and the simulation judges a false run [by the target's readiness](K525-a-false-run-kept-the-remainder-out.md).

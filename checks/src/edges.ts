@@ -70,10 +70,13 @@ async function crowd(): Promise<void> {
   });
   for (const { group } of people) await group.locate();
   for (const replica of replicas.slice(1)) replica.signal("SIGSTOP");
-  const joins = people.map(({ group }) =>
+  const joins = people.map(({ group, answers }) =>
     group.join(parseLink(founder.link), { screen: 1, mode: "Heads" }).then(
       (session) => session.close() ?? true,
-      () => false,
+      (error) => {
+        answers.push(`${error}`);
+        return false;
+      },
     ),
   );
   // The first lets the calls be signed and sent.

@@ -17,7 +17,7 @@ import {
   u64,
   variants,
 } from "../../../clients/typescript/dist/wire/bcs.js";
-import { Entry, Header, Opening, Slot } from "../../../clients/typescript/dist/wire/entries.js";
+import { Class, Entry, Opening, Slot } from "../../../clients/typescript/dist/wire/entries.js";
 import { Frame, Statement, Status } from "../../../clients/typescript/dist/wire/frames.js";
 import {
   Card,
@@ -28,7 +28,7 @@ import {
   Succession,
 } from "../../../clients/typescript/dist/wire/records.js";
 import { Relayed, Request } from "../../../clients/typescript/dist/wire/requests.js";
-import { Hash, Key, Roots, Signature, signed } from "../../../clients/typescript/dist/wire/state.js";
+import { Hash, Key, RootChange, Signature, signed } from "../../../clients/typescript/dist/wire/state.js";
 import type { Dictionary } from "./dictionary.js";
 
 export { Frame, Relayed, Request, Slot };
@@ -101,7 +101,18 @@ export function successionOf(body: Uint8Array) {
   return struct({ tags: fixed(2), succession: signed(Succession) }).read(new Reader(body)).succession;
 }
 
-const Skipped = list(struct({ before: bytes, header: Header, roots: Roots }));
+const Skipped = list(
+  struct({
+    before: bytes,
+    position: u64,
+    tenure: u32,
+    time: u32,
+    class: Class,
+    author: Hash,
+    entry: Hash,
+    changes: list(RootChange),
+  }),
+);
 
 const Batch = struct({
   stream: Hash,

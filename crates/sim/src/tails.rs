@@ -122,6 +122,9 @@ impl App {
                         let cursor =
                             self.handle.cursor(stream).expect("a delivery leaves a cursor");
                         self.delivered.insert(stream, Delivered::new(cursor, &commits));
+                        // Only a screen may pass a purge.
+                        let first = commits.first().filter(|_| origin != Origin::FirstScreen);
+                        let from = from.or(first.map(|it| it.position()));
                         vec![Seen::Delivery { mode, from, head, commits }]
                     }
                 };

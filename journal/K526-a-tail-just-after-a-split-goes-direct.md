@@ -1,0 +1,19 @@
+# K526: a tail that is opened just after a split goes direct
+
+**Open.** It costs the authority a connection for 30 to 60 s. Nothing is missed.
+
+A relay between a home and an authority accepted each connection and swallowed its bytes, for 15 to 19 s. The home's handshakes hung, and it began new ones every 5 s.
+So it said `CutOff` for 0.2 to 5.1 s after the relay was mended. A user left, another joined, and that one opened a tail.
+
+| Build | Tail opened before the home's next handshake | After it |
+|---|---|---|
+| 0.4.0 | Never: in each run the leave and the join ended only after that handshake | 8 of 8 through the home |
+| `7805a40d` | 5 of 5 direct | 6 of 6 through the home |
+
+Three runs of each build waited for the handshake on purpose. The first guess was that the home had become slower to come back. It has not: both builds dial at the same moments.
+But users now get past a home that is cut off sooner, so one can be told `CutOff` in its last second, and the router then rests that home for its usual time.
+
+| Option, not built | Cost |
+|---|---|
+| A new handshake each second while cut off | Five times the handshakes at an authority that is only swamped |
+| End the rest once the home says `Idle` | A home that flaps, or lies, could draw its users back again and again |
