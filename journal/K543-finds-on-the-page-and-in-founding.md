@@ -1,6 +1,6 @@
 # K543 to K547: finds on the page, and in TypeScript's founding
 
-**Closed**, each with a test. A model that wrote neither found them by following the manual, in Chromium and Node, on real processes.
+**Closed.** A model that wrote neither found them by following the manual, in Chromium and Node, on real processes.
 
 | Id | What happened | Cause and mend |
 |---|---|---|
@@ -11,7 +11,7 @@
 | K547 | With `WebTransport`, `standby()` had no address to call. | Hints have no web address. It now takes the server, as `rescue` does. |
 
 Smaller: a loss that was declared while the page was closed had no banner. A page that was hosted apart told users to write its own name beside their phrase, and not their home's.
-Groups were listed, and chosen for counts, in the order of their ids. The page was blank for the first 20 s of an outage.
+Groups were listed, and chosen for counts, in the order of their ids. The page was blank for the first 20 s of an outage. With 1,300 unread messages, the line "New" stood at the 251st.
 
 These held: a profile on disk that 0.4.0's own page had made, after an upgrade of its servers (that page stored no unsent messages); two tabs that type at once; a tab that
 closes with an unsent message, which the other then sends; a loss of 270 messages and then a gap of 1,300; 120 groups, restored from a phrase; 150 authors' names among 2,100 members.

@@ -83,7 +83,8 @@ export class Timeline {
     }
     const isNew = ({ commit }: Row) => commit.position >= position && commit.header.class === "Message";
     const first = this.rows.find((row) => isNew(row) && row.commit.entry?.author !== this.context.me);
-    [this.firstNew, this.unreadFrom] = [first?.commit.position ?? null, null];
+    // The first of all may lie further back than was loaded.
+    [this.firstNew, this.unreadFrom] = [first && oldest() <= position ? first.commit.position : null, null];
     this.divide(0, this.rows.length);
     if (!first || this.root.hidden) return this.scrollToEnd();
     first.shown.scrollIntoView({ block: "start" });

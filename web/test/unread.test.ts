@@ -60,3 +60,13 @@ test("after a long gap the newest messages come first, and each shows once", asy
     Array.from({ length: 150 }, (_, at) => `news ${2850 + at}`),
   );
 });
+
+test("no line is drawn if the first unread message is further back than the page loads", async (context) => {
+  const page = await member(context, "Flooded");
+  const bookmark = page.url();
+  await page.goto("about:blank");
+  await post(context, (await cluster.owner("invite", "create", "Flooded")).link, 1100);
+  await page.goto(bookmark);
+  await sees(page, ".text", /^news 50$/);
+  assert.equal(await page.locator(".new").count(), 0);
+});
