@@ -1,37 +1,51 @@
-import { open, readFile, rename } from "node:fs/promises";
-import { dirname } from "node:path";
+import { randomUUID } from "node:crypto";
+import { mkdir, open, readdir, readFile, rename, rm } from "node:fs/promises";
+import { dirname, join } from "node:path";
 import type { Store } from "./client/store.js";
+import { backoffMs, never, sleep } from "./client/timing.js";
 
-/** A group's state in one private file. A crash leaves the old one or the new. Node has no file locks, so run one process on it. */
+function nullIfAbsent(error: NodeJS.ErrnoException): null {
+  if (error.code === "ENOENT") return null;
+  throw error;
+}
+
+/** A group's state in one private file, with a directory beside it. A crash leaves the old state or the new. */
 export class FileStore implements Store {
   private last: Promise<unknown> = Promise.resolve();
 
   constructor(private readonly path: string) {}
 
   read(): Promise<string | null> {
-    return readFile(this.path, "utf8").catch((error: NodeJS.ErrnoException) => {
-      if (error.code === "ENOENT") return null;
-      throw error;
-    });
+    return readFile(this.path, "utf8").catch(nullIfAbsent);
   }
 
   update(change: (stored: string | null) => string): Promise<void> {
-    const updated = this.last.then(async () => this.replace(change(await this.read())));
+    const updated = this.last.then(async () => {
+      for (let tries = 1; !(await this.replace(change)); tries++) await sleep(backoffMs(tries), never());
+      // Windows cannot sync a directory.
+      if (process.platform === "win32") return;
+      const directory = await open(dirname(this.path));
+      await directory.sync().finally(() => directory.close());
+    });
     this.last = updated.catch(() => {});
     return updated;
   }
 
-  private async replace(text: string): Promise<void> {
-    const staged = `${this.path}.new`;
-    const file = await open(staged, "w", 0o600);
-    await file
-      .writeFile(text)
-      .then(() => file.sync())
-      .finally(() => file.close());
-    await rename(staged, this.path);
-    // Windows cannot sync a directory.
-    if (process.platform === "win32") return;
-    const directory = await open(dirname(this.path));
-    await directory.sync().finally(() => directory.close());
+  /**
+   * False if another process came between. Node has no file locks, so a writer makes its staged file, removes all others,
+   * and only then reads. Of two that overlap, the earlier has then either renamed its file before that read, or cannot.
+   */
+  private async replace(change: (stored: string | null) => string): Promise<boolean> {
+    const [stage, own] = [`${this.path}.staged`, randomUUID()];
+    await mkdir(stage, { recursive: true, mode: 0o700 });
+    const file = await open(join(stage, own), "wx", 0o600);
+    try {
+      for (const other of await readdir(stage)) if (other !== own) await rm(join(stage, other), { force: true });
+      await file.writeFile(change(await this.read()));
+      await file.sync();
+    } finally {
+      await file.close();
+    }
+    return (await rename(join(stage, own), this.path).catch(nullIfAbsent)) !== null;
   }
 }
