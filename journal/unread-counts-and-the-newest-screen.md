@@ -5,7 +5,7 @@
 ## Counts
 
 Every header has its stream's count of messages, so a count is the head's less that at the marker. A tail of heads gives the first, and one commit the second. It is verified, and no server counts anything.
-It includes purges and what they took. An exact count means reading the messages, which is the cost to be avoided.
+It includes the messages that a purge took ([K531](K531-wrong-unread-counts.md) has what else was left out). An exact count means reading the messages, which is the cost to be avoided.
 
 A marker is only a position. The first design stored the count with it and saved that read, but after a declared loss the count falls, and such a marker hides new messages. A lost position means the loss slot, with no rule of its own.
 

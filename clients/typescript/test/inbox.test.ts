@@ -24,13 +24,13 @@ for (const { name, tag, ...lists } of vectors("markers").cases) {
   });
 }
 
-/** Waits until the counts, by name, are those given. */
+/** Waits until the counts, by name or stream, are those given. */
 function watch(inbox: Inbox) {
   const [counts, changes] = [{} as Record<string, number | null>, inbox[Symbol.asyncIterator]()];
   return async (wanted: typeof counts) => {
     while (Object.entries(wanted).some(([name, count]) => counts[name] !== count)) {
-      const { name, count } = (await changes.next()).value ?? assert.fail("it has ended");
-      counts[name] = count;
+      const { name, stream, count } = (await changes.next()).value ?? assert.fail("it has ended");
+      counts[name] = counts[stream] = count;
     }
   };
 }
@@ -81,4 +81,38 @@ test("two devices count all groups through the home, and share their markers", {
   await cluster.owner("send", "One", "after the loss");
   await cluster.owner("kick", "Two", key.public);
   await both({ One: 1, Two: null });
+});
+
+test("a count leaves out purges and own messages, and comes back with the user", {
+  timeout: 120_000,
+}, async (context) => {
+  const [cluster, transport, key] = [await startCluster(), new PinnedTransport(), Keyring.generate()];
+  const [client, link] = [new Client({ key, transport }), await cluster.found("Three", "full")];
+  const { group, session } = await client.join(link);
+  session.close();
+  const inbox = client.inbox([group]);
+  context.after(() => {
+    for (const open of [inbox, transport]) open.close();
+    return cluster.stop();
+  });
+  const [seen, post] = [watch(inbox), () => cluster.owner("send", "Three", "hello")];
+  /** Only a count under the new name can be this step's. */
+  const settled = async (name: string, count: number) => {
+    await cluster.owner("settings", group.id, "--name", name);
+    await seen({ [name]: count });
+    await cluster.owner("settings", group.id, "--name", "Three");
+  };
+  const { position } = await group.sendText(group.id, "mine");
+  await settled("Own", 0);
+  assert.equal(group.markers[0]?.next, position + 1n);
+  await post();
+  await group.retract(group.id, position);
+  await group.sendText(group.id, "mine too");
+  await post();
+  await settled("Purged", 2);
+  await cluster.owner("kick", "Three", key.public);
+  await seen({ [group.id]: null });
+  (await group.join(parseLink(link))).close();
+  await post();
+  await settled("Back", 1);
 });

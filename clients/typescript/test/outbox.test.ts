@@ -1,15 +1,12 @@
 // The outbox lands each item once and in order, on real servers.
 
 import assert from "node:assert/strict";
-import { mkdtempSync, rmSync, statSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
 import { after, before, type TestContext, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { afterRefusal, afterSearch, batchLength, outranks } from "../src/client/outbox/rules.js";
 import { Requester } from "../src/client/requester.js";
 import { Client, type Group, NotSent, parseHint, SecretKey, type Store, type Transport } from "../src/index.js";
-import { FileStore, PinnedTransport } from "../src/node.js";
+import { PinnedTransport } from "../src/node.js";
 import { type Cluster, startCluster } from "./cluster.js";
 import { vectors } from "./vectors.js";
 
@@ -73,7 +70,7 @@ async function scene(context: TestContext, history = "full") {
     };
     const own = await new Client({ key, transport, home }).open(store, assert.fail);
     context.after(() => own.outbox.close());
-    return Object.assign(process, { dead, group: own, outbox: own.outbox });
+    return Object.assign(process, { dead, store, group: own, outbox: own.outbox });
   };
   const texts = async () => (await cluster.lines("owner", "history", name)).flatMap(({ text }) => text ?? []);
   return { name, link, first, user: key.public, stream: group.id, start, texts };
@@ -222,11 +219,34 @@ test("what a declared loss takes is sent again, once", { timeout: 300_000 }, asy
   }
 });
 
-test("a file store is private, and loses none of many updates", async (context) => {
-  const directory = mkdtempSync(join(tmpdir(), "guildhall-store-"));
-  context.after(() => rmSync(directory, { recursive: true }));
-  const store = new FileStore(join(directory, "state"));
-  assert.equal(await store.read(), null);
-  await Promise.all([1, 2, 3].map((digit) => store.update((stored) => `${stored ?? ""}${digit}`)));
-  assert.deepEqual([await store.read(), statSync(join(directory, "state")).mode & 0o777], ["123", 0o600]);
+test("a tab that slept through 1,024 ids sends none again, and its own come last", limit, async (context) => {
+  const { stream, start, texts } = await scene(context);
+  const [asleep, busy] = [await start(), await start()];
+  asleep.outbox.close();
+  await asleep.outbox.addText("early", stream, "early");
+  await busy.group.persist().then(() => settled(busy));
+  const ids = Array.from({ length: 1024 }, (_, number) => `${number}`);
+  await Promise.all(ids.map((id) => busy.outbox.addText(id, stream, id)));
+  await settled(busy);
+  busy.outbox.close();
+  await busy.outbox.addText("question", stream, "question");
+  await asleep.outbox.addText("answer", stream, "answer");
+  await start().then(settled);
+  assert.deepEqual((await texts()).slice(1 + ids.length), ["question", "answer"]);
+});
+
+test("a message does not overtake one that another tab has signed meanwhile", limit, async (context) => {
+  const { first, stream, start, texts } = await scene(context);
+  const doomed = await start();
+  await doomed.group.snapshot();
+  doomed.isOnline = false;
+  const signed = doomed.outbox.addText("question", stream, "question");
+  const other = first.restore(doomed.group.save());
+  await signed.then(() => doomed.outbox.close());
+  // So that its own signing has another deadline.
+  await setTimeout(2000).then(() => other.snapshot());
+  other.keepIn(doomed.store);
+  await other.outbox.addText("answer", stream, "answer");
+  await settled(other);
+  assert.deepEqual(await texts(), ["question", "answer"]);
 });

@@ -60,9 +60,13 @@ impl Courier<'_> {
             .flatten()
             .filter(|it| !is_signed(it))
             .for_each(|it| self.sign(it, deadline));
-        let batches = self.batches();
+        let ready = self.batches().concat();
         group.persist_aside().await?;
-        let sending = Vec::from_iter(batches.into_iter().map(|batch| self.send(batch)));
+        // What the merge has brought is another process's to send, or is for the next round.
+        // Nothing may overtake it.
+        let is_ready = |it: &Arc<_>| is_signed(it) && ready.iter().any(|own| Arc::ptr_eq(own, it));
+        let send = |batch: Vec<_>| self.send(batch.into_iter().take_while(is_ready).collect());
+        let sending = Vec::from_iter(self.batches().into_iter().map(send));
         let sent: Vec<_> = stream::iter(sending).buffered(BATCHES_AT_ONCE).collect().await;
         group.persist_aside().await?;
         sent.into_iter().collect()
@@ -132,10 +136,7 @@ impl Courier<'_> {
     }
 
     /// In one request, so that no part can fail while a later one lands.
-    async fn send(&self, mut batch: Vec<Arc<Outgoing>>) -> Result<(), Error> {
-        // What the merge has replaced is another process's to send, or is for the next round.
-        let stored = self.items();
-        batch.retain(|item| is_signed(item) && stored.iter().any(|it| Arc::ptr_eq(it, item)));
+    async fn send(&self, batch: Vec<Arc<Outgoing>>) -> Result<(), Error> {
         if batch.is_empty() {
             return Ok(());
         }
@@ -221,6 +222,7 @@ impl Courier<'_> {
                 if let Some(addressed) = commit.entry().and(item.addressed.clone()) {
                     let own = Own::new(place, commit.header().time, addressed);
                     self.0.knowledge().losses.note_own(own);
+                    self.0.knowledge().tell_inboxes();
                 }
                 self.note_sent(item, place);
                 continue;

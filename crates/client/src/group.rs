@@ -101,6 +101,8 @@ pub(crate) struct Knowledge {
     /// With the outbox's task, once it is in use.
     pub sending: Option<(Arc<Sending>, RemoteHandle<()>)>,
     pub markers: Markers,
+    /// Tells inboxes that the user has made a commit here, or opened a session.
+    pub acted: Option<watch::Sender<()>>,
     pub kept: Option<Arc<Kept>>,
     /// What the router's errands have met since a request was last answered.
     pub reports: Reports,
@@ -153,6 +155,7 @@ impl Group {
             outbox: state.outbox,
             sending: None,
             markers: state.markers,
+            acted: None,
             kept: None,
             reports: Reports::default(),
             shown: Vec::new(),

@@ -52,20 +52,25 @@ impl Group {
     pub fn persist(&self) -> Result<(), Error> {
         let Some(kept) = self.knowledge().kept.clone() else { return Ok(()) };
         let (mut base, mut own) = (kept.base.lock(), None);
+        let blank = GroupState::new(self.id(), 0, &[]);
         let mut merge = |stored: Option<GroupState>| {
-            if let Some(stored) = &stored {
-                self.knowledge().outbox.merge(&stored.outbox);
+            let Some(stored) = stored else { return own.insert(self.state()).clone() };
+            if stored.id != self.id() {
+                return stored;
+            }
+            let base = base.as_ref().unwrap_or(&blank);
+            {
+                let knowledge = &mut *self.knowledge();
+                knowledge.outbox.merge(&stored.outbox, &base.outbox);
+                // The outbox sends these again after a loss, whichever process sent them first.
+                knowledge.losses.merge_own(stored.losses.own.clone(), &base.losses);
             }
             let mut state = own.insert(self.state()).clone();
-            match (stored, &*base) {
-                (Some(stored), Some(base)) => state.merge_since(base, stored),
-                (Some(stored), None) => state.merge(stored),
-                (None, _) => {}
-            }
+            state.merge_since(base, stored);
             state
         };
         kept.store.update(&mut merge).map_err(storage)?;
-        *base = own;
+        *base = Some(own.ok_or_else(|| storage("the store has another group"))?);
         Ok(())
     }
 

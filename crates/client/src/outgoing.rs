@@ -1,7 +1,7 @@
 //! What is saved of the outbox, and its decisions. `docs/protocol.md` has the rules, and
 //! `vectors/outbox.json` holds both clients to them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use guildhall_protocol::{Addressed, Content, Hash, Refusal, StreamId, Time};
@@ -120,15 +120,34 @@ impl Items {
         }
     }
 
-    pub fn merge(&mut self, stored: &Self) {
-        let mut all = BTreeMap::from_iter(stored.0.iter().map(|it| (&it.id, it)));
-        for ours in &self.0 {
-            let kept = all.entry(&ours.id).or_insert(ours);
-            if ours.version() > kept.version() || ours == *kept {
-                *kept = ours;
+    /// `base` is what this process had when it last loaded or stored them.
+    pub fn merge(&mut self, stored: &Self, base: &Self) {
+        let [now, before] =
+            [stored, base].map(|it| BTreeSet::from_iter(it.0.iter().map(|it| it.author_hash)));
+        let end = stored.0.last().map_or(0, |last| last.number + 1);
+        // What has made way in the store no longer waits, whatever this process last knew of it.
+        let has_made_way = |it: &Outgoing| {
+            let is_gone = before.contains(&it.author_hash) && !now.contains(&it.author_hash);
+            is_gone && stored.0.len() >= OUTBOX_ITEMS_MAX && it.number < end
+        };
+        let mut all = BTreeMap::from_iter(stored.0.iter().map(|it| (&it.id, it.clone())));
+        let mut number = end;
+        for ours in self.0.iter().filter(|it| !has_made_way(it)) {
+            let kept = all.get(&ours.id);
+            if kept.is_some_and(|kept| ours.version() <= kept.version() && ours != kept) {
+                continue;
             }
+            let mut item = ours.clone();
+            // What is yet to be stored goes behind all that is.
+            if kept.is_none() && !before.contains(&ours.author_hash) {
+                if item.number < number {
+                    Arc::make_mut(&mut item).number = number;
+                }
+                number += 1;
+            }
+            all.insert(&ours.id, item);
         }
-        self.0 = all.into_values().cloned().collect();
+        self.0 = all.into_values().collect();
         self.0.sort_by_key(|it| it.number);
         self.trim(OUTBOX_ITEMS_MAX);
     }
@@ -214,7 +233,7 @@ fn the_rules_are_those_of_the_vectors() {
             };
             Items(vec![item.into()])
         });
-        ours.merge(&stored);
+        ours.merge(&stored, &Items::default());
         assert_eq!(ours.0[0].since == 1, it["outranks"], "{it}");
     }
 }

@@ -116,7 +116,7 @@ impl GroupState {
         if other.id != self.id {
             return;
         }
-        self.outbox.merge(&other.outbox);
+        self.outbox.merge(&other.outbox, &base.outbox);
         self.markers.merge(&other.markers);
         if self.silences == base.silences {
             self.silences.clone_from(&other.silences);

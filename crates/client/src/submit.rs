@@ -63,6 +63,7 @@ impl Question for Submission {
                 knowledge.heads.receive(verifier.chain, receipt.header(), statement.clone())?;
                 let place = Place::of(verifier.chain, tenure, position).ok_or(Lie::Receipt)?;
                 knowledge.losses.note_own(Own::new(place, time, addressed.clone()));
+                knowledge.tell_inboxes();
             }
         }
         Ok(verdicts)

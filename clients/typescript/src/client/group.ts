@@ -37,7 +37,7 @@ import {
   Unreachable,
 } from "./errors.js";
 import { keepKeys, supplyKeys } from "./keys.js";
-import type { Lost } from "./losses.js";
+import type { Losses, Lost } from "./losses.js";
 import { Outbox } from "./outbox/outbox.js";
 import { OwnerCalls } from "./owner-calls.js";
 import { GroupReader } from "./reader.js";
@@ -62,6 +62,8 @@ export class Group extends OwnerCalls {
   private readonly writes: Writes;
   /** @internal How far the user has read, on this device or another. See `Client.inbox`. */
   markers: readonly Marker[] = [];
+  /** @internal Each is called when the user has made a commit in `stream`, or opened a session. */
+  readonly onActed = new Set<(stream?: Hash) => void>();
   /** Writes that are made together share the snapshot that sets the clock. */
   private readonly timing: Turns;
   /** Ends with the last write that takes a turn. */
@@ -91,8 +93,19 @@ export class Group extends OwnerCalls {
       user.timeLimitMs,
     );
     const cursors = new GroupCursors();
-    const keeper = new Keeper({ merge: (stored) => this.merge(stored), write: () => this.saveHandled() });
-    const reached = () => this.outbox.hasten();
+    const write = () => {
+      const items = this.outbox.saved.all();
+      return { text: this.saveHandled(), done: () => this.outbox.saved.noteStored(items) };
+    };
+    const keeper = new Keeper({ merge: (stored) => this.merge(stored), write });
+    const acted = (stream?: Hash) => {
+      for (const listener of this.onActed) listener(stream);
+    };
+    requester.losses.notedOwn = acted;
+    const reached = () => {
+      this.outbox.hasten();
+      acted();
+    };
     this.parts = { user, directory, requester, reader: new GroupReader(requester, cursors), cursors, keeper, reached };
     this.outbox = new Outbox(this, this.parts);
     directory.crossed = (old, next) => {
@@ -133,10 +146,11 @@ export class Group extends OwnerCalls {
     return this.parts.keeper.persist();
   }
 
-  /** @internal What an inbox needs. Neither counts an event as handled. */
-  aside(): { copy(): Group; persist(): Promise<void> } {
-    const { user, keeper } = this.parts;
-    return { copy: () => Group.restore(user, this.saveHandled()), persist: () => keeper.persist() };
+  /** @internal What an inbox needs. None counts an event as handled. */
+  aside(): { copy(): Group; persist(): Promise<void>; losses: Losses } {
+    const { user, keeper, requester } = this.parts;
+    const copy = () => Group.restore(user, this.saveHandled());
+    return { copy, persist: () => keeper.persist(), losses: requester.losses };
   }
 
   /** An event that the application may still be handling does not count as delivered in this. */

@@ -69,6 +69,7 @@ export class Losses {
   private own: Own[] = [];
   /** Those that this run has dropped for good, which no merge brings back. */
   private readonly dropped = new Set<string>();
+  notedOwn: (stream: Hash) => void = () => {};
 
   numbering(stream: Hash): Numbering {
     return this.numberings.get(stream) ?? Numbering.PLAIN;
@@ -77,6 +78,15 @@ export class Losses {
   /** Keeps a commit of `tenure`'s in place of any earlier one of the same entry. */
   noteOwn(record: Hash, position: bigint, time: number, addressed: Addressed): void {
     this.keep({ place: { record, position }, time, addressed, bytes: encode(Addressed, addressed).length });
+    this.notedOwn(addressed.stream);
+  }
+
+  /** The user's own messages in `start..end`, as far as they are kept. */
+  ownMessages(stream: Hash, start: bigint, end: bigint): { position: bigint; time: number }[] {
+    return this.own
+      .filter((own) => isMessage(own) && own.addressed.stream === stream)
+      .map(({ place, time }) => ({ position: place.position, time }))
+      .filter(({ position }) => start <= position && position < end);
   }
 
   /** Messages make way first, since losing anything else can let someone in. */

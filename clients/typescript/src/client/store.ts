@@ -5,14 +5,15 @@ export interface Store {
   read(): Promise<string | null>;
   /**
    * Durably replaces what is stored by what `change` makes of it. No other process's update may come between the two:
-   * an IndexedDB transaction ensures that, and `localStorage` does not.
+   * an IndexedDB transaction ensures that, and `localStorage` does not. A store may call `change` again to start over.
    */
   update(change: (stored: string | null) => string): Promise<void>;
 }
 
 interface State {
   merge(stored: string): void;
-  write(): string;
+  /** `done` is called once `text` is in the store. */
+  write(): { text: string; done(): void };
 }
 
 export class Keeper {
@@ -26,13 +27,15 @@ export class Keeper {
   constructor(private readonly state: State) {}
 
   persist(): Promise<void> {
-    this.next ??= this.last.then(() => {
+    this.next ??= this.last.then(async () => {
       this.next = null;
-      return this.store?.update((stored) => {
+      let done = () => {};
+      await this.store?.update((stored) => {
         if (stored !== null && stored !== this.written) this.state.merge(stored);
-        this.written = this.state.write();
+        ({ text: this.written, done } = this.state.write());
         return this.written;
       });
+      done();
     });
     this.last = this.next.catch(() => {});
     return this.next;

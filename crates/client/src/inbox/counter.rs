@@ -4,7 +4,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use guildhall_protocol::{StreamId, TailMode, Window};
+use guildhall_protocol::{Class, Counts, Markers, StreamId, TailMode, Window};
+use tokio::sync::watch;
 
 use super::{Shared, Unread};
 use crate::{Error, Event, Group, Session, View};
@@ -29,17 +30,25 @@ impl Counter {
 
     pub async fn run(mut self) {
         let copy = self.shared.client.restore(self.group.state());
+        let mut acted = self.group.knowledge().acted.get_or_insert_default().subscribe();
         for failures in 1.. {
             copy.clear_cursors();
-            match self.follow(&copy).await {
-                Ok(()) | Err(Error::NotMember) => return self.drop_streams(|_| true),
-                Err(error) => self.shared.board.lock().problems.insert(copy.id(), error),
-            };
+            acted.mark_unchanged();
+            match self.follow(&copy, &mut acted).await {
+                Ok(()) => self.drop_streams(|_| true),
+                Err(Error::NotMember) => {
+                    self.drop_streams(|_| true);
+                    self.shared.board.lock().problems.remove(&copy.id());
+                    let _ = acted.changed().await;
+                    continue;
+                }
+                Err(error) => _ = self.shared.board.lock().problems.insert(copy.id(), error),
+            }
             self.shared.client.pause(failures).await;
         }
     }
 
-    async fn follow(&mut self, copy: &Group) -> Result<(), Error> {
+    async fn follow(&mut self, copy: &Group, acted: &mut watch::Receiver<()>) -> Result<(), Error> {
         let view = View { first_screen: 0, streams: Some(Vec::new()), tail: Some(TailMode::Heads) };
         let (mut markers, mut session) =
             (self.shared.markers.subscribe(), copy.resume(&view).await?);
@@ -49,6 +58,7 @@ impl Counter {
                 biased;
                 event = session.next() => event?,
                 _ = markers.changed() => Some(Event::CaughtUp),
+                _ = acted.changed() => Some(Event::CaughtUp),
             };
             match event {
                 Some(Event::Snapshot(snapshot)) => {
@@ -79,7 +89,7 @@ impl Counter {
         else {
             return Ok(());
         };
-        let (numbering, total) = (shown.numbering(), follower.tip().messages());
+        let (numbering, total) = (shown.numbering(), follower.tip().counts().less_purges());
         let marked = {
             let (shared, own) =
                 (self.shared.markers.borrow().of(stream), &mut self.group.knowledge().markers);
@@ -95,13 +105,28 @@ impl Counter {
             Some((position, before)) if position == start => before,
             _ => match copy.read(stream, Window::From { start, count: 1 }).await?.page.first() {
                 Some(it) => {
-                    it.header().messages.saturating_sub(it.header().class.is_counted().into())
+                    let through = Counts(it.header().messages).less_purges();
+                    through.saturating_sub((it.header().class == Class::Message).into())
                 }
                 None => total,
             },
         };
         tally.base = (start <= end).then_some((start, before));
-        let (group, count) = (copy.id(), Some(total.saturating_sub(before)));
+        let (mut count, mut past) = (total.saturating_sub(before), Markers::default());
+        for own in &self.group.knowledge().losses.own {
+            let position = own.place.position;
+            let is_counted = (start..end).contains(&position) && numbering.has(position);
+            if is_counted && own.is_message() && own.addressed.stream == stream {
+                count = count.saturating_sub(1);
+                past.merge(&Markers::after(stream, position, own.time));
+            }
+        }
+        // The user's other devices cannot tell whose these are.
+        if count == 0 && total > before {
+            self.group.knowledge().markers.merge(&past);
+            self.shared.board.lock().is_synced = false;
+        }
+        let (group, count) = (copy.id(), Some(count));
         self.shared.tell(Unread { group, stream, name: tally.name.clone(), count });
         Ok(())
     }

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use self::counter::Counter;
+use crate::group::Knowledge;
 use crate::parallel::spawn;
 use crate::{Client, Error, Group};
 
@@ -28,7 +29,7 @@ pub struct Unread {
     pub group: GroupId,
     pub stream: StreamId,
     pub name: String,
-    /// Messages and purges after the marker and the user's admission. `None` once they are out of it.
+    /// Others' messages after the marker and the user's admission. `None` once they are out of it.
     pub count: Option<u64>,
 }
 
@@ -66,6 +67,12 @@ impl Client {
         let count = |group: &Group| spawn(Counter::new(shared.clone(), group.clone()).run());
         let syncing = spawn(shared.clone().keep_in_sync());
         Inbox { _tasks: shared.groups.iter().map(count).chain([syncing]).collect(), shared }
+    }
+}
+
+impl Knowledge {
+    pub(crate) fn tell_inboxes(&self) {
+        self.acted.iter().for_each(|it| it.send_replace(()));
     }
 }
 

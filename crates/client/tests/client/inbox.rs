@@ -102,3 +102,34 @@ fn with_no_home_markers_are_in_the_saved_state() {
         assert_eq!(news(&inbox).await, [(world.stream, None)].into());
     });
 }
+
+#[test]
+fn a_count_leaves_out_purges_and_own_messages_and_comes_back_with_the_user() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (user, session) = world.member(false).await;
+        let (group, stream) = (session.group().clone(), world.stream);
+        drop(session);
+        let inbox = user.client.inbox(std::slice::from_ref(&group));
+        let counts = async |count| assert_eq!(news(&inbox).await, [(stream, count)].into());
+        let first = world.post(1).await;
+        world.owner.retract(stream, first).await.unwrap();
+        let last = world.post(3).await;
+        counts(Some(4)).await;
+        mark(&inbox, &group, stream, last - 2).await;
+        group.send_text(stream, "mine").await.unwrap();
+        counts(Some(2)).await;
+
+        // Then the marker passes the user's own, so it stays out when its entry is forgotten.
+        mark(&inbox, &group, stream, last).await;
+        counts(Some(0)).await;
+        group.retract(stream, last + 1).await.unwrap();
+        assert_eq!(news(&inbox).await, [].into());
+
+        world.owner.kick(stream, user.client.user()).await.unwrap();
+        counts(None).await;
+        group.join(&world.link, &View::default()).await.unwrap();
+        world.post(1).await;
+        counts(Some(1)).await;
+    });
+}

@@ -17,6 +17,7 @@ mod patience;
 mod purged;
 mod refusals;
 mod reopening;
+mod rescues;
 mod routes;
 mod second_tries;
 mod sessions;

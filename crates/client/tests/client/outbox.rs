@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI32, Ordering};
 
+use futures::FutureExt;
 use futures::future::try_join_all;
 use guildhall_client::{
     Direction, Error, FileStore, Group, GroupState, OUTBOX_ITEMS_MAX, Status, Store, Text, View,
@@ -33,14 +34,14 @@ impl Store for Memory {
     }
 }
 
-struct Device {
-    world: Federation,
-    user: User,
+pub struct Device {
+    pub world: Federation,
+    pub user: User,
     file: Arc<Mutex<String>>,
 }
 
 impl Device {
-    async fn new(history: Policy) -> Self {
+    pub async fn new(history: Policy) -> Self {
         let world = Federation::new(history).await;
         let (user, session) = world.member(false).await;
         let file = Mutex::new(serde_json::to_string(&session.group().state()).unwrap()).into();
@@ -52,18 +53,18 @@ impl Device {
         self.user.client.open(store, async { panic!("it is stored") }).await.unwrap()
     }
 
-    async fn start(&self) -> Group {
+    pub async fn start(&self) -> Group {
         self.start_for(i32::MAX).await
     }
 
-    async fn texts(&self) -> Vec<String> {
+    pub async fn texts(&self) -> Vec<String> {
         let mut pages =
             self.world.owner.pages(self.world.stream, 0..u64::MAX, Direction::Forwards, 4096);
         pages.next().await.unwrap().unwrap().iter().filter_map(Text::of).map(|it| it.text).collect()
     }
 
     /// Has "unseen" land with no receipt.
-    async fn land_unseen(&self) {
+    pub async fn land_unseen(&self) {
         self.user.net.rewrite(&self.world.first, |request, frame| match request {
             Request::Submit(_) => Vec::new(),
             _ => vec![frame],
@@ -76,7 +77,7 @@ impl Device {
     }
 }
 
-async fn say(group: &Group, ids: &[impl AsRef<str>]) -> Result<(), Error> {
+pub async fn say(group: &Group, ids: &[impl AsRef<str>]) -> Result<(), Error> {
     let (outbox, ids) = (group.outbox(), ids.iter().map(AsRef::as_ref));
     try_join_all(ids.clone().map(|id| outbox.add_text(id, group.id().stream(), id))).await?;
     try_join_all(ids.map(|id| outbox.landed(id))).await.map(drop)
@@ -227,5 +228,78 @@ fn a_crash_while_a_message_is_handled_delivers_that_one_again_and_no_earlier_one
         std::fs::write(&path, "damaged").unwrap();
         let opened = user.client.open(FileStore::new(&path), async { panic!() }).await;
         assert!(matches!(opened, Err(Error::Storage(_))));
+    });
+}
+
+#[test]
+fn a_process_that_slept_through_all_remembered_ids_sends_none_again_and_its_own_come_last() {
+    run(async {
+        let device = Device::new(Policy::Full).await;
+        let first = device.start().await;
+        // With no pause, so that it is stored unsigned.
+        first.outbox().add_text("early", device.world.stream, "early").now_or_never();
+        let state = first.persist().map(|()| first.state()).unwrap();
+        drop(first);
+        let store = Memory(device.file.clone(), i32::MAX.into());
+        let (asleep, busy) = (device.user.client.restore_from(store, state), device.start().await);
+        busy.outbox().landed("early").await.unwrap();
+        say(&busy, &Vec::from_iter((0..OUTBOX_ITEMS_MAX).map(|it| it.to_string()))).await.unwrap();
+        sleep(HOUR / 12).await;
+        for _ in 0..2 {
+            say(&asleep, &["late"]).await.unwrap();
+            say(&asleep, &["later"]).await.unwrap();
+        }
+        assert_eq!(device.texts().await[1 + OUTBOX_ITEMS_MAX..], ["late", "later"]);
+    });
+}
+
+#[test]
+fn a_store_that_has_another_group_is_left_as_it_is() {
+    run(async {
+        let device = Device::new(Policy::Full).await;
+        let before = device.file.lock().clone();
+        let founder = device.world.owner.client();
+        let other = founder.found(&device.world.first, "Other", Policy::Full).await.unwrap();
+        other.keep_in(Memory(device.file.clone(), i32::MAX.into()));
+        assert!(matches!(other.persist(), Err(Error::Storage(_))));
+        assert_eq!(*device.file.lock(), before);
+    });
+}
+
+#[test]
+fn a_message_does_not_overtake_one_that_another_process_has_signed_meanwhile() {
+    run(async {
+        let device = Device::new(Policy::Full).await;
+        let (doomed, world) = (device.start().await, &device.world);
+        doomed.snapshot().await.unwrap();
+        world.world.isolate(device.user.node.address());
+        doomed.outbox().add_text("question", world.stream, "question").now_or_never();
+        let unsigned = doomed.state();
+        sleep(HOUR / 1000).await;
+        drop(doomed);
+        let client = world.device(device.user.key.clone(), <_>::default()).client;
+        let other = client.restore(unsigned);
+        other.snapshot().await.unwrap();
+        // In this order it signs both before it has seen the store.
+        other.outbox().add_text("answer", world.stream, "answer").await.unwrap();
+        other.keep_in(Memory(device.file.clone(), i32::MAX.into()));
+        other.outbox().landed("answer").await.unwrap();
+        assert_eq!(device.texts().await, ["question", "answer"]);
+    });
+}
+
+#[test]
+fn a_message_that_landed_unseen_is_not_sent_again_once_it_has_expired() {
+    run(async {
+        let device = Device::new(Policy::Full).await;
+        let world = &device.world;
+        world.post(3).await;
+        device.land_unseen().await;
+        world.post(3).await;
+        world.owner.set(world.stream, Setting::RetentionS(Some(60))).await.unwrap();
+        sleep(HOUR / 4).await;
+        device.user.net.mend();
+        device.start().await.outbox().landed("unseen").await.unwrap();
+        assert_eq!(device.texts().await.len(), 0);
     });
 }

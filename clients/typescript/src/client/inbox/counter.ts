@@ -1,6 +1,7 @@
 // One group's counts. Each header says how many messages its stream has had, so a count is the difference between the
 // head's and that at the marker.
 
+import { countLessPurges } from "../../rules/counts.js";
 import { type Marker, mergeMarkers, prefixOf } from "../../rules/markers.js";
 import type { StreamState, StreamView } from "../../verify/snapshot.js";
 import type { Hash } from "../../wire/state.js";
@@ -13,7 +14,7 @@ export interface Unread {
   readonly group: Hash;
   readonly stream: Hash;
   readonly name: string;
-  /** Messages and purges after the marker and the user's admission. Null once they are out of it. */
+  /** Others' messages after the marker and the user's admission. Null once they are out of it. */
   readonly count: number | null;
 }
 
@@ -27,6 +28,8 @@ interface Tally {
 export interface Board {
   readonly signal: AbortSignal;
   held(): readonly Marker[];
+  /** A marker has moved. */
+  marked(): void;
   tell(unread: Unread): void;
 }
 
@@ -37,6 +40,12 @@ export class Counter {
   private round = new AbortController();
   /** Counts are made in turn, so that no older one is told last. */
   private counting: Promise<void> = Promise.resolve();
+  /** Ends the wait for the user's return. */
+  wake = () => {};
+  private readonly acted = (stream?: Hash) => {
+    this.wake();
+    if (stream) void this.recount([stream]);
+  };
 
   constructor(
     readonly group: Group,
@@ -46,18 +55,25 @@ export class Counter {
   }
 
   async run(): Promise<void> {
-    const { board, copy } = this;
+    const { board, copy, group } = this;
+    group.onActed.add(this.acted);
     for (let failures = 1; !board.signal.aborted; failures++) {
       this.round = new AbortController();
       copy.clearCursors();
-      await this.follow(AbortSignal.any([board.signal, this.round.signal])).catch((error) => this.round.abort(error));
-      if (!this.round.signal.aborted) return this.drop([...this.streams.keys()]);
-      this.problem = this.round.signal.reason;
-      await pause(failures, AbortSignal.any([board.signal]));
+      const mayBeBack = new Promise<void>((resolve) => {
+        this.wake = resolve;
+      });
+      const signal = AbortSignal.any([board.signal, this.round.signal]);
+      const wasMember = await this.follow(signal).catch((error) => this.round.abort(error));
+      this.problem = this.round.signal.reason ?? null;
+      if (!this.round.signal.aborted) this.drop([...this.streams.keys()]);
+      await (wasMember === false ? mayBeBack : pause(failures, AbortSignal.any([board.signal])));
     }
+    group.onActed.delete(this.acted);
   }
 
-  private async follow(signal: AbortSignal): Promise<void> {
+  /** Returns once the user is in no stream, and says whether they were in any. */
+  private async follow(signal: AbortSignal): Promise<boolean> {
     const session = await this.copy.resume({ mode: "Heads", screen: 0, signal }).catch((error: unknown) => {
       if (!(error instanceof Refused && error.refusal === "NoAccess")) throw error;
     });
@@ -78,6 +94,7 @@ export class Counter {
         await this.recount([event.stream]);
       }
     }
+    return session !== undefined;
   }
 
   /** A failure has the group opened again. */
@@ -99,16 +116,25 @@ export class Counter {
     const [{ numbering, member }, { tip, settings }] = [tally.view, tally.state];
     const start = numbering.position(larger(numbering.index(larger(own, shared?.next ?? 0n)), member.joined + 1n));
     const end = numbering.position(tip.tree.size);
-    const known = start >= end ? tip.messages : tally.base?.[0] === start ? tally.base[1] : null;
-    const before = known ?? (await this.messagesBefore(stream, start)) ?? tip.messages;
+    const total = countLessPurges(tip.messages);
+    const known = start >= end ? total : tally.base?.[0] === start ? tally.base[1] : null;
+    const before = known ?? (await this.messagesBefore(stream, start)) ?? total;
     tally.base = start <= end ? [start, before] : undefined;
-    const count = Number(larger(tip.messages - before, 0n));
+    const kept = group.aside().losses.ownMessages(stream, start, end);
+    const written = kept.filter(({ position }) => numbering.has(position));
+    const count = Math.max(Number(total - before) - written.length, 0);
+    // The user's other devices cannot tell whose these are.
+    if (count === 0 && written.length > 0) {
+      const past = written.map(({ position, time }) => ({ stream: prefixOf(stream), next: position + 1n, time }));
+      group.markers = mergeMarkers(group.markers, past);
+      board.marked();
+    }
     if (this.streams.has(stream)) board.tell({ group: group.id, stream, name: settings.name, count });
   }
 
   private async messagesBefore(stream: Hash, start: bigint): Promise<bigint | undefined> {
     const header = (await this.copy.read(stream, { kind: "From", start, count: 1 })).page[0]?.header;
-    return header && header.messages - BigInt(header.class === "Message" || header.class === "Purge");
+    return header && countLessPurges(header.messages) - BigInt(header.class === "Message");
   }
 
   private drop(streams: readonly Hash[]): void {

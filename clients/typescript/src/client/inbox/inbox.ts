@@ -34,7 +34,8 @@ export class Inbox implements AsyncIterable<Unread> {
     private readonly user: User,
     private readonly groups: readonly Group[],
   ) {
-    const board = { signal: this.closed.signal, held: () => this.held.markers, tell: this.tell.bind(this) };
+    const marked = () => this.marks.made++;
+    const board = { signal: this.closed.signal, held: () => this.held.markers, marked, tell: this.tell.bind(this) };
     this.counters = new Map(groups.map((group) => [group.id, new Counter(group, board)]));
     void this.keepInSync();
     for (const counter of this.counters.values()) void counter.run();
@@ -87,6 +88,7 @@ export class Inbox implements AsyncIterable<Unread> {
 
   close(): void {
     this.closed.abort();
+    for (const counter of this.counters.values()) counter.wake();
     this.wake();
   }
 

@@ -57,10 +57,14 @@ export class Courier {
     if (!requester.time.isKnown || !this.waiting().every(isPlaced)) await group.snapshot();
     const deadline = requester.deadline();
     for (const item of this.batches().flat()) if (!isSigned(item)) this.sign(item, deadline);
-    const batches = this.batches();
+    const ready = new Set(this.batches().flat().filter(isSigned));
     await keeper.persist();
-    // What the merge has replaced is another process's to send, or is for the next round.
-    await all(batches.map((batch) => this.send(batch.filter((item) => items.get(item.id) === item))));
+    // What the merge has brought is another process's to send, or is for the next round. Nothing may overtake it.
+    const front = (batch: Waiting[]) => {
+      const end = batch.findIndex((item) => !ready.has(item));
+      return end < 0 ? batch : batch.slice(0, end);
+    };
+    await all(this.batches().map((batch) => this.send(front(batch))));
     await keeper.persist();
   }
 

@@ -47,6 +47,8 @@ export function isWaiting(item: Item): item is Waiting {
 export class Items {
   private byId = new Map<string, Item>();
   private lastNumber = 0n;
+  /** The author hashes of the items that the store had last. */
+  private base = new Set<Hash>();
 
   constructor(private readonly changed: () => void) {}
 
@@ -81,7 +83,17 @@ export class Items {
     this.changed();
   }
 
+  noteStored(items: readonly Item[]): void {
+    this.base = new Set(items.map(({ authorHash }) => authorHash));
+  }
+
   merge(stored: readonly Item[]): void {
+    const [{ base }, last, ids] = [this, stored.at(-1)?.number ?? 0n, new Set(stored.map(({ id }) => id))];
+    this.noteStored(stored);
+    // What has made way in the store no longer waits, whatever this process last knew of it.
+    const hasMadeWay = ({ authorHash, number }: Item) =>
+      stored.length >= ITEMS_MAX && number <= last && base.has(authorHash) && !this.base.has(authorHash);
+    for (const { id } of this.all().filter(hasMadeWay)) this.byId.delete(id);
     const version = (item: Item) => ({ ...item, isDiscarded: item.status.kind === "Discarded" });
     const name = ({ signings, changes, status, addressed }: Item) =>
       `${signings} ${changes} ${status.kind} ${addressed?.entry.signature}`;
@@ -90,6 +102,10 @@ export class Items {
       return !ours || (name(ours) !== name(item) && !outranks(version(ours), version(item)));
     });
     if (news.length === 0) return;
+    // What is yet to be stored goes behind all that is.
+    let number = last;
+    for (const item of this.all().filter(({ id, authorHash }) => !ids.has(id) && !base.has(authorHash)))
+      if (item.number < ++number) this.byId.set(item.id, { ...item, number });
     for (const item of news) this.byId.set(item.id, item);
     const all = this.all().sort((one, other) => Number(one.number - other.number) || (one.id < other.id ? -1 : 1));
     this.byId = new Map(all.map((item) => [item.id, item]));

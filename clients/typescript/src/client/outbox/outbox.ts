@@ -32,7 +32,7 @@ export interface Outgoing {
   readonly authorHash: Hash;
 }
 
-/** The outbox has given an item up. With no `item`, it was discarded or never added. */
+/** The outbox has given an item up. With no `item`, it was discarded, has made way, or was never added. */
 export class NotSent extends Error {
   override readonly name = "NotSent";
 

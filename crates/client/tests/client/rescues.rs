@@ -1,0 +1,96 @@
+//! The outbox across a rescue.
+
+use guildhall_protocol::{Operation, Policy, Request};
+use guildhall_testhost::{Node, run};
+use tokio::time::sleep;
+
+use crate::federation::*;
+use crate::outbox::{Device, say};
+
+async fn with_standby() -> Device {
+    let device = Device::new(Policy::Full).await;
+    // A rescue needs a home as its witness.
+    device.world.member(true).await;
+    device.world.owner.set_standby(Some(&device.world.second)).await.unwrap();
+    sleep(HOUR / 60).await;
+    device
+}
+
+fn is_read(request: &Request) -> bool {
+    request.ask().is_some_and(|it| matches!(it.value.operation, Operation::Read(_)))
+}
+
+fn cut_off_standby(world: &Federation) {
+    world.each_replica(&world.second, |it| world.world.isolate(it.address()));
+}
+
+async fn rescue(world: &Federation) {
+    world.each_replica(&world.first, Node::power_loss);
+    world.world.heal();
+    world.owner.rescue(None).await.unwrap();
+}
+
+#[test]
+fn one_process_sends_again_what_another_had_sent_and_a_rescue_has_lost() {
+    run(async {
+        let device = with_standby().await;
+        let (sender, other) = (device.start().await, device.start().await);
+        cut_off_standby(&device.world);
+        say(&sender, &["taken"]).await.unwrap();
+        sleep(HOUR / 12).await;
+        drop(sender);
+        rescue(&device.world).await;
+        assert_eq!(device.texts().await.len(), 0);
+        other.add_hint(device.world.second.clone());
+        other.snapshot().await.unwrap();
+        sleep(HOUR / 60).await;
+        assert_eq!(device.texts().await, ["taken"]);
+    });
+}
+
+#[test]
+fn a_rescue_during_the_search_leaves_one_message_whether_or_not_the_copy_has_it() {
+    for (is_lost, absence) in [false, true].map(|it| [(it, HOUR / 1000), (it, HOUR / 12)]).concat()
+    {
+        run(async move {
+            let device = with_standby().await;
+            let (world, net) = (&device.world, &device.user.net);
+            if is_lost {
+                cut_off_standby(world);
+            }
+            device.land_unseen().await;
+            sleep(absence).await;
+            net.mend();
+            net.rewrite(&world.first, |request, frame| match is_read(request) {
+                true => Vec::new(),
+                false => vec![frame],
+            });
+            let group = device.start().await;
+            group.add_hint(world.second.clone());
+            sleep(HOUR / 3600).await;
+            assert!(net.sent_to(&world.first).iter().any(is_read));
+            rescue(world).await;
+            group.outbox().landed("unseen").await.unwrap();
+            sleep(HOUR / 12).await;
+            assert_eq!(device.texts().await, ["unseen"], "lost: {is_lost}, after {absence:?}");
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "K533: a later message has overtaken a lost one")]
+fn a_lost_message_is_sent_again_ahead_of_those_that_wait() {
+    run(async {
+        let device = with_standby().await;
+        let group = device.start().await;
+        cut_off_standby(&device.world);
+        say(&group, &["taken"]).await.unwrap();
+        rescue(&device.world).await;
+        group.add_hint(device.world.second.clone());
+        say(&group, &["later"]).await.unwrap();
+        sleep(HOUR / 60).await;
+        let texts = device.texts().await;
+        assert_eq!(texts.len(), 2);
+        assert!(texts == ["taken", "later"], "K533: a later message has overtaken a lost one");
+    });
+}
