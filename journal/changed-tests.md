@@ -423,3 +423,18 @@ Read by a model that wrote none of them, each against its commit.
 
 That reader changed two rules, and **nobody else has read those**: the judge now counts the guard's lifting as a warrant, as [the protocol](../docs/protocol.md#warrants) does,
 and the simulation judges a false run [by the target's readiness](K525-a-false-run-kept-the-remainder-out.md).
+
+## The libraries' outbox, and the page
+
+Read by a model that wrote none of them.
+
+| Test | Verdict |
+|---|---|
+| "A user's own removal comes once", in both libraries (`52e2e755`, `efb7c724`) | As strict: the removal must be in `notices`, and still be delivered exactly once. |
+| The simulation's `tails.rs` (`52e2e755`) | Stricter across a removal. **Looser than its reason in one line, and mended:** any notice at the head counted as delivered, even a message or a purge. Those no longer do. |
+| K69 in `trust.test.ts` (`80139702`, `c822c6c0`) | Right for a page that is hosted apart: they check every request to the home, and that the forgery took place. They say nothing of a page that its home serves, which is as it was. The limit's test keeps the theft of the key, and not the forged message. |
+| K170 in `browsers.test.ts` (`c822c6c0`) | Narrower, as the bug is. **It had lost its last assertion, which is back:** once turned round, it would have passed on any error but `Unreachable`. |
+| `.held` for `.failed`, in five of the page's tests (`5160161d`) | As strict: the same faults, counts and histories. One is stricter, since no click may be needed. |
+| The page's `losses.test.ts` (`5160161d`) | The first is stricter, with a change of name. **The second was looser, and is mended:** it no longer asked what became of the lost message. |
+| `staleness.test.ts` on IndexedDB (`5160161d`) | The same assertions. **One wait there and one in `losses.test.ts` had lost their limit of 60 s, and have it again.** |
+| Markup in names, in `page.test.ts` (`80139702`), which nobody had listed | **Looser, and mended.** It looked in `#hall` and no longer in all of `main`, which lists groups by name. Only its icon and links to a fragment are excepted now. |

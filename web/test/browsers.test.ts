@@ -109,7 +109,7 @@ for (const [browser, variable] of [
     await later.locator("#join-button").click();
     await later.locator("#check-tail.passed").wait();
     for (const text of ["one", "two", "three"]) await cluster.owner("send", browser, text);
-    await later.waitForFunction(`document.querySelector("#others .unread")?.textContent >= 3`);
+    await later.waitForFunction(`document.querySelector("#others .unread")?.textContent === "3"`);
     assert.deepEqual(errors, []);
   });
 }

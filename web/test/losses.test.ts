@@ -4,6 +4,11 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { cluster, member, messages, press, say, sees } from "./stage.js";
 
+async function resent(group: string, texts: readonly string[]): Promise<void> {
+  for (const end = Date.now() + 60_000; Date.now() < end && (await messages(group)).length < texts.length; );
+  assert.deepEqual(await messages(group), texts);
+}
+
 test("a lost message is sent again by itself, once, and a lost change of name is offered", async (context) => {
   const page = await member(context, "Restored");
   await say(page, "kept");
@@ -16,7 +21,7 @@ test("a lost message is sent again by itself, once, and a lost change of name is
   await restore();
   await sees(page, "#lost", "1 commit of yours: a change of name");
   await sees(page, "#members", "Wren");
-  while ((await messages("Restored")).length < 2);
+  await resent("Restored", ["kept", "taken"]);
   await say(page, "later");
   assert.deepEqual(await page.locator(".text").allTextContents(), ["kept", "taken", "later"]);
 
@@ -53,4 +58,5 @@ test("the page waits out a hold, and keeps a draft through it", async (context) 
   await sees(page, "#notice", "gone on from a copy");
   await sees(page, "#check-tail.passed");
   assert.equal(await page.getByLabel("Message").inputValue(), "half a thought");
+  await resent("Held", ["taken"]);
 });

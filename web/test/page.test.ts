@@ -59,6 +59,7 @@ test("markup stays text, in messages, names and topics", async (context) => {
   await sees(page, "#title", "<b>Markup");
   await sees(page, ".message .who", "<i>Wren</i>");
   assert.equal(await page.locator(":is(#hall, aside, #streams, #me) :is(img, script, a, b, i)").count(), 0);
+  assert.equal(await page.locator("main :is(img:not(#welcome > img), script, b, i, a:not([href^='#']))").count(), 0);
 });
 
 test("a handoff and a purge show as they happen, and a reload returns as the same member", async (context) => {

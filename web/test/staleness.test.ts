@@ -29,7 +29,8 @@ async function storeLaterHead(page: Page): Promise<string> {
   const heads = saved.heads.map((head) => ({ ...head, position: 1000n, id }));
   const text = await access(page, writeSaved({ ...saved, heads }));
   await cluster.owner("send", saved.group, "news");
-  while ((await access(page)) === text) await page.waitForTimeout(50);
+  for (const end = Date.now() + 60_000; (await access(page)) === text; await page.waitForTimeout(50))
+    assert.ok(Date.now() < end, "the page has stored nothing");
   return id;
 }
 

@@ -37,6 +37,7 @@ knownBug("K170: the home kept a browser from the authority")(
     const { invited, settled } = await behindSilentHome(context);
     const found = await settled(invited(null).locate());
     assert.ok(!(found instanceof Unreachable), "K170: the home kept a browser from the authority");
+    assert.ok(!(found instanceof Error));
   },
 );
 

@@ -130,7 +130,8 @@ impl App {
                 };
                 // The judge wants to see a removal told. It is still owed to a later full session.
                 if let Some(Seen::Delivery { commits, .. }) = runs.last_mut() {
-                    commits.extend(notices.pop_if(|it| it.position() == head.position));
+                    let told = notices.pop_if(|it| it.position() == head.position);
+                    commits.extend(told.filter(|it| !it.header().class.is_counted()));
                 }
                 runs.into_iter().for_each(|run| record.see(&self.handle, self.opened, run));
             }
