@@ -8,9 +8,10 @@
 | A process that slept while another used 1,024 ids sent an old item again. Its new items went ahead of those that waited, and their ids made way first. | A merge could not tell an item that had made way from one that was never stored. | It knows what the store had last. The first kind is dropped, and the second is numbered behind the store's. |
 | A message overtook the one before it, 4 times in 1,519 under SIGKILL. | A batch left out an item that another process had signed, and sent the rest. | It stops at that item. |
 | Rust reported an item as `Lost`, though the store had its entry. | A process took the other's items into memory, but not its kept commits. | It takes both, as TypeScript did. |
+| Rust left an item unsent whose process had ended, until the next `add` or reconnection. | A merge did not wake the outbox. | It does, as in TypeScript. |
 | Rust replaced another group's stored state, with its outbox. | Nothing compared the ids. | The update fails, as in TypeScript. |
 
-Only the third needed real processes to be found. The others were found by reading.
+Only the third needed real processes to be found.
 
 | A file store without `flock` | Verdict |
 |---|---|

@@ -59,11 +59,17 @@ impl Group {
                 return stored;
             }
             let base = base.as_ref().unwrap_or(&blank);
-            {
+            let has_news = {
                 let knowledge = &mut *self.knowledge();
+                let before = knowledge.outbox.clone();
                 knowledge.outbox.merge(&stored.outbox, &base.outbox);
                 // The outbox sends these again after a loss, whichever process sent them first.
                 knowledge.losses.merge_own(stored.losses.own.clone(), &base.losses);
+                knowledge.outbox.all() != before.all()
+            };
+            // The process that added an item may have ended.
+            if has_news {
+                self.hasten_outbox();
             }
             let mut state = own.insert(self.state()).clone();
             state.merge_since(base, stored);

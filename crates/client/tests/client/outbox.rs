@@ -293,7 +293,6 @@ fn a_message_that_landed_unseen_is_not_sent_again_once_it_has_expired() {
     run(async {
         let device = Device::new(Policy::Full).await;
         let world = &device.world;
-        world.post(3).await;
         device.land_unseen().await;
         world.post(3).await;
         world.owner.set(world.stream, Setting::RetentionS(Some(60))).await.unwrap();

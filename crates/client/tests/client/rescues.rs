@@ -2,7 +2,7 @@
 
 use guildhall_protocol::{Operation, Policy, Request};
 use guildhall_testhost::{Node, run};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::federation::*;
 use crate::outbox::{Device, say};
@@ -44,6 +44,8 @@ fn one_process_sends_again_what_another_had_sent_and_a_rescue_has_lost() {
         other.add_hint(device.world.second.clone());
         other.snapshot().await.unwrap();
         sleep(HOUR / 60).await;
+        other.persist().unwrap();
+        sleep(HOUR / 60).await;
         assert_eq!(device.texts().await, ["taken"]);
     });
 }
@@ -67,8 +69,12 @@ fn a_rescue_during_the_search_leaves_one_message_whether_or_not_the_copy_has_it(
             });
             let group = device.start().await;
             group.add_hint(world.second.clone());
-            sleep(HOUR / 3600).await;
-            assert!(net.sent_to(&world.first).iter().any(is_read));
+            let searching = async {
+                while !net.sent_to(&world.first).iter().any(is_read) {
+                    sleep(HOUR / 36_000).await;
+                }
+            };
+            timeout(HOUR / 60, searching).await.expect("it searches");
             rescue(world).await;
             group.outbox().landed("unseen").await.unwrap();
             sleep(HOUR / 12).await;
