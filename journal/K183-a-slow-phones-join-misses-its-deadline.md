@@ -10,7 +10,8 @@ A log of every call of the late returns showed two causes. My guess, reads behin
 | 2 | A resume during the set-up was timed across the moment at which the lab sets its clock, and seemed to take a day | The lab corrects the earlier reading |
 | 3 | A handoff overtook the return, so its snapshot of 44 to 90 kB crossed twice, sometimes by two ways at once | Once an answer has begun, both libraries ask again without the gaps, which are paged. Second snapshots fell to 7 to 13 kB. |
 
-A return with no saved cursors needs its first screens, as a join does, and still pays twice. What follows is the earlier record.
+A return with no saved cursors needs its first screens, as a join does, and still pays twice.
+At `14f34982`, on 32 quiet cores, seeds 183 to 185 had 3, 1 and 0 late returns of about 7,600 visits each, the longest at 22.3 s. Those were not traced. What follows is the earlier record.
 
 **The main cause is fixed. A join that meets two stalls and a handoff can still be a few seconds late.** Found by the lab.
 
