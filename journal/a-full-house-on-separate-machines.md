@@ -54,7 +54,11 @@ The question: does that hold with five times the readers, and does the faster im
 | Miss | What the machines showed |
 |---|---|
 | Handoff, 47 s | Two of the source's replicas ended their shares after 33 s. The longest stream then took 10 s more, with the target nearly idle. |
-| Write gap, 716 ms; calm again, 8.3 s | The killed leader's fellows began their election 0.6 s late. It served 5.9 s after its start. Meanwhile its trunks had gone to one fellow, whose link was full, and the other lost half its time to its host. |
+| Write gap, 716 ms; calm again, 8.3 s | A late election was a wrong first guess: the large group paused 197 ms at most, and the gap was one commit of a quiet club. The killed leader served 5.9 s after its start. Meanwhile its trunks had gone to one fellow, whose link was full, and the other lost half its time to its host. |
 | Calm joins, 335 ms | The new authority's own users kept a p99 near 300 ms, with a median of 35 |
 | Reconnects, 3.1 s | Joins at the largest home also took up to 2 s when its front died |
 | Commits, 279 ms | The scenario sends 1% twice, and the lab sends the second of a causal pair from the first's site. In the quiet start and end, all others had a p99 of 126 ms. |
+
+## A third time, with `avalanche.toml`
+
+The questions: do spread failovers, more witnesses, lighter trunks and an even copy meet the six budgets, on a seed that nobody has seen? And where does `avalanche.toml` stand, whose 400 servers one machine cannot run at its load?
