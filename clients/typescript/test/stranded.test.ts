@@ -3,10 +3,8 @@
 import assert from "node:assert/strict";
 import { describe, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { isDeclined } from "../src/client/errors.js";
 import { Client, Keyring, Phrase, parseHint, SecretKey, WebTransport } from "../src/index.js";
 import { PinnedTransport } from "../src/net/pinned.js";
-import { knownBug } from "./known.js";
 import { textsIn } from "./resident.js";
 import { shut, startServers } from "./servers.js";
 
@@ -157,8 +155,6 @@ describe("each on servers of its own", { concurrency: 3 }, () => {
     const group = new Client({ key: owner.keyring, transport: new WebTransport() }).restore(saved.save());
     const standby = { ...to, web: target.url };
     await group.setStandby(standby);
-    // It declines until then (K548).
-    while (!(await target.isIn("standby"))) await sleep(100);
     while ((await group.standby(standby))?.lagS === null) await sleep(100);
     await source.kill();
     assert.equal((await group.rescue(standby)).server, to.server);
@@ -166,22 +162,14 @@ describe("each on servers of its own", { concurrency: 3 }, () => {
   });
 });
 
-knownBug("K548: declined")(
-  "a standby that has yet to get its first call is not whole, and no error",
-  LIMIT,
-  async (context) => {
-    const { servers, transport, group, from, to } = await scene(context);
-    const onlooker = new Client({ key: new SecretKey(), transport }).group(group.id, [from]);
-    servers.setGate(async () => {
-      // So that every replica has applied the appointment.
-      await sleep(200);
-      if ((await onlooker.locate().catch(shut)).provisions.standby) await shut();
-    });
-    await group.setStandby(to);
-    const standby = await group.standby().catch((error: unknown) => {
-      assert.ok(!isDeclined(error, "UnknownGroup"), "K548: declined");
-      throw error;
-    });
-    assert.equal(standby?.lagS, null);
-  },
-);
+test("a standby that has yet to get its first call is not whole, and no error", LIMIT, async (context) => {
+  const { servers, transport, group, from, to } = await scene(context);
+  const onlooker = new Client({ key: new SecretKey(), transport }).group(group.id, [from]);
+  servers.setGate(async () => {
+    // So that every replica has applied the appointment.
+    await sleep(200);
+    if ((await onlooker.locate().catch(shut)).provisions.standby) await shut();
+  });
+  await group.setStandby(to);
+  assert.equal((await group.standby())?.lagS, null);
+});

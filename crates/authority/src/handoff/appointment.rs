@@ -146,6 +146,16 @@ impl Authority {
         cosignature: Option<Cosignature>,
     ) -> Answer<Frame> {
         let (replica, group) = (&self.replica, word.value.group);
+        // She may be here before the authority's first call. Her chain then has this server's consent.
+        if replica.known(group).is_none() && replica.shard(group).view().check_group(group).is_ok()
+        {
+            let _ticket = replica.admission.admit(vec![Load::Errands])?;
+            if let Ok(chain) = self.verified(group, word.value.chain.records.clone()).await
+                && chain.provisions().standby == Some(replica.config.key.public())
+            {
+                replica.file(&Arc::new(chain).into()).await?;
+            }
+        }
         self.endorse(word.clone()).await?;
         let known = replica.known(group).ok_or(Problem::UnknownGroup)?;
         let (shard, claim) = (replica.shard(group), word.claim(known.chain.owner()));
