@@ -420,6 +420,10 @@ Read by a model that wrote none of them, each against its commit.
 | Large snapshots that nobody reads (`6aa2ff76`) | Right for the new rule, and the cap on large ones is asserted as before. **Nothing there bounds the short ones,** or has a join retry after `Busy`. Left. |
 | Lone readers (`3c6739a5`) | 206 ms where it had exactly 200. A beat for each read would take 300, so that still fails. |
 | A home of one that is given two more (`c6db6ca1`) | It tests growth where it tested a refusal. It no longer compares the files, only the count of accounts. Left. |
+| Fuzzing: a failed command may drop the backlog (`f95744ab`) | Looser by just that. It does not say which failures may, and an honest source needs some not to ([K525](K525-a-false-run-kept-the-remainder-out.md)). The simulation covers that. |
+| A copy that waits for a checkpoint (`8e9b0faa`) | As strict: none is wanted at first, then one is, and it stays so. |
+| A relay's false skips (`8346a1b2`) | **It says less, as the home does:** a changed skip must miss the signed head, where it had to be refused. The reader's check of the signature is then the guard. |
+| The order of replicas in TypeScript (`46f7fd2b`) | Stricter: all six orders |
 
 That reader changed two rules, and **nobody else has read those**: the judge now counts the guard's lifting as a warrant, as [the protocol](../docs/protocol.md#warrants) does,
 and the simulation judges a false run [by the target's readiness](K525-a-false-run-kept-the-remainder-out.md).
