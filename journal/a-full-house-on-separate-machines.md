@@ -62,3 +62,38 @@ The question: does that hold with five times the readers, and does the faster im
 ## A third time, with `avalanche.toml`
 
 The questions: do spread failovers, more witnesses, lighter trunks and an even copy meet the six budgets, on a seed that nobody has seen? And where does `avalanche.toml` stand, whose 400 servers one machine cannot run at its load?
+
+All three runs were on one set of 100 machines, and held every gate. The seed also decides which site each of the large homes is in.
+
+| `full-house.toml` | Budget | `6d34f2c5`, seed 42 | [`12b4e52e`](runs/full-house-100-12b4e52e.txt), seed 43 | [`940b664b`](runs/full-house-100-940b664b.txt), seed 45 |
+|---|---|---|---|---|
+| Join p99 around the switch, ms | 400 | 327 | **437** | **594** |
+| The pause in writes there, ms | | 43 | 67 | 139 |
+| Handoff, s | 40 | **47.3** | **54.5** | **45.6** |
+| Other budgets missed | | 5 | 1 | 4 |
+
+So **327 was a good draw, and the target is not met.** Seed and code changed together, so these runs do not say whether the later code is worse at the switch. Only the last has the even copy.
+
+**Where the p99 comes from.** Some 2,000 joins count, so twenty decide it. With seed 43, the largest home's 45 joins that were due from 70 to 270 ms after the release had medians of 350 and 404 ms. Those just before had 241, and those just after 165,
+so later joins overtook them, and it is no stall of the authority. In that time the home states some 60,000 readers to the new authority, gets their grants, and sends the writes that waited, all on connections that have only their first window.
+That those share the joins' connections is a guess. It was not traced, and nothing was tried.
+
+With seed 45 three of the four largest homes were in the west, whose 13 machines for clients were too few: one was 95% busy, and its tunnel nearly full. That probably made the west's p99 of up to 3 s before the switch, and so the calm figure.
+It does not excuse the switch, where the east was slowest. Divide the clients' machines by the seed's sites.
+
+**`avalanche.toml`** ([report](runs/avalanche-100-12b4e52e.txt)) had a p99 of 422 ms around the switch and a median of 114, against targets of 250 and 100. 0.4.0 had 620 and 299, and 0.3.0 had 282 and 99, on 90 machines.
+Its tails' lag was 712 ms, where 0.4.0 had 192. All its tails are full, and those now get only the time that is left, and are not spread: the largest home sent 1.6% of its segments again, five times as many as before. That was not traced either.
+
+## What gives way at four times the audience
+
+By extrapolation from these runs. None was made at that size.
+
+| In order | Now | Then |
+|---|---|---|
+| Stating readers at a switch | 4,096 for each round trip, so over a second for the largest home's tails | Five seconds, near the 8 s that a feed keeps |
+| The one replica with the largest home's trunk | 1.1 cores, and up to 29 MB/s | Its link is full if returns and fronts grow in step |
+| The authority's links, with one replica down | Up to 71 MB/s of 100 | Full: trunks carry more circles, and returns and spot checks grow with the readers |
+
+Fronts and clients only need more machines. A front's memory followed its readers, to 588 MiB, and the new authority's levelled near 1.75 GiB during the rush.
+
+All of this took 250 core-hours.

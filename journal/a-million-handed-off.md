@@ -48,7 +48,7 @@ The last 10 s of that run were one sender at 13 MB/s, with the target idle. The 
 So the longest stream now goes to a follower, followers have 40 requests, and a checkpoint begins at half of what stops a copy.
 
 A first version let all 100 requests gather at the slowest of the target's replicas, which takes 64. In both of its runs the first pass broke off, and the handoffs took 57 and 71 s, on a machine that waited for its host. The second had half as many requests again.
-Each sender now keeps to 21 for each address. Behind one balancer that is also all that a lone sender has, where it had 60. **This last step was not measured at full size when this was written.**
+Each sender now keeps to 21 for each address. Behind one balancer that is also all that a lone sender has, where it had 60. On 100 machines the handoff then took 45.6 s, where it had taken 54.5 on the same machines with another seed. The followers' senders now wait more for their link than for the target.
 
 A wrong guess: that purges which cite the run before made runs wait for each other. They do, but the lab's purges all come at the end of their streams. A history with many quick retractions has not been measured.
 

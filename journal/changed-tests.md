@@ -442,3 +442,7 @@ Read by a model that wrote none of them.
 | The page's `losses.test.ts` (`5160161d`) | The first is stricter, with a change of name. **The second was looser, and is mended:** it no longer asked what became of the lost message. |
 | `staleness.test.ts` on IndexedDB (`5160161d`) | The same assertions. **One wait there and one in `losses.test.ts` had lost their limit of 60 s, and have it again.** |
 | Markup in names, in `page.test.ts` (`80139702`), which nobody had listed | **Looser, and mended.** It looked in `#hall` and no longer in all of `main`, which lists groups by name. Only its icon and links to a fragment are excepted now. |
+
+## An address's connections
+
+`quotas::an_address_has_so_many_registrations_and_connections…` now takes a place again if an earlier command frees it late. A second reader, a model, found it as strict: the ninth connection must still be closed at once, which pins the limit.
