@@ -7,9 +7,9 @@ use guildhall_client::{Group, View};
 use guildhall_protocol::*;
 use tokio::sync::watch;
 
-use crate::former_authority::listen;
 use crate::harness::*;
-use crate::rival_branches::{serve_a_rival, show};
+use crate::one_history::former_authority::listen;
+use crate::one_history::rival_branches::{serve_a_rival, show};
 
 struct Misled {
     scene: Scene,

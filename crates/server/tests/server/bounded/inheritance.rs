@@ -4,8 +4,8 @@ use std::path::Path;
 
 use guildhall_protocol::Policy;
 
-use crate::disk_shares::{checkpoint, scene_on_disks_of};
-use crate::growth::{are_taken, circles, other_group, shrink};
+use crate::bounded::disk_shares::{checkpoint, scene_on_disks_of};
+use crate::bounded::growth::{are_taken, circles, other_group, shrink};
 use crate::harness::*;
 
 const MIB: u64 = 1 << 20;

@@ -7,7 +7,7 @@ use guildhall_net::NetOptions;
 use guildhall_protocol::{Hint, Operation, Policy, StreamId};
 
 use crate::harness::*;
-use crate::loopback::{Running, call, client, host, start};
+use crate::reachable::loopback::{Running, call, client, host, start};
 
 fn report(what: &str, mut times: Vec<Duration>) {
     times.sort();

@@ -375,7 +375,7 @@ fn a_held_group_is_called_stopped_although_it_was_renewed_after_the_backup() {
 fn a_server_whose_log_began_on_existing_groups_is_backed_up() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
-        crate::promises::plant_old_circles(&scene, &key_of("owner"), 1).await;
+        crate::one_history::promises::plant_old_circles(&scene, &key_of("owner"), 1).await;
         let keeper = Keeper::new(&scene.world, "keeper", &scene.first);
         for text in ["before the first backup", "before the second"] {
             scene.say(text).await;

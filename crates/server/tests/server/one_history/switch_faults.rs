@@ -5,9 +5,9 @@ use futures::future::join_all;
 use guildhall_protocol::limits::{ENTRIES_MAX, MESSAGE_BYTES_MAX};
 use guildhall_protocol::{Addressed, CommitId, Content, Policy, StreamId};
 
-use crate::handoffs::PHASES;
 use crate::harness::*;
-use crate::versions::{Later, upgrade};
+use crate::one_history::handoffs::PHASES;
+use crate::reachable::versions::{Later, upgrade};
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {

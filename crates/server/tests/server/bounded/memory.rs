@@ -9,7 +9,7 @@ use guildhall_protocol::{
 use guildhall_server::peers::{NextStep, PeerFrame, PeerRequest, Refused, Run, TenureId};
 
 use crate::harness::*;
-use crate::many_circles::make;
+use crate::private::many_circles::make;
 
 const MIB: u64 = 1 << 20;
 

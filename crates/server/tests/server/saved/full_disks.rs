@@ -7,8 +7,8 @@ use guildhall_protocol::{Content, HandoffOutcome, Policy, Refusal, Setting, Stre
 use guildhall_server::Config;
 use guildhall_testhost::World;
 
-use crate::handoffs::abort_notices;
 use crate::harness::*;
+use crate::one_history::handoffs::abort_notices;
 
 const MIB: u64 = 1 << 20;
 

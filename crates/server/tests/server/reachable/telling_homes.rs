@@ -13,7 +13,7 @@ use guildhall_testhost::{Uplink, World};
 use guildhall_trunk::Up;
 
 use crate::harness::*;
-use crate::moves::{fill, make_room, restored, retire, small_home};
+use crate::reachable::moves::{fill, make_room, restored, retire, small_home};
 use crate::stage::part;
 
 const BRIEF: View = View { first_screen: 1, streams: None, tail: None };

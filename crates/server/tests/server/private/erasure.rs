@@ -278,7 +278,7 @@ fn an_aborted_copy_and_its_key_are_erased() {
             let (second, target) = (scene.site("second").await, config("second", 3).hint());
             // No promise covers so many streams, so the source waits until the target is ready.
             for _ in (0..4).filter(|_| phase == "ready") {
-                crate::many_circles::make(&scene, &scene.member().await, 256, &[]).await;
+                crate::private::many_circles::make(&scene, &scene.member().await, 256, &[]).await;
             }
             // Slow enough that the cut falls between the target's step and its answer.
             scene.world.set_delay(ms(20), ms(20));

@@ -15,7 +15,7 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
 use crate::harness::*;
-use crate::loopback::{host, listener};
+use crate::reachable::loopback::{host, listener};
 
 /// As with 512 open files.
 const SOCKETS: usize = 64;

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::harness::*;
-use crate::held_heads::forkers;
+use crate::whole::held_heads::forkers;
 
 const NO_TAIL: View = View { first_screen: 0, streams: None, tail: None };
 

@@ -14,7 +14,7 @@ use guildhall_protocol::{
 use guildhall_testhost::Image;
 
 use crate::harness::*;
-use crate::many_circles::make;
+use crate::private::many_circles::make;
 
 /// The authority goes back to `before`, and commits so many other messages in `stream`.
 async fn rewrite(scene: &Scene, before: &[Image], stream: StreamId, count: usize) {

@@ -7,7 +7,7 @@ use guildhall_host::{Handler, Incoming, Route};
 use guildhall_protocol::{Frame, Policy, Request};
 use guildhall_testhost::Uplink;
 
-use crate::growth::other_group;
+use crate::bounded::growth::other_group;
 use crate::harness::*;
 
 /// The largest request that `user` has sent.

@@ -7,7 +7,7 @@ use guildhall_server::peers::{PeerFrame, PeerRequest, TenureId};
 use guildhall_server::{Dependents, Retirement};
 
 use crate::harness::*;
-use crate::moves::restored;
+use crate::reachable::moves::restored;
 
 async fn retirement(site: &Site) -> Retirement {
     site.server(0).retirement().await.unwrap()

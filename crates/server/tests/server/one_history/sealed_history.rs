@@ -13,7 +13,7 @@ use guildhall_protocol::{
 };
 
 use crate::harness::*;
-use crate::held_heads::forkers;
+use crate::whole::held_heads::forkers;
 
 /// Has `second`, the authority of tenure 1, serve the group-wide stream with the slots that
 /// `change` gives, under a tree rebuilt for them. The seal's entry stays the source's own.

@@ -4,7 +4,7 @@ use guildhall_client::{Event, Options, View};
 use guildhall_protocol::Policy;
 
 use crate::harness::*;
-use crate::held_heads::forkers;
+use crate::whole::held_heads::forkers;
 
 #[test]
 fn a_purge_that_only_a_page_of_a_gap_has_shown_cannot_be_taken_back() {

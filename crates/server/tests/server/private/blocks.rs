@@ -142,7 +142,7 @@ fn a_full_server_still_deletes_the_group_that_has_filled_it() {
         admin.delete_group("Guild", false).await.unwrap();
         sleep(seconds(60)).await;
         assert_eq!(scene.first.files_with(&[b'x'; 100]), []);
-        crate::growth::other_group(&scene).await;
+        crate::bounded::growth::other_group(&scene).await;
     });
 }
 

@@ -5,7 +5,7 @@ use guildhall_protocol::Policy;
 use guildhall_server::Reopening;
 
 use crate::harness::*;
-use crate::parcels::strand;
+use crate::one_history::parcels::strand;
 use crate::stage::*;
 
 /// The position of index 0 after a first loss.

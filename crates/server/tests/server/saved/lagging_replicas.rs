@@ -67,7 +67,7 @@ fn a_damaged_store_that_takes_over_half_of_its_disk_is_refilled() {
         }
         site.crash(behind);
         let mut damaged = site.back_up().remove(behind);
-        crate::recovery::spoil_store(&mut damaged);
+        crate::saved::recovery::spoil_store(&mut damaged);
         site.node(behind).disk().restore(&damaged);
         assert!(catches_up(site, behind, seconds(120)).await);
     });

@@ -5,8 +5,8 @@ use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{Addressed, MapName, Policy, StreamId, Window};
 
 use crate::harness::*;
-use crate::held_heads::forkers;
-use crate::sealed_history::pretend;
+use crate::one_history::sealed_history::pretend;
+use crate::whole::held_heads::forkers;
 
 /// The member makes a circle at a former authority. That server passes the creation on, so the
 /// circle truly begins after the handoff.

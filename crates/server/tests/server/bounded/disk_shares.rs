@@ -5,9 +5,9 @@ use guildhall_client::Options;
 use guildhall_protocol::{Content, Policy, Profile, StreamId};
 use guildhall_testhost::World;
 
-use crate::full_disks::is_full;
-use crate::growth::other_group;
+use crate::bounded::growth::other_group;
 use crate::harness::*;
+use crate::saved::full_disks::is_full;
 
 const MIB: u64 = 1 << 20;
 

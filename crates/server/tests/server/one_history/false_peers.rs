@@ -49,7 +49,7 @@ fn a_target_that_keeps_losing_its_copy_is_given_up_on_and_the_members_are_told()
             _ = within(seconds(5), "a copy", || scene.first.is_in_phase("sending")) => {}
         }
         within(HOUR / 2, "the attempt ends", || !scene.first.is_in_phase("")).await;
-        assert_eq!(crate::handoffs::abort_notices(&scene).await, 1);
+        assert_eq!(crate::one_history::handoffs::abort_notices(&scene).await, 1);
     });
 }
 
@@ -141,7 +141,7 @@ fn a_target_that_only_says_that_requests_have_come_is_not_released_to() {
         let _ = timeout(seconds(30), scene.owner.hand_off(&hint)).await;
         assert!(!scene.first.is_in_phase("released"));
         within(HOUR / 2, "the attempt ends", || !scene.first.is_in_phase("")).await;
-        assert_eq!(crate::handoffs::abort_notices(&scene).await, 1);
+        assert_eq!(crate::one_history::handoffs::abort_notices(&scene).await, 1);
         scene.owner.send_text(scene.stream, "still served").await.unwrap();
     });
 }

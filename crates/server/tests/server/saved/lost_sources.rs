@@ -6,7 +6,7 @@ use guildhall_server::Reopening;
 use guildhall_testhost::Uplink;
 
 use crate::harness::*;
-use crate::parcels::strand;
+use crate::one_history::parcels::strand;
 use crate::stage::*;
 
 /// The position of index 0 after a first loss.

@@ -10,7 +10,7 @@ use guildhall_protocol::{
 };
 
 use crate::harness::*;
-use crate::held_heads::forkers;
+use crate::whole::held_heads::forkers;
 
 #[test]
 fn another_history_is_refused_after_a_removal_or_a_raised_floor() {

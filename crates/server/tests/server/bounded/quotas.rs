@@ -7,7 +7,7 @@ use guildhall_protocol::{
     Window,
 };
 
-use crate::growth::{circles, shrink};
+use crate::bounded::growth::{circles, shrink};
 use crate::harness::*;
 
 /// A group so large that a newcomer has the least quota.

@@ -7,10 +7,10 @@ use guildhall_protocol::{
 };
 use guildhall_testhost::World;
 
-use crate::full_disks::is_full;
+use crate::bounded::quotas::quota_met;
 use crate::harness::*;
-use crate::many_circles::make;
-use crate::quotas::quota_met;
+use crate::private::many_circles::make;
+use crate::saved::full_disks::is_full;
 
 const MIB: u64 = 1 << 20;
 

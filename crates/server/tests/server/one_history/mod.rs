@@ -1,0 +1,23 @@
+//! One history: a position has one commit, during a handoff and after it.
+
+pub mod false_peers;
+pub mod false_sources;
+pub mod former_authority;
+pub mod handoff_times;
+pub mod handoffs;
+pub mod late_answers;
+pub mod long_handoffs;
+pub mod lost_handoffs;
+pub mod mandates;
+pub mod missed_handoffs;
+pub mod parcels;
+pub mod promises;
+pub mod released_groups;
+pub mod renewals;
+pub mod rival_branches;
+pub mod rival_homes;
+pub mod sealed_history;
+pub mod stranded;
+pub mod switch_faults;
+pub mod unheard;
+pub mod vouches;

@@ -1,0 +1,12 @@
+//! Private: a member reads only what they may, and what is purged is gone.
+
+pub mod access;
+pub mod blocks;
+pub mod circles;
+pub mod erasure;
+pub mod homes;
+pub mod many_circles;
+pub mod names;
+pub mod privacy;
+pub mod timing;
+pub mod trunks;
