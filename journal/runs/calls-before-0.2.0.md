@@ -25,7 +25,7 @@ Both precede 0.2.0. A handoff now gives homes at least 250 ms of notice, and its
 In the large group, after two handoffs. A new process with only an invite joins the group-wide stream and
 the two largest circles, with a first screen of 50 slots on each. The clock runs from making the client until
 it has verified all of that, with its tail open. A home's connection to the authority is warm. In
-the timed build a join through a home first asked for the chain. It is now one request, and takes [about as long](../the-cost-of-a-join.md#one-join-alone).
+the timed build a join through a home first asked for the chain. It is now one request, and takes [about as long](../decisions/the-cost-of-a-join.md#one-join-alone).
 
 | | Target | Direct | Through a home |
 |---|---|---|---|

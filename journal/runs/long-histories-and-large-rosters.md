@@ -70,7 +70,7 @@ the purge cover the group-wide stream, which is a fifth of the history. These ru
 
 Restarts are timed three times each, with no load. A marker sent just before the purge was in the
 replicas' files then, and in none afterwards. The two storage designs are compared in
-[the journal](../history-store.md).
+[the journal](../decisions/history-store.md).
 
 ## Copying a history under load
 

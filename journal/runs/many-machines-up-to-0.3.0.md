@@ -43,7 +43,7 @@ run had **large packets**: up to 60,000 bytes, with BBR and no loss.
 The authority has little to spare. Its two cores a replica are nearly full, and one tunnel carried 66 MB/s of small packets when tested alone.
 In the run with large packets, the machine of the source's leader lost a quarter of its time to its host. An earlier build had 288 ms there.
 Over 1% of the scenario's commits are sent twice or from the far site, and the rest have a p99 of 144 ms. Recovery is judged by the
-calm budgets, so it misses with the commits. [The journal](../an-ordinary-network.md) has the profiles.
+calm budgets, so it misses with the commits. [The journal](../decisions/an-ordinary-network.md) has the profiles.
 
 ## Lanternfall
 
@@ -142,6 +142,6 @@ optimization. A cell has one figure for each of three seeds. Every gate held. Th
 | `long-tail.toml` | **Failed**, and void | | | **Never ended** |
 
 In the last, the lab of that release swamped the retiring server, whose groups could then not be read. It counted their commits as missing.
-[A repeat on one machine](../K18-commits-reported-missing.md) gave the same kind of report, and lost nothing.
+[A repeat on one machine](../bugs/K18-commits-reported-missing.md) gave the same kind of report, and lost nothing.
 
 `power-cut.toml` has not run on separate machines with the present code.

@@ -34,11 +34,11 @@ nine invites in ten are stale, and replicas have three cores.
 | Tail lag p99, ms | 100 | 51, 51, 51 | 63, 56, 61 |
 | Authorities' CPU over the joins, with commits, pages and the handoff, ms a join | | 4.2, 4.3, 4.2 | 4.0, 3.8, 4.0 |
 
-With the lab as shipped, the slightly older `c0d00b0` met every budget in [three runs of three](../fan-out.md#the-stampedes-beside-the-release).
+With the lab as shipped, the slightly older `c0d00b0` met every budget in [three runs of three](../decisions/fan-out.md#the-stampedes-beside-the-release).
 A handoff takes longer than in the release, whose target did not check the signatures that it copied.
 
 **With the lab as shipped, `stampede.toml` is void**, in three runs of three, on Zen 3 and again on Zen 5. Clients and homes share 18 cores there, and every joiner verifies every other's join, which is
-[more than those cores can do](../fan-out.md#why-stampedetoml-is-void). **With one reader in eight, two runs of three are still void**, because a handoff of over 6 s
+[more than those cores can do](../decisions/fan-out.md#why-stampedetoml-is-void). **With one reader in eight, two runs of three are still void**, because a handoff of over 6 s
 switches in the rush's last second.
 
 | `stampede.toml` | Target | Now, one reader in eight, seed 52 alone | The release |
@@ -65,7 +65,7 @@ The release's tail lag is mostly its lab's, which starved every reader.
 | The authority's CPU, µs a join, of the void runs too | 390 | **919, 939, 918** | 770, 761, 757 |
 
 **The target of 10,000 is missed, and 7,000 is no longer held, as it was in the release.** A join costs the authority a fifth more, so its cores are full, joins wait for seconds
-and the generator falls behind. [The journal](../the-cost-of-a-join.md) has the profile.
+and the generator falls behind. [The journal](../decisions/the-cost-of-a-join.md) has the profile.
 
 ## The most commits
 
@@ -80,7 +80,7 @@ and the generator falls behind. [The journal](../the-cost-of-a-join.md) has the 
 | Join p99 when calm, into 240 circles, ms | 250 | 104, 134, 84 | 69, 71, 63 |
 | Back within the calm targets, s | 5 | 2.1, 2.5, 1.1 | 0.1, 0.7, 0.5 |
 
-The rate is the release's, and commits, joins and recovery are slower. [One thread](../one-round-trip.md#the-firehose) applies a group's commits, and is busy all the time.
+The rate is the release's, and commits, joins and recovery are slower. [One thread](../decisions/one-round-trip.md#the-firehose) applies a group's commits, and is busy all the time.
 
 ## One large home
 
@@ -113,6 +113,6 @@ The load is the machine's average over a minute, the run's own included, at its 
 | `blackout-small.toml`, at `9cde85f` and alone | 64 | | Join p99 323 ms around the switch (400), and 377 when calm. Commit p99 **283** ms (150), reconnect p99 **4,490** (3,000), calm again in **52** s (5). |
 
 [history-performance.md](long-histories-and-large-rosters.md) has older runs of the roster and the history on an idle machine. Beside other work, `blackout-small.toml`
-[was void twice](../shared-pages.md#on-one-machine).
+[was void twice](../decisions/shared-pages.md#on-one-machine).
 
 `extra/many-groups.toml`, with 10,000 groups on one server, has not been measured on this version.

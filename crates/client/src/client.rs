@@ -57,7 +57,7 @@ pub struct Options {
     pub spot_check_after: Duration,
     /// Take a hint's vouch of the last 10 s, which comes with the answer, in place of asking it. Off,
     /// a former authority can fool a newcomer for about one second after a handoff and not for ten,
-    /// and a join waits for a handshake with each hint (`journal/stapled-vouches.md`).
+    /// and a join waits for a handshake with each hint (`journal/decisions/stapled-vouches.md`).
     pub vouches: bool,
     /// Where joins are kept until they have a verdict. The default is in memory. An application that
     /// may join, end, and then join and leave within two minutes gives one that outlasts it.

@@ -1,7 +1,7 @@
 //! The program's allocator: mimalloc, by its plain entry points where they align well enough.
 //!
 //! The `mimalloc` crate always calls the aligned ones. In mimalloc 3 those take a slow path, and a
-//! larger block, for most sizes that are not a power of two (`journal/the-cost-of-a-join.md`).
+//! larger block, for most sizes that are not a power of two (`journal/decisions/the-cost-of-a-join.md`).
 
 #![allow(unsafe_code, reason = "an allocator cannot be written without it")]
 

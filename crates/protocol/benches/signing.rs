@@ -1,5 +1,5 @@
 //! What other ways to sign a join, and a run of writes, would cost: processor time at the author and
-//! at the authority, and the bytes that each slot would keep. `journal/signing-together.md` has the results.
+//! at the authority, and the bytes that each slot would keep. `journal/decisions/signing-together.md` has the results.
 //!
 //!     cargo bench -p guildhall-protocol --bench signing
 

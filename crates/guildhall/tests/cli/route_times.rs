@@ -1,7 +1,7 @@
 //! How long the client takes to find another way, with real servers and sockets.
 //!
 //! `cargo test -p guildhall --test cli route_times -- --nocapture` prints the figures in
-//! `journal/client-routing.md`. They depend on the machine, so only a hang or a wrong order fails.
+//! `journal/decisions/client-routing.md`. They depend on the machine, so only a hang or a wrong order fails.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -205,7 +205,7 @@ fn report(name: &str, homes: &[Site], meter: &Meter, (group_wide, since): (Strea
     );
 }
 
-/// Prints the figures in journal/thin-answers.md.
+/// Prints the figures in journal/decisions/thin-answers.md.
 #[test]
 #[ignore = "a measurement: run it with --ignored and --nocapture"]
 fn bytes_on_a_trunk() {

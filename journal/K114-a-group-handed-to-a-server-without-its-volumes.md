@@ -1,22 +1,0 @@
-# K114: a group is handed to a server that has started without its volumes
-
-**Fixed.** Two or three empty disks now [wait for the operator's word](one-verdict.md#empty-disks). The rest is the earlier record.
-
-A lead of the second tester of the record, a model. I reproduced it on real processes, with three volumes missing and with two.
-
-**How it shows.** The server starts on empty mount points, accepts a handoff, and gives receipts. Within 25 s no file of the source has the group's text. Once the volumes are back, the server
-does not know the group. Its only copy is in the directories that the volumes cover, or that the manual said to move aside. The same holds for groups that were founded there meanwhile, and for accounts.
-
-**Cause.** Three empty directories are a new server, and two are a restore. Nothing that the program may write lies outside them.
-
-**Done.** The manual and `status` say that those directories may hold the only copy of a group, and the manual has the steps that bring it over: hand it to another server from there, and back afterwards.
-`wrong_directories::a_group_that_came_while_the_volumes_were_not_mounted...` follows them, and so did my script, in both cases. That test needed no change to the servers.
-
-| Way to close it | Why not |
-|---|---|
-| A new server starts only on the operator's word | It would close the case of three. But every documented first start, and every script that makes one, would stop. |
-| A mark beside the config | The unit makes that directory read-only |
-| A young history takes no handoff | A new server is young too, and a slip may last longer than any wait |
-| The source keeps its copy for some days | Later commits are still lost, and purged text would stay |
-
-**The expected failure** is in `crates/server/tests/known/empty_starts.rs`.

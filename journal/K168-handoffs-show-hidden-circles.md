@@ -1,20 +1,0 @@
-# K168: two requests around a handoff show something of hidden circles
-
-**Outcome: the first is closed, since [no circle is compared](erasing-former-copies.md). The second is a [stated limit](../docs/promises.md#stated-limits).** The rest is as it was written before that.
-
-**Open, and no fix was tried.** Found by a second reader, a model, among the promises: each had been written there as an exception. Shown on simulated time only.
-
-| Who learns what | Cause | Why the fix that brought it stays |
-|---|---|---|
-| A former authority, that a circle which it held has been erased | `HasCommits` answers for each commit, and it can ask at any time. | Without the answer a rolled-back server [erases commits that only it has, or keeps purged text](K87-a-stopped-tenure-was-kept-for-good.md). |
-| An owner who carries the end of a handoff, how many thousands of circles there are | Parcels have one size, but more seals take more of them: 3 beside 2,100 hidden circles, and 2 beside none. | Without them nobody serves the group while its two servers cannot talk (K68). |
-
-**Left to try.** Always carrying as many parcels as the largest group needs. One answer for a whole question would not help the first, since the asker chooses the question.
-
-**Tests.** The two expected failures in `crates/server/tests/known/hidden_circles.rs`.
-
-## An attempt to refute the limit
-
-By a model that did not write the argument.
-**The parcels stand as a limit, and its test is kept.** Padding their number to a power of two would hide little and close nothing. For the first half, a former server's question names a run by a process, which is 8 random bytes.
-Entries' salts are hashed from those, so it cannot name a later tenure's run, and so cannot count that tenure's commits.

@@ -1,23 +1,0 @@
-# K206: snapshots of two volumes may not restore
-
-**Closed** by [`guildhall backup`](backups.md), which writes one view of a running server, whatever its volumes. The manual no longer offers snapshots as a way to back up.
-The tests in `backups_taken.rs` restore a server whose sealed directory is apart, after purges that replaced its packs.
-
-**Found by** the tester of the operator's procedures, a model. 0.3.0 had it too.
-
-**How it showed.** The manual allowed a backup by snapshot, with no stop. With `sealed_directory` on its own volume that is two snapshots. Taken 2 s apart under load, 4 of 10 pairs with the
-sealed one first could not restore a server. With the data first, a pair fails if a checkpoint falls between them.
-
-**Cause.** The manifest is on the data volume, and lists packs on the other. A checkpoint adds a pack, and an erasure replaces one.
-
-| Option | Verdict |
-|---|---|
-| The sealed volume first | The later manifest lists a pack that is in neither snapshot. |
-| The data first, and a restore that ignores newer packs | An erasure in between has removed a pack that the manifest lists. The check also keeps an old data directory from sweeping newer history. |
-| Keep replaced packs for a while | Purged text would stay longer, and any wait can be too short. |
-| A manifest on the sealed volume too | A change of format, and not tried. |
-| Pause the replica with SIGSTOP for both snapshots | It shows what a killed process leaves. The manual now gives this, beside one snapshot of both volumes. |
-
-With the pause, 20 of 20 pairs restored, ten in each order, 2 s apart and under writes and retractions. No request failed meanwhile. Each snapshot was a `tar` of the directory: no volume manager was tried, nor `systemctl kill`.
-
-**Test.** The expected failure was `snapshots_of_the_data_and_the_sealed_volume_restore_if_taken_in_the_right_order` in `crates/server/tests/known/snapshots.rs`. It first checks that a pair of one moment opens.

@@ -1,70 +1,0 @@
-# K63: Readers took a history that no fold would make
-
-**Outcome: closed by [warrants](warrants.md).** The four expected failures pass. A right that was taken back unseen, a circle's succession and old creations are each a [stated limit](../docs/promises.md#stated-limits). The rest is as it was written before that.
-
-**Partly fixed, in both libraries.** Found by a model that read the journal and the manual.
-
-The authority withheld a message behind a `Purge` that a stranger had signed, showed one entry twice, or raised a floor to a commit that was not the member's join. Readers checked each slot's link and
-signature, and nothing that takes two commits, or a commit and the state, to see. All that is new uses calls and data that release 0.3.0 gives.
-
-| The lie | Now refused |
-|---|---|
-| A raised floor | A page's commit at `joined` must admit the reader, and one at a lower floor must turn full history on. If a floor cuts a read, a walk, an export or a resume short and no page has the admission, it is read. |
-| An entry twice | In one page or frame, and among the last 4,096 that a `Group` has seen, in any order |
-| A purge, an expiry, or any other entry without the right | By whoever has read the stream from position 0 with no gap, in pages and then in the tail. `Hindsight` folds the roles and the retention as it goes. |
-| An expiry that no retention called for | In a tail, always. In pages, if the settings of its time are the head's, or if the reader has read with no gap from it to those, to the `Set` before it, or to an expiry by another retention. |
-| A floor at the true join, where the policy was `Full` | If the reader has read with no gap from the join to the next `Set` of the policy, or to the head's settings |
-| A circle's `settings.seal` | If any commit of a page is of the wrong tenure for it |
-
-A first idea was to refuse every repeat. But a target takes a copy without looking for them, so a dishonest source could have made an honest server's pages unreadable for good. Only the last tenure's commits are compared.
-
-The rows on expiries and on the true join are owed to a second reader: the tester of the clients' second fixes, a model. The first argument had called both impossible, and had overlooked that each commit shows the hash of its settings.
-A `Set` of the policy changes that hash only if it changes the policy, which tells the one before.
-
-| Option | Why not |
-|---|---|
-| Hold every expiry to the head's retention | An honest one may be older than a change of it. |
-| Hold it to the reader's clock, or demand that old messages are gone | Dates may be early after an outage, and retention then counts from later. The checks use no time at all. |
-| Take the hash before a page from its opening | Where the first slot changes it, nothing proves it. A home could have an honest authority's next page refused. |
-| Remember what is said of each hash, for all tenures | A former authority's lie would be held against its successor. |
-
-A target folds every commit of a copy again, so no source can leave it a history that fails these checks.
-
-## What remains
-
-**A purge, for a reader with a floor.** In one world the owner made M a moderator before the reader joined, and M purges a message and leaves. In the other M is the authority's puppet and was never
-promoted. The two differ only in commits below the floor, and in hashes of rosters that nobody is shown. The reader gets the same entries and the same roster in both, and must accept the first.
-A new call for the owner's signed `SetRole` would not help, since a liar poses as a server of 0.3.0, which has none. It takes a new wire version, in which a purge carries its signer's right.
-
-So the signer's row is not looked up either. That would catch a puppet who is not listed and has not left, at the price of two requests from every open tail at each moderator's first purge, and of a search through all later history
-for an honest moderator's departure. The liar then adds one `Leave`.
-
-**A purge, for a reader without a floor who reads only a part.** The lie can be told, but only by reading everything back to the signer's promotion, which may be millions of commits before a first screen. That is what `audit` does.
-
-**An expiry before the first `Set` of the retention that a reader with a floor can see.** In one world that retention was set below the floor, and M ends it. In the other there was none, and the puppet M signs the same `Set`.
-The authority picks the hashes, so the reader gets the same bytes.
-
-**An expiry or a floor, for a reader of one old page.** The lie can be told, by reading on to the head's settings. Any member may change those with each commit, through an application key, so that has no bound. It is not done, and a liar could add the puppet's `Set`.
-
-**A repeat** that is over 4,096 commits from the first, in another run, or in an ended tenure. Catching all means keeping five minutes of a stream's entries, 600,000 at 2,000 a second, and reading as many before any page.
-
-**A floor** at the member's true join, where the policy was `Full` then and is not now, if the authority also signs the hashes that `SinceJoin` would have given. Above the floor that is an honest group whose
-moderator set the policy that it already had. In a circle, a floor at a puppet's `Add`, which looks like a return by a moderator of release 0.1.0.
-A row's `floor` is also still the authority's word as long as it cuts nothing short.
-
-**A circle's seal, for a newcomer.** A circle that was sealed and one that began after the handoff look the same to someone who holds none of its heads, once the authority has built its commits anew in its own tenure. The `Create` names no tenure, and the
-authority chooses the times. So sending 250 seals with each join would prove only what a liar need not claim.
-
-## Tests
-
-`crates/server/tests/server/false_histories.rs`, `false-histories.test.ts`, and 25 shared cases in `vectors/answers.json`, of which 7 are honest histories near the line. Expiries and policies have 13 more, 6 of them honest. The three expected failures failed before the fix, and the tests of the checks across
-answers were seen to fail with those taken out. The expected failures are now `a_purge_that_a_stranger_signed_withholds_nothing_from_a_reader_with_a_floor` and `..._from_one_screen`, the latter also in TypeScript. Two more show the reader of one old page: `a_false_expiry_withholds_nothing_...` and `a_false_floor_cuts_no_page_short_...`.
-
-**Cost.** One more read for a stream in each run, when a floor first cuts a request short and the join is not in its page. Up to 4,096 remembered entries for each `Group`, about 1 MB, and as much for the ends of pages. Each commit holds 32 more bytes.
-
-## An attempt to refute the limit
-
-By a model that did not write the argument.
-**The three rows are true, and their vectors are kept, but they were not all that is left.** A right that is given *later* also passes as a floor's warrant: [K331](K331-a-later-policy-warrants-a-floor.md).
-The heir's row is wide. In a circle it lets an authority that is willing to name a puppet do all that warrants forbid, to a reader who does not start at position 0.
-An heir's warrant could bring their admission, which a moderator signed. The puppet would then have to be someone who was once let in. That narrows it and does not close it, and was not built.

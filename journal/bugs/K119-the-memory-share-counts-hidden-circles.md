@@ -1,0 +1,31 @@
+# K119: a member could count hidden circles by filling the group
+
+**Fixed for one member, and a stated limit for a crowd of keys.** A member now stops at [quotas of their own](../decisions/quotas.md), which follow the server's memory and lie far below the group's share.
+With 2 MiB and 0, 3 or 20 hidden circles, they make the same number and get the same answer: `the_room_that_is_left_does_not_tell_how_many_circles_are_hidden`. What follows is the earlier, partial fix, which still blurs what a crowd can learn.
+
+Found by the tester of the limits, a model, on real processes, with a control that passed.
+
+**How it showed.** A member makes circles until `Full`: 16,336 with no hidden circle, 16,333 with 3, and 16,299 with 37. It came with [K52](K52-one-user-filled-the-memory.md)'s fix.
+A member who stays at the limit needs no like server: she sees each hidden circle go.
+
+**Cause.** A group's share of the memory counted all its circles exactly, against a limit that anyone can work out.
+
+**Fix.** A refusal begins at a random distance past the limit, and ends at another short of it. Each is at most 1/64 of the memory, and is crossed only once.
+
+| Option | Verdict |
+|---|---|
+| Count only what the member can see | Keys cost nothing, so that bounds nothing. |
+| Coarse steps at a secret, fixed offset | With further keys she moves the group to a step's edge, and watches single circles from there. |
+| New noise for each request | Requests are cheap, so it averages out in minutes. |
+| **New noise for each crossing** | Chosen. Each sample takes filling and freeing about 1/64 of the memory, and `status` fails meanwhile. |
+
+**Tests**, both seen to fail without the fix, in `crates/server/tests/server/growth.rs`: `the_room_that_is_left_does_not_tell_of_fewer_circles_than_it_varies_by` and
+`a_member_who_keeps_the_group_at_its_limit_sees_no_hidden_circle_come_or_go`. The first now compares six servers on each side, since one pair can differ by 3 by chance.
+It has 8 MiB of memory. With the 2 MiB that first showed the bug, three circles are more than the noise, so `the_room_that_is_left_does_not_tell_how_many_circles_are_hidden` is still an expected failure.
+
+**On real processes** that were told of 512 MiB, ten circles at a time: 22,450 and 22,220 beside none, 22,000 and 22,020 beside 3, and 22,410 and 22,050 beside 37.
+
+**Cost.** One more lock for each write, which was not measured. Near its limit, a group can be refused by one replica and not yet by another.
+
+**What no limit can hide.** Finite room runs out sooner if more is stored, so `Full` still shows the server's total to within about 200 circles at 512 MiB, and 3,000 at 8 GiB.
+By reading, the limits on a handoff's copy and on the disk are not blurred in this way.

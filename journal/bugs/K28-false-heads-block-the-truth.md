@@ -1,0 +1,37 @@
+# K28: false heads kept a member from the true history
+
+**Outcome: the false removal is a [stated limit](../../docs/promises.md#stated-limits).** The rest is as it was written before that.
+
+**The disputed circle is fixed, in both libraries. The false removal is open**, and no client can mend it. Found by the independent check.
+
+## A circle that began after a handoff
+
+A former authority's false heads of it have no seal to outrank them, so every snapshot of the group failed, also at the true authority. Dropping them would let the present authority erase a circle's past and call it new.
+
+Now the heads are kept, and the circle is set aside. The search for a seal finds that there is none, and the snapshot is taken again without that circle, which it lists as `disputed`. Tails and spot checks leave it out. Its own reads and listings
+fail, and the user can leave it. An authority gains nothing by this that a false removal did not give it. The dispute ends when the user has left, or has a floor above it.
+
+It is not stored, so no format changes. Telling the user once by an error would then have failed every command, since each is a new run. So each run finds it out again, in a few more requests, and the command line warns. A first version also swallowed the
+error of a false history in the group-wide stream that was given up in the same call, and kept a member with 32 false receipts from leaving.
+
+**Tests.** `crates/server/tests/server/disputes.rs` and `disputes.test.ts`. The expected failure failed before the fix, and the other stories of a circle were seen to fail without it. `a_disputed_circle_with_no_seal_holds_up_nothing_once_it_is_left` demanded the failing snapshots, and has become part of the first.
+
+## A false removal
+
+The present authority has signed two pasts, and the member holds a head of each: A, and then B with a floor above A. Now it shows a history that has A and lacks B.
+
+In one world A is what everyone else sees, and B was made up. In the other the member truly left and came back, B has messages with receipts that everyone else sees, and the authority now builds on A to take them back. The member has been sent the same bytes, since
+the authority needs for B only a removal and a join that the member's key once signed. Taking A is right in the first world, and breaks "cannot take back a head" in the second. Only other members know which it is, and a client does not talk to them.
+
+So the member still refuses both. Two things are new or newly shown:
+
+- The refusal is `Forked`, with evidence against that authority, where it was `Lied` (`a_false_removal_leaves_evidence`).
+- A handoff frees the member, since the seal outranks B (`a_handoff_frees_a_member_who_was_falsely_removed`).
+
+The expected failure is `a_false_removal_does_not_make_a_member_refuse_the_true_past`.
+
+## An attempt to refute the limit
+
+By a model that did not write the argument.
+**The false removal stands as a limit.** Both pasts are signed by the present tenure, and the member has no third word on which one others see. Asking a home would show it the stream's heads.
+Its test had come to accept any error, and its second was in fact the server's own stop. It now requires the evidence each time.

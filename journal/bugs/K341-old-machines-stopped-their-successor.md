@@ -1,0 +1,22 @@
+# K341: old machines stopped the server that had replaced them
+
+**Fixed** before any release had it. Found by a model, in seeds 9100008, 9100029 and 9100071 of `--focus Restores` at `24cea0b7`. No commit was lost.
+
+**How it showed.** A server was restored on other machines and reopened while the old ones still ran. Seconds later the new one held all its groups, and said that its disks had gone back. The old one had stood down, so nobody served them.
+A sweep met it in 3 of 281 seeds, where it needs a tick to fall in a window of seconds. The likelier case failed at the first try: the old machines are only cut off, and come back a minute after the reopening.
+
+**Cause.** The old machines send a [tick](../decisions/signed-ticks.md) in the very call whose answer tells them that they are replaced. It bears the server's key, is not in the new log, and is later than the hold. That was the whole test for a lost tick.
+
+| Option | Verdict |
+|---|---|
+| The witness keeps a tick only if the caller has its present root | A server whose groups change often would never have a tick kept, and nothing would say so. |
+| Send a tick only if the last call was answered | Closes the cut, and leaves the seeds' window. |
+| A tick carries the time up to which ticks are settled | That time also rises as old runs are forgotten, so a server that had really gone back would pass over its lost tick. |
+| A tick carries the time of the first tick since the last hold | Chosen. A hold stops every group, so a tick from a line that began before it belongs to no group that is served now. Disks that go back lose only ticks of their own line or a later one, which still count. |
+
+By reading, one case is left: old machines whose very first tick comes no earlier than their successor's, so which have served for about 10 s at most. They can still have it held, and `server reopen` mends that.
+
+The test is `old_machines_that_come_back_from_a_cut_do_not_stop_the_copy_that_has_replaced_them` in `server/losses.rs`.
+
+**A second reading**, by a model, found a corner that this gives up. Disks go back to before their line's first tick, and the clocks go back to between the lost line's first and last ticks.
+Those ticks then pass for a replaced server's, where they held this one before. With true clocks that rollback was missed already. No test shows it.

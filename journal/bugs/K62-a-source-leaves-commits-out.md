@@ -1,0 +1,93 @@
+# K62: A source leaves commits and refusals out of the copy
+
+**Outcome: what remains is a [stated limit](../../docs/promises.md#stated-limits).** Nothing more was built. The last `Leave` of an erased circle would let a liar sign a removal in its place, so it would buy a signature that the members' heads already give. The rest is as it was written before that.
+
+**Partly open.** Found by a model that read the journal and the manual.
+
+## How it showed
+
+The owner has the receipt of a ban. The source goes back to before it, and that same client hands the group on. The target takes the copy,
+and the banned member writes there. In the same way an entry that was refused for good is saved by the successor.
+
+## Cause
+
+The target checked that the copy is a valid history, and not that it descends from any head which someone holds.
+
+## Fix
+
+[The owner's mandate](../decisions/the-owners-mandate.md) has the heads and receipts that the client holds of the present tenure. The import stops at each and compares the id, on every replica.
+A copy that lacks one is dropped before the promise, so before any write waits, and the owner is told `CopyFailed`. A head vouches for all before it, so this covers every member's commits up to there.
+
+A second reader, the tester of the handoff's fixes, showed that two more parts could be closed.
+
+- **A whole circle.** The mandate carries a fresh `Heads`, and the statements that the client holds for other circles. An honest source keeps a circle for 300 s after it last had a member, and erases none
+  during a handoff. So the copy must have each circle that the source signed for in the 240 s before it began. A bare list of circles would have shown an owner whether one that she had left still exists.
+  As it is, she can learn that only if the source's time is over a minute ahead of the target's, and only for that long after leaving.
+- **A repeated order.** Its heads are added to those that the copy awaits. Those that the import has passed are read from the copy. In a busy group they can be later than a request for the promise that is
+  already on its way, so to drop the copy at once would fail honest handoffs. The target answers `Busy` once, which also a source of 0.3.0 follows with a newer pass.
+
+An owner whose group has really lost commits uses `move_despite_loss`, or `handoff --accept-loss`, which send no heads.
+
+## Tests
+
+In `crates/server/tests/server/mandates.rs`:
+
+- `a_target_takes_no_copy_without_a_ban_for_which_the_owner_has_a_receipt`, for the group and a circle, with a history that is cut short and one that goes on otherwise. Seen to fail without the check.
+- `heads_anywhere_in_a_long_history_are_found_although_some_are_purged`
+- `a_false_head_does_not_show_the_owner_whether_a_circle_exists` and `a_circle_that_was_erased_unknown_to_the_owners_device_stops_no_handoff`
+- `a_repeated_order_pins_a_ban_that_was_made_since_the_first` and `a_target_takes_no_copy_without_a_circle_that_the_owner_has_just_seen`, which were expected failures
+- `a_repeated_mandate_is_compared_with_what_has_been_copied_already`, `an_order_that_is_repeated_at_any_moment_of_a_busy_groups_handoff_does_no_harm`
+  and `an_old_or_forged_statement_does_not_show_the_owner_whether_a_circle_exists`. The first two were seen to fail without the read and without the `Busy`.
+
+On real processes, a busy group of 4 MB crossed 2 Mbit/s while its order was repeated 25 times and one of the target's replicas was killed: from a source of 0.3.0, and from one upgraded from it. Both audits passed.
+
+`an_owner_can_hand_on_a_group_that_has_lost_commits`, in `crates/guildhall/tests/cli/governance.rs`, runs the way out on real processes. No tester's script shows this bug.
+
+## Cost
+
+One more request to the source, beside those for the chain and the homes. Data format 3 has the awaited circles in a tenure's header.
+
+## What remains
+
+The expected failures are in `crates/server/tests/known/dishonest_sources.rs`, and the last in `crates/server/tests/server/false_sources.rs`.
+
+**A commit that the owner has not seen** (`a_target_takes_no_copy_without_a_message_that_only_its_author_has_seen`). A member with no home gets a receipt and goes away. The source drops that commit.
+The owner, the homes and the target then see exactly what they would if the member had never written. Only the member can tell, and does when they come back.
+
+That argument does not cover commits which a home has relayed. The homes' heads were not added. A home would have to give heads of hidden circles to whoever shows an order, and the owner can
+order a server of their own without the source or the members ever hearing of it. For the group-wide stream alone it is possible, and would add only the commits since the command's own snapshot.
+It needs a new call to homes, and was not built.
+
+An order that is repeated after the promise adds nothing. The source may have released the group by then, and a refusal would leave it unserved for good.
+
+**A circle that the owner last saw over four minutes ago** (`a_target_takes_no_copy_without_a_circle_that_the_owner_last_saw_ten_minutes_ago`), and that the source leaves out of the fresh heads too.
+In one world she left it from another device just after, and it was emptied and erased. In the other the source dropped it. The ordering client and the target see the same, but only because an honest source keeps nothing of an erased circle.
+The age is that which the source has signed, so one that dates its answers back has the same effect. The owner's clock is not trusted to say otherwise.
+
+This could be closed, and is not. If she left there is her signed `Leave`, and if she was put out there is a signed removal. A source that kept that entry could be made to show either it or the circle,
+which says nothing of whether the circle still exists. A liar could still sign a removal, but would then have signed for it. It needs new stored state that outlives a circle, and a new part of the copy. Sources of 0.3.0 keep none.
+
+**A refusal** (`a_refusal_holds_although_the_source_keeps_it_from_the_target`). In one world the source refused an entry and hid that. In the other the entry never reached the source, and its author
+retries at the target, which must save it. The target sees the same entry, and the owner knows of neither. An entry does not say when it was signed, so to refuse all that may be older than the handoff is to refuse
+every write for 300 s. Nor would it help: the source can commit the entry itself before its seal. The signed refusal and the receipt show that it lied.
+
+**An entry that the source has committed twice** (`a_target_takes_no_copy_that_has_an_entry_twice`). The target could tell, so this has no such argument. Two ways were worked out, and neither was built.
+The index of retries would show it at little cost, but holds only entries whose deadline has not passed, so a source would only have to wait 300 s. To catch all, the import must decode and index every old message,
+which it now skips, and keep five minutes of them in each checkpoint. And a refusal would mend nothing: the owner's heads pin the repeat, so the group would keep it, and stay with the server that lied.
+
+## A second reader's verdicts
+
+By the tester of the handoff's third fixes, a model, from reading. No alternative was built. The text above has been corrected.
+
+| Argument | Verdict |
+|---|---|
+| A commit that only its author saw | Holds for a member with no home. For relayed commits a fix is possible, and unbuilt. |
+| A circle last seen over four minutes ago | Refuted as an impossibility |
+| A hidden refusal | Holds, above all because the source can commit the entry itself |
+| An entry committed twice | No impossibility is claimed. The reader agrees that a refusal mends nothing. |
+
+## An attempt to refute the limit
+
+By a model that did not write the argument.
+**The three rows stand, and each has its test.** The first two are what no design closes: only the author or a circle's members hold what was left out.
+The third, an entry that is committed twice, is a price and not an impossibility. A target could tell, and the manual says why it does not refuse.
