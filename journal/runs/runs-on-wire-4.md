@@ -76,3 +76,29 @@ That is level with `0ab9c1c9`. Its readers follow every commit, so light tails d
 | When disturbed | 1,000 | **1,166** | Met | Met |
 | Calm again, s | 5 | **6.3** | **8.9** | **7.4** |
 | Processor seconds: authorities; homes; clients | | 225; 442; 489 | 202; 471; 470 | 199; 420; 480 |
+
+## After the full house
+
+In turn on 32 quiet EPYC cores, each commit with its own lab. Every run was valid and held every gate.
+
+| `long-haul.toml`, over real packets at 0.1% loss | `065a8f4b` | `37a99bbc` |
+|---|---|---|
+| Median, ms | 248, 249, 250 | 20.2, 23.0, 23.0 |
+| Calm p99 | 255, 263, 257 | 168, 158, 167 |
+| p99 around the switch | 491, 535, 431 | 182, 212, 309 |
+| Requests for a join | 2.76 | 1.00 |
+
+| `stampede-direct.toml`, seed 61 | `f166e66` | `c2b6b53e` |
+|---|---|---|
+| Median, ms | 13.9, 15.0, 12.0 | 38.7, 45.1, 39.8 |
+| Calm p99 | 134, 74, 87 | 75, 66, 65 |
+| p99 around the switch | 170, 124, 73 | 166, 149, 136 |
+| The authorities' processor time for each join, µs | 4,691, 4,559, 4,414 | 3,809, 3,934, 3,764 |
+
+Both medians are worse than in the section above: [K461](../bugs/K461-a-joins-median-has-risen.md).
+
+Single runs on another such machine, with the servers of `f6f3f6db` and no link-time optimization:
+
+- `full-house-small.toml`, seed 33, held every gate. Its p99 around the switch was 922 ms, as before, and it also missed reconnects and recovery. A run of seed 32 beside a build had 1,298.
+- TypeScript caught up on 100,000 messages in 4.6 s, and sent 10,000 in 1.5.
+- Beside `scripts/measure-raid`'s raid, honest joins had a p99 of 254 ms in the first ten seconds and 79 to 97 after, against 11 to 13 once it was cleared. None failed. Clearing took 12.4 s.

@@ -1,0 +1,11 @@
+# K461: a join's median has risen
+
+**Open, and not traced.** It has no expected failure, since only a benchmark shows it.
+
+| Median, ms | Before the work on the full house | After |
+|---|---|---|
+| `stampede-direct.toml` | 22.7 at `930586bd`, with every budget met | 39 to 45 at `c2b6b53e`, with four missed |
+| `long-haul.toml` | 18 at `bdba160c` | 20 to 23 at `37a99bbc` |
+
+The two columns are from different machines of one kind. [The runs](../runs/runs-on-wire-4.md#after-the-full-house) at each landing were on a machine too busy to show it.
+The first suspect is `8d1d108e`, which keeps reads to the log's beat and slows that from 3 ms to as much as 15.
