@@ -1,4 +1,4 @@
-// Servers with fronts, set up as docs/fronts.md says, and the faults of those.
+// Servers with fronts, set up as docs/operating.md says, and the faults of those.
 
 import { readFileSync, writeFileSync } from "node:fs";
 import { connect, createServer } from "node:net";

@@ -1,4 +1,4 @@
-// Runs real servers under load and faults, then judges the record. See "A check from outside" in docs/promises.md.
+// Runs real servers under load and faults, then judges the record. See checks/README.md.
 
 import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";

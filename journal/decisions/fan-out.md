@@ -131,7 +131,7 @@ Light tails take the n² term away: see [speed-of-the-rush.md](speed-of-the-rush
 ## The stampedes beside the release
 
 The second design was to size the sample by the joins too (`2f21db2`), which gives one reader in eight. It was [refused](../runs/changed-tests.md#a-second-reading-after-the-work-on-speed), so the sample stands,
-but it was measured, on the servers of `ab2a607`. Its valid runs are in [the manual](../../docs/performance.md#the-rush). All three of `stampede.toml`, on a quiet Zen 3 machine, seeds 51 to 53:
+but it was measured, on the servers of `ab2a607`. Its valid runs are in [the runs on one machine](../runs/one-machine-up-to-0.3.0.md#the-rush). All three of `stampede.toml`, on a quiet Zen 3 machine, seeds 51 to 53:
 
 | | `2f21db2` | `c44e03b`, in turn |
 |---|---|---|

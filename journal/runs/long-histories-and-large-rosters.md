@@ -11,7 +11,7 @@ runs marked *older*. Those are of `a4da056` and `10f3af4`, whose pages, copies a
 cargo build --release -p guildhall -p guildhall-lab
 ```
 
-`scripts/measure-history` needs Python 3.11. It runs a scenario in [the lab](../../docs/lab.md) and prints its
+`scripts/measure-history` needs Python 3.11. It runs a scenario in [the lab](../../CONTRIBUTING.md#the-lab) and prints its
 figures. `--commits` replaces the history's length, and `--busy-at S` shows which threads use the cores.
 Fifty million commits take 90 s to build and 11 GB of disk, and 11 GB more for a refill.
 
@@ -104,7 +104,7 @@ A copy runs at the speed of the target's cores. Its replicas share the signature
 writes it to its log and to its packs. A refill does all its own hashing, and fills its two cores.
 
 An older refill of 50 million commits took 145 s and 539 MiB, with a join p99 of **86** ms, for a reason that has not
-been found. A handoff of that many between distant machines is in [many-machines.md](../../docs/many-machines.md).
+been found. A handoff of that many between distant machines is in [many-machines.md](../../CONTRIBUTING.md#many-machines).
 
 ## A million members
 

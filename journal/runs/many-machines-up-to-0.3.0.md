@@ -118,7 +118,7 @@ the p99 of joins was 330 to 450 ms.
 
 ## Long haul
 
-What Avalanche asks of its largest far home and of the copy, [over real packets](../../docs/lab.md#real-packets) on 16 quiet Zen 3 cores, with no link-time
+What Avalanche asks of its largest far home and of the copy, [over real packets](../../CONTRIBUTING.md#real-packets) on 16 quiet Zen 3 cores, with no link-time
 optimization. A cell has one figure for each of three seeds. Every gate held. The last run at 1% was on a busy machine.
 
 | `long-haul.toml` | Budget | 0.1% loss | 1% loss |

@@ -9,7 +9,7 @@ cargo build --release -p guildhall -p guildhall-lab
 target/release/guildhall-lab run scenarios/stampede.toml --seed 51 --plot joins.svg
 ```
 
-Every run has real processes, TLS, signatures and fsync, and none violated a gate of the [lab](../../docs/lab.md). Except in
+Every run has real processes, TLS, signatures and fsync, and none violated a gate of the [lab](../../CONTRIBUTING.md#the-lab). Except in
 [the last section](#the-other-scenarios), the machines are virtual, with 32 AMD EPYC cores of Zen 3, and run the servers, the clients and nothing else.
 Their speed varies by a third or more with their hosts' load, so commits that are compared ran alternately on one machine, each with its own lab.
 A cell lists every run, from seed 51 up, and **bold** figures miss their target. A run is void if the generator fell behind, or the switch came too late for its rush.

@@ -16,7 +16,7 @@
 //!
 //! `plan`, `record`, `check` and `report` use nothing of the product's.
 
-// Most fields are keys of a scenario file or a report, which `docs/lab.md` describes.
+// Most fields are keys of a scenario file or a report, which the README describes.
 #![allow(missing_docs)]
 
 pub mod calls;

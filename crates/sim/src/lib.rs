@@ -1,7 +1,7 @@
 //! A seeded simulation of the real server and client, on a simulated network, disks and clocks.
 //!
 //! A seed fixes a world, what its users do and what goes wrong. Everything that clients are told is
-//! recorded, and checked at the end against each [`Rule`]. See `docs/simulation.md`.
+//! recorded, and checked at the end against each [`Rule`]. See this crate's README.
 //!
 //! ```
 //! assert_eq!(guildhall_sim::run(1).violations, []);

@@ -24,7 +24,7 @@ async fn post(group: &Group, stream: StreamId, count: usize) {
     group.submit(entries).await.unwrap();
 }
 
-/// Prints the figures in docs/promises.md.
+/// Prints the figures in journal/runs/the-timing-channel.md.
 #[tokio::test(flavor = "multi_thread", worker_threads = 8)]
 #[ignore = "a measurement: run it with --ignored and --nocapture"]
 async fn timing_channel() {
