@@ -153,6 +153,7 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [A lab that adds no load, and hides none](decisions/a-true-lab.md)
 - [A lab of many processes, and light tails](decisions/a-lab-of-many-processes.md)
 - [The lab on many machines](decisions/many-machines.md)
+- [A manual, and a reference beside it](decisions/the-manual.md)
 
 ## Runs
 
@@ -173,5 +174,6 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [The last check of 0.4.0](runs/the-last-check.md)
 - [The record after whole cuts and lent runs](runs/the-record-after-whole-cuts.md)
 - [The record on wire 4](runs/the-record-on-wire-4.md)
+- [The timing channel](runs/the-timing-channel.md)
 - [A join's processor time, and the long tail: traced, not mended](runs/what-is-left-of-a-joins-cost.md)
 - [What the mends of 0.4.0 cost](runs/what-the-mends-cost.md)
