@@ -2,7 +2,7 @@
 
 ## The problem
 
-At `aa2afcf0` the manual had 49,000 words by `wc -w`, without the protocol and the limits. The aim was 20,500. The pages had grown by one sentence for each mended bug, so a procedure's
+At `aa2afcf0` the manual had 44,600 words, without the protocol and the limits. A word here has a letter or a digit: `wc -w` also counts tables' rules, and gives 48,300. The aim was 20,500. The pages had grown by one sentence for each mended bug, so a procedure's
 three steps stood among twenty edge cases. The two clients' pages repeated each other, and the protocol's routing. The architecture listed thresholds, which every change of speed outdated.
 
 Repeats had drifted. The promises said that no limit is for each address, beside a page of such quotas. A dead tail took half a minute on two pages and 10 s on two others.
@@ -22,9 +22,9 @@ The architecture gives reasons and no thresholds, which the code and the other d
 
 ## What it gave
 
-The manual has about 19,500 words, counting those with a letter or a digit. That flatters the cut: 11,000 more moved to four reference pages and two READMEs. About a third of the words are gone.
+The manual has about 20,000 words. That flatters the cut: 11,000 more moved to four reference pages and two READMEs. About 30% of the words are gone.
 
-The promises miss their aim of 2,000 words by over 2,000. The arguments for the stated limits alone take 1,700, and each other sentence promises something or says where that ends.
+The promises miss their aim of 2,000 words by over 2,000. The arguments for the stated limits alone take 1,600, and each other sentence promises something or says where that ends.
 
 Playing the new pages' commands against real servers showed three gaps that the old ones had too. `server reopen` fails unless one first waits for `status`. `handoff --renew` needs `--phrase`.
 And after a rescue, a member with no home elsewhere needs a new link.
