@@ -6,6 +6,7 @@ import { closeSync, openSync, readdirSync, readFileSync, writeFileSync } from "n
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { reservePort } from "../../clients/typescript/test/ports.js";
+import { ipOf } from "./network.js";
 import { must, owned, program, run } from "./program.js";
 import { marksIn, type Note, now } from "./record.js";
 
@@ -21,6 +22,7 @@ export class Replica {
     private readonly directory: string,
     readonly name: string,
     readonly number: number,
+    readonly ip: string,
     private readonly operatorPort: number,
     private readonly note: Note,
     private readonly kind: "replica" | "front" = "replica",
@@ -145,7 +147,7 @@ export async function startServer(
   const [ports, operatorPorts] = [await reserve(), await reserve()];
   const hint = await must(
     ...["server", "init", directory, "--name", name],
-    ...["--replicas", ports.map((port) => `127.0.0.1:${port}`).join()],
+    ...["--replicas", ports.map((port) => `${ipOf(port)}:${port}`).join()],
     ...["--registrations", "anyone", ...(size === 3 ? ["--groups", "anyone", "--handoffs", "anyone"] : [])],
   );
   // `server init` takes only consecutive ports for the operator.
@@ -154,9 +156,14 @@ export async function startServer(
   // One key stands for a crowd here, and must reach the limits that lie behind a member's quotas.
   const quotas = "[quotas]\nmember_mib_per_hour = 1000000000\nmember_circles = 1000000000";
   const text = readFileSync(config, "utf8").replace("# [quotas]", quotas);
-  writeFileSync(config, text.replace(/^operator = .*/gm, operator));
+  writeFileSync(
+    config,
+    text.replace(/^operator = .*/gm, operator).replace(/^address = "(.*):\d+"$/gm, '$&\nsource_ip = "$1"'),
+  );
   prepare?.(directory);
-  const replicas = operatorPorts.map((port, at) => new Replica(directory, `${name} ${at}`, at, port, note));
+  const replicas = operatorPorts.map(
+    (port, at) => new Replica(directory, `${name} ${at}`, at, ipOf(ports[at] ?? 0), port, note),
+  );
   for (const replica of replicas) replica.start();
   await Promise.all(replicas.map((replica) => replica.serving()));
   return { name, directory, hint, replicas, fronts: [] };

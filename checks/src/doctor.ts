@@ -32,6 +32,16 @@ function strippedText(model: Model) {
   return some([...textsOf(model).values()].find(({ strippedAt }) => strippedAt !== Infinity));
 }
 
+function queuedInLobby(facts: Fact[]) {
+  const [items, { stream }] = [only(facts, "queued"), some(only(facts, "history")[0])];
+  return items.filter((it) => it.store === items[0]?.store && it.stream === stream);
+}
+
+function shownToALastApp(facts: Fact[]) {
+  const { reader } = some(only(facts, "lastApp").find(({ isLight }) => !isLight));
+  return some(only(facts, "shown").findLast((it) => it.reader === reader && it.slots.length > 0));
+}
+
 function drop(facts: Fact[], unwanted: readonly Fact[]): void {
   for (const fact of unwanted) facts.splice(facts.indexOf(fact), 1);
 }
@@ -319,7 +329,7 @@ export const DOCTORS: Record<RuleName, Doctor> = {
     Object.assign(receipted(facts), { start: end + 1, end: reopening - 1 });
   },
   positionsAreUsedOnce(facts) {
-    const { stream, position } = some(only(facts, "listed")[0]);
+    const { stream, position } = only(facts, "listed")[0] ?? some(only(facts, "marked")[0]);
     facts.push({ ...receipted(facts), stream, receipt: { position, id: stranger } });
   },
   exactlyTheLostIsListed(facts) {
@@ -334,6 +344,47 @@ export const DOCTORS: Record<RuleName, Doctor> = {
   },
   readersEndWithTheHistory(facts) {
     drop(facts, [some(only(facts, "dropped").find(({ first, last }) => first < last))]);
+  },
+  outboxesLandEachItemOnce(facts) {
+    const { slots } = some(only(facts, "history")[0]);
+    slots.push({
+      ...some(slots.find(({ entry }) => entry?.deed.mark === queuedInLobby(facts)[0]?.mark)),
+      position: 2 ** 50,
+    });
+  },
+  outboxesKeepTheirOrder(facts) {
+    const [first, last] = [some(queuedInLobby(facts)[0]), some(queuedInLobby(facts).at(-1))];
+    [first.mark, last.mark] = [last.mark, first.mark];
+  },
+  outboxesSayWhereEachItemIs(facts) {
+    some(only(facts, "outbox")[0]?.items[0]).status = "Lost";
+  },
+  appsEndWithTheHistory(facts) {
+    shownToALastApp(facts).slots.pop();
+  },
+  appsAreShownNothingTwice(facts) {
+    const { slots } = shownToALastApp(facts);
+    slots.push(some(slots[0]));
+  },
+  theNewestComeFirst(facts) {
+    some(only(facts, "newest")[0]);
+    for (const { slots } of only(facts, "newest")) slots.pop();
+  },
+  devicesAgreeOnWhatIsUnread(facts) {
+    const last = some(only(facts, "unread").at(-1));
+    last.count = some(last.count) + 1;
+  },
+  aReplacedKeyEndsAtItsCommit(facts) {
+    some(only(facts, "misuse").find(({ act }) => act === "tail")).ids.push(
+      some(only(facts, "history")[0]?.slots.at(-1)).id,
+    );
+  },
+  aReplacedKeyIsRefused(facts) {
+    for (const misuse of only(facts, "misuse")) if (misuse.act === "page") misuse.refusal = null;
+  },
+  aNewKeyKeepsRolesAndHistory(facts) {
+    const call = some(only(facts, "keyed").findLast(({ number }) => number > 0));
+    call.standing = call.standing.replace("Moderator", "Member");
   },
   noLiesOrCrashes(facts) {
     facts.push({ kind: "trouble", what: "planted" });

@@ -8,13 +8,15 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { reservePort } from "../../clients/typescript/test/ports.js";
 import { Replica, type Server, startServer } from "./cluster.js";
 import type { Dice } from "./dice.js";
+import { ipOf } from "./network.js";
 import { type Note, now } from "./record.js";
 
 /** Deals connections out in turn. It checks no health, so callers also meet dead and paused fronts. */
 function balance(port: number, targets: readonly number[]): void {
   let next = 0;
   const relay = createServer({ noDelay: true }, (caller) => {
-    const front = connect({ host: "127.0.0.1", port: targets[next++ % targets.length] ?? 0, noDelay: true });
+    const target = targets[next++ % targets.length] ?? 0;
+    const front = connect({ host: ipOf(target), port: target, noDelay: true });
     pipeline(caller, front, caller, () => {});
   });
   relay.listen(port, "127.0.0.1").unref();
@@ -29,7 +31,7 @@ export async function startWithFronts(
 ): Promise<Server> {
   const reserve = () => Promise.all([0, 1, 2].map(() => reservePort()));
   const [ports, operatorPorts, shared] = [await reserve(), await reserve(), await reservePort()];
-  const addresses = ports.map((port) => `127.0.0.1:${way === "balancer" ? shared : port}`);
+  const addresses = ports.map((port) => (way === "balancer" ? `127.0.0.1:${shared}` : `${ipOf(port)}:${port}`));
   const config = join(root, name, "guildhall.toml");
   const edit = (change: (text: string) => string) => writeFileSync(config, change(readFileSync(config, "utf8")));
   const server = await startServer(root, name, 3, note, () => {
@@ -37,11 +39,13 @@ export async function startWithFronts(
   });
   if (way === "balancer") balance(shared, ports);
   for (const [at, operator] of operatorPorts.entries()) {
-    const address = `"127.0.0.1:${ports[at]}"`;
+    const ip = ipOf(ports[at] ?? 0);
+    const address = `"${ip}:${ports[at]}"`;
     edit(
-      (text) => `${text}\n[[front]]\naddress = ${address}\nlisten = ${address}\noperator = "127.0.0.1:${operator}"\n`,
+      (text) =>
+        `${text}\n[[front]]\naddress = ${address}\nlisten = ${address}\nsource_ip = "${ip}"\noperator = "127.0.0.1:${operator}"\n`,
     );
-    const front = new Replica(server.directory, `${name} front ${at}`, at, operator, note, "front");
+    const front = new Replica(server.directory, `${name} front ${at}`, at, ip, operator, note, "front");
     front.start();
     await front.serving();
     server.fronts.push(front);

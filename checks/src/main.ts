@@ -12,6 +12,7 @@ import { STORIES, siege, tellStories } from "./dishonest/all.js";
 import { Saboteur } from "./faults.js";
 import { harassFronts, startWithFronts } from "./fronts.js";
 import type { Orders } from "./load.js";
+import { harassNetwork, hasOwnNetwork, rerunInOwnNetwork } from "./network.js";
 import { OWN_MOUNTS, start, startLoad } from "./processes.js";
 import { now, readRecord, recorder } from "./record.js";
 import { report } from "./report.js";
@@ -48,6 +49,7 @@ async function exercise(root: string, record: string, seed: string, seconds: num
   await Promise.all([
     saboteur.harass([ember, frost], loads),
     saboteur.harassHome(hearth),
+    harassNetwork([ember, frost, hearth, nook], new Dice(`${seed} cuts`), note, until),
     ...[ember, hearth].map((it) => harassFronts(it, new Dice(`${seed} ${it.name}`), note, until)),
   ]);
   for (const load of loads) load.stop();
@@ -59,7 +61,9 @@ async function exercise(root: string, record: string, seed: string, seconds: num
   }
 }
 
-const PARTS = ["faults", "stories", "siege", "switch", "copies", "losses", "rescues"];
+const OF_APPS = ["apps", "restored-apps", "rescued-apps"];
+const PARTS = ["faults", "stories", "siege", "switch", "copies", "losses", "rescues", ...OF_APPS];
+const TAKE_CUTS = ["faults", "losses", "rescues", ...OF_APPS];
 
 const { values, positionals } = parseArgs({
   allowPositionals: true,
@@ -68,6 +72,7 @@ const { values, positionals } = parseArgs({
     seconds: { type: "string", default: "60" },
     story: { type: "string", multiple: true },
     fronts: { type: "boolean", default: false },
+    cuts: { type: "boolean", default: false },
     record: { type: "string" },
     "upgrade-from": { type: "string" },
   },
@@ -81,6 +86,10 @@ const unknown = [
 ];
 if (unknown.length > 0)
   throw new RangeError(`${unknown} is no part (${PARTS.join(", ")}) or story (${Object.keys(STORIES).join(", ")})`);
+const parts = older ? ["upgrade"] : positionals.length > 0 ? positionals : values.cuts ? TAKE_CUTS : PARTS;
+if (values.cuts && !parts.every((part) => TAKE_CUTS.includes(part)))
+  throw new RangeError(`only ${TAKE_CUTS.join(", ")} take --cuts`);
+if (values.cuts && !hasOwnNetwork) await rerunInOwnNetwork();
 
 const PLANS: Record<string, (root: string, record: string) => Promise<void>> = {
   faults: (root, record) => exercise(root, record, seed, seconds),
@@ -92,6 +101,8 @@ const PLANS: Record<string, (root: string, record: string) => Promise<void>> = {
   rescues: (root, record) => start("losses.ts", { root, record, seed, seconds, fronts, byRescue: true }).ended,
   upgrade: (root, record) => upgrade(root, recorder(record), new Dice(seed), older ?? ""),
 };
+for (const part of OF_APPS)
+  PLANS[part] = (root, record) => start("apps/part.ts", { root, record, seed, seconds, fronts, part }).ended;
 
 /** The record's name tells which part made it. */
 function passes(record: string): boolean {
@@ -102,7 +113,7 @@ function passes(record: string): boolean {
 
 if (values.record) process.exit(passes(values.record) ? 0 : 1);
 let passed = true;
-for (const part of older ? ["upgrade"] : positionals.length > 0 ? positionals : PARTS) {
+for (const part of parts) {
   const root = mkdtempSync(join(tmpdir(), "guildhall-check-"));
   const record = join(root, `${part}.jsonl`);
   console.log(`\n== ${part}, seed ${seed}. The record and the servers' logs stay in ${root} unless all is well.`);

@@ -41,6 +41,8 @@ function deedOfContent(content: Content): Deed {
       return content.value ? { kind, server: content.value.server } : { kind };
     case "Home":
       return { kind, server: content.home, hasCard: content.contacts.some((it) => it.kind === "Card") };
+    case "Certify":
+      return { kind, user: content.user, keyNumber: content.certificate.number };
     case "SetRole":
       return { kind, user: content.user, role: content.role };
     case "Retract":

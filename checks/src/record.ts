@@ -23,6 +23,8 @@ export interface Deed {
   name?: string;
   /** The author's turn, if the entry takes one. */
   turn?: number;
+  /** Of the signing key that it certifies. */
+  keyNumber?: number;
   retentionS?: number | null;
   ranges?: [start: number, end: number][];
 }
@@ -38,6 +40,11 @@ export interface Slot extends Place {
   /** Null if the slot is withheld. Then `purge` is the position of the reason. */
   entry: { author: string; salt: string | null; deed: Deed } | null;
   purge: number | null;
+}
+
+/** A commit as an app is shown it. Only a loss slot has a `firstLost`. */
+export interface Shown extends Place {
+  firstLost: number | null;
 }
 
 export interface Row {
@@ -156,7 +163,31 @@ interface LossKinds {
   dropped: { reader: string; stream: string; first: number; last: number };
 }
 
-interface Kinds extends LossKinds, LargeKinds, EdgeKinds, DishonestKinds {
+/** What apps and thieves sent and got. A `reader` or a `store` is one saved state, through all its processes. */
+interface AppKinds {
+  queued: Span & { store: string; stream: string; mark: string };
+  /** At the end. The `status` of a sent item is its position. */
+  outbox: { store: string; items: { mark: string; status: number | string }[] };
+  started: { reader: string; end: number };
+  /** The ids of a snapshot's heads. */
+  opened: { reader: string; heads: string[] };
+  shown: { reader: string; stream: string; slots: Shown[] };
+  newest: { reader: string; stream: string; slots: Shown[] };
+  /** It follows to the end. */
+  lastApp: { reader: string; isLight: boolean };
+  /** The devices of one user, who writes nothing. */
+  inbox: { user: string; readers: string[] };
+  marked: { user: string; stream: string; position: number };
+  unread: { reader: string; stream: string; count: number | null };
+  /** The group took the user's signing key of that `number`. */
+  replaced: Asked & { number: number };
+  /** A snapshot under that key: its rows' key `numbers`, and their roles and floors. */
+  keyed: Asked & { number: number; numbers: number[]; standing: string };
+  /** A request under a stolen key, and the commits that it saw or made. */
+  misuse: Asked & { number: number; act: string; ids: string[]; refusal: string | null };
+}
+
+interface Kinds extends AppKinds, LossKinds, LargeKinds, EdgeKinds, DishonestKinds {
   /** With neither receipt nor refusal, the outcome is unknown. */
   write: Asked & { stream: string; salt: string | null; deed: Deed; receipt?: Place; refusal?: string };
   snapshot: Asked & { group: string; streams: StreamValues[] };

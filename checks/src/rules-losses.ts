@@ -31,7 +31,7 @@ export const LOSS_RULES = {
       ids.set(name, id);
     };
     for (const write of receipts(facts)) see(write.stream, write);
-    for (const { stream, slots } of [...only(facts, "delivery"), ...only(facts, "history")])
+    for (const { stream, slots } of [...only(facts, "delivery"), ...only(facts, "shown"), ...only(facts, "history")])
       for (const slot of slots) see(stream, slot);
   },
   exactlyTheLostIsListed({ facts }, expect) {

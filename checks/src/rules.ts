@@ -1,6 +1,7 @@
 // The promises, as rules over a record. Those of sessions, of the large group and of the edges have files of their own.
 
 import { isDeepStrictEqual as equal } from "node:util";
+import { APP_RULES } from "./apps/rules.js";
 import { DISHONEST_RULES, SIEGE_RULES } from "./dishonest/rules.js";
 import {
   BY_TENURE,
@@ -410,6 +411,7 @@ export const RULES = {
   ...COPY_RULES,
   ...LIGHT_RULES,
   ...LOSS_RULES,
+  ...APP_RULES,
   ...UPGRADE_RULES,
 };
 export type RuleName = keyof typeof RULES;
@@ -425,6 +427,8 @@ const NOT_UNDER_SIEGE = [
   ...OF_DISKS,
   "noGroupIsStopped",
 ];
+
+const OF_APPS: RuleName[] = [...names(APP_RULES), "backupsHoldWhatWasSaved", "positionsAreUsedOnce", "noLiesOrCrashes"];
 
 /** By which each part of the check is judged. */
 export const RULES_OF: Record<string, RuleName[]> = {
@@ -445,6 +449,9 @@ export const RULES_OF: Record<string, RuleName[]> = {
   ),
   rescues: [...names(LOSS_RULES), "noLiesOrCrashes"],
   losses: [...names(LOSS_RULES), "noLiesOrCrashes"],
+  apps: OF_APPS,
+  "restored-apps": [...OF_APPS, "heldGroupsGiveNoReceipt"],
+  "rescued-apps": [...OF_APPS, "heldGroupsGiveNoReceipt"],
   upgrade: [...names(UPGRADE_RULES), "noLiesOrCrashes"],
 };
 

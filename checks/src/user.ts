@@ -45,6 +45,17 @@ export function message(padding = 0): Content {
   return { kind: "Message", content_type: "text/plain", body: Buffer.from(newMark() + " ".repeat(padding)) };
 }
 
+/** Faults may leave a request unanswered. Any other error is trouble. */
+export async function attempt(world: World, action: () => Promise<unknown>): Promise<void> {
+  try {
+    await action();
+  } catch (error) {
+    const isShut = (world.mayBeFull && error instanceof Full) || (world.mayBeHeld && error instanceof Stopped);
+    const kind = error instanceof Unreachable || error instanceof OutcomeUnknown || isShut ? "unanswered" : "trouble";
+    world.note({ kind, what: error instanceof Error ? `${error.stack}` : `${error}` });
+  }
+}
+
 interface Traits {
   key?: SecretKey;
   home?: string | undefined;
@@ -84,16 +95,8 @@ export class User {
     return this.following !== null;
   }
 
-  /** Faults may leave a request unanswered. Any other error is trouble. */
-  async attempt(action: () => Promise<unknown>): Promise<void> {
-    try {
-      await action();
-    } catch (error) {
-      const isShut =
-        (this.world.mayBeFull && error instanceof Full) || (this.world.mayBeHeld && error instanceof Stopped);
-      const kind = error instanceof Unreachable || error instanceof OutcomeUnknown || isShut ? "unanswered" : "trouble";
-      this.world.note({ kind, what: error instanceof Error ? `${error.stack}` : `${error}` });
-    }
+  attempt(action: () => Promise<unknown>): Promise<void> {
+    return attempt(this.world, action);
   }
 
   async submit(entries: readonly Addressed[]) {
