@@ -1,5 +1,6 @@
 // The users of apps, whose processes are killed and paused at any moment.
 
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client, Keyring, parseHint } from "guildhall";
@@ -120,8 +121,17 @@ export async function reader(scene: Scene, language: Language, name: string, tra
     pauseMs: 8000,
     habits(dice) {
       const { kill, pause } = mishaps(scene, [device], dice, 14_000);
+      /** As an app that saves only every few seconds. */
+      const killUnsaved = async () => {
+        const saved = readFileSync(join(scene.root, device.name));
+        await dice.pause(3000);
+        await device.kill();
+        writeFileSync(join(scene.root, device.name), saved);
+        await kill();
+      };
       return [
-        [3, kill],
+        [1, kill],
+        [2, killUnsaved],
         [1, pause],
       ];
     },
