@@ -10,11 +10,12 @@ import {
   type Transport,
 } from "guildhall";
 import { PinnedTransport } from "guildhall/node";
+import { takesTurn } from "../../clients/typescript/src/rules/entry.js";
 import { FrameHeads } from "./frames.js";
 import { type Deed, marksIn, type Note, now, type Row, type Slot, type StreamValues } from "./record.js";
 
 export function deedOf({ content, annex: { turn } }: Addressed["entry"]): Deed {
-  return { ...deedOfContent(content), ...(turn === null ? {} : { turn }) };
+  return { ...deedOfContent(content), ...(turn === null || !takesTurn(content) ? {} : { turn }) };
 }
 
 function deedOfContent(content: Content): Deed {

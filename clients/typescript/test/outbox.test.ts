@@ -12,10 +12,10 @@ import { vectors } from "./vectors.js";
 
 test("the rules are those of the vectors", () => {
   const { refusals, searches, batches, merges } = vectors("outbox");
-  for (const { refusal, step } of refusals) assert.equal(afterRefusal(refusal), step, refusal);
+  for (const { refusal, stale, step } of refusals) assert.equal(afterRefusal(refusal, stale), step, refusal);
   for (const { name, deadline, time, whole, step } of searches)
     assert.equal(afterSearch(deadline, time, whole), step, name);
-  for (const { name, deadlines, length } of batches) assert.equal(batchLength(deadlines), length, name);
+  for (const { name, terms, length } of batches) assert.equal(batchLength(terms), length, name);
   const version = ([isDiscarded, signings, changes]: [boolean, number, number]) => ({ isDiscarded, signings, changes });
   for (const it of merges) assert.equal(outranks(version(it.ours), version(it.stored)), it.outranks, it.name);
 });
@@ -217,6 +217,18 @@ test("what a declared loss takes is sent again, once", { timeout: 300_000 }, asy
     assert.deepEqual([await texts(), group.lost()], [["kept", "a", "b"], []]);
     await group.persist();
   }
+});
+
+test("a write that is the first to meet a loss lands behind what was lost", { timeout: 300_000 }, async (context) => {
+  const { stream, start, texts } = await scene(context);
+  const { outbox } = await start();
+  const say = (id: string) => outbox.addText(id, stream, id).then(() => outbox.landed(id));
+  await say("kept");
+  const restore = await cluster.backUpEmber();
+  for (const id of ["a", "b"]) await say(id);
+  await restore();
+  await say("later");
+  assert.deepEqual(await texts(), ["kept", "a", "b", "later"]);
 });
 
 test("a tab that slept through 1,024 ids sends none again, and its own come last", limit, async (context) => {

@@ -231,6 +231,9 @@ fn prejudge(cut: &Cut, write: &Write, authentic: bool) -> Option<Written> {
         entry.check_form(cut.time).err().filter(|refusal| *refusal != Refusal::DeadlineTooFar);
     // Whether an expired entry is still remembered depends on how busy its stream has been since.
     refusal.map(Written::Refused).or(earlier.map(Written::Earlier)).or_else(|| {
+        if entry.epoch().is_some_and(|epoch| epoch != cut.group.tenure.chain.epoch()) {
+            return Some(Written::Refused(Refusal::StaleChain));
+        }
         // The search for a newcomer in the roster waits for memory, and the log checks it anyway.
         let check = || cut.group.check_key(&entry.author, entry.keys()).err();
         entry.admits().is_none().then(check)?.map(Written::Refused)

@@ -46,8 +46,7 @@ impl Courier<'_> {
 
     pub async fn round(&self) -> Result<(), Error> {
         let group = self.0;
-        if !self.queues(is_signed).is_empty() || self.items().iter().any(|it| self.may_be_lost(it))
-        {
+        if !self.queues(is_signed).is_empty() || self.has_met_loss() {
             self.review().await?;
         }
         let mut streams = self.queues(|it| !is_creation(it)).into_keys();
@@ -59,9 +58,14 @@ impl Courier<'_> {
             .iter()
             .flatten()
             .filter(|it| !is_signed(it))
-            .for_each(|it| self.sign(it, deadline));
+            .for_each(|it| self.sign(it, deadline.max(it.last_deadline.saturating_add(1))));
         let ready = self.batches().concat();
         group.persist_aside().await?;
+        // What is signed for a new epoch stays here until the lost items are back ahead of it.
+        if self.has_met_loss() {
+            group.hasten_outbox();
+            return Ok(());
+        }
         // What the merge has brought is another process's to send, or is for the next round.
         // Nothing may overtake it.
         let is_ready = |it: &Arc<_>| is_signed(it) && ready.iter().any(|own| Arc::ptr_eq(own, it));
@@ -86,6 +90,10 @@ impl Courier<'_> {
         });
     }
 
+    fn has_met_loss(&self) -> bool {
+        self.items().iter().any(|it| self.may_be_lost(it))
+    }
+
     fn may_be_lost(&self, item: &Outgoing) -> bool {
         let Status::Sent { record, .. } = item.status else { return false };
         self.0.chain().is_some_and(|chain| !chain.continues(record))
@@ -103,7 +111,8 @@ impl Courier<'_> {
 
     fn batches(&self) -> Vec<Vec<Arc<Outgoing>>> {
         let batch = |queue: Vec<Arc<Outgoing>>| {
-            let length = batch_length(&Vec::from_iter(queue.iter().map(|it| it.deadline())));
+            let terms = Vec::from_iter(queue.iter().map(|it| (it.deadline(), it.epoch())));
+            let length = batch_length(&terms);
             let mut bytes = 0;
             let has_room = |it: &Arc<Outgoing>| {
                 let before = bytes;
@@ -115,15 +124,16 @@ impl Courier<'_> {
         self.queues(|_| true).into_values().map(batch).collect()
     }
 
-    fn sign(&self, item: &Arc<Outgoing>, earliest: Time) {
-        let deadline = earliest.max(item.last_deadline.saturating_add(1));
+    fn sign(&self, item: &Arc<Outgoing>, deadline: Time) {
         let (group, Some(mut addressed)) = (self.0, item.addressed.clone()) else { return };
-        let entry = Entry { deadline, ..addressed.entry };
+        let (chain, mut entry) = (group.chain(), Entry { deadline, ..addressed.entry });
+        // Nothing comes before a circle's creation, and the same bytes make the same circle again.
+        entry.annex.turn = (!is_creation(item)).then(|| chain.as_ref().map_or(0, |it| it.epoch()));
         addressed.entry = group.client().keyring().sign_entry(entry, group.id(), item.stream);
         if is_creation(item) {
             addressed.stream = addressed.entry.circle(group.id());
         }
-        let (chain, knowledge) = (group.chain(), &mut *group.knowledge());
+        let knowledge = &mut *group.knowledge();
         let places = knowledge.heads.of(addressed.stream).filter_map(|it| {
             Place::of(chain.as_ref()?, it.statement.value.tenure, it.head.position)
         });
@@ -154,8 +164,13 @@ impl Courier<'_> {
     }
 
     fn note_refusal(&self, item: &Arc<Outgoing>, refusal: Refusal) {
-        match Step::after_refusal(refusal) {
+        let is_stale = item.epoch().zip(self.0.chain()).is_some_and(|(own, it)| own != it.epoch());
+        match Step::after_refusal(refusal, is_stale) {
             Step::Keep => {}
+            Step::Renew => {
+                self.sign(item, item.deadline());
+                self.0.hasten_outbox();
+            }
             Step::Sign => self.change(item, Outgoing::unsign),
             Step::Fail => self.change(item, |it| {
                 it.status = Status::Refused(refusal);
@@ -229,7 +244,7 @@ impl Courier<'_> {
             }
             let is_whole = floor.map_or(is_creation(item), |floor| floor <= item.since);
             match Step::after_search(item.deadline(), snapshot.time(), is_whole) {
-                Step::Keep => {}
+                Step::Keep | Step::Renew => {}
                 Step::Sign => self.change(item, Outgoing::unsign),
                 Step::Fail => self.change(item, |it| {
                     it.status = Status::Unknown;

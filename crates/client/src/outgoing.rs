@@ -67,6 +67,10 @@ impl Outgoing {
         self.addressed.as_ref().map_or(UNSIGNED, |it| it.entry.deadline)
     }
 
+    pub(crate) fn epoch(&self) -> Option<u32> {
+        self.addressed.as_ref()?.entry.epoch().filter(|_| self.deadline() != UNSIGNED)
+    }
+
     pub(crate) fn unsign(&mut self) {
         self.addressed.iter_mut().for_each(|it| it.entry.deadline = UNSIGNED);
     }
@@ -164,13 +168,18 @@ pub(crate) enum Step {
     Keep,
     /// Sign them anew.
     Sign,
+    /// Sign them for the present epoch, with the same deadline. So if the old one comes back,
+    /// the same bytes do, and no epoch has two signings that can land.
+    Renew,
     /// Leave the item to the application.
     Fail,
 }
 
 impl Step {
-    pub fn after_refusal(refusal: Refusal) -> Self {
+    /// The entry `is_stale` if it names another epoch than the chain's.
+    pub fn after_refusal(refusal: Refusal, is_stale: bool) -> Self {
         match refusal {
+            Refusal::StaleChain if is_stale => Self::Renew,
             Refusal::DeadlinePassed | Refusal::Unsettled => Self::Keep,
             Refusal::DeadlineTooFar => Self::Sign,
             _ => Self::Fail,
@@ -188,10 +197,10 @@ impl Step {
     }
 }
 
-/// How many of a stream's waiting entries go together. With one deadline, none can land after an
-/// earlier one has expired.
-pub(crate) fn batch_length(deadlines: &[Time]) -> usize {
-    deadlines.iter().take_while(|it| **it == deadlines[0]).count()
+/// How many of a stream's waiting entries go together. With one deadline and one epoch, none can
+/// land once an earlier one no longer can.
+pub(crate) fn batch_length(terms: &[(Time, Option<u32>)]) -> usize {
+    terms.iter().take_while(|it| **it == terms[0]).count()
 }
 
 #[test]
@@ -204,14 +213,15 @@ fn the_rules_are_those_of_the_vectors() {
     let vectors: Value = from_str(include_str!("../../../vectors/outbox.json")).unwrap();
     let cases = |kind: &str| vectors[kind].as_array().unwrap();
     for it in cases("refusals") {
-        assert_eq!(format!("{:?}", Step::after_refusal(read(&it["refusal"]))), it["step"], "{it}");
+        let step = Step::after_refusal(read(&it["refusal"]), it["stale"] == true);
+        assert_eq!(format!("{step:?}"), it["step"], "{it}");
     }
     for it in cases("searches") {
         let step = Step::after_search(read(&it["deadline"]), read(&it["time"]), read(&it["whole"]));
         assert_eq!(format!("{step:?}"), it["step"], "{it}");
     }
     for it in cases("batches") {
-        assert_eq!(batch_length(&read::<Vec<_>>(&it["deadlines"])), it["length"], "{it}");
+        assert_eq!(batch_length(&read::<Vec<_>>(&it["terms"])), it["length"], "{it}");
     }
     for it in cases("merges") {
         let [mut ours, stored] = [("ours", 1), ("stored", 0)].map(|(name, since)| {

@@ -41,7 +41,8 @@ impl Sender {
         Self {
             author: entry.author,
             invite,
-            is_void: is_misaddressed || entry.annex.turn == Some(NO_TURN),
+            is_void: is_misaddressed
+                || entry.content.takes_turn() && entry.annex.turn == Some(NO_TURN),
         }
     }
 

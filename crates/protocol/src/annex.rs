@@ -8,7 +8,8 @@ use crate::{Cover, Entry, FORMAT_3, Signer};
 /// Signed with the content, and encoded after it. Earlier formats have none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Annex {
-    /// The author's [turn](crate::State::turn), exactly if the content [takes one](crate::Content::takes_turn).
+    /// What the entry is signed for: the author's [turn](crate::State::turn) if the content
+    /// [takes one](crate::Content::takes_turn), and else perhaps an [epoch](Entry::epoch).
     pub turn: Option<u32>,
     /// One for each of the content's names and topics, absent where that is empty.
     #[serde(deserialize_with = "crate::bounded::list::<2, _, _>")]

@@ -91,7 +91,7 @@ impl State {
         if !entry.content.is_by_authority() {
             self.check_key(&entry.author, entry.keys())?;
         }
-        if let Some(named) = entry.annex.turn {
+        if let Some(named) = entry.annex.turn.filter(|_| entry.content.takes_turn()) {
             let turn = self.turn(&entry.author);
             require(named == turn, Refusal::WrongTurn(turn))?;
         }

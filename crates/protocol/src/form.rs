@@ -61,7 +61,7 @@ impl Entry {
     pub fn check_form(&self, time: Time) -> Result<(), Refusal> {
         require(self.content.formats().contains(&self.version), Refusal::Misplaced)?;
         let takes_turn = self.version >= FORMAT_3 && self.content.takes_turn();
-        require(self.annex.turn.is_some() == takes_turn, Refusal::Misplaced)?;
+        require(self.annex.turn.is_some() || !takes_turn, Refusal::Misplaced)?;
         require(self.covers_fit() && self.signer_fits(), Refusal::Misplaced)?;
         self.content.check_size_in(self.version)?;
         crate::request::check_deadline(self.deadline, time)

@@ -46,7 +46,8 @@ pub enum Refusal {
     /// The request came through a server that is not the member's home in this group.
     #[error("that server is not your home in this group")]
     WrongHome,
-    /// The order or owner change does not follow the chain's last record.
+    /// The order or owner change does not follow the chain's last record, or the entry is signed
+    /// for another [epoch](crate::Entry::epoch).
     #[error("the authority chain has moved on; fetch it and try again")]
     StaleChain,
     /// Handoffs run one at a time, and ownership stays put during one.

@@ -4,10 +4,12 @@
 //! home. An entry that would be one of those names the turn that it was signed for, and is refused
 //! at any other. So of all that a user has signed for one turn at most one lands, whatever the
 //! clocks say and however long a relay keeps the rest.
+//!
+//! Any other entry may name the group's epoch instead, which ends with each declared loss.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Content, Entry, FORMAT_3, Keys, MapValue, PublicKey, State};
+use crate::{Chain, Content, Entry, FORMAT_3, Keys, MapValue, PublicKey, State};
 
 /// No user ever has this turn, so an entry with it only asks for theirs.
 pub const NO_TURN: u32 = u32::MAX;
@@ -39,6 +41,24 @@ impl Content {
 
     fn is_entrance(&self) -> bool {
         matches!(self, Self::Join { .. } | Self::Accept)
+    }
+}
+
+impl Entry {
+    /// The [epoch](Chain::epoch) that it is signed for. No other takes it, so it cannot land ahead
+    /// of an earlier entry that a loss has taken without its author knowing.
+    pub fn epoch(&self) -> Option<u32> {
+        self.annex.turn.filter(|_| !self.content.takes_turn())
+    }
+}
+
+impl Chain {
+    /// Names the tenures since the last loss, by the record that began the first of them. Rival
+    /// branches may share a loss number, but not this.
+    pub fn epoch(&self) -> u32 {
+        let first = self.tenures().partition_point(|it| it.loss < self.current().loss);
+        let [a, b, c, d, ..] = self.tenures()[first].record.0;
+        u32::from_be_bytes([a, b, c, d])
     }
 }
 

@@ -117,7 +117,7 @@ export function removedBy({ author, content }: Entry): Key | null {
 
 function isInFormat({ version, content, annex }: Entry): boolean {
   const { kind } = content;
-  if ((annex.turn !== null) !== (version >= FORMAT_3 && takesTurn(content))) return false;
+  if (annex.turn === null && version >= FORMAT_3 && takesTurn(content)) return false;
   if (
     version < FORMAT_3 &&
     ["Home", "SetName", "SetHome", "Loss", "Certify", "PauseInvite", "RateInvite", "Standby"].includes(kind)

@@ -93,6 +93,12 @@ export class Chain {
     return this.tenures.findLast((tenure) => tenure.record === record)?.loss === this.current.loss;
   }
 
+  /** Names the tenures since the last loss. An entry that takes no turn may name this in its place, and lands in no other. */
+  get epoch(): number {
+    const first = this.tenures.find(({ loss }) => loss === this.current.loss) ?? this.current;
+    return Number.parseInt(first.record.slice(0, 8), 16);
+  }
+
   /** This chain and then `records`, if they verify. */
   followedBy(records: readonly ChainRecord[]): Chain | null {
     try {

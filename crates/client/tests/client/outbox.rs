@@ -42,8 +42,11 @@ pub struct Device {
 
 impl Device {
     pub async fn new(history: Policy) -> Self {
-        let world = Federation::new(history).await;
-        let (user, session) = world.member(false).await;
+        Self::in_world(Federation::new(history).await, false).await
+    }
+
+    pub async fn in_world(world: Federation, via_home: bool) -> Self {
+        let (user, session) = world.member(via_home).await;
         let file = Mutex::new(serde_json::to_string(&session.group().state()).unwrap()).into();
         Self { world, user, file }
     }

@@ -1,6 +1,6 @@
 //! The outbox across a rescue.
 
-use guildhall_protocol::{Operation, Policy, Request};
+use guildhall_protocol::{Addressed, Operation, Policy, Refusal, Request, Window};
 use guildhall_testhost::{Node, run};
 use tokio::time::{sleep, timeout};
 
@@ -84,19 +84,45 @@ fn a_rescue_during_the_search_leaves_one_message_whether_or_not_the_copy_has_it(
 }
 
 #[test]
-#[should_panic(expected = "K533: a later message has overtaken a lost one")]
 fn a_lost_message_is_sent_again_ahead_of_those_that_wait() {
+    for (via_home, pause) in [false, true].map(|it| [(it, HOUR / 3600), (it, HOUR / 12)]).concat() {
+        run(async move {
+            let mut device = with_standby().await;
+            if via_home {
+                device = Device::in_world(device.world, true).await;
+            }
+            let group = device.start().await;
+            say(&group, &["kept"]).await.unwrap();
+            sleep(HOUR / 360).await;
+            cut_off_standby(&device.world);
+            say(&group, &["taken"]).await.unwrap();
+            sleep(pause).await;
+            say(&group, &["also", "taken too"]).await.unwrap();
+            rescue(&device.world).await;
+            group.add_hint(device.world.second.clone());
+            say(&group, &["later", "last"]).await.unwrap();
+            sleep(HOUR / 12).await;
+            let all = ["kept", "taken", "also", "taken too", "later", "last"];
+            assert_eq!(device.texts().await, all, "home: {via_home}, after {pause:?}");
+        });
+    }
+}
+
+#[test]
+fn nobody_else_can_land_a_lost_message_ahead_of_an_earlier_one() {
     run(async {
         let device = with_standby().await;
-        let group = device.start().await;
-        cut_off_standby(&device.world);
-        say(&group, &["taken"]).await.unwrap();
-        rescue(&device.world).await;
-        group.add_hint(device.world.second.clone());
-        say(&group, &["later"]).await.unwrap();
-        sleep(HOUR / 60).await;
-        let texts = device.texts().await;
-        assert_eq!(texts.len(), 2);
-        assert!(texts == ["taken", "later"], "K533: a later message has overtaken a lost one");
+        let (world, group) = (&device.world, device.start().await);
+        cut_off_standby(world);
+        say(&group, &["question", "answer"]).await.unwrap();
+        let page = world.owner.read(world.stream, Window::From { start: 0, count: 50 }).await;
+        let entry = page.unwrap().page.last().unwrap().entry().unwrap().clone();
+        rescue(world).await;
+        let replay = world.owner.submit(vec![Addressed { stream: world.stream, entry }]).await;
+        assert_eq!(replay.unwrap().results(), [Err(Refusal::StaleChain)]);
+        group.add_hint(world.second.clone());
+        group.snapshot().await.unwrap();
+        sleep(HOUR / 720).await;
+        assert_eq!(device.texts().await, ["question", "answer"]);
     });
 }

@@ -1,7 +1,7 @@
 //! `server reopen`, `group reopen` and `lost`, as the manual gives them.
 
 use guildhall::failure::Kind;
-use guildhall_client::{Client, Environment, Options};
+use guildhall_client::{Client, Environment, Options, View};
 use guildhall_net::{NetOptions, system_host};
 use guildhall_protocol::{Policy, SecretKey};
 use rustix::process::Signal;
@@ -85,6 +85,36 @@ fn a_group_of_an_earlier_release_is_reopened_by_its_owner_who_can_then_give_the_
     operator.run(&reopen, b"");
     assert!(bob.column("--direct send Guild again", "position")[0].as_u64() > Some(2 * ONE));
     bob.ok("--direct audit Guild");
+}
+
+#[test]
+fn an_outbox_whose_write_is_the_first_to_meet_a_loss_keeps_its_order() {
+    let world = World::new();
+    let (mut server, home) = (world.server("ember", 3), world.server("hearth", 1));
+    let ((ada, link), config) = (world.guild(&server), config(&server));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let group = runtime.block_on(async {
+        let environment = Environment::from(&system_host(NetOptions::user()));
+        let options = Options { home: Some(home.hint.clone()), ..Options::default() };
+        let client = Client::new(SecretKey::from_seed([1; 32]), environment, options);
+        client.register("bot").await.unwrap();
+        client.join(&link.parse().unwrap(), &View::default()).await.unwrap().group().clone()
+    });
+    let say = |text| {
+        runtime.block_on(async {
+            group.outbox().add_text(text, group.id().stream(), text).await.unwrap();
+            group.outbox().landed(text).await.unwrap();
+        })
+    };
+    say("kept");
+    ada.ok(&format!("backup kept {config}"));
+    say("taken");
+    destroy(&mut server);
+    ada.ok(&format!("restore kept {config} --replica 0"));
+    start(&mut server);
+    ada.ok(&format!("server reopen {config} --anyway"));
+    say("later");
+    assert_eq!(ada.messages("Guild"), ["kept", "taken", "later"]);
 }
 
 #[test]

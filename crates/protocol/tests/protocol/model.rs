@@ -110,7 +110,7 @@ impl Model {
         };
         check(is_there && entry.version <= 3, Misplaced)?;
         let is_own = is_about_own_place(&entry.content);
-        check(entry.annex.turn.is_some() == (is_own && entry.version >= 3), Misplaced)?;
+        check(entry.annex.turn.is_some() || !is_own || entry.version < 3, Misplaced)?;
         check(time <= entry.deadline, DeadlinePassed)?;
         check(entry.deadline <= time + 300, DeadlineTooFar)?;
         let (mut next, author) = (self.clone(), entry.author);
@@ -194,7 +194,7 @@ impl Model {
         }
         check(entry.version == next.settings.format, Misplaced)?;
         let turn = self.turn(author);
-        check(entry.annex.turn.is_none_or(|named| named == turn), WrongTurn(turn))?;
+        check(!is_own || entry.annex.turn.is_none_or(|named| named == turn), WrongTurn(turn))?;
         for user in BTreeSet::from_iter(self.roster.keys().chain(next.roster.keys())) {
             let moves = self.roster.contains_key(user) != next.roster.contains_key(user);
             let turn = match entry.version {

@@ -20,7 +20,7 @@ const isSigned = ({ addressed }: Waiting) => addressed.entry.deadline !== UNSIGN
 const isCreation = ({ addressed }: Waiting) => addressed.entry.content.kind === "Create";
 
 export function unsigned({ stream, entry }: Addressed): Addressed {
-  return { stream, entry: { ...entry, deadline: UNSIGNED } };
+  return { stream, entry: { ...entry, deadline: UNSIGNED, annex: { ...entry.annex, turn: null } } };
 }
 
 function byStream(items: readonly Waiting[]): Waiting[][] {
@@ -46,19 +46,26 @@ export class Courier {
   ) {}
 
   get hasWork(): boolean {
-    return this.items.all().some((item) => this.mayBeLost(item) || isWaiting(item));
+    return this.hasMetLoss || this.waiting().length > 0;
+  }
+
+  private get hasMetLoss(): boolean {
+    return this.items.all().some((item) => this.mayBeLost(item));
   }
 
   async round(): Promise<void> {
-    const { group, items } = this;
-    if (this.waiting().some(isSigned) || items.all().some((item) => this.mayBeLost(item))) await this.review();
+    const { group } = this;
+    if (this.waiting().some(isSigned) || this.hasMetLoss) await this.review();
     const { requester, reader, keeper } = this.parts;
     const isPlaced = (item: Waiting) => isCreation(item) || reader.heads.has(item.stream);
     if (!requester.time.isKnown || !this.waiting().every(isPlaced)) await group.snapshot();
     const deadline = requester.deadline();
-    for (const item of this.batches().flat()) if (!isSigned(item)) this.sign(item, deadline);
+    for (const item of this.batches().flat())
+      if (!isSigned(item)) this.sign(item, Math.max(deadline, item.lastDeadline + 1));
     const ready = new Set(this.batches().flat().filter(isSigned));
     await keeper.persist();
+    // What is signed for a new epoch stays here until the lost items are back ahead of it.
+    if (this.hasMetLoss) return group.outbox.hasten();
     // What the merge has brought is another process's to send, or is for the next round. Nothing may overtake it.
     const front = (batch: Waiting[]) => {
       const end = batch.findIndex((item) => !ready.has(item));
@@ -77,15 +84,17 @@ export class Courier {
   }
 
   private batches(): Waiting[][] {
-    const length = (queue: Waiting[]) => batchLength(queue.map(({ addressed }) => addressed.entry.deadline));
+    const length = (queue: Waiting[]) =>
+      batchLength(queue.map(({ addressed: { entry } }) => [entry.deadline, entry.annex.turn]));
     return byStream(this.waiting()).map((queue) => queue.slice(0, Math.min(length(queue), LIMITS.entries)));
   }
 
-  private sign(item: Waiting, earliest: number): void {
-    const deadline = Math.max(earliest, item.lastDeadline + 1);
+  private sign(item: Waiting, deadline: number): void {
     const [{ id, chain }, { key }, { content, annex }] = [this.group, this.parts.user, item.addressed.entry];
     const signer = key.signerOf(content, false);
-    const entry = { ...item.addressed.entry, deadline, annex: { ...annex, signer } };
+    // Nothing comes before a circle's creation, and the same bytes make the same circle again.
+    const turn = isCreation(item) ? null : (chain?.epoch ?? 0);
+    const entry = { ...item.addressed.entry, deadline, annex: { ...annex, turn, signer } };
     const stream = isCreation(item) ? circleOf(id, entry) : item.stream;
     const signature = key.sign(entryDigest(id, stream, entry));
     const head = this.parts.reader.heads.get(stream);
@@ -105,9 +114,16 @@ export class Courier {
       const result = results[at] ?? "Unsettled";
       if (typeof result !== "string") {
         this.items.change(item, { status: { kind: "Sent", record, position: result.position }, addressed: null });
-      } else if (afterRefusal(result) === "Sign") {
+        continue;
+      }
+      const { deadline, annex } = item.addressed.entry;
+      const step = afterRefusal(result, annex.turn !== null && annex.turn !== this.group.chain?.epoch);
+      if (step === "Renew") {
+        this.sign(item, deadline);
+        this.group.outbox.hasten();
+      } else if (step === "Sign") {
         this.items.change(item, { addressed: unsigned(item.addressed) });
-      } else if (afterRefusal(result) === "Fail") {
+      } else if (step === "Fail") {
         // Those bytes could land if the user joined.
         const addressed = result === "NotMember" ? item.addressed : unsigned(item.addressed);
         this.items.change(item, { status: { kind: "Refused", refusal: result }, addressed });

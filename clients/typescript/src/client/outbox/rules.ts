@@ -5,10 +5,15 @@ import type { Refusal } from "../../wire/frames.js";
 /** The deadline of an entry of which no signed copy can land. */
 export const UNSIGNED = 0;
 
-/** `Keep` sends the same bytes again, `Sign` signs them anew, and `Fail` leaves the item to the application. */
-export type Step = "Keep" | "Sign" | "Fail";
+/**
+ * `Keep` sends the same bytes again, `Sign` signs them anew, and `Fail` leaves the item to the application. `Renew` signs
+ * for the present epoch with the same deadline, so no epoch has two signings that can land, even if it comes back.
+ */
+export type Step = "Keep" | "Sign" | "Renew" | "Fail";
 
-export function afterRefusal(refusal: Refusal): Step {
+/** The entry `isStale` if it names another epoch than the chain's. */
+export function afterRefusal(refusal: Refusal, isStale: boolean): Step {
+  if (refusal === "StaleChain" && isStale) return "Renew";
   if (refusal === "DeadlinePassed" || refusal === "Unsettled") return "Keep";
   return refusal === "DeadlineTooFar" ? "Sign" : "Fail";
 }
@@ -19,10 +24,10 @@ export function afterSearch(deadline: number, time: number, isWhole: boolean): S
   return isWhole ? "Sign" : "Fail";
 }
 
-/** How many of a stream's waiting entries go together. With one deadline, none can land after an earlier one has expired. */
-export function batchLength(deadlines: readonly number[]): number {
-  const other = deadlines.findIndex((deadline) => deadline !== deadlines[0]);
-  return other < 0 ? deadlines.length : other;
+/** How many of a stream's waiting entries go together. On the same terms, none can land once an earlier one no longer can. */
+export function batchLength(terms: readonly (readonly [deadline: number, epoch: number | null])[]): number {
+  const other = terms.findIndex(([deadline, epoch]) => deadline !== terms[0]?.[0] || epoch !== terms[0][1]);
+  return other < 0 ? terms.length : other;
 }
 
 export interface Version {
