@@ -1,6 +1,6 @@
 # K420: some copies cannot be gone on from
 
-**Closed,** but for one lie that is now [K470](K470-a-silent-source-can-call-a-circle-erased.md). The author of [the standby](../decisions/standby.md), a model, listed these from its code. Each was then reproduced.
+**Closed.** One lie became [K470](K470-a-silent-source-can-call-a-circle-erased.md). The author of [the standby](../decisions/standby.md), a model, listed these from its code. Each was then reproduced.
 
 | Case | What the test saw |
 |---|---|

@@ -1,6 +1,11 @@
 # K470: a source that has been silent for minutes can call a circle erased
 
-**Open.** It is what [K420](K420-copies-that-cannot-be-gone-on-from.md) leaves. The expected failure is `a_source_that_has_been_silent_for_minutes_cannot_call_a_circle_erased_either`.
+**Closed.** A standby now [erases only what it has itself seen spent](../decisions/erasing-with-a-standby.md), and a second copy must go on from the first in every stream.
+The tests are in `machine/src/cuts/tests.rs`, and `what_shows_a_circles_end_is_kept_until_the_standby_has_seen_it_or_is_dismissed`.
+
+## The report
+
+It was what [K420](K420-copies-that-cannot-be-gone-on-from.md) left.
 
 An honest source erases a circle 5 minutes after its last member has gone, and keeps nothing of it. A standby that was away for that long has missed the goings, so it takes the source's word.
 A source that lies can send no cut for 5 minutes, which shows in the lag, and then say the same. It can also force a second copy, which shows in `status`, and put removals with no cause in that.

@@ -207,6 +207,9 @@ impl Authority {
             PeerRequest::Erased { tenure, attempt, circles } => {
                 handoff::erased(&self.tenure(tenure), caller, attempt, circles).await?
             }
+            PeerRequest::Spent { tenure, attempt, circles } => {
+                handoff::spent(&self.tenure(tenure), caller, attempt, circles).await?
+            }
             PeerRequest::Settled { tenure } => handoff::settled(&self.tenure(tenure)).await?,
             PeerRequest::Fate { tenure, attempt } => {
                 handoff::fate(&self, caller, tenure, attempt).await?

@@ -176,7 +176,8 @@ impl<'a> StreamModel<'a> {
             match slot.fact {
                 Fact::Message => {}
                 Fact::Expire { before } => {
-                    let kept_s = state.settings.retention_s;
+                    let kept_s =
+                        if state.is_empty() { Some(0) } else { state.settings.retention_s };
                     let newest = before.checked_sub(1).and_then(|newest| self.slot(newest));
                     let age_s = newest.map_or(u32::MAX, |old| slot.time.saturating_sub(old.time));
                     if kept_s.is_none_or(|kept_s| age_s < kept_s) {

@@ -54,7 +54,7 @@ pub enum Command {
         step: TargetStep,
     },
     /// Erases those of `circles` that have been empty for long enough, and frees what the others
-    /// no longer need.
+    /// no longer need. In a group with a standby it erases none.
     Sweep {
         tenure: TenureId,
         circles: Vec<StreamId>,
@@ -127,6 +127,17 @@ pub enum Command {
         user: PublicKey,
         handle: String,
         token: Hash,
+    },
+    /// Expires all messages in those of `circles` that only their standby keeps from being erased.
+    ExpireCircles {
+        tenure: TenureId,
+        circles: Vec<StreamId>,
+        salt: Salt,
+    },
+    /// [`Self::Sweep`], of circles that the group's standby has seen spent, and so needs no more of.
+    SweepConfirmed {
+        tenure: TenureId,
+        circles: Vec<StreamId>,
     },
 }
 

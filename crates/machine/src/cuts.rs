@@ -10,7 +10,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use guildhall_protocol::{Content, Hash, Slot, StreamId, Tip, decode};
+use guildhall_protocol::{Hash, StreamId, Tip};
 
 use crate::history::{Archive, Reach, ReadError};
 use crate::{Backlog, Checked, Group, Hashed, NextStep, Run};
@@ -97,27 +97,5 @@ impl Group {
 
     pub(crate) fn take_backlog(&mut self) -> Backlog {
         std::mem::take(&mut Arc::make_mut(&mut self.tenure).backlog)
-    }
-
-    /// Whether the source removes someone from a circle, in the `runs` between two cuts, who does not
-    /// go from the group there. The two are one step of its log, and only the second needs a member's key.
-    pub(crate) fn has_removal_without_cause(&self, runs: &[Checked]) -> bool {
-        let (mut removed, mut gone) = (BTreeSet::new(), BTreeSet::new());
-        for Checked { run, .. } in runs {
-            let may_remove =
-                |it: &&[u8]| Slot::message_time(it).is_none() && Slot::joiner(it).is_none();
-            for slot in run.slots.encoded().filter(may_remove).flat_map(decode::<Slot>) {
-                match slot.entry() {
-                    Some(entry) if run.stream == self.id().group.stream() => {
-                        gone.extend(entry.removes())
-                    }
-                    Some(entry) if matches!(entry.content, Content::Removal { .. }) => {
-                        removed.extend(entry.removes());
-                    }
-                    _ => {}
-                }
-            }
-        }
-        !removed.is_subset(&gone)
     }
 }

@@ -86,7 +86,7 @@ impl Group {
             + self.circles.user_count() as u64 * USER_BYTES
             + of_refusals(self.tenure.refusals.rows().len())
             + self.tenure.backlog.footprint()
-            + self.tenure.awaited.rows() as u64 * SMALL_ROW_BYTES
+            + (self.tenure.awaited.rows() + self.tenure.goings.rows()) as u64 * SMALL_ROW_BYTES
     }
 }
 

@@ -14,6 +14,7 @@ use super::ancestry::Ancestry;
 use super::backlog::Backlog;
 use super::circles::Circles;
 use super::dating::Dating;
+use super::goings::Goings;
 use super::homes::{HomeRows, Homes};
 use super::mandates::Awaited;
 use super::refusals::Refusals;
@@ -79,6 +80,8 @@ pub struct TenureState {
     pub following: Option<Following>,
     /// Empty, unless this is a copy that is [kept whole](Group::is_kept_whole).
     pub backlog: Backlog,
+    /// Those beyond the [spare](crate::spare), while this copy is made beside one.
+    pub(super) goings: Goings,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -104,6 +107,8 @@ pub struct Following {
     pub source: Hint,
     /// The time of the last cut that it has taken whole.
     pub cut: Option<Time>,
+    /// This server's data has gone back since, so it may have confirmed the ends of circles that it has here.
+    pub went_back: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -199,6 +204,7 @@ impl TenureState {
             noticed_standby: None,
             following: None,
             backlog: Backlog::default(),
+            goings: Goings::default(),
         }
     }
 

@@ -2,18 +2,18 @@
 //!
 //! The copy lies where a handoff's would, under the next tenure's number, and takes the same imports.
 //! From its first cut on it can always be rescued. So it outlasts a handoff that fails, and it folds
-//! only [whole cuts](crate::cuts). If the next is too far on, a new copy is made beside it.
+//! only [whole cuts](crate::cuts). If the next is too far on, it becomes [a spare](crate::spare).
 
 use std::sync::Arc;
 
-use guildhall_protocol::limits::{DEADLINE_S_MAX, LINK_HOMES_MAX};
+use guildhall_protocol::limits::LINK_HOMES_MAX;
 use guildhall_protocol::{
-    Amendment, Chain, Content, GroupId, Hint, Move, PublicKey, Record, Salt, SecretKey, Signature,
-    Signed, StreamId, Time,
+    Amendment, Chain, Content, GroupId, Hint, Move, Provision, PublicKey, Record, Salt, SecretKey,
+    Signature, Signed, StreamId, Time,
 };
 
 use super::{
-    Awaited, Changes, Demands, Following, Group, Keeper, Known, NextStep, Outcome, Phase, TenureId,
+    Awaited, Changes, Following, Group, Keeper, Known, NextStep, Outcome, Phase, TenureId,
     TenureState, View,
 };
 use crate::history::Stream;
@@ -43,22 +43,12 @@ impl Group {
         Some(self.last_beat(cut).max(if written <= cut { written } else { 0 }))
     }
 
-    /// Whether the source of this standby's copy can have erased `circle` by the log's time `now`: it
-    /// is spent here too, or can have been emptied since the last cut and kept as long as it must be.
-    fn may_lose(&self, circle: &Stream, now: Time) -> bool {
-        let is_behind = self.tenure.last_cut() <= now.checked_sub(DEADLINE_S_MAX);
+    /// Whether this standby's copy has itself seen the end of `circle`, by the log's time `now`.
+    pub(super) fn may_lose(&self, circle: &Stream, now: Time) -> bool {
         !circle.tip().is_group_wide()
-            && (is_behind
-                || circle.state().roster.is_empty()
-                || self.may_erase(circle, self.time(now)))
-    }
-
-    /// Whether `copy` has all that this one has, but for circles that [can be gone](Self::may_lose).
-    fn is_outgrown_by(&self, copy: &Self, now: Time) -> bool {
-        self.streams.iter().all(|(id, own)| match copy.streams.get(id) {
-            Some(new) => new.size() >= own.size(),
-            None => self.may_lose(own, now),
-        })
+            && (circle.state().roster.is_empty()
+                || self.may_erase(circle, self.time(now))
+                || self.tenure.following.as_ref().is_some_and(|it| it.went_back))
     }
 
     /// It costs only the circle's own rows.
@@ -73,7 +63,7 @@ impl Group {
 }
 
 impl TenureState {
-    fn of_standby(id: TenureId, arrival: u64, chain: Arc<Chain>) -> Self {
+    pub(super) fn of_standby(id: TenureId, arrival: u64, chain: Arc<Chain>) -> Self {
         Self::new(id, arrival, chain, SecretKey::from_seed([0; 32]), Phase::Standby)
     }
 
@@ -144,21 +134,11 @@ impl View {
         }
         handoff.into_iter().for_each(|it| self.discard(it.id, changes));
         self.begin_copy(TenureState::of_standby(id, arrival, chain), changes);
-        let (spare, now) = (self.groups.get(&id.spare()).cloned(), self.time);
-        let copy = self.group_mut(id)?;
-        // Or a source could replace the spare with a shorter or another history.
-        if let Some(spare) = spare.filter(|_| copy.tenure.following.is_none()) {
-            let own = spare.circles_of(&copy.tenure.chain.owner()).iter().copied();
-            let heads = own.chain([id.group.stream()]).map(|it| spare.streams[&it].head().head());
-            let streams = vec![(id.group.stream(), Time::MAX)];
-            copy.demand(
-                Demands { heads: heads.collect(), streams, homes: Vec::new() },
-                Vec::new(),
-                now,
-            );
-        }
-        let tenure = Arc::make_mut(&mut copy.tenure);
-        tenure.following = Some(Following { source, cut: tenure.last_cut() });
+        let tenure = Arc::make_mut(&mut self.group_mut(id)?.tenure);
+        tenure.following = Some(match tenure.following.take() {
+            Some(old) => Following { source, ..old },
+            None => Following { source, cut: None, went_back: false },
+        });
         tenure.arrival = tenure.stored_as.1;
         Some(Outcome::Done)
     }
@@ -184,7 +164,7 @@ impl View {
 
     /// Gives the copy `from` the names, the chain, the key and the phase of `new`. Its streams stay
     /// where they are stored, and its backlog goes.
-    fn rename(&mut self, from: TenureId, new: TenureState, changes: &mut Changes) {
+    pub(super) fn rename(&mut self, from: TenureId, new: TenureState, changes: &mut Changes) {
         let Some(mut copy) = self.groups.remove(&from) else { return };
         self.erasures += u64::from(!Arc::make_mut(&mut copy).take_backlog().is_empty());
         let tenure = Arc::make_mut(&mut Arc::make_mut(&mut copy).tenure);
@@ -207,19 +187,6 @@ impl View {
         self.erase_if_dismissed(id.group, changes);
     }
 
-    /// Keeps a whole copy as it is, so that its source makes another.
-    pub(super) fn set_aside(
-        &mut self,
-        Group { tenure, .. }: &Group,
-        changes: &mut Changes,
-    ) -> Outcome {
-        tracing::warn!(group = %tenure.id.group, "a standby's copy is too far from a whole cut, and is made anew");
-        let spare =
-            TenureState::of_standby(tenure.id.spare(), tenure.arrival, tenure.chain.clone());
-        self.rename(tenure.id, spare, changes);
-        Outcome::Rejected
-    }
-
     /// Takes `copy`, a standby's after an import. `None` if it does not end where a cut says.
     pub(super) fn finish_cut(
         &mut self,
@@ -227,17 +194,16 @@ impl View {
         then: NextStep,
         changes: &mut Changes,
     ) -> Option<Outcome> {
-        let spare = self.groups.get(&copy.id().spare());
-        let has_all = || spare.is_none_or(|spare| spare.is_outgrown_by(&copy, self.time));
         match then {
             NextStep::Wait => {}
             NextStep::Cut { heads, time }
-                if copy.is_whole(&heads, false) && !copy.lacks_awaited() && has_all() =>
+                if copy.is_whole(&heads, false) && !self.has_more_in_spare(&copy) =>
             {
                 let tenure = Arc::make_mut(&mut copy.tenure);
                 tenure.refusals.forget_before(time);
-                tenure.following.as_mut()?.cut = tenure.last_cut().max(Some(time));
-                self.erase(copy.id().spare(), changes);
+                let following = tenure.following.as_mut()?;
+                (following.cut, following.went_back) = (following.cut.max(Some(time)), false);
+                self.replace_spare(&mut copy, changes);
             }
             // It is from before the chain's last record, or a first copy still lacks a purge.
             NextStep::Cut { heads, .. } if copy.heads_digest() == heads => {}
@@ -247,13 +213,19 @@ impl View {
         Some(Outcome::Done)
     }
 
-    /// `None` unless this is a standby's copy, and all of `circles` can be gone.
+    /// Whether neither the standby's copy `id` nor its spare has any of `circles` in use.
+    pub fn has_seen_spent(&self, id: TenureId, circles: &[StreamId]) -> bool {
+        [id, id.spare()].iter().filter_map(|id| self.groups.get(id)).all(|copy| {
+            let mut held = circles.iter().filter_map(|circle| copy.streams.get(circle));
+            held.all(|circle| copy.may_lose(circle, self.time))
+        })
+    }
+
+    /// `None` unless this is a standby's copy that has seen all of `circles` spent.
     pub(super) fn erase_circles(&mut self, id: TenureId, circles: &[StreamId]) -> Option<Outcome> {
-        let now = self.time;
+        self.has_seen_spent(id, circles).then_some(())?;
         let copy =
             self.group_mut(id).filter(|it| it.tenure.following.is_some() && it.sealed == 0)?;
-        let mut held = circles.iter().filter_map(|circle| copy.streams.get(circle));
-        held.all(|circle| copy.may_lose(circle, now)).then_some(())?;
         circles.iter().for_each(|circle| copy.erase_circle(*circle));
         self.erasures += 1;
         Some(Outcome::Done)
@@ -271,11 +243,19 @@ impl View {
     /// that was by coming here: this server may have been restored since, and have no other.
     pub(super) fn erase_if_dismissed(&mut self, group: GroupId, changes: &mut Changes) {
         let Some(Known { chain, .. }) = self.directory.get(&group).map(|it| &**it) else { return };
+        // Nobody waited for it meanwhile, so a copy from before cannot serve a new appointment.
+        let has_had_other = |own: &Chain| {
+            chain.records()[own.records().len()..].iter().any(|record| {
+                matches!(record, Record::Amendment { amendment, .. }
+                    if matches!(amendment.value.change, Provision::Standby(it) if it != own.provisions().standby))
+            })
+        };
         let is_dismissed = |it: &&Arc<Group>| {
             let own = it.tenure.chain.provisions().standby;
             matches!(it.tenure.phase, Phase::Standby)
                 && chain.has(it.tenure.chain.last())
-                && ![chain.provisions().standby, Some(chain.current().server)].contains(&own)
+                && own != Some(chain.current().server)
+                && (own != chain.provisions().standby || has_had_other(&it.tenure.chain))
         };
         for id in Vec::from_iter(self.held(group).filter(is_dismissed).map(|it| it.id())) {
             self.erase(id, changes);

@@ -3,18 +3,28 @@
 //! Nothing can enter an empty circle: its invites died with their makers. It is kept until every
 //! deadline in it has passed, so that a retry still gets its first receipt, its creation cannot land
 //! a second time, and the last member's tail gets their removal.
+//!
+//! A standby erases only what it has itself seen spent. So until it confirms that, or is dismissed, the
+//! commits that show it are kept. An empty circle's messages expire on time all the same.
 
 use std::sync::Arc;
 
 use guildhall_protocol::limits::{DEADLINE_S_MAX, DORMANT_S};
-use guildhall_protocol::{Head, Statement, StreamId, Time, Verdict};
+use guildhall_protocol::{Content, Head, Salt, Statement, StreamId, Time, Verdict};
 
 use super::format::Rule;
-use super::{Group, Outcome, Phase, TenureId, View};
+use super::{Changes, Command, Group, Outcome, Phase, TenureId, View};
 use crate::history::Stream;
 
 /// One command erases circles until they and their rows number this many.
 const ROWS_MAX: u64 = 512;
+
+/// Whether `circle` is empty, and may have messages that have not expired.
+fn has_abandoned_messages(circle: &Stream) -> bool {
+    circle.state().roster.is_empty()
+        && circle.tip().messages() > 0
+        && circle.expired() + 1 < circle.size()
+}
 
 impl Group {
     pub(crate) fn may_erase(&self, circle: &Stream, now: Time) -> bool {
@@ -44,12 +54,31 @@ impl Group {
             && !statement.verdicts.iter().any(is_recent)
     }
 
-    /// The circles that can be erased at the log's time `now`, as one list for each command.
+    /// The circles whose time is up at the log's time `now`, as one list for each command.
     pub fn spent_circles(&self, now: Time) -> Vec<Vec<StreamId>> {
+        self.spent_circles_where(now, |_| true)
+    }
+
+    /// The commands for what can be done about those without a word from the standby.
+    pub fn sweeps(&self, now: Time, salt: Salt) -> Vec<Command> {
+        let (tenure, has_standby) = (self.id(), self.tenure.standby().is_some());
+        let lists = self.spent_circles_where(now, |it| !has_standby || has_abandoned_messages(it));
+        let command = |circles| match has_standby {
+            true => Command::ExpireCircles { tenure, circles, salt },
+            false => Command::Sweep { tenure, circles },
+        };
+        lists.into_iter().map(command).collect()
+    }
+
+    fn spent_circles_where(
+        &self,
+        now: Time,
+        holds: impl Fn(&Stream) -> bool,
+    ) -> Vec<Vec<StreamId>> {
         let (mut lists, mut rows, now) = (Vec::<Vec<_>>::new(), ROWS_MAX, self.time(now));
         for id in self.circles.deserted().take_while(|_| self.may_sweep()) {
             let circle = &self.streams[id];
-            if self.may_erase(circle, now) {
+            if self.may_erase(circle, now) && holds(circle) {
                 if rows >= ROWS_MAX {
                     rows = 0;
                     lists.push(Vec::new());
@@ -78,12 +107,40 @@ impl Group {
 }
 
 impl View {
-    pub(super) fn sweep(&mut self, id: TenureId, circles: &[StreamId]) -> Option<Outcome> {
+    pub(super) fn expire_circles(
+        &mut self,
+        id: TenureId,
+        circles: &[StreamId],
+        salt: Salt,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
+        let mut sequencer = self.sequencer(id, salt, changes).filter(|it| it.group.may_sweep())?;
+        for name in circles {
+            let group = &sequencer.group;
+            if let Some(circle) = group.streams.get(name)
+                && group.may_erase(circle, sequencer.time)
+                && has_abandoned_messages(circle)
+            {
+                let before = group.tenure.chain.current().position(circle.size());
+                sequencer.author(*name, Content::Expire { before, retention_s: 0 }, None).ok()?;
+            }
+        }
+        Some(Outcome::Done)
+    }
+
+    pub(super) fn sweep(
+        &mut self,
+        id: TenureId,
+        circles: &[StreamId],
+        is_confirmed: bool,
+    ) -> Option<Outcome> {
         let now = self.groups.get(&id).filter(|group| group.may_sweep())?.time(self.time);
         let is_counted = self.rules().has(Rule::Ancestry);
         let group = self.group_mut(id)?;
+        let awaits_standby = !is_confirmed && group.tenure.standby().is_some();
         for name in circles {
-            if group.streams.get(name).is_some_and(|circle| group.may_erase(circle, now))
+            if !awaits_standby
+                && group.streams.get(name).is_some_and(|circle| group.may_erase(circle, now))
                 && let Some(circle) = group.streams.remove(name)
             {
                 group.circles.remove(*name, circle.state());

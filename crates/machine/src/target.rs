@@ -9,6 +9,7 @@ use guildhall_protocol::{
 };
 
 use super::format::Rule;
+use super::goings::Goings;
 use super::group::RosterChange;
 use super::{
     Awaited, Changes, Checked, Group, Incoming, Keeper, Known, NextStep, Outcome, Phase, Run,
@@ -47,6 +48,8 @@ enum Fault {
     Unfinished,
     #[error("it lacks a commit that the source has signed for the group's owner")]
     Incomplete,
+    #[error("it does not go on from the copy that this standby has")]
+    Spare,
 }
 
 impl View {
@@ -275,7 +278,11 @@ impl View {
         changes: &mut Changes,
     ) -> Option<Outcome> {
         let (id, sealed, mut bytes) = (group.id(), group.sealed, 0);
-        if group.tenure.last_cut().is_some() && group.has_removal_without_cause(runs) {
+        let mut goings = Goings::default();
+        for Checked { run, .. } in runs.iter().filter(|_| group.tenure.last_cut().is_some()) {
+            goings.note(run.stream == id.group.stream(), &run.slots);
+        }
+        if goings.has_removal_without_cause() {
             return Some(self.reject(group, Fault::Removal, changes));
         }
         for checked in runs {
@@ -316,6 +323,11 @@ impl View {
         let new = self.new_slots(&checked.run, size)?;
         if new.0.is_empty() {
             return Some(Ok(0));
+        }
+        if let Some(spare) = self.groups.get(&group.id().spare())
+            && group.pass(spare, checked, &new).is_none()
+        {
+            return Some(Err(Fault::Spare));
         }
         let imported = group.import_awaited(checked, &new, self.time, &mut self.erasures).and_then(
             |(users, most_circles)| {
@@ -419,6 +431,11 @@ impl View {
         };
         if !fits {
             return Some(self.reject(group, Fault::Unfinished, changes));
+        }
+        if matches!(then, NextStep::Promise(_) | NextStep::Ready(_))
+            && self.has_more_in_spare(&group)
+        {
+            return Some(self.reject(group, Fault::Spare, changes));
         }
         if !matches!(then, NextStep::Wait | NextStep::Cut { .. }) && incoming.ready.is_none() {
             if group.lacks_awaited() {

@@ -57,7 +57,8 @@ pub enum Content {
     PassOwnership { user: PublicKey, record: Option<Signed<OwnerChange>> },
     /// By the authority: `user` is out of the group, and so of this circle.
     Removal { user: PublicKey },
-    /// By the authority: the messages before `before` are older than the retention setting.
+    /// By the authority: the messages before `before` are older than the retention setting, which
+    /// may be 0 in an empty circle.
     Expire { before: u64, retention_s: u32 },
     /// By the authority: the last commit of its tenure. `server` governs from here.
     Seal { position: u64, previous: CommitId, server: PublicKey },

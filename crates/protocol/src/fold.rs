@@ -320,9 +320,10 @@ impl State {
             Content::Removal { user } => !tip.is_group_wide() && self.role(&user).is_some(),
             Content::Expire { before, retention_s } => {
                 let old = |facts: Facts| facts.time.saturating_add(retention_s) <= place.time;
-                self.settings.retention_s == Some(retention_s)
+                let is_due =
+                    self.settings.retention_s == Some(retention_s) && place.cited.is_some_and(old);
+                (is_due || retention_s == 0 && self.roster.is_empty())
                     && before.checked_sub(1).is_some_and(|last| self.holds(last..before, place))
-                    && place.cited.is_some_and(old)
             }
             Content::Seal { position, previous, .. } => {
                 [place.position, tip.size()] == [position; 2] && previous == tip.previous()

@@ -70,6 +70,8 @@ pub enum PeerRequest {
     Follow { group: GroupId, records: Vec<Record>, source: Signed<Card> },
     /// By a source: circles of a standby's copy that it has erased.
     Erased { tenure: TenureId, attempt: u64, circles: Vec<StreamId> },
+    /// By a source, before it erases these circles: has the standby seen them all spent?
+    Spent { tenure: TenureId, attempt: u64, circles: Vec<StreamId> },
 }
 
 #[doc(hidden)]

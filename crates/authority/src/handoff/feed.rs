@@ -1,4 +1,5 @@
-//! Keeps a group's standby supplied, with a handoff's sender. Nothing waits for this.
+//! Keeps a group's standby supplied, with a handoff's sender. Nothing waits for this but the
+//! last remains of spent circles.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -6,8 +7,8 @@ use std::time::Duration;
 
 use guildhall_flow::{CALL_LIMIT, WAIT_LIMIT, backoff};
 use guildhall_host::Lane;
-use guildhall_machine::{Group, NextStep};
-use guildhall_protocol::{Chain, Hint, Time};
+use guildhall_machine::{Command, Group, NextStep};
+use guildhall_protocol::{Chain, Hint, StreamId, Time};
 use guildhall_replica::peer::{PeerFrame, PeerRequest};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -73,7 +74,7 @@ impl Feed {
             if !is_whole {
                 self.send_bulk(&mut sender, attempt).await?;
             }
-            self.send_cuts(&mut sender).await
+            self.send_cuts(&mut sender, &courier, attempt).await
         };
         tokio::select! {
             biased;
@@ -112,7 +113,31 @@ impl Feed {
         }
     }
 
-    async fn send_cuts(&mut self, sender: &mut Sender) -> Result<Infallible, Failure> {
+    /// Erases `circles`, whose ends have been sent, if the standby has folded those.
+    async fn sweep(
+        &self,
+        courier: &Courier,
+        attempt: u64,
+        circles: Vec<StreamId>,
+    ) -> Result<(), Failure> {
+        let (tenure, shard) = (self.local.id, self.local.shard());
+        let request =
+            PeerRequest::Spent { tenure: tenure.next(), attempt, circles: circles.clone() };
+        let is_seen = matches!(courier.send(&request, Pace::Urgent).await?, PeerFrame::Yes);
+        // A follower's refill starts again if a circle that it was told to fetch is gone.
+        if is_seen && !shard.log.awaits_refill() {
+            // If it fails, they are still spent at the next cut.
+            let _ = shard.propose(&Command::SweepConfirmed { tenure, circles }).await;
+        }
+        Ok(())
+    }
+
+    async fn send_cuts(
+        &mut self,
+        sender: &mut Sender,
+        courier: &Courier,
+        attempt: u64,
+    ) -> Result<Infallible, Failure> {
         let mut last = None;
         loop {
             let began = Instant::now();
@@ -124,9 +149,13 @@ impl Feed {
                 let (group, time) = self.cut().await?;
                 let then = NextStep::Cut { heads: group.heads_digest(), time };
                 last = Some((group.clone(), group.last_beat(time)));
+                let spent = group.spent_circles(self.local.shard().log.now()).into_iter().next();
                 sender.pass(group, then, true).await?;
                 sender.finish().await?;
                 (self.failures, sender.is_kept_whole) = (0, true);
+                if let Some(circles) = spent {
+                    self.sweep(courier, attempt, circles).await?;
+                }
             }
             sleep_until(began + CUT_PERIOD).await;
         }

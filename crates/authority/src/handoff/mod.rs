@@ -38,7 +38,9 @@ pub use fragments::{fragment, gatherer, pass_fragment};
 pub use order::{fate, order};
 pub use shares::send as send_share;
 pub use stand_in::{reaches, stand_in};
-pub use target::{copy, erased, fits, is_from, misdated, offer, ping, settled, take_checked};
+pub use target::{
+    copy, erased, fits, is_from, misdated, offer, ping, settled, spent, take_checked,
+};
 pub use witnesses::inquire;
 
 /// On the leader, keeps one task running for each handoff that the log is part of, each stopped tenure

@@ -301,13 +301,34 @@ pub async fn erased(
     attempt: u64,
     circles: Vec<StreamId>,
 ) -> Answer<PeerFrame> {
-    if size_of_val(&circles[..]) > CHUNK_BYTES {
-        return Err(bad_request("too many circles"));
-    }
-    let _ticket = admit_piece(local, caller, attempt, size_of_val(&circles[..])).await?;
+    let _ticket = admit_circles(local, caller, attempt, &circles).await?;
     let command = Command::Target { tenure: local.id, attempt, step: TargetStep::Erased(circles) };
     let is_taken = matches!(local.shard().propose(&command).await?, Outcome::Done);
     Ok(if is_taken { PeerFrame::Yes } else { PeerFrame::No })
+}
+
+/// Whether the source may erase `circles`, since this standby will then do so too.
+pub async fn spent(
+    local: &LocalTenure,
+    caller: PublicKey,
+    attempt: u64,
+    circles: Vec<StreamId>,
+) -> Answer<PeerFrame> {
+    let _ticket = admit_circles(local, caller, attempt, &circles).await?;
+    let is_seen = local.shard().confirmed_view().await?.has_seen_spent(local.id, &circles);
+    Ok(if is_seen { PeerFrame::Yes } else { PeerFrame::No })
+}
+
+async fn admit_circles(
+    local: &LocalTenure,
+    caller: PublicKey,
+    attempt: u64,
+    circles: &[StreamId],
+) -> Answer<(Ticket, HeldRequest)> {
+    if size_of_val(circles) > CHUNK_BYTES {
+        return Err(bad_request("too many circles"));
+    }
+    admit_piece(local, caller, attempt, size_of_val(circles)).await
 }
 
 /// Takes what the source knows of its commits' ages, and of the group's earlier copies.

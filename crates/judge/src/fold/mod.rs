@@ -98,6 +98,10 @@ impl<'a> State<'a> {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.roster.is_empty()
+    }
+
     pub fn row(&self, user: UserNumber) -> Option<&Row> {
         self.roster.get(&user)
     }

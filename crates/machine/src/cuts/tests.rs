@@ -51,7 +51,7 @@ impl Pair {
         let mut pair = Self::new();
         let tenure = Arc::make_mut(&mut pair.target.group_mut(id()).unwrap().tenure);
         let source = tenure.source().unwrap().clone();
-        tenure.following = Some(Following { source, cut: Some(NOW) });
+        tenure.following = Some(Following { source, cut: Some(NOW), went_back: false });
         if !is_in_handoff {
             tenure.phase = Phase::Standby;
         }
@@ -105,6 +105,15 @@ impl Pair {
             Checked { run, links: <_>::default(), cited: <_>::default() }
         };
         self.step(TargetStep::Import { runs: starts.iter().map(run).collect(), then })
+    }
+
+    /// Has the copy set aside, and begins a second in its phase.
+    fn force_second_copy(&mut self) {
+        let (whole, changes) = (self.target.groups[&id()].clone(), &mut Changes::default());
+        self.target.set_aside(&whole, changes);
+        let mut tenure = TenureState::clone(&whole.tenure);
+        tenure.following.as_mut().unwrap().cut = None;
+        self.target.begin_copy(tenure, changes);
     }
 
     /// The heads that a reopening would go on from.
@@ -203,10 +212,81 @@ fn a_standby_erases_a_circle_that_it_has_seen_emptied() {
 }
 
 #[test]
-#[should_panic(expected = "K470: the circle is gone")]
 fn a_source_that_has_been_silent_for_minutes_cannot_call_a_circle_erased_either() {
     let mut pair = Pair::with_standby(false);
     pair.now += DEADLINE_S_MAX;
     pair.step(TargetStep::Erased(vec![pair.circle]));
-    assert_eq!(pair.kept(), Ok(pair.heads()), "K470: the circle is gone");
+    assert_eq!(pair.kept(), Ok(pair.heads()));
+}
+
+#[test]
+fn a_second_copy_takes_the_place_of_the_first_only_if_it_goes_on_from_it() {
+    #[derive(Debug, PartialEq)]
+    enum Source {
+        Honest,
+        LeavesCircleOut,
+        CutsItShort,
+        RewritesIt,
+        RemovesWithNoCause,
+    }
+    use Source::*;
+    for source in [Honest, LeavesCircleOut, CutsItShort, RewritesIt, RemovesWithNoCause] {
+        for is_in_handoff in [false, true] {
+            let mut pair = Pair::with_standby(is_in_handoff);
+            let (circle, earlier) = (pair.circle, pair.streams.clone());
+            pair.say(circle);
+            assert!(pair.send(&[(circle, 1)], pair.cut()));
+            let before = pair.heads();
+            pair.force_second_copy();
+            pair.now += 10 * DEADLINE_S_MAX;
+            let user = key(OWNER).public();
+            match source {
+                Honest => _ = pair.commit(OWNER, circle, Content::Leave),
+                LeavesCircleOut => _ = pair.streams.remove(&circle),
+                CutsItShort => pair.streams = earlier,
+                RewritesIt => {
+                    pair.streams = earlier;
+                    pair.commit(OWNER, circle, Content::Ban { user: key(STRANGER).public() });
+                }
+                RemovesWithNoCause => _ = pair.commit(TENURE, circle, Content::Removal { user }),
+            }
+            for stream in Vec::from_iter(pair.streams.keys().copied()) {
+                pair.send(&[(stream, 0)], NextStep::Wait);
+            }
+            if is_in_handoff {
+                let is_ready = pair.send(&[], NextStep::Ready(pair.heads()));
+                assert_eq!((is_ready, pair.kept()), (source == Honest, Ok(before)), "{source:?}");
+            } else {
+                pair.send(&[], pair.cut());
+                let expected = if source == Honest { pair.heads() } else { before };
+                assert_eq!(pair.kept(), Ok(expected), "{source:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_standby_confirms_the_end_of_a_circle_only_once_each_of_its_copies_has_folded_it() {
+    for has_spare in [false, true] {
+        let mut pair = Pair::with_standby(false);
+        let circle = pair.commit(OWNER, pair.circle, Content::Leave);
+        let mut starts = vec![(circle, 1)];
+        if has_spare {
+            pair.force_second_copy();
+            starts = vec![(wide(), 0), (circle, 0)];
+        }
+        assert!(pair.send(&starts, NextStep::Wait));
+        assert!(!pair.target.has_seen_spent(id(), &[circle]));
+        assert!(pair.send(&[], pair.cut()) && pair.target.has_seen_spent(id(), &[circle]));
+    }
+}
+
+#[test]
+fn a_restored_standby_takes_its_sources_word_until_its_next_cut() {
+    for has_cut in [false, true] {
+        let mut pair = Pair::with_standby(false);
+        pair.target.hold_backup(&mut Changes::default());
+        assert!(!has_cut || pair.send(&[], pair.cut()));
+        assert_eq!(pair.step(TargetStep::Erased(vec![pair.circle])), !has_cut);
+    }
 }

@@ -179,7 +179,11 @@ impl Model {
                 check(author == tenure, NoAccess)?;
                 let last = self.log.get(..*before as usize).and_then(<[_]>::last);
                 let old = last.is_some_and(|commit| commit.1 + retention_s <= time);
-                check(old && self.settings.retention_s == Some(*retention_s), Misplaced)?;
+                let is_due = old && self.settings.retention_s == Some(*retention_s);
+                check(
+                    is_due || last.is_some() && *retention_s == 0 && self.roster.is_empty(),
+                    Misplaced,
+                )?;
             }
             Content::HandoffAborted { .. } => {
                 check(author == tenure, NoAccess)?;

@@ -68,6 +68,7 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         PeerRequest::Follow { group, .. } => Some(*group),
         PeerRequest::Copy { tenure, .. }
         | PeerRequest::Erased { tenure, .. }
+        | PeerRequest::Spent { tenure, .. }
         | PeerRequest::Card { tenure, .. }
         | PeerRequest::Fragment { tenure, .. }
         | PeerRequest::Ping { tenure, .. }

@@ -154,7 +154,9 @@ fn a_dead_standby_delays_nothing_and_catches_up_with_purges_and_erased_circles()
         scene.owner.purge(scene.stream, vec![purged..purged + 1; 1]).await.unwrap();
         member.leave(brief).await.unwrap();
         assert!(began.elapsed() < ms(100));
-        sleep(seconds(900)).await;
+        sleep(seconds(360)).await;
+        assert!(scene.first.files_with(b"text of a brief circle").is_empty());
+        sleep(seconds(540)).await;
         it.standby.start_all().await;
         for text in ["text of a brief circle", "text to be purged"] {
             within(seconds(60), text, || it.standby.files_with(text.as_bytes()).is_empty()).await;
@@ -162,6 +164,47 @@ fn a_dead_standby_delays_nothing_and_catches_up_with_purges_and_erased_circles()
         assert!(it.lag_s().await <= Some(10));
         it.rescue().await;
     });
+}
+
+#[test]
+fn what_shows_a_circles_end_is_kept_until_the_standby_has_seen_it_or_is_dismissed() {
+    const NAME: &str = "name of a brief circle";
+    for meanwhile in ["nothing", "a restart", "a handoff", "a dismissal"] {
+        run(async {
+            let it = Guarded::new().await;
+            let (scene, member) = (&it.scene, &it.member.group);
+            let brief = member.create_circle(NAME, Policy::Full).await.unwrap();
+            member.send_text(brief, "early").await.unwrap();
+            sleep(seconds(1)).await;
+            it.standby.crash_all();
+            member.send_text(brief, "late").await.unwrap();
+            member.leave(brief).await.unwrap();
+            sleep(seconds(900)).await;
+            let has_it = |site: &Site| !site.files_with(NAME.as_bytes()).is_empty();
+            assert!(has_it(&scene.first) && has_it(&it.standby));
+
+            let mut second = None;
+            match meanwhile {
+                "a restart" => {
+                    scene.first.crash_all();
+                    scene.first.start_all().await;
+                }
+                "a handoff" => second = Some(scene.hand_off("second").await),
+                "a dismissal" => {
+                    scene.owner.set_standby(None).await.unwrap();
+                    within(seconds(60), "it is erased", || !has_it(&scene.first)).await;
+                }
+                _ => {}
+            }
+            it.standby.start_all().await;
+            scene.owner.set_standby(Some(&it.standby.hint())).await.unwrap();
+            let source = second.as_ref().unwrap_or(&scene.first);
+            within(seconds(90), meanwhile, || !has_it(source) && !has_it(&it.standby)).await;
+            assert!(it.lag_s().await.unwrap() <= 10);
+            source.crash_all();
+            it.rescue().await;
+        });
+    }
 }
 
 #[test]
