@@ -11,6 +11,7 @@
 //! | `disk`, `space` | Measuring the disk, and keeping its reserve |
 //! | `fitness`, `slow_logs`, `yielding` | Yielding to a fellow while this replica is unfit |
 //! | `memory` | How much of it groups, copies, chains and accounts may take |
+//! | `bookings` | What commands on their way hold of either |
 //! | [`peer`], `fragment` | What servers say to each other |
 //! | [`upkeep`] | Retention, erasure, repair and comparison |
 //! | [`seed`] | Builds a replica's data offline |
@@ -20,6 +21,7 @@
 #![allow(missing_docs, reason = "a part of guildhall-server, which may change in any release")]
 
 pub mod backup;
+mod bookings;
 mod checkpoints;
 mod config;
 #[cfg(test)]
@@ -50,14 +52,15 @@ mod unfiled;
 pub mod upkeep;
 mod yielding;
 
+pub use bookings::Booking;
 pub use config::{Allow, Config};
 pub use disk::Floor;
 pub use fitness::Unfit;
 pub use guildhall_serving::*;
-pub use memory::{HeldRequest, MemoryBooking};
+pub use memory::HeldRequest;
 pub use open::OpenError;
 pub use quotas::{MemberQuotas, Retraction};
 pub use replica::Replica;
 pub use shard::Shard;
-pub use space::{Booking, COMMAND_BYTES, DiskStatus};
+pub use space::{COMMAND_BYTES, DiskStatus};
 pub use unfiled::Unfiled;

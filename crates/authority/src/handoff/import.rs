@@ -15,7 +15,7 @@ use guildhall_machine::{
 };
 use guildhall_protocol::{Positions, Problem, PublicKey};
 use guildhall_replica::peer::{Extent, Lent, PeerFrame, ReplicaRequest, call_replica};
-use guildhall_replica::{Answer, COMMAND_BYTES, Floor, MemoryBooking};
+use guildhall_replica::{Answer, Booking, COMMAND_BYTES, Floor};
 use tokio::time::timeout;
 
 use super::remainder;
@@ -57,7 +57,7 @@ pub fn lack_of_memory(local: &LocalTenure) -> Problem {
 }
 
 /// Room for `bytes` more of a copy.
-pub async fn book_memory(local: &LocalTenure, bytes: u64) -> Result<MemoryBooking<'_>, Problem> {
+pub async fn book_memory(local: &LocalTenure, bytes: u64) -> Result<Booking<'_>, Problem> {
     let booked = local.replica().memory.book(bytes).await;
     booked.map_err(|problem| if problem == Problem::Full { lack_of_memory(local) } else { problem })
 }

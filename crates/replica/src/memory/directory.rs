@@ -7,7 +7,7 @@ use guildhall_machine::Known;
 use guildhall_machine::footprint::{self, Length};
 use guildhall_protocol::Problem;
 
-use super::{Memory, MemoryBooking};
+use super::{Booking, Memory};
 use crate::Load;
 
 const LONG_CHAINS_BYTES_MAX: u64 = 128 << 20;
@@ -38,12 +38,12 @@ impl Memory {
         &self,
         filed: Option<&Known>,
         known: &Known,
-    ) -> Result<Option<MemoryBooking<'_>>, Problem> {
+    ) -> Result<Option<Booking<'_>>, Problem> {
         let (length, records) = (Length::of(known), |it: &Known| it.chain.records().len());
         if filed.is_some_and(|filed| length == Length::Short || records(filed) >= records(known)) {
             return Ok(None);
         }
-        let most = || {
+        let most = async || {
             let room = self.room_for_chains(length);
             // Three replicas let commands in at once.
             room.map(|room| room / 3).ok_or_else(|| self.refuse(Load::ChainMemory))

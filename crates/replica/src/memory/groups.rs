@@ -6,7 +6,7 @@
 use guildhall_machine::{Group, TenureId, Write, footprint};
 use guildhall_protocol::{Addressed, Content, Problem, PublicKey, Refusal, Role, Setting, Time};
 
-use super::{Memory, MemoryBooking};
+use super::{Booking, Memory};
 use crate::Load;
 use crate::space::removes;
 
@@ -89,7 +89,7 @@ impl Memory {
         &self,
         (group, time): (&Group, Time),
         writes: &[Write],
-    ) -> Result<Option<MemoryBooking<'_>>, Problem> {
+    ) -> Result<Option<Booking<'_>>, Problem> {
         let entries = writes.iter().map(|write| &write.addressed);
         let refusals = footprint::of_refusals(group.tenure.refusals.rows().len());
         let is_flooded = refusals > self.least_bytes() / REFUSALS_DIVISOR;
@@ -110,13 +110,13 @@ impl Memory {
     }
 
     /// Lets in one more home's card.
-    pub async fn book_card(&self, group: &Group) -> Result<MemoryBooking<'_>, Problem> {
+    pub async fn book_card(&self, group: &Group) -> Result<Booking<'_>, Problem> {
         // Its members have been let in as lasting growth, and must not be left without it.
         self.book_for(Claim::Group(group.id(), Growth::Passing), footprint::of_cards(1)).await
     }
 
     /// Lets in a new group.
-    pub async fn book_founding(&self) -> Result<MemoryBooking<'_>, Problem> {
+    pub async fn book_founding(&self) -> Result<Booking<'_>, Problem> {
         self.book_for(Claim::Founding, footprint::of_group(1)).await
     }
 
@@ -124,8 +124,8 @@ impl Memory {
         self.room_for(Claim::Founding).is_some()
     }
 
-    async fn book_for(&self, claim: Claim, bytes: u64) -> Result<MemoryBooking<'_>, Problem> {
-        let most = || {
+    async fn book_for(&self, claim: Claim, bytes: u64) -> Result<Booking<'_>, Problem> {
+        let most = async || {
             let room = self.room_for(claim).ok_or_else(|| self.refuse(Load::GroupMemory))?;
             Ok(room / BOOKED_DIVISOR)
         };

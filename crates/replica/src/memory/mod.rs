@@ -3,7 +3,6 @@
 //! As with the disk, room is judged before a command is proposed and never in the machine. So all
 //! replicas apply the same commands alike, whatever their memory, and so does a later start.
 
-mod bookings;
 mod directory;
 mod edges;
 mod groups;
@@ -20,10 +19,9 @@ use guildhall_protocol::Problem;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use self::bookings::Bookings;
-pub use self::bookings::MemoryBooking;
 use self::edges::Edges;
 use self::groups::Claim;
+use crate::bookings::{Booking, Bookings};
 use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
 use crate::shard_state::ShardState;
 use crate::{Admission, Load};
@@ -121,9 +119,9 @@ impl Memory {
     }
 
     /// Lets in a command that adds at most `bytes` to a copy. A refusal does not depend on their number.
-    pub async fn book(&self, bytes: u64) -> Result<MemoryBooking<'_>, Problem> {
+    pub async fn book(&self, bytes: u64) -> Result<Booking<'_>, Problem> {
         // Three replicas let commands in at once.
-        self.copies.book(bytes, || Ok(self.room().ok_or(Problem::Full)? / 3)).await
+        self.copies.book(bytes, async || Ok(self.room().ok_or(Problem::Full)? / 3)).await
     }
 
     /// Counts a request that carries a part of `copy`, unless too many bytes of those are here.

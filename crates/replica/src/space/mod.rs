@@ -13,16 +13,14 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use guildhall_flow::CALL_LIMIT;
 use guildhall_host::Host;
 pub(crate) use guildhall_machine::removes;
 use guildhall_machine::{Group, Write};
 use guildhall_protocol::{GroupId, Problem, PublicKey, Role};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
-use tokio::time::timeout;
 
+use crate::bookings::{Booking, Bookings};
 use crate::content_bytes;
 use crate::disk::{Floor, Peer, Reading, Volumes};
 use crate::shard::Shard;
@@ -52,7 +50,7 @@ pub struct Space {
     admission: Admission,
     state: Mutex<State>,
     measured: tokio::sync::watch::Sender<()>,
-    landed: Notify,
+    additions: Bookings,
     refusals: AtomicU64,
 }
 
@@ -61,25 +59,10 @@ struct State {
     /// Each reading is kept with the bytes that this replica had applied by then.
     own: (Reading, u64),
     peers: Vec<(Peer, u64)>,
-    /// Additions that were let in here and are not applied yet.
-    in_flight_bytes: i64,
     /// What each author has put in the reserve through this replica, since the server filled.
     spent: HashMap<(GroupId, PublicKey), i64>,
     shares: HashMap<GroupId, shares::Share>,
     was_full: bool,
-}
-
-/// Room for an addition, held until its command has been applied.
-pub struct Booking<'a> {
-    space: &'a Space,
-    bytes: i64,
-}
-
-impl Drop for Booking<'_> {
-    fn drop(&mut self) {
-        self.space.state.lock().in_flight_bytes -= self.bytes;
-        self.space.landed.notify_waiters();
-    }
 }
 
 impl Space {
@@ -93,8 +76,8 @@ impl Space {
         let (own, peers) =
             (watch::measure(&volumes, &shards)?, vec![Default::default(); config.peers().count()]);
         let state = Mutex::new(State { own, peers, ..State::default() });
-        let (measured, landed, refusals) = Default::default();
-        Ok(Self { volumes, host, config, shards, admission, state, measured, landed, refusals })
+        let (measured, additions, refusals) = Default::default();
+        Ok(Self { volumes, host, config, shards, admission, state, measured, additions, refusals })
     }
 
     fn applied_bytes(&self) -> u64 {
@@ -172,36 +155,24 @@ impl Space {
         kept: Option<i64>,
         bytes: usize,
     ) -> Result<Booking<'_>, Problem> {
-        let turn = async {
-            loop {
-                let (landed, (room, reserve)) =
-                    (self.landed.notified(), self.room_leaving(floor, kept));
-                // A copy can fill the logs' volume faster than checkpoints move it to the sealed one.
-                if room < 0
-                    && matches!(floor, Floor::Copies)
-                    && self.room_for_history(Floor::Copies).0 >= 0
-                {
-                    let _ = self.measured.subscribe().changed().await;
-                    continue;
-                } else if room < 0 {
-                    if kept.is_some() && self.has_room(floor) {
-                        self.admission.note_refusal(Load::GroupDisk);
-                    }
-                    return Err(self.refuse());
+        let most = async || loop {
+            let (room, reserve) = self.room_leaving(floor, kept);
+            if room >= 0 {
+                // Three replicas let commands in at once, and each is written twice.
+                return Ok((room / 6 + reserve / 64) as u64 + bytes as u64);
+            } else if !matches!(floor, Floor::Copies) || self.room_for_history(floor).0 < 0 {
+                if kept.is_some() && self.has_room(floor) {
+                    self.admission.note_refusal(Load::GroupDisk);
                 }
-                {
-                    // Three replicas let commands in at once, and each is written twice.
-                    let in_flight = &mut self.state.lock().in_flight_bytes;
-                    if *in_flight <= room / 6 + reserve / 64 {
-                        *in_flight += bytes as i64;
-                        return Ok(Booking { space: self, bytes: bytes as i64 });
-                    }
-                }
-                landed.await;
+                return Err(Problem::Full);
             }
+            // A copy can fill the logs' volume faster than checkpoints move it to the sealed one.
+            let _ = self.measured.subscribe().changed().await;
         };
-        let late = |_| Err(if self.has_room(floor) { Problem::Unavailable } else { self.refuse() });
-        timeout(CALL_LIMIT, turn).await.unwrap_or_else(late)
+        self.additions.book(bytes as u64, most).await.map_err(|problem| match problem {
+            Problem::Unavailable if self.has_room(floor) => problem,
+            _ => self.refuse(),
+        })
     }
 
     /// Lets in a request's entries, whose signatures hold. The answer depends on their content and
@@ -219,7 +190,7 @@ impl Space {
         } else if !only_removes {
             let kept = self.kept_by(group.id().group).max(shares::kept_for_state(group, writes));
             let booking = self.book_leaving(Floor::Additions, kept, bytes()).await?;
-            self.add_to_share(group.id().group, booking.bytes);
+            self.add_to_share(group.id().group, bytes() as i64);
             return Ok(Some(booking));
         } else if !self.is_full_for(group.id().group) {
             return self.book(Floor::Additions, bytes()).await.map(Some);
