@@ -386,6 +386,16 @@ export const DOCTORS: Record<RuleName, Doctor> = {
     const call = some(only(facts, "keyed").findLast(({ number }) => number > 0));
     call.standing = call.standing.replace("Moderator", "Member");
   },
+  standbysCatchUpAndTakeOver(facts) {
+    some(only(facts, "trial").at(-1)).outcome = "it stays behind";
+  },
+  standbysKeepEveryLivingCircle(facts) {
+    some(only(facts, "reread").find(({ messages }) => messages)).messages = null;
+  },
+  emptiedCirclesAreErased(facts) {
+    const { setting, messages } = some(only(facts, "circle").find(({ fate }) => fate === "emptied"));
+    some(only(facts, "search").find((it) => it.setting === setting)).marks.push(...messages);
+  },
   noLiesOrCrashes(facts) {
     facts.push({ kind: "trouble", what: "planted" });
   },

@@ -62,7 +62,7 @@ async function exercise(root: string, record: string, seed: string, seconds: num
 }
 
 const OF_APPS = ["apps", "restored-apps", "rescued-apps"];
-const PARTS = ["faults", "stories", "siege", "switch", "copies", "losses", "rescues", ...OF_APPS];
+const PARTS = ["faults", "stories", "siege", "switch", "copies", "losses", "rescues", "standbys", ...OF_APPS];
 const TAKE_CUTS = ["faults", "losses", "rescues", ...OF_APPS];
 
 const { values, positionals } = parseArgs({
@@ -99,6 +99,7 @@ const PLANS: Record<string, (root: string, record: string) => Promise<void>> = {
   losses: (root, record) => start("losses.ts", { root, record, seed, seconds, fronts }).ended,
   copies: (root, record) => start("copies.ts", { root, record, seed, seconds, fronts }).ended,
   rescues: (root, record) => start("losses.ts", { root, record, seed, seconds, fronts, byRescue: true }).ended,
+  standbys: (root, record) => start("standbys.ts", { root, record }).ended,
   upgrade: (root, record) => upgrade(root, recorder(record), new Dice(seed), older ?? ""),
 };
 for (const part of OF_APPS)

@@ -104,6 +104,7 @@ interface EdgeKinds {
       | "kept"
       | "switch"
       | "copies"
+      | "standbys"
       | "rebuilt"
       | "rival"
       | "restore"
@@ -187,7 +188,23 @@ interface AppKinds {
   misuse: Asked & { number: number; act: string; ids: string[]; refusal: string | null };
 }
 
-interface Kinds extends AppKinds, LossKinds, LargeKinds, EdgeKinds, DishonestKinds {
+/** A `setting` names one group, by what befalls it and its standby. */
+interface StandbyKinds {
+  /** The marks of its saved `messages`, and of its name and topic. */
+  circle: {
+    setting: string;
+    stream: string;
+    fate: "live" | "dormant" | "emptied";
+    messages: string[];
+    texts: string[];
+  };
+  /** One replica's disk, once all erasure is due. `isAway` is of the standby. */
+  search: { setting: string; server: string; isAway: boolean; marks: string[] };
+  /** What the circle's last member read at the former standby. Null is a refusal. */
+  reread: { stream: string; messages: string[] | null };
+}
+
+interface Kinds extends AppKinds, StandbyKinds, LossKinds, LargeKinds, EdgeKinds, DishonestKinds {
   /** With neither receipt nor refusal, the outcome is unknown. */
   write: Asked & { stream: string; salt: string | null; deed: Deed; receipt?: Place; refusal?: string };
   snapshot: Asked & { group: string; streams: StreamValues[] };

@@ -21,6 +21,7 @@ import { LARGE_RULES } from "./rules-large.js";
 import { LIGHT_RULES } from "./rules-light.js";
 import { LOSS_RULES } from "./rules-losses.js";
 import { OPENING_RULES, TAIL_RULES } from "./rules-sessions.js";
+import { STANDBY_RULES } from "./rules-standbys.js";
 import { TEXT_RULES } from "./rules-texts.js";
 
 /** Each stream's values in each snapshot and page. */
@@ -412,6 +413,7 @@ export const RULES = {
   ...LIGHT_RULES,
   ...LOSS_RULES,
   ...APP_RULES,
+  ...STANDBY_RULES,
   ...UPGRADE_RULES,
 };
 export type RuleName = keyof typeof RULES;
@@ -452,6 +454,7 @@ export const RULES_OF: Record<string, RuleName[]> = {
   apps: OF_APPS,
   "restored-apps": [...OF_APPS, "heldGroupsGiveNoReceipt"],
   "rescued-apps": [...OF_APPS, "heldGroupsGiveNoReceipt"],
+  standbys: [...names(STANDBY_RULES), "noLiesOrCrashes"],
   upgrade: [...names(UPGRADE_RULES), "noLiesOrCrashes"],
 };
 

@@ -29,3 +29,12 @@ It has 8 MiB of memory. With the 2 MiB that first showed the bug, three circles 
 
 **What no limit can hide.** Finite room runs out sooner if more is stored, so `Full` still shows the server's total to within about 200 circles at 512 MiB, and 3,000 at 8 GiB.
 By reading, the limits on a handoff's copy and on the disk are not blurred in this way.
+
+## An attempt to refute the limit
+
+By a model that did not write the argument. **The argument stands. The claim that `status` fails meanwhile was false.**
+
+Newcomers' circles stop at a quarter of the memory, and that `Full` counts hidden circles as the later ones do. `status` rightly passes then, since the group still takes joins and messages.
+On real processes that were told of 128 MiB, with default quotas, fresh keys made 3,240 circles beside none and 2,600 beside 600. Both times `status` exited 0, and only counted two refusals.
+
+A pool that counted only the asker's own circles would bound nothing, and a pool for each invite would still count the circles of others who came by it. So this leak closes no better than the first.

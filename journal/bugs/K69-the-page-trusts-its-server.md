@@ -42,3 +42,15 @@ Both were expected failures in which the home changed the script. In `web/test/t
 
 - "a home cannot take its user's key"
 - "a home cannot show a message that nobody wrote as checked"
+
+## An attempt to refute the limit
+
+By a model that did not write the argument, on paper. **It stands.** Each further way that was weighed moves the trust, and none removes it.
+
+| Way | Why it closes nothing |
+|---|---|
+| An extension or an installed bundle that pins the code's hash | That is code from another source, as a page that is hosted apart is. |
+| A passkey that signs each entry | It keeps the key, but shows the user only the origin, and not what they sign. |
+| A signing key that the phrase can [replace](../../docs/keys.md) | It ends a theft afterwards, and only if the phrase was never made or typed in that page. |
+
+None keeps hostile code from drawing a false message with its ticks. The limit's test shows only the theft of the key.

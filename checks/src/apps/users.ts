@@ -34,7 +34,10 @@ type Traits = Pick<Settings, "home" | "follows" | "counts">;
 type Items = Fact<"outbox">["items"];
 
 /** A new user with a phrase, who is in every stream. */
-export async function admit({ founder, link, circles }: Scene, home: string | undefined) {
+export async function admit(
+  { founder, link, circles }: Pick<Scene, "founder" | "link" | "circles">,
+  home: string | undefined,
+) {
   const key = Keyring.generate();
   const client = new Client({ key, transport: new PinnedTransport(), ...(home ? { home: parseHint(home) } : {}) });
   const handle = key.public.slice(0, 12);
