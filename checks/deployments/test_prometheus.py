@@ -15,9 +15,10 @@ class Prometheus(Stage):
     def setUp(self) -> None:
         super().setUp()
         self.ember, self.hearth = Server(self, "ember", 7400), Server(self, "hearth", 7500)
-        self.data = self.ember.directory / "data"
-        self.data.mkdir(exist_ok=True)
-        self.mount("-t", "tmpfs", "-o", "size=256M", "none", self.data)
+        self.volumes = [self.ember.directory / f"data/replica-{n}" for n in range(3)]
+        for volume in self.volumes:
+            volume.mkdir(parents=True)
+            self.mount("-t", "tmpfs", "-o", "size=96M", "none", volume)
         self.ember.start()
         self.hearth.start()
         self.ember.config.write_text(self.ember.config.read_text() + FRONT)
@@ -66,12 +67,16 @@ class Prometheus(Stage):
                 time.sleep(1)
         # These go by rates over minutes and hours, which a short run on a busy machine lacks.
         others = 'alertname!~"Guildhall(DiskFilling|SlowRequests)"'
-        self.assertEqual(self.query(f'max_over_time(ALERTS{{alertstate="firing", {others}}}[5m])'), [])
+        self.assertEqual(
+            self.query(f'max_over_time(ALERTS{{alertstate="firing", {others}}}[5m])'), []
+        )
 
     def test_a_full_disk_and_a_bad_config(self) -> None:
-        attempt("sh", "-c", 'cat /dev/zero >"$0"', self.data / "filler")
+        for volume in self.volumes:
+            attempt("sh", "-c", 'cat /dev/zero >"$0"', volume / "filler")
         self.until("DiskFull", EMBER)
-        (self.data / "filler").unlink()
+        for volume in self.volumes:
+            (volume / "filler").unlink()
         self.until("DiskFull", set())
         self.hearth.edit("[allow]", "[alow]")
         self.until("NotReloaded", HEARTH)
@@ -88,7 +93,7 @@ class Prometheus(Stage):
         ember.stop(0)
         self.until("NotServing", {7430})
         self.until("ServerUnreached", HEARTH)
-        run("find", self.data, "-mindepth", 1, "-delete")
+        run("find", *self.volumes, "-mindepth", 1, "-delete")
         run(PROGRAM, "restore", backup, "--config", ember.config, "--replica", 0)
         ember.start()
         self.until("GroupsHeld", EMBER)
@@ -98,8 +103,21 @@ class Prometheus(Stage):
 
     def test_a_group_that_has_used_its_share(self) -> None:
         run(*self.user("eve"), "group", "create", "Other", "--server", self.ember.hint)
-        run(PROGRAM, "admin", "account", "exempt", run(*self.ada, "key", "show"), "--config", self.ember.config)
-        self.assertTrue(any(attempt(*self.ada, "send", "G", secrets.token_hex(30_000)).returncode for _ in range(2000)))
+        run(
+            PROGRAM,
+            "admin",
+            "account",
+            "exempt",
+            run(*self.ada, "key", "show"),
+            "--config",
+            self.ember.config,
+        )
+        self.assertTrue(
+            any(
+                attempt(*self.ada, "send", "G", secrets.token_hex(30_000)).returncode
+                for _ in range(2000)
+            )
+        )
         self.until("GroupFull", EMBER)
 
     def test_clocks_that_leap(self) -> None:

@@ -13,6 +13,8 @@ export const LANGUAGES = ["Rust", "TypeScript"] as const;
 
 export class Device {
   readonly name: string;
+  /** How often it has been told to drop what it was shown. */
+  drops = 0;
   private child: ChildProcessWithoutNullStreams | null = null;
   private readonly waiting: ((value: unknown) => void)[] = [];
 
@@ -64,6 +66,7 @@ export class Device {
   }
 
   private hear(line: Line): void {
+    if (line.kind === "dropped") this.drops++;
     if (line.kind === "answer") this.waiting.shift()?.(line.value);
     else if (line.kind !== "error") this.note({ ...line, reader: this.name });
     else {

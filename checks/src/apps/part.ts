@@ -19,6 +19,7 @@ import { type Actor, counter, reader, type Scene, senders } from "./users.js";
 
 /** Devices share a marker within 30 s, and a count follows within about 4. */
 const SETTLE_MS = 34_000;
+const ENTRY_LIFE_MS = 120_000;
 
 const { root, record, seed, seconds, fronts, part } = JSON.parse(process.argv[2] ?? "");
 const [note, dice] = [recorder(record), new Dice(seed)];
@@ -47,12 +48,14 @@ async function chat(stream: string): Promise<void> {
   const [result] = await owner.submit([await owner.group.sign(stream, message(4000))]);
   if (typeof result === "object") heads.set(stream, Number(result.position));
 }
+const pastEveryDeadline = () => sleep(Math.max(0, Math.min(ENTRY_LIFE_MS + 5000, until - now())));
 const cast = [
   ...LANGUAGES.flatMap((language) => [
     senders(scene, language, "sender, direct", [{}]),
     senders(scene, language, "sender at a home", [{ home: hearth.hint }]),
     senders(scene, language, "sender at the authority", [{ home: ember.hint, follows: "Messages" }]),
     senders(scene, language, "pair of senders", [{ home: hearth.hint }, { home: hearth.hint, follows: "Full" }]),
+    senders(scene, language, "pair of sleepers", [{}, {}], pastEveryDeadline),
     reader(scene, language, "reader", { home: hearth.hint, follows: "Full" }),
     reader(scene, language, "light reader", { home: nook.hint, follows: "Messages" }),
     reader(scene, language, "light reader, direct", { follows: "Messages" }),

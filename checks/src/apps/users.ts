@@ -31,7 +31,10 @@ export interface Actor {
 
 type Language = (typeof LANGUAGES)[number];
 type Traits = Pick<Settings, "home" | "follows" | "counts">;
+type Absence = (dice: Dice) => Promise<unknown>;
 type Items = Fact<"outbox">["items"];
+
+const upTo = (mostMs: number) => (dice: Dice) => dice.pause(mostMs);
 
 /** A new user with a phrase, who is in every stream. */
 export async function admit(
@@ -59,19 +62,19 @@ async function install(scene: Scene, key: Keyring, language: Language, name: str
   return device;
 }
 
-function mishaps({ note }: Scene, devices: readonly Device[], dice: Dice, longestMs: number) {
+function mishaps({ note }: Scene, devices: readonly Device[], dice: Dice, absence: Absence) {
   return {
     async kill(device = dice.pick(devices)) {
       const start = now();
       await device.kill();
-      await dice.pause(longestMs);
+      await absence(dice);
       device.start();
       note({ kind: "fault", what: "kill of an app", start, end: now() });
     },
     async pause(device = dice.pick(devices)) {
       const start = now();
       device.signal("SIGSTOP");
-      await dice.pause(longestMs);
+      await absence(dice);
       device.signal("SIGCONT");
       note({ kind: "fault", what: "pause of an app", start, end: now() });
     },
@@ -79,7 +82,13 @@ function mishaps({ note }: Scene, devices: readonly Device[], dice: Dice, longes
 }
 
 /** Processes that share one store, and add to its outbox. One with no session first meets a loss with a write. */
-export async function senders(scene: Scene, language: Language, name: string, processes: Traits[]): Promise<Actor[]> {
+export async function senders(
+  scene: Scene,
+  language: Language,
+  name: string,
+  processes: Traits[],
+  absence: Absence = upTo(4000),
+): Promise<Actor[]> {
   const { key } = await admit(scene, processes[0]?.home);
   const devices: Device[] = [];
   for (const traits of processes) devices.push(await install(scene, key, language, name, traits));
@@ -94,7 +103,7 @@ export async function senders(scene: Scene, language: Language, name: string, pr
     return {
       pauseMs: 300 * devices.length,
       habits(dice) {
-        const { kill, pause } = mishaps(scene, [device], dice, 4000);
+        const { kill, pause } = mishaps(scene, [device], dice, absence);
         return [
           [40, () => add(dice.pick(scene.streams))],
           [2, () => add(dice.pick(scene.streams), () => dice.pause(30).then(() => kill()))],
@@ -123,13 +132,13 @@ export async function reader(scene: Scene, language: Language, name: string, tra
   return {
     pauseMs: 8000,
     habits(dice) {
-      const { kill, pause } = mishaps(scene, [device], dice, 14_000);
-      /** As an app that saves only every few seconds. */
+      const { kill, pause } = mishaps(scene, [device], dice, upTo(14_000));
+      /** As an app that saves only every few seconds, and with each drop. */
       const killUnsaved = async () => {
-        const saved = readFileSync(join(scene.root, device.name));
+        const [saved, { drops }] = [readFileSync(join(scene.root, device.name)), device];
         await dice.pause(3000);
         await device.kill();
-        writeFileSync(join(scene.root, device.name), saved);
+        if (device.drops === drops) writeFileSync(join(scene.root, device.name), saved);
         await kill();
       };
       return [
@@ -153,7 +162,7 @@ export async function counter(scene: Scene, name: string, home: string, heads: M
   return {
     pauseMs: 5000,
     habits(dice) {
-      const { kill, pause } = mishaps(scene, devices, dice, 6000);
+      const { kill, pause } = mishaps(scene, devices, dice, upTo(6000));
       const markNear = (stream: string) => mark(dice.pick(devices), stream, (heads.get(stream) ?? 0) - dice.below(200));
       return [
         [4, () => markNear(dice.pick(scene.streams))],
