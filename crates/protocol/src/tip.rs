@@ -201,7 +201,6 @@ impl Tip {
         (shown, entry): (Option<&Entry>, Hash),
         changes: &[RootChange],
     ) -> Header {
-        let Facts { class, time, author } = facts;
         if !changes.is_empty() {
             self.roots = self.roots.with(changes);
             self.state = self.roots.digest();
@@ -209,9 +208,17 @@ impl Tip {
         self.messages = Counts(self.messages).after(shown).0;
         // Unlike a seal, a loss slot is itself of the next tenure. Else it would take a lost position.
         self.tenure = shown.and_then(|it| it.content.begins()).unwrap_or(self.tenure);
+        let header = self.next_header(facts, entry, self.tree.root());
+        (self.previous, self.tenure, self.time) = (header.id(), header.next_tenure(), header.time);
+        self.tree.push(self.previous);
+        header
+    }
+
+    /// The header of a next commit that changes neither roots nor counts. `tree` is the root before it.
+    pub fn next_header(&self, facts: Facts, entry: Hash, tree: Hash) -> Header {
         let Self { stream, previous, tenure, messages, state, .. } = *self;
-        let (position, tree) = (self.size(), self.tree.root());
-        let header = Header {
+        let (Facts { class, time, author }, position) = (facts, self.size());
+        Header {
             stream,
             position,
             previous,
@@ -223,10 +230,7 @@ impl Tip {
             state,
             author,
             entry,
-        };
-        (self.previous, self.tenure, self.time) = (header.id(), header.next_tenure(), time);
-        self.tree.push(self.previous);
-        header
+        }
     }
 
     /// The group.

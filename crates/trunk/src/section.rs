@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use guildhall_protocol::{
-    Card, ChainPart, Class, CommitId, Entry, GroupId, Hash, Header, Opening, Positions, PublicKey,
-    RootChange, Roots, Signature, Signed, Slots, StreamId, Tagged, Time, Tip,
+    Card, ChainPart, Class, CommitId, Entry, Facts, GroupId, Hash, Header, Opening, Positions,
+    PublicKey, RootChange, Roots, Signature, Signed, Slots, StreamId, Tagged, Time, Tip,
 };
 use serde::{Deserialize, Serialize};
 
@@ -129,25 +129,9 @@ impl Skipped {
     pub fn last(&self, tip: &Tip, tree: Hash) -> (Header, Roots) {
         let Self { position, tenure, time, class, author, entry, .. } = *self;
         let previous = self.ids().next_back().map_or(tip.previous(), |id| CommitId(id.0));
-        let (stream, messages, roots) =
-            (tip.stream(), tip.counts().0, tip.roots().with(&self.changes));
-        let state = roots.digest();
-        (
-            Header {
-                stream,
-                position,
-                previous,
-                tree,
-                tenure,
-                time,
-                class,
-                messages,
-                state,
-                author,
-                entry,
-            },
-            roots,
-        )
+        let roots = tip.roots().with(&self.changes);
+        let next = tip.next_header(Facts { class, time, author }, entry, tree);
+        (Header { position, previous, tenure, state: roots.digest(), ..next }, roots)
     }
 
     pub(crate) fn size_bytes(&self) -> usize {
