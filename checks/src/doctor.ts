@@ -343,7 +343,7 @@ export const DOCTORS: Record<RuleName, Doctor> = {
     some(only(facts, "history")[0]).slots.push({ ...liveMessage(facts), position: 2 ** 50 });
   },
   readersEndWithTheHistory(facts) {
-    drop(facts, [some(only(facts, "dropped").find(({ first, last }) => first < last))]);
+    drop(facts, only(facts, "dropped"));
   },
   outboxesLandEachItemOnce(facts) {
     const { slots } = some(only(facts, "history")[0]);

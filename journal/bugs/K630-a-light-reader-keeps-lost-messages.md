@@ -1,6 +1,10 @@
 # K630: a light reader that crashed keeps lost messages
 
-**Open.** Found by the rule `appsEndWithTheHistory` in `checks/`, on real processes, in both libraries.
+**Closed.** A cursor is only the least that an app has seen. So `Lost` now names each whole hole beyond the cursor, from the first lost position to the loss slot, whatever was delivered (`Numbering::lost_since`, with vectors).
+That also covers what `Newest` has shown, and a circle whose cursor was never saved. Delivering the loss slot to light readers would have needed a change of skips, and a second rule in every app.
+The price is a `Lost` after a rescue that lost nothing. Both clients' tests of a backup that is restored twice have such a reader.
+
+Found by the rule `appsEndWithTheHistory` in `checks/`, on real processes, in both libraries.
 
 1. A session of messages delivers position 6. The app stores it, and is killed before it saves the group's state.
 2. A declared loss takes position 6.

@@ -47,7 +47,7 @@ test("a session follows its group to the standby that rescues it", { timeout: 12
   while ((await cluster.owner("standby", "show", "Rescued")).lag_s === null) signal.throwIfAborted();
   await cluster.owner("rescue", "Rescued");
   const slot = ONE + before + 2n;
-  assert.deepEqual(await readTo(session, slot), { delivered: [slot], lost: [] });
+  assert.deepEqual(await readTo(session, slot), { delivered: [slot], lost: [[before + 2n, slot]] });
   assert.equal((await group.sendText(group.id, "after")).position, slot + 1n);
 });
 
@@ -59,6 +59,7 @@ test("one backup is restored twice, and each device is told what it lost", { tim
   const [writer, reader] = [await direct.join(link, { signal }), await housed.join(link, { signal })];
   const say = async (text: string) => (await writer.group.sendText(writer.group.id, text)).position;
   const restore = await cluster.backUpEmber();
+  const unsaved = writer.group.save();
   const said = await say("after the backup");
   await Promise.all([readTo(writer.session, said), readTo(reader.session, said)]);
   const asleep = writer.group.save();
@@ -66,9 +67,13 @@ test("one backup is restored twice, and each device is told what it lost", { tim
   await restore();
   const first = await say("after the first loss");
   assert.equal(first, ONE + said + 1n);
-  const told = { delivered: [first - 1n, first], lost: [[said, said + 1n]] };
+  const told = { delivered: [first - 1n, first], lost: [[said, first - 1n]] };
   for (const { session } of [writer, reader]) assert.deepEqual(await readTo(session, first), told);
   assert.deepEqual([lostOf(writer.group), lostOf(reader.group)], [[said], []]);
+  // A reader of messages skips the loss slot, and this one crashed before it saved.
+  const crashed = await direct.restore(unsaved).resume({ signal, mode: "Messages" });
+  assert.deepEqual((await readTo(crashed, first)).lost, told.lost);
+  crashed.close();
 
   await restore();
   await writer.group.snapshot();
@@ -78,11 +83,11 @@ test("one backup is restored twice, and each device is told what it lost", { tim
   const slot = 2n * ONE + said;
   assert.deepEqual([repeated, lostOf(writer.group)], [[slot + 1n, slot + 2n], []]);
   const delivered = [slot, slot + 1n, slot + 2n];
-  assert.deepEqual(await readTo(reader.session, slot + 2n), { delivered, lost: [[said, first + 1n]] });
+  assert.deepEqual(await readTo(reader.session, slot + 2n), { delivered, lost: [[said, slot]] });
 
   // A device that slept through both finds that its commit has been repeated.
   const woken = direct.restore(asleep);
-  assert.deepEqual(await readTo(await woken.resume({ signal }), slot + 2n), { delivered, lost: told.lost });
+  assert.deepEqual(await readTo(await woken.resume({ signal }), slot + 2n), { delivered, lost: [[said, slot]] });
   assert.equal((await woken.repeat(woken.lost()[0] ?? assert.fail()))?.position, slot + 1n);
   const texts = (await cluster.lines("owner", "history", "Twice")).flatMap(({ text }) => text ?? []);
   assert.deepEqual(texts, ["after the backup", "after the first loss"]);

@@ -185,6 +185,7 @@ test("positions", () => {
       positions: expected.positions.map((_: unknown, index: number) => ours.position(BigInt(index))),
       bounds: expected.bounds.map(bound),
       survivors: ours.survivors({ start: 2n, end: 2n ** 40n + 7n }),
+      lost: expected.lost.map(([next, end]: Json) => [next, end, ours.lostSince(BigInt(next), BigInt(end))]),
       partings: all.map((other) => ours.parting(other)),
     };
     assert.deepEqual(shown(found), expected);

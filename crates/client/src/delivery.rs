@@ -77,7 +77,7 @@ impl Delivery {
     }
 
     /// For each stream that is read, the position after the last that was delivered.
-    pub fn ends(&self) -> Vec<(StreamId, u64)> {
+    pub fn ends(&self) -> BTreeMap<StreamId, u64> {
         let read = self.cursors.iter().filter(|(stream, _)| self.reads(*stream));
         read.map(|(stream, cursor)| (stream, cursor.messages)).collect()
     }

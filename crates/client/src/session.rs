@@ -1,7 +1,7 @@
 //! A member's view of a group over time, whatever happens to the connection under it.
 
 use std::cell::LazyCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::RemoteHandle;
@@ -239,28 +239,35 @@ impl Session {
         self.breaks != self.group.knowledge().breaks
     }
 
-    /// Goes before a new snapshot's events. Tells what it shows to be lost of all that was delivered,
-    /// and `with_own`, each stream that has lost a commit of the user's.
-    fn tell_lost(&mut self, with_own: bool) {
+    /// Goes before a new snapshot's events. Tells what it shows to be lost of all that may have been
+    /// delivered, and each stream that has lost a commit of the user's. Unless the snapshot `is_first`
+    /// since a loss, only a cursor that is set back has anything to be told.
+    fn tell_lost(&mut self, is_first: bool) {
         let Some(chain) = self.group.chain() else { return };
-        let delivered = self.delivery.ends();
-        let base = chain.current().position(0);
-        let is_plain = |(_, end): &(StreamId, u64)| index_of(*end) == *end;
-        let own = if with_own { self.group.lost() } else { Vec::new() };
-        let mut lost = BTreeMap::from_iter(own.iter().map(|it| (it.addressed.stream, 0..0)));
-        if base > 0 || self.breaks > 0 || !delivered.iter().all(is_plain) {
+        let ends = self.delivery.ends();
+        let own = if is_first { self.group.lost() } else { Vec::new() };
+        let mut untold = BTreeSet::from_iter(own.iter().map(|it| it.addressed.stream));
+        let is_plain = |end: &u64| index_of(*end) == *end;
+        if chain.current().loss > 0 || self.breaks > 0 || !ends.values().all(is_plain) {
             // A snapshot from before the latest loss would move a cursor that it has set back.
             if !self.has_crossed_loss() {
                 self.follow_rewinds();
             }
-            for (&(stream, end), (_, next)) in delivered.iter().zip(self.delivery.ends()) {
-                let numbering = self.snapshot.stream(stream).map(VerifiedStream::numbering);
-                let start = numbering.map_or(end, |it| it.kept_before(next));
-                lost.extend((index_of(start) != index_of(end)).then_some((stream, start..end)));
+            for shown in self.snapshot.streams() {
+                let stream = shown.id();
+                let end = ends.get(&stream).copied().unwrap_or(0);
+                let next = self.delivery.cursor(stream).map_or(0, |it| it.messages);
+                let is_read = self.delivery.is_resumed() && self.delivery.reads(stream);
+                if is_read && (is_first || next < end) {
+                    for positions in shown.numbering().lost_since(next, end) {
+                        untold.remove(&stream);
+                        self.delivery.tell(Event::Lost { stream, positions });
+                    }
+                }
             }
         }
-        for (stream, positions) in lost {
-            self.delivery.tell(Event::Lost { stream, positions });
+        for stream in untold {
+            self.delivery.tell(Event::Lost { stream, positions: 0..0 });
         }
     }
 

@@ -107,6 +107,18 @@ impl Numbering {
         self.survivors(0..position).last().map_or(0, |run| run.end)
     }
 
+    /// What a reader must drop whose cursor was at `end`, and is now at `next`. They may have been
+    /// shown more than any cursor says, since they can crash before they save it.
+    pub fn lost_since(&self, next: u64, end: u64) -> Vec<Positions> {
+        let holes = self.losses.iter().map(|lost| *lost..self.position(index_of(*lost)));
+        if next == end && base_of(end) <= self.base {
+            return holes.filter(|hole| hole.end > next).collect();
+        }
+        // They have read on another branch, and all from here on comes again.
+        let all = self.kept_before(next)..holes.map(|it| it.end).fold(end | INDEX_MAX, u64::max);
+        vec![all]
+    }
+
     /// The first index to which `other` gives another position, if they differ.
     pub fn parting(&self, other: &Self) -> Option<u64> {
         let losses = self.losses.iter().chain(&other.losses).copied().map(index_of);

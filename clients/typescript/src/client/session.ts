@@ -266,20 +266,27 @@ export class Follower {
     return this.parts.requester.losses.numbering(stream).renumbered(this.nextOf(cursor)) < start;
   }
 
-  /** What `snapshot` shows to be lost of all that was delivered, and each stream that has newly lost a commit of the user's. */
+  /** What `snapshot` shows to be lost of all that may have been delivered, and each stream that has newly lost a commit of the user's. */
   private *tellLost(snapshot: Snapshot, chain: Chain, breaks: number): Generator<Event> {
-    const own = breaks === this.breaks ? [] : this.parts.requester.losses.lost(chain);
-    const lost = new Map(own.map(({ addressed }) => [addressed.stream, { start: 0n, end: 0n }]));
+    const isFirst = breaks !== this.breaks;
+    const own = isFirst ? this.parts.requester.losses.lost(chain) : [];
+    const untold = new Set(own.map(({ addressed }) => addressed.stream));
     // A branch that wins may have fewer tenures.
-    if (breaks !== this.breaks) this.announcedTenure = Math.min(this.announcedTenure ?? 0, chain.current.number);
-    for (const { state, numbering } of breaks > 0 || chain.current.loss > 0 ? snapshot.streams : []) {
-      const [{ stream }, end = 0n] = [state.head, this.delivered.get(state.head.stream)];
-      const start = numbering.keptBefore(smaller(end, this.cursors.get(stream)?.messages ?? end));
-      if (indexOf(start) !== indexOf(end)) lost.set(stream, { start, end });
-      this.delivered.set(stream, start);
-    }
+    if (isFirst) this.announcedTenure = Math.min(this.announcedTenure ?? 0, chain.current.number);
     this.breaks = breaks;
-    for (const [stream, range] of lost) yield { kind: "Lost", stream, ...range };
+    const hasLoss = breaks > 0 || chain.current.loss > 0 || [...this.delivered.values()].some((it) => it > indexOf(it));
+    for (const { state, numbering } of hasLoss && this.cursors.isResumed ? snapshot.streams : []) {
+      const { stream } = state.head;
+      const cursor = this.cursors.get(stream)?.messages;
+      const end = this.delivered.get(stream) ?? cursor ?? 0n;
+      const next = smaller(end, cursor ?? end);
+      this.delivered.set(stream, numbering.renumbered(next));
+      for (const range of isFirst || next < end ? numbering.lostSince(next, end) : []) {
+        untold.delete(stream);
+        yield { kind: "Lost", stream, ...range };
+      }
+    }
+    for (const stream of untold) yield { kind: "Lost", stream, start: 0n, end: 0n };
   }
 
   private async *handOver(events: AsyncIterable<Pending>): AsyncGenerator<Event, void> {

@@ -80,6 +80,18 @@ export class Numbering {
     return this.survivors({ start: 0n, end: position }).at(-1)?.end ?? 0n;
   }
 
+  /**
+   * What a reader must drop whose cursor was at `end`, and is now at `next`. They may have been shown more than any
+   * cursor says, since they can crash before they save it.
+   */
+  lostSince(next: bigint, end: bigint): Range[] {
+    const holes = this.losses.map((start) => ({ start, end: this.position(indexOf(start)) }));
+    if (next === end && baseOf(end) <= this.base) return holes.filter((hole) => hole.end > next);
+    // They have read on another branch, and all from here on comes again.
+    const [slot, last] = [holes.at(-1)?.end ?? 0n, end | INDEX_MAX];
+    return [{ start: this.keptBefore(next), end: slot > last ? slot : last }];
+  }
+
   /** The first index to which `other` gives another position, if they differ. */
   parting(other: Numbering): bigint | null {
     const indexes = [0n, ...this.losses, ...other.losses].map(indexOf).sort((one, next) => Number(one - next));

@@ -173,8 +173,8 @@ impl Screen {
             Event::Lost { stream, positions } => output.text(
                 json!({ "event": "lost", "stream": stream, "from": positions.start, "before": positions.end }),
                 (!positions.is_empty()).then(|| {
-                    let (label, last) = (self.label(stream), positions.end - 1);
-                    format!("-- {label} has lost what it had from position {} to {last}", positions.start)
+                    let (label, first) = (self.label(stream), positions.start);
+                    format!("-- {label} has lost what it had from position {first} on, if anything")
                 }),
             ),
             Event::Handoff(Tenure { number, server, copied: Some(copied), .. }) => output.text(

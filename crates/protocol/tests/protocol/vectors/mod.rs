@@ -209,6 +209,8 @@ fn positions() -> Value {
             "positions": Vec::from_iter((0..7).map(|index| ours.position(index))),
             "bounds": bounds.clone().map(bound).collect::<Value>(),
             "survivors": Vec::from_iter(ours.survivors(2..ONE + 7)),
+            "lost": ([(1, 1), (4, 4), (ONE + 3, ONE + 3), (ONE + 6, ONE + 6), (3, ONE + 6)])
+                .map(|(next, end)| json!([next, end, ours.lost_since(next, end)])),
             "partings": streams.each_ref().map(|other| ours.parting(&numbering(other))),
         })
     };

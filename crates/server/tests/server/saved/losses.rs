@@ -80,6 +80,7 @@ fn one_backup_restored_twice_uses_no_position_twice_and_each_client_repeats_what
         let (rude, secret) = (scene.member().await, scene.say("to be purged").await);
         let backup = back_up(site).await;
         let mut tail = member.group.resume(&View::default()).await.unwrap();
+        let unsaved = member.group.state();
         let said = scene.say("after the backup").await;
         let ban = owner.ban(stream, rude.id).await.unwrap().position();
         let purge =
@@ -91,7 +92,11 @@ fn one_backup_restored_twice_uses_no_position_twice_and_each_client_repeats_what
         let first = scene.say("after the first loss").await;
         assert_eq!(first, ONE + said + 1);
         let (delivered, lost) = read_to(&mut tail, stream, first).await;
-        assert_eq!((delivered, &lost[..]), (vec![first - 1, first], &[said..purge + 1; 1][..]));
+        assert_eq!((delivered, &lost[..]), (vec![first - 1, first], &[said..first - 1; 1][..]));
+        // A reader of messages skips the loss slot, and this one crashed before it saved.
+        let light = View { tail: Some(guildhall_protocol::TailMode::Messages), ..View::default() };
+        let mut crashed = member.group.client().restore(unsaved).resume(&light).await.unwrap();
+        assert_eq!(read_to(&mut crashed, stream, first).await.1, lost);
         owner.snapshot().await.unwrap();
         assert_eq!(lost_positions(owner), [ban, purge, said]);
 
@@ -109,7 +114,7 @@ fn one_backup_restored_twice_uses_no_position_twice_and_each_client_repeats_what
         assert_eq!(rude.group.snapshot().await.err(), Some(Error::NotMember));
         let (delivered, lost) = read_to(&mut tail, stream, last).await;
         assert_eq!(delivered, Vec::from_iter(2 * ONE + said..=last));
-        assert_eq!(lost, [said..first + 1; 1]);
+        assert_eq!(lost, [said..2 * ONE + said; 1]);
         assert_eq!(scene.audit().await, 1);
         let withheld = owner.read(stream, Window::From { start: secret, count: 1 }).await.unwrap();
         assert_eq!(withheld.page[0].purged_by(), Some(2 * ONE + said + 2));
@@ -155,11 +160,9 @@ fn a_saved_state_from_before_the_loss_resumes_at_the_loss_slot() {
             };
             let since = ONE + kept + 1..=end;
             let whole = Vec::from_iter([kept].into_iter().chain(since.clone()));
-            assert_eq!(resume(&early).await, (whole, vec![], vec![]));
-            assert_eq!(
-                resume(&late).await,
-                (Vec::from_iter(since), Vec::from([own..last + 1; 1]), vec![own])
-            );
+            let hole = Vec::from([own..ONE + own; 1]);
+            assert_eq!(resume(&early).await, (whole, hole.clone(), vec![]));
+            assert_eq!(resume(&late).await, (Vec::from_iter(since), hole, vec![own]));
         });
     }
 }
@@ -520,7 +523,7 @@ fn an_owners_record_beats_a_weak_reopening_and_its_readers_get_back_what_they_pa
         let (delivered, lost) = read_to(&mut tail, stream, last).await;
         assert_eq!(
             (delivered, &lost[..]),
-            (Vec::from_iter(missed..=last), &[missed..weak + 1; 1][..])
+            (Vec::from_iter(missed..=last), &[missed..2 * ONE - 1; 1][..])
         );
         assert_eq!(lost_positions(&member.group), [weak]);
         show_chain(&scene, &home, &[&twin]).await;
