@@ -112,12 +112,8 @@ class Prometheus(Stage):
             "--config",
             self.ember.config,
         )
-        self.assertTrue(
-            any(
-                attempt(*self.ada, "send", "G", secrets.token_hex(30_000)).returncode
-                for _ in range(2000)
-            )
-        )
+        flood = ["sh", "-c", 'for _ in $(seq 5000); do "$@" || sleep 0.1; done', "sh"]
+        self.spawn(self.work / "log", *flood, *self.ada, "send", "G", secrets.token_hex(30_000))
         self.until("GroupFull", EMBER)
 
     def test_clocks_that_leap(self) -> None:

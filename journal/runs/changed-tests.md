@@ -451,3 +451,15 @@ Read by a model that wrote none of them.
 
 The same reader checked two changes to the checkers. The lifting of a guard is a warrant by the protocol's own table, so the judge was wrong to call it a leak.
 The simulation now sends half of its false runs with a cut, and judges those by the target's `Ready`. The other half stay in the backlog, where only the run's final state judges them. That follows whole cuts, and halves the direct checks.
+
+## Before the release of 0.5.0
+
+Read by a model that wrote none of them, each against its commit.
+
+| Test | Verdict |
+|---|---|
+| The relay of `cut-off.test.ts` (`ff8b48aa`) | As strict. It holds the same bytes both ways, on old connections and new. It now passes on a close, which the authority makes only well after the test's 5 s. The test never asserts that the cut took hold, but it does: in three runs all 18 waits were 2.0 to 3.9 s. |
+| `keptOrder` pauses the honest home (`1d870815`) | As strict. Only the honest code that plays the liar is kept from learning better. The home is serving again before the first trial, and the story still fails if no rival is made. It no longer has a home awake while the rival's handoff is made, but shows it the rival in two other ways. |
+| K533's expected failure, and the fold's model (`769cd8a3`) | Turned round, and stricter. The model now takes a number on any entry, as the fold does. |
+| K470's expected failure; `a_dead_standby_delays_nothing…` | Turned round. The second is stricter: it also searches the source, after 360 of the same 900 s. |
+| The judge's rule on expiry (K470) | **A little looser than its reason.** It lets an empty circle expire at once and in any group, where the product waits 5 minutes and needs a standby. Nobody can read such a circle. Left. |
