@@ -34,7 +34,8 @@ export const STANDBY_RULES = {
       expect(read === null, { setting, read });
       for (const { server, isAway, marks } of searches) {
         const [keptMessages, keptTexts] = [messages, texts].map((due) => due.some((mark) => marks.includes(mark)));
-        expect(!keptMessages && !keptTexts, { setting, server, isAway, keptMessages, keptTexts });
+        // The source keeps what shows the circle's end until its standby has seen that.
+        expect(!keptMessages && (isAway || !keptTexts), { setting, server, isAway, keptMessages, keptTexts });
       }
     }
   },
