@@ -1,0 +1,209 @@
+//! Takes the runs of one request into a copy, or into its backlog.
+
+use std::sync::Arc;
+
+use guildhall_protocol::limits::CIRCLES_MAX;
+use guildhall_protocol::{Class, Content, Entry, Slots};
+
+use super::Fault;
+use crate::format::Rule;
+use crate::goings::Goings;
+use crate::{Changes, Checked, Group, Incoming, NextStep, Outcome, Phase, Run, View};
+
+/// The most circles that one user of a copy may be in. Entering one, and being removed from the
+/// group, take time in proportion. Format 1 did not hold to [`CIRCLES_MAX`], and while one stream is
+/// ahead of another a user can seem to be in twice as many as they are.
+pub(super) const COPIED_CIRCLES_MAX: usize = 4 * CIRCLES_MAX;
+
+impl View {
+    pub(super) fn take_runs(
+        &mut self,
+        group: Group,
+        runs: Vec<Checked>,
+        then: NextStep,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
+        let may_wait = matches!(then, NextStep::Wait | NextStep::Cut { .. })
+            && group.is_kept_whole()
+            && self.rules().has(Rule::WholeCuts);
+        match may_wait || !group.tenure.backlog.is_empty() {
+            true => self.import_whole(group, runs, then, changes),
+            false => self.import(group, &runs, then, changes),
+        }
+    }
+
+    /// Adds `runs` to the backlog, and imports that if it has become [a whole cut](crate::cuts).
+    fn import_whole(
+        &mut self,
+        mut group: Group,
+        runs: Vec<Checked>,
+        then: NextStep,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
+        let (id, final_heads) =
+            (group.id(), group.tenure.incoming().and_then(Incoming::final_heads));
+        for checked in runs {
+            let size = group.received(&checked.run.stream);
+            if self.new_slots(&checked.run, size)?.0.is_empty() {
+                continue;
+            }
+            if final_heads.is_some() && !group.is_due_seal(&checked.run) {
+                return Some(self.reject(group, Fault::Late, changes));
+            }
+            if group.receive(checked).is_none() {
+                self.group_mut(id)?.take_backlog();
+                return Some(self.reject(group, Fault::Link, changes));
+            }
+        }
+        if group.has_received_cut(&then) {
+            // It goes even if it fails, so it is folded only once.
+            self.group_mut(id)?.take_backlog();
+            let runs = Vec::from_iter(group.take_backlog().runs().cloned());
+            return self.import(group, &runs, then, changes);
+        }
+        let is_standbys = matches!(group.tenure.phase, Phase::Standby);
+        match then {
+            // A handoff's passes overlap, so one may have overtaken another's end. A standby's do not.
+            NextStep::Cut { heads, .. } if is_standbys && group.received_digest() != heads => {
+                return None;
+            }
+            NextStep::Promise(_) => return None,
+            NextStep::Wait | NextStep::Cut { .. } => {}
+            NextStep::Ready(heads) if final_heads == Some(heads) => {}
+            // As with a run that does not link, the fault may be in the backlog, and would keep the true rest out.
+            NextStep::Ready(_) => {
+                self.group_mut(id)?.take_backlog();
+                return Some(self.reject(group, Fault::Unfinished, changes));
+            }
+            _ => return Some(self.reject(group, Fault::Unfinished, changes)),
+        }
+        Some(match group.has_room_for_backlog() {
+            true => {
+                self.groups.insert(id, Arc::new(group));
+                Outcome::Done
+            }
+            false if is_standbys => self.set_aside(&group, changes),
+            false => self.reject(group, Fault::Backlog, changes),
+        })
+    }
+
+    /// Folds `runs` into `group`, and takes the step.
+    fn import(
+        &mut self,
+        mut group: Group,
+        runs: &[Checked],
+        then: NextStep,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
+        let (id, sealed, mut bytes) = (group.id(), group.sealed, 0);
+        let mut goings = Goings::default();
+        for Checked { run, .. } in runs.iter().filter(|_| group.tenure.last_cut().is_some()) {
+            goings.note(run.stream == id.group.stream(), &run.slots);
+        }
+        if goings.has_removal_without_cause() {
+            return Some(self.reject(group, Fault::Removal, changes));
+        }
+        for checked in runs {
+            match self.import_run(&mut group, checked)? {
+                Ok(imported) => bytes += imported,
+                Err(fault) => return Some(self.reject(group, fault, changes)),
+            }
+        }
+        let is_kept = group.is_kept_whole() || !matches!(then, NextStep::Wait);
+        let are_early = is_kept && !matches!(then, NextStep::Activate(_));
+        if group.sealed > sealed && are_early && self.rules().has(Rule::WholeCuts) {
+            return Some(self.reject(group, Fault::EarlySeal, changes));
+        }
+        let outcome = match group.tenure.incoming().cloned() {
+            Some(incoming) => self.finish_import(group, incoming, then, changes)?,
+            None => self.finish_cut(group, then, changes)?,
+        };
+        if matches!(outcome, Outcome::Done) {
+            *self.unsaved_copies.entry(id).or_default() += bytes;
+        }
+        Some(outcome)
+    }
+
+    /// What `run` adds to a stream of `size`. `None` if it does not begin where that ends.
+    fn new_slots(&mut self, run: &Run, size: u64) -> Option<Slots> {
+        let new = run.slots.slice(size.checked_sub(run.start)?, u64::MAX);
+        // Slots that come again may have been purged since they first came.
+        self.erasures += u64::from(run.start < size);
+        // Another run got in first, so this one's facts may be of slots that are not held.
+        let is_overtaken = run.start < size && self.rules().has(Rule::StrictImports);
+        (new.0.is_empty() || !is_overtaken).then_some(new)
+    }
+
+    /// Adds what is new of a run to `group`, and returns how many bytes that is. `None` if the run
+    /// does not begin where its stream ends.
+    fn import_run(&mut self, group: &mut Group, checked: &Checked) -> Option<Result<usize, Fault>> {
+        let (stream, size) = (checked.run.stream, group.received(&checked.run.stream));
+        let new = self.new_slots(&checked.run, size)?;
+        if new.0.is_empty() {
+            return Some(Ok(0));
+        }
+        if let Some(spare) = self.groups.get(&group.id().spare())
+            && group.pass(spare, checked, &new).is_none()
+        {
+            return Some(Err(Fault::Spare));
+        }
+        let imported = group.import_awaited(checked, &new, self.time, &mut self.erasures).and_then(
+            |(users, most_circles)| {
+                let head = *group.streams[&stream].head();
+                if self.rules().has(Rule::OffersEndWithStays) && stream == group.id().group.stream()
+                {
+                    // Some may have gone earlier in the run, which only makes a return wait a moment.
+                    for user in Vec::from_iter(users.iter().filter(|it| group.member(it).is_none()))
+                    {
+                        group.note_departure(*user, head.time);
+                    }
+                    group.forget_departures(head.time);
+                }
+                let is_ready =
+                    group.tenure.incoming().is_some_and(|copy| copy.final_heads().is_some());
+                match (head.class, head.position) {
+                    _ if !self.rules().has(Rule::StrictImports) => Ok(()),
+                    last if is_ready && last != (Class::Seal, size) => Err(Fault::Late),
+                    _ if most_circles > COPIED_CIRCLES_MAX => Err(Fault::Circles),
+                    _ => Ok(()),
+                }
+            },
+        );
+        Some(imported.map(|()| new.0.len()))
+    }
+
+    /// A copy that does not verify is dropped, unless the source may already rely on it.
+    pub(super) fn reject(&mut self, failed: Group, fault: Fault, changes: &mut Changes) -> Outcome {
+        tracing::warn!(group = %failed.id().group, %fault, "a handoff's copy does not verify");
+        #[cfg(feature = "planted")]
+        leak_retries(self, &failed);
+        if failed.is_unpromised_copy() {
+            self.discard(failed.id(), changes);
+        }
+        Outcome::Rejected
+    }
+}
+
+impl Group {
+    /// Whether `run` is just the seal with which one of the copy's streams comes to this server.
+    fn is_due_seal(&self, Run { stream, start, slots, .. }: &Run) -> bool {
+        let own = self.tenure.server_of(self.id().number);
+        let is_seal = |entry: &Entry| matches!(entry.content, Content::Seal { server, .. } if Some(server) == own);
+        self.streams.get(stream).is_some_and(|held| held.size() == *start)
+            && slots.count() == 1
+            && slots.iter().flatten().any(|slot| slot.entry().is_some_and(is_seal))
+    }
+}
+
+#[cfg(feature = "planted")]
+fn leak_retries(view: &mut View, failed: &Group) {
+    if crate::planted::has(crate::planted::Fault::FailedImportLeavesRetries)
+        && let Some(held) = view.groups.get_mut(&failed.id())
+    {
+        for (id, leaked) in &failed.streams {
+            if let Some(stream) = Arc::make_mut(held).streams.get_mut(id) {
+                Arc::make_mut(stream).take_retries(leaked);
+            }
+        }
+    }
+}
