@@ -51,7 +51,7 @@ pub use client::{HttpNet, NetOptions};
 pub use connect::{Dial, connect_tcp};
 pub use gate::Limits;
 pub use identity::Identity;
-pub use listen::{listen, raise_open_file_limit};
+pub use listen::{Port, listen, raise_open_file_limit};
 pub use resolver::{Found, Resolver};
 pub use seats::Connections;
 pub use server::{ServeOptions, serve};

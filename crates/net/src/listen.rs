@@ -21,22 +21,38 @@ const DESCRIPTORS_RESERVED: usize = 1 << 16;
 const ACCEPTS_PER_THREAD: usize = 64;
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
-/// Binds a listener that can take a rush of connections, and can be bound again at once after a
-/// restart. `[::]` takes every family that the kernel has. Needs a tokio runtime.
-pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    listen_with(address, socket_for)
+/// A port that refuses connections until it [listens](Self::listen). So callers go elsewhere at once,
+/// where they would wait for a process that cannot answer yet.
+#[derive(Debug)]
+pub struct Port(TcpSocket);
+
+impl Port {
+    /// It can be bound again at once after a restart. `[::]` takes every family that the kernel has.
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        bind_with(address, socket_for)
+    }
+
+    /// The listener can take a rush of connections. Needs a tokio runtime.
+    pub fn listen(self) -> io::Result<TcpListener> {
+        self.0.listen(BACKLOG)
+    }
 }
 
-fn listen_with(
+/// Binds a [`Port`], and listens at once.
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    Port::bind(address)?.listen()
+}
+
+fn bind_with(
     address: SocketAddr,
     socket_for: fn(SocketAddr) -> io::Result<TcpSocket>,
-) -> io::Result<TcpListener> {
+) -> io::Result<Port> {
     let socket = match socket_for(address) {
         Err(error)
             if address.ip() == Ipv6Addr::UNSPECIFIED
                 && Errno::from_io_error(&error) == Some(Errno::AFNOSUPPORT) =>
         {
-            return listen_with((Ipv4Addr::UNSPECIFIED, address.port()).into(), socket_for);
+            return bind_with((Ipv4Addr::UNSPECIFIED, address.port()).into(), socket_for);
         }
         socket => socket?,
     };
@@ -48,7 +64,7 @@ fn listen_with(
     // A connection that waits in the backlog inherits this when it arrives, not when it is taken.
     socket.set_nodelay(true)?;
     socket.bind(address)?;
-    socket.listen(BACKLOG)
+    Ok(Port(socket))
 }
 
 pub(crate) fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
@@ -123,6 +139,17 @@ mod tests {
     use super::*;
 
     #[tokio::test]
+    async fn a_port_refuses_connections_until_it_listens_and_is_then_nobody_elses() {
+        let port = Port::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = port.0.local_addr().unwrap();
+        let refusal = TcpStream::connect(address).await.unwrap_err();
+        assert_eq!(refusal.kind(), io::ErrorKind::ConnectionRefused);
+        let _listener = port.listen().unwrap();
+        TcpStream::connect(address).await.unwrap();
+        assert_eq!(Port::bind(address).unwrap_err().kind(), io::ErrorKind::AddrInUse);
+    }
+
+    #[tokio::test]
     async fn a_connection_that_comes_before_serving_starts_is_not_delayed() {
         let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
         let _caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
@@ -135,9 +162,10 @@ mod tests {
             true => TcpSocket::new_v4(),
             false => Err(Errno::AFNOSUPPORT.into()),
         };
-        let listener = listen_with((Ipv6Addr::UNSPECIFIED, 0).into(), only_ipv4).unwrap();
+        let listener =
+            bind_with((Ipv6Addr::UNSPECIFIED, 0).into(), only_ipv4).and_then(Port::listen).unwrap();
         TcpStream::connect(("127.0.0.1", listener.local_addr().unwrap().port())).await.unwrap();
-        assert!(listen_with((Ipv6Addr::LOCALHOST, 0).into(), only_ipv4).is_err());
+        assert!(bind_with((Ipv6Addr::LOCALHOST, 0).into(), only_ipv4).is_err());
     }
 
     #[tokio::test]

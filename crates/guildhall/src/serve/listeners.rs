@@ -1,23 +1,24 @@
 //! The two listeners that members call, at a replica or a front.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use guildhall_host::{Handler, MEMORY_BYTES_MIN, OpenFiles, Task};
-use guildhall_net::{Identity, Limits, ServeOptions, WebCertificate, WebOptions};
+use guildhall_net::{Identity, Limits, Port, ServeOptions, WebCertificate, WebOptions};
 use guildhall_protocol::PublicKey;
-use tokio::net::TcpListener;
 
-use super::{listen, reload, web};
+use super::{listening, reload, web};
 use crate::config::{Config, Process};
 use crate::failure::{Failure, OrFail, Outcome};
 
 /// Two fellow replicas, with a connection for each lane.
 const REPLICA_CONNECTIONS: usize = 8;
 
-/// Bound before anything else starts, so that a bad address or certificate changes nothing.
+/// Bound before anything else starts, so that a bad address or certificate changes nothing. They refuse
+/// connections until they serve.
 pub struct Listeners {
-    public: TcpListener,
-    browsers: Option<TcpListener>,
+    public: (SocketAddr, Port),
+    browsers: Option<(SocketAddr, Port)>,
     pub certificate: Option<WebCertificate>,
     pub limits: Limits,
 }
@@ -25,8 +26,9 @@ pub struct Listeners {
 impl Listeners {
     pub fn bind(config: &Config, own: &Process, logs: u8) -> Outcome<Self> {
         let certificate = reload::certificate(config)?;
-        let (limits, public) = (limits(logs)?, listen(own.listener())?);
-        let browsers = own.web.as_ref().map(|web| listen(web.0)).transpose()?;
+        let bind = |address| listening(address, Port::bind(address)).map(|port| (address, port));
+        let (limits, public) = (limits(logs)?, bind(own.listener())?);
+        let browsers = own.web.as_ref().map(|web| bind(web.0)).transpose()?;
         Ok(Self { public, browsers, certificate, limits })
     }
 
@@ -39,6 +41,8 @@ impl Listeners {
         handler: Arc<dyn Handler>,
     ) -> Outcome<Vec<Task>> {
         let Self { public, browsers, certificate, limits } = self;
+        let listen = |(address, port): (_, Port)| listening(address, port.listen());
+        let (public, browsers) = (listen(public)?, browsers.map(listen).transpose()?);
         let (connections, hint) =
             (options.connections.clone(), config.hint(PublicKey(identity.key())));
         connections.origins().set_quotas(config.quotas.of_addresses());

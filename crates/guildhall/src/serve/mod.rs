@@ -190,7 +190,11 @@ async fn start(
 }
 
 pub fn listen(address: SocketAddr) -> Outcome<TcpListener> {
-    guildhall_net::listen(address).cannot(format_args!("listen on {address}")).map_err(|failure| {
+    listening(address, guildhall_net::listen(address))
+}
+
+fn listening<T>(address: SocketAddr, result: std::io::Result<T>) -> Outcome<T> {
+    result.cannot(format_args!("listen on {address}")).map_err(|failure| {
         failure.next("check that this host has that address, and that no other program uses it")
     })
 }
