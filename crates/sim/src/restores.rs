@@ -5,12 +5,13 @@
 //! no position has two commits, each app ends up with the final history, and whatever had a receipt
 //! is there once after its author has repeated what the library calls lost.
 
+mod hostile_source;
 mod standbys;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use guildhall_client::{Error, Event, Group, View};
+use guildhall_client::{Direction, Error, Event, Group, View};
 use guildhall_host::Task;
 use guildhall_protocol::verify::Commit;
 use guildhall_protocol::{CommitId, Content, Refusal};
@@ -107,6 +108,9 @@ impl Run {
         }
         cast.stage.set_stormy(false);
         futures::future::join_all(writers).await;
+        if has_standbys {
+            self.outlive_a_hostile_source().await;
+        }
         sleep(seconds(120)).await;
 
         let stream = guild.id.stream();
@@ -114,17 +118,22 @@ impl Run {
             cast.stage.vet(handle, handle.snapshot().await)?;
             self.repeat(handle).await?;
         }
-        let mut history = Vec::new();
-        let mut pages =
-            handles[0].pages(stream, 0..u64::MAX, guildhall_client::Direction::Forwards, 500);
-        while let Some(page) = pages.next().await? {
-            history.extend(page);
-        }
+        let history = self.history().await?;
         handles[0].audit(stream, 1, |_| {}).await?;
         sleep(seconds(10)).await;
         record.add("commits", history.len() as u64);
         self.judge(&history);
         Ok(())
+    }
+
+    /// Of the group-wide stream.
+    async fn history(&self) -> Result<Vec<Commit>, Error> {
+        let (founder, mut history) = (&self.cast.groups[0].handles[0], Vec::new());
+        let mut pages = founder.pages(founder.id().stream(), 0..u64::MAX, Direction::Forwards, 500);
+        while let Some(page) = pages.next().await? {
+            history.extend(page);
+        }
+        Ok(history)
     }
 
     fn site(&self) -> Arc<Operator> {

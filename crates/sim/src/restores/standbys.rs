@@ -164,7 +164,7 @@ impl Run {
     }
 
     /// Returns once its copy is whole on all its replicas.
-    async fn appoint(&self, standby: &Operator) {
+    pub(super) async fn appoint(&self, standby: &Operator) {
         let hint = &standby.hint();
         self.insist(|owner| async move { owner.set_standby(Some(hint)).await }).await;
         let ask = || self.insist(|owner| async move { owner.standby().await });
@@ -179,13 +179,13 @@ impl Run {
         self.insist(|owner| async move { owner.move_to(hint).await }).await;
     }
 
-    async fn rescue(&self, standby: &Operator) -> Tenure {
+    pub(super) async fn rescue(&self, standby: &Operator) -> Tenure {
         let hint = &standby.hint();
         self.insist(|owner| async move { owner.rescue(Some(hint)).await }).await
     }
 
     /// Repeats a call of the owner's until it succeeds. The run's time limit ends it.
-    async fn insist<T, F: Future<Output = Result<T, Error>>>(
+    pub(super) async fn insist<T, F: Future<Output = Result<T, Error>>>(
         &self,
         call: impl Fn(Group) -> F,
     ) -> T {
@@ -198,24 +198,24 @@ impl Run {
         }
     }
 
-    async fn mend(&self) {
+    pub(super) async fn mend(&self) {
         faults::mend(&self.cast);
         while self.cast.replicas().any(|(operator, replica)| operator.trouble(replica).is_some()) {
             sleep(ms(50)).await;
         }
     }
 
-    fn chain(&self) -> Arc<Chain> {
+    pub(super) fn chain(&self) -> Arc<Chain> {
         let chains = self.cast.groups[0].handles.iter().filter_map(Group::chain);
         chains.max_by_key(|chain| chain.records().len()).expect("the founder has it")
     }
 
-    fn authority(&self) -> Arc<Operator> {
+    pub(super) fn authority(&self) -> Arc<Operator> {
         self.cast.operator(self.chain().current().server).clone()
     }
 
     /// The honest servers that could govern, and do not.
-    fn others(&self) -> Vec<Arc<Operator>> {
+    pub(super) fn others(&self) -> Vec<Arc<Operator>> {
         let (authority, all) = (self.authority(), self.cast.operators[..3].iter());
         all.filter(|it| it.liar.is_none() && !Arc::ptr_eq(it, &authority)).cloned().collect()
     }

@@ -22,7 +22,9 @@ fn a_group_goes_from_standby_to_standby_with_no_position_used_twice() {
         coverage.extend(report.coverage);
     });
     let ends = ["RescueWhileTheOldAuthorityRuns", "RescueAndTwoRestores", "RescueInAHandoff"];
-    for name in ends.into_iter().chain(["dishonest", "a former owner orders a rescue"]) {
+    let lies = ["its source calls circles erased", "its source forces a second copy"];
+    for name in ends.into_iter().chain(lies).chain(["dishonest", "a former owner orders a rescue"])
+    {
         assert!(coverage.contains_key(&format!("standby: {name}")), "{name}");
     }
 }

@@ -13,6 +13,7 @@ use guildhall_protocol::decode;
 use rustix::process::Signal;
 use serde_json::Value;
 
+use crate::backups::{config, destroy};
 use crate::fixture::{PROGRAM, User, World, assert_consecutive, eventually, start, stop_all};
 
 /// Runs the cases that hold for every format on one of them.
@@ -24,6 +25,7 @@ macro_rules! cases_of {
                 profiles_accounts_and_links_go_on_working,
                 the_library_resumes_from_its_saved_state,
                 old_history_takes_new_writes_and_is_handed_off,
+                a_backup_of_the_upgraded_data_is_restored_whole_and_gets_a_standby,
                 an_old_link_whose_maker_was_banned_admits_nobody,
                 a_resume_shows_a_stay_that_ended_unread_under_the_release
             );
@@ -152,6 +154,43 @@ fn servers_hold_every_commit_and_state_also_after_a_restart(mut released: Releas
     released.world.user("ada").ok("purge Guild/Staff 0-1");
     let kinds = released.world.user("bob").column("--direct history Guild/Staff", "kind");
     assert_eq!(kinds.last().unwrap(), "purge");
+}
+
+fn a_backup_of_the_upgraded_data_is_restored_whole_and_gets_a_standby(mut released: Released) {
+    let (ada, config) = (released.world.user("ada"), config(&released.frost));
+    released.confirm_time();
+    ada.ok(&format!("backup kept {config}"));
+    ada.ok("--direct send Guild between-the-backups");
+    ada.ok(&format!("backup kept {config}"));
+    ada.ok("backup kept --check");
+    destroy(&mut released.frost);
+    ada.ok(&format!("restore kept {config} --replica 1"));
+    start(&mut released.frost);
+    // No release has given a standing order, and the witnesses have left their addresses.
+    let owner = released.world.user("bob");
+    let order = |command: &str, server: &LocalServer| {
+        owner.fails(command, Kind::PartlyDone, "keeps your order");
+        // Other owners' groups may stay held.
+        ada.run(&format!("server reopen {} --anyway", self::config(server)), b"");
+    };
+    order("--direct group reopen Guild", &released.frost);
+    released.assert_as_recorded("history Guild");
+    assert!(ada.messages("Guild").contains(&"between-the-backups".into()));
+
+    owner.ok(&format!("--direct standby name Guild {}", released.ember.hint));
+    eventually("the copy is whole", || {
+        !owner.json("--direct standby show Guild")[0]["lag_s"].is_null()
+    });
+    destroy(&mut released.frost);
+    order("--direct rescue Guild", &released.ember);
+    for name in ["ada", "dee"] {
+        released
+            .world
+            .user(name)
+            .ok(&format!("--direct group show Guild --server {}", released.ember.hint));
+    }
+    released.assert_as_recorded("history Guild");
+    ada.ok("audit Guild");
 }
 
 fn profiles_accounts_and_links_go_on_working(released: Released) {
