@@ -13,8 +13,9 @@ use guildhall_protocol::{
 };
 use guildhall_serving::{Answer, Load, Reader, Reply, Ticket, bad_request, one, parts_of_text};
 use guildhall_tail::Tail;
-use guildhall_trunk::{Class, Passed, Up};
+use guildhall_trunk::{Class, JOINS_LOG, Passed, Up, joiner};
 use tokio::time::Instant;
+use tracing::debug;
 
 use crate::Home;
 use crate::caller::OwnAsk;
@@ -53,8 +54,13 @@ impl Home {
         deadline: Instant,
         ahead: impl Fn(Frame) + Sync,
     ) -> Answer {
-        let mut has_moved = false;
+        let (mut has_moved, began) = (false, Instant::now());
+        let joiner =
+            if let Relayed::Ask { ask, .. } = &request.0 { joiner(&ask.value) } else { None };
         let answer = self.carry_on(lookup, request, (deadline, ahead), &mut has_moved).await;
+        if let Some(user) = joiner {
+            debug!(target: JOINS_LOG, %user, has_moved, ms = began.elapsed().as_millis(), "carried");
+        }
         match answer {
             Err(Reply(frame)) if has_moved => Err(Reply(unless_busy(frame)?)),
             answer => answer,

@@ -10,10 +10,11 @@ use guildhall_flow::Turn;
 use guildhall_host::Net;
 use guildhall_protocol::{Card, Frame, GroupId, Problem, PublicKey, Signed, Status};
 use guildhall_serving::{Admission, Serving};
-use guildhall_trunk::{Change, Class, Dictionary, Event, RequestId, Up};
+use guildhall_trunk::{Change, Class, Dictionary, Event, JOINS_LOG, RequestId, Up};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
+use tracing::debug;
 
 use crate::way::Way;
 use crate::windows::Windows;
@@ -212,11 +213,16 @@ impl Upstream {
                 Order::Fail(refusal) => return refusal.ok_or(Problem::Unavailable),
             };
             let count = |reply| self.admission.hold_answer(user, reply);
+            let peer = way.address.clone();
             let call = way.call(&*self.net, class, up.after(began.elapsed()), count);
             order = tokio::select! {
                 biased;
                 answer = call => match answer.map(|(frame, _)| frame) {
                     Ok(frame) if Frame::problem(&frame) != Some(Problem::Unavailable) => {
+                        if let (Class::Join(_), &Up::Pass { tenure, .. }) = (class, up) {
+                            let (ms, bytes) = (began.elapsed().as_millis(), frame.len());
+                            debug!(target: JOINS_LOG, %user, tenure, %peer, send, ms, bytes, "passed");
+                        }
                         ending.1 = Event::Answered(id);
                         let may_be_done = send > 1 && !matches!(class, Class::History(_));
                         return if may_be_done { unless_busy(frame) } else { Ok(frame) };

@@ -39,7 +39,7 @@ pub(crate) struct Ways {
 /// How to make one call to a peer.
 pub(crate) struct Way {
     server: ServerKey,
-    address: Arc<str>,
+    pub address: Arc<str>,
     /// For a sibling: the trunk that it passes the call up, and the authority's card if need be.
     beyond: Option<(TrunkName, Option<Arc<Signed<Card>>>)>,
     opening: Option<u64>,

@@ -1,7 +1,7 @@
 //! A user's request on its way up a trunk.
 
 use bytes::Bytes;
-use guildhall_protocol::{Request, Wanted};
+use guildhall_protocol::{Ask, Operation, PublicKey, Request, Wanted};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -33,4 +33,12 @@ impl<'de> Deserialize<'de> for Passed {
         let (request, _, wanted) = Request::weighed(&body).map_err(D::Error::custom)?;
         Ok(Self { request, wanted })
     }
+}
+
+/// The target of the debug lines that time each join at each hop.
+pub const JOINS_LOG: &str = "guildhall::joins";
+
+/// The user, if `ask` joins anything.
+pub fn joiner(ask: &Ask) -> Option<PublicKey> {
+    matches!(&ask.operation, Operation::Open(open) if !open.joins.is_empty()).then_some(ask.user)
 }
