@@ -23,7 +23,7 @@ Two honest cases would have left a standby refusing for ever.
 | Case | Now |
 |---|---|
 | It is dismissed and named again while it is away | It sees the dismissal in the chain, and makes a new copy |
-| It is restored from its own backup, and has lost what it confirmed | It takes the source's word until its next cut, as a first copy must. No source can bring that about. |
+| It goes on from a backup or from copies of its disks, and has lost what it confirmed. The first mend forgot the copies (K633). | Its log then has a new name. It takes the source's word until its next cut, as a first copy must. No source can bring that about. |
 
 **Costs.** While a standby is away, the source keeps an emptied circle's name and its comings and goings, and a dormant circle whole beyond its 30 days. Expiring that one would let a source
 purge the circle of someone who has come back, which no stream's fold can see. A group with no standby erases as before.

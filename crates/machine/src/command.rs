@@ -243,6 +243,8 @@ pub enum TargetStep {
     Follow {
         known: Known,
         source: Hint,
+        /// See [`crate::Following::branch`].
+        branch: u64,
     },
     /// Circles that the source has erased since a standby's copy got them.
     Erased(Vec<StreamId>),

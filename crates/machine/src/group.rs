@@ -109,6 +109,8 @@ pub struct Following {
     pub cut: Option<Time>,
     /// This server's data has gone back since, so it may have confirmed the ends of circles that it has here.
     pub went_back: bool,
+    /// That of the log's history, which takes a new one whenever it goes on from data that may be old.
+    pub branch: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

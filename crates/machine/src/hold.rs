@@ -56,10 +56,8 @@ impl View {
             let held = halt(Box::new(tenure.phase.clone()));
             self.set_phase(tenure.id, Phase::Halted(held), changes);
         }
-        let standbys = self.groups.values().filter(|group| group.tenure.following.is_some());
-        for id in Vec::from_iter(standbys.map(|group| group.id())) {
-            let tenure = self.group_mut(id).map(|copy| Arc::make_mut(&mut copy.tenure));
-            tenure.into_iter().flat_map(|it| &mut it.following).for_each(|it| it.went_back = true);
+        for id in Vec::from_iter(self.groups.keys().copied()) {
+            self.following_mut(id).into_iter().for_each(|following| following.went_back = true);
         }
         Arc::make_mut(&mut self.ticks).settle(0);
     }

@@ -113,7 +113,7 @@ impl View {
         &mut self,
         id: TenureId,
         arrival: u64,
-        (known, source): (Known, Hint),
+        (known, source, branch): (Known, Hint, u64),
         changes: &mut Changes,
     ) -> Option<Outcome> {
         let chain = known.chain.clone();
@@ -135,12 +135,25 @@ impl View {
         handoff.into_iter().for_each(|it| self.discard(it.id, changes));
         self.begin_copy(TenureState::of_standby(id, arrival, chain), changes);
         let tenure = Arc::make_mut(&mut self.group_mut(id)?.tenure);
-        tenure.following = Some(match tenure.following.take() {
-            Some(old) => Following { source, ..old },
-            None => Following { source, cut: None, went_back: false },
+        tenure.following.get_or_insert(Following {
+            source: source.clone(),
+            cut: None,
+            went_back: false,
+            branch,
         });
         tenure.arrival = tenure.stored_as.1;
+        for id in [id, id.spare()] {
+            if let Some(following) = self.following_mut(id) {
+                following.went_back |= following.branch != branch;
+                (following.source, following.branch) = (source.clone(), branch);
+            }
+        }
         Some(Outcome::Done)
+    }
+
+    pub(super) fn following_mut(&mut self, id: TenureId) -> Option<&mut Following> {
+        self.groups.get(&id)?.tenure.following.as_ref()?;
+        Arc::make_mut(&mut self.group_mut(id)?.tenure).following.as_mut()
     }
 
     /// Begins the copy `new` on the standby's, if that is of its history, and else on nothing.

@@ -133,8 +133,8 @@ impl View {
                 let heads = terms.heads.clone();
                 self.group_mut(id)?.demand(terms, heads, now);
             }
-            TargetStep::Follow { known, source } => {
-                return self.follow(id, attempt, (known, source), changes);
+            TargetStep::Follow { known, source, branch } => {
+                return self.follow(id, attempt, (known, source, branch), changes);
             }
             step => return self.copy_step(id, attempt, step, changes),
         }

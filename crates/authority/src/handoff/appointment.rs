@@ -111,17 +111,19 @@ impl Authority {
         }
         shard.view().check_group(group).or(Err(Problem::NotAllowed))?;
         let tenure = TenureId::current(&claimed).next();
+        shard.log.confirm().await?;
+        let branch = shard.log.history_after(None).await.branch;
         let answer = || {
             let copy = shard.view().groups.get(&tenure)?.clone();
             let is_due = matches!(copy.tenure.phase, Phase::Standby)
-                && copy.tenure.chain.last() == claimed.last();
+                && copy.tenure.chain.last() == claimed.last()
+                && copy.tenure.following.as_ref()?.branch == branch;
             is_due.then(|| PeerFrame::Following {
                 attempt: copy.tenure.arrival,
                 sizes: copy.received_sizes(),
                 is_whole: copy.tenure.last_cut().is_some(),
             })
         };
-        shard.log.confirm().await?;
         if let Some(answer) = answer() {
             return Ok(answer);
         }
@@ -132,7 +134,7 @@ impl Authority {
             known.hint().cloned().ok_or_else(|| bad_request("the card is not the caller's"))?;
         // No two copies may have one name, and a handoff's attempts count from 1.
         let attempt = replica.host.random.below(u64::MAX) | 1 << 63;
-        let step = TargetStep::Follow { known, source };
+        let step = TargetStep::Follow { known, source, branch };
         shard.propose(&Command::Target { tenure, attempt, step }).await?;
         replica.announce_chain(group);
         Ok(answer().unwrap_or(PeerFrame::No))

@@ -51,7 +51,7 @@ impl Pair {
         let mut pair = Self::new();
         let tenure = Arc::make_mut(&mut pair.target.group_mut(id()).unwrap().tenure);
         let source = tenure.source().unwrap().clone();
-        tenure.following = Some(Following { source, cut: Some(NOW), went_back: false });
+        tenure.following = Some(Following { source, cut: Some(NOW), went_back: false, branch: 0 });
         if !is_in_handoff {
             tenure.phase = Phase::Standby;
         }

@@ -2,7 +2,7 @@
 
 use guildhall_client::{Error, Options};
 use guildhall_protocol::*;
-use guildhall_server::Reopening;
+use guildhall_server::{Doubt, Reopening};
 
 use crate::harness::*;
 use crate::stage::*;
@@ -205,6 +205,30 @@ fn what_shows_a_circles_end_is_kept_until_the_standby_has_seen_it_or_is_dismisse
             it.rescue().await;
         });
     }
+}
+
+#[test]
+fn a_standby_that_goes_on_from_old_copies_of_its_disks_catches_up_with_an_erased_circle() {
+    run(async {
+        let it = Guarded::new().await;
+        let brief = it.member.group.create_circle("brief circle", Policy::Full).await.unwrap();
+        sleep(seconds(1)).await;
+        let copies = Vec::from_iter(it.standby.back_up().into_iter().map(|image| image.copied()));
+        it.member.group.leave(brief).await.unwrap();
+        let is_erased = || it.standby.files_with(b"brief circle").is_empty();
+        sleep(seconds(400)).await;
+        assert!(is_erased());
+        it.standby.crash_all();
+        for replica in it.standby.replicas() {
+            it.standby.node(replica).disk().restore(&copies[replica]);
+            it.standby.start(replica).await;
+        }
+        sleep(seconds(5)).await;
+        it.standby.replicas().for_each(|replica| it.standby.server(replica).settle(Doubt::Copies));
+        assert!(!is_erased() && comes_true(seconds(60), is_erased).await);
+        assert!(it.lag_s().await.unwrap() <= 10);
+        it.rescue().await;
+    });
 }
 
 #[test]
