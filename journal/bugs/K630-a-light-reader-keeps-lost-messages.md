@@ -2,6 +2,7 @@
 
 **Closed.** A cursor is only the least that an app has seen. So `Lost` now names each whole hole beyond the cursor, from the first lost position to the loss slot, whatever was delivered (`Numbering::lost_since`, with vectors).
 That also covers what `Newest` has shown, and a circle whose cursor was never saved. Delivering the loss slot to light readers would have needed a change of skips, and a second rule in every app.
+An app may also drop what `Lost` names, crash, and meet a later backup that brings those commits back. So a group with a store is saved before `Lost` is handed over, and then knows to deliver them again.
 The price is a `Lost` after a rescue that lost nothing. Both clients' tests of a backup that is restored twice have such a reader.
 
 Found by the rule `appsEndWithTheHistory` in `checks/`, on real processes, in both libraries.

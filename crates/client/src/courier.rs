@@ -13,11 +13,11 @@ use guildhall_protocol::verify::{Commit, VerifiedSnapshot};
 use guildhall_protocol::{Class, Content, Entry, Hash, Refusal, StreamId, Time, Window, encode};
 
 use crate::ask::LIFETIME_S;
-use crate::losses::{Own, Place};
+use crate::losses::{Own, Place, author_hash};
 use crate::open::Opener;
 use crate::outgoing::{Outgoing, Status, Step, UNSIGNED, batch_length};
 use crate::queue::Order;
-use crate::{Direction, Error, Group};
+use crate::{Direction, Error, Group, Lost};
 
 /// A batch is full at this size, which a slow link carries within a request's time limit.
 const BATCH_BYTES: usize = 48 << 10;
@@ -49,6 +49,7 @@ impl Courier<'_> {
         if !self.queues(is_signed).is_empty() || self.has_met_loss() {
             self.review().await?;
         }
+        let breaks = group.knowledge().breaks;
         let mut streams = self.queues(|it| !is_creation(it)).into_keys();
         if !streams.all(|stream| group.knowledge().heads.has(stream)) {
             Opener::bare().snapshot(group).await?;
@@ -58,7 +59,7 @@ impl Courier<'_> {
             .iter()
             .flatten()
             .filter(|it| !is_signed(it))
-            .for_each(|it| self.sign(it, deadline.max(it.last_deadline.saturating_add(1))));
+            .for_each(|it| self.sign(it, deadline.max(it.last_deadline.saturating_add(1)), breaks));
         let ready = self.batches().concat();
         group.persist_aside().await?;
         // What is signed for a new epoch stays here until the lost items are back ahead of it.
@@ -69,7 +70,8 @@ impl Courier<'_> {
         // What the merge has brought is another process's to send, or is for the next round.
         // Nothing may overtake it.
         let is_ready = |it: &Arc<_>| is_signed(it) && ready.iter().any(|own| Arc::ptr_eq(own, it));
-        let send = |batch: Vec<_>| self.send(batch.into_iter().take_while(is_ready).collect());
+        let send =
+            |batch: Vec<_>| self.send(batch.into_iter().take_while(is_ready).collect(), breaks);
         let sending = Vec::from_iter(self.batches().into_iter().map(send));
         let sent: Vec<_> = stream::iter(sending).buffered(BATCHES_AT_ONCE).collect().await;
         group.persist_aside().await?;
@@ -124,7 +126,7 @@ impl Courier<'_> {
         self.queues(|_| true).into_values().map(batch).collect()
     }
 
-    fn sign(&self, item: &Arc<Outgoing>, deadline: Time) {
+    fn sign(&self, item: &Arc<Outgoing>, deadline: Time, breaks: u64) {
         let (group, Some(mut addressed)) = (self.0, item.addressed.clone()) else { return };
         let (chain, mut entry) = (group.chain(), Entry { deadline, ..addressed.entry });
         // Nothing comes before a circle's creation, and the same bytes make the same circle again.
@@ -137,6 +139,10 @@ impl Courier<'_> {
         let places = knowledge.heads.of(addressed.stream).filter_map(|it| {
             Place::of(chain.as_ref()?, it.statement.value.tenure, it.head.position)
         });
+        // A loss has just set the heads aside. With none, no search could show that it has not landed.
+        if knowledge.breaks != breaks {
+            return;
+        }
         let known = places.map(|it| it.position).max().unwrap_or(0);
         knowledge.outbox.change(item, |it| {
             it.since = if it.signings > 0 { it.since.min(known) } else { known };
@@ -146,7 +152,7 @@ impl Courier<'_> {
     }
 
     /// In one request, so that no part can fail while a later one lands.
-    async fn send(&self, batch: Vec<Arc<Outgoing>>) -> Result<(), Error> {
+    async fn send(&self, batch: Vec<Arc<Outgoing>>, breaks: u64) -> Result<(), Error> {
         if batch.is_empty() {
             return Ok(());
         }
@@ -157,18 +163,18 @@ impl Courier<'_> {
         for (item, result) in batch.iter().zip(verdicts.results()) {
             match *result {
                 Ok(receipt) => self.note_sent(item, Place { record, position: receipt.position() }),
-                Err(refusal) => self.note_refusal(item, refusal),
+                Err(refusal) => self.note_refusal(item, refusal, breaks),
             }
         }
         Ok(())
     }
 
-    fn note_refusal(&self, item: &Arc<Outgoing>, refusal: Refusal) {
+    fn note_refusal(&self, item: &Arc<Outgoing>, refusal: Refusal, breaks: u64) {
         let is_stale = item.epoch().zip(self.0.chain()).is_some_and(|(own, it)| own != it.epoch());
         match Step::after_refusal(refusal, is_stale) {
             Step::Keep => {}
             Step::Renew => {
-                self.sign(item, item.deadline());
+                self.sign(item, item.deadline(), breaks);
                 self.0.hasten_outbox();
             }
             Step::Sign => self.change(item, Outgoing::unsign),
@@ -201,19 +207,26 @@ impl Courier<'_> {
 
     fn take_back_lost(&self, snapshot: &VerifiedSnapshot) {
         let (group, Some(chain)) = (self.0, self.0.chain()) else { return };
+        let lost = BTreeSet::from_iter(group.all_lost().iter().map(Lost::author_hash));
+        // They stay there until they have landed again, since another process may undo this change.
+        let own = group.knowledge().losses.own.clone();
         let kept =
-            BTreeMap::from_iter(group.all_lost().into_iter().map(|it| (it.author_hash(), it)));
+            BTreeMap::from_iter(own.iter().map(|it| (author_hash(&it.addressed), &*it.addressed)));
         for item in self.items().iter().filter(|it| self.may_be_lost(it)) {
             let Status::Sent { record, position } = item.status else { continue };
-            let shown = snapshot.stream(item.stream);
-            if let Some(lost) = kept.get(&item.author_hash) {
-                let addressed = Some((*lost.addressed).clone());
-                self.change(item, |it| (it.status, it.addressed) = (Status::Waiting, addressed));
-                group.dismiss(lost);
-            } else if chain.has(record) && shown.is_none_or(|it| it.numbering().has(position)) {
-                self.note_sent(item, Place { record: chain.current().record, position });
-            } else {
-                self.change(item, |it| it.status = Status::Lost);
+            let is_there = chain.has(record)
+                && match snapshot.stream(item.stream) {
+                    Some(shown) => shown.numbering().has(position),
+                    None => !lost.contains(&item.author_hash),
+                };
+            match kept.get(&item.author_hash) {
+                _ if is_there => {
+                    self.note_sent(item, Place { record: chain.current().record, position })
+                }
+                Some(&sent) => self.change(item, |it| {
+                    (it.status, it.addressed) = (Status::Waiting, Some(sent.clone()))
+                }),
+                None => self.change(item, |it| it.status = Status::Lost),
             }
         }
     }

@@ -178,6 +178,10 @@ impl Delivery {
         self.queue(Event::StreamRemoved(stream), stream, Move::Drop);
     }
 
+    pub fn is_loss_next(&self) -> bool {
+        matches!(self.events.front(), Some((Event::Lost { .. }, _)))
+    }
+
     /// The next event, which the session's own cursors pass.
     pub fn take(&mut self) -> Option<Event> {
         let (mut event, movement) = self.events.pop_front()?;

@@ -59,6 +59,12 @@ impl Group {
                 return stored;
             }
             let base = base.as_ref().unwrap_or(&blank);
+            // The stored items name its tenures.
+            if let Some(chain) = &stored.chain
+                && self.chain().is_some_and(|ours| ours.contest(chain).is_better())
+            {
+                let _ = self.learn(&chain.part(0, stored.card.clone()), None);
+            }
             let has_news = {
                 let knowledge = &mut *self.knowledge();
                 let before = knowledge.outbox.clone();
@@ -83,6 +89,9 @@ impl Group {
     /// The same on a thread for blocking work.
     pub(crate) async fn persist_aside(&self) -> Result<(), Error> {
         let Some(kept) = self.knowledge().kept.clone() else { return Ok(()) };
+        if !kept.store.blocks() {
+            return self.persist();
+        }
         let call = kept.calls.fetch_add(1, Ordering::SeqCst) + 1;
         let mut served = kept.served.lock().await;
         if *served < call {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use guildhall_protocol::verify::{Commit, VerifiedSnapshot};
 use guildhall_protocol::{
-    Addressed, Chain, Content, Hash, Head, Member, Numbering, Signed, Statement, StreamId, Time,
-    encode,
+    Addressed, Chain, Content, Entry, Hash, Head, Member, Numbering, Signed, Statement, StreamId,
+    Time, encode,
 };
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +57,11 @@ impl Own {
     }
 }
 
+/// It is the same for each signing of an entry.
+pub(crate) fn author_hash(Addressed { entry, .. }: &Addressed) -> Hash {
+    Entry::author_hash(entry.author, entry.salt_hash())
+}
+
 /// See the module.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Losses {
@@ -74,11 +79,15 @@ impl Losses {
         self.numberings.get(&stream).cloned().unwrap_or_default()
     }
 
-    /// Keeps `new` in place of any earlier commit of the same entry. Messages make way first, since
+    /// Keeps `new` in place of any earlier commit of the same entry, however it was signed.
+    /// Messages make way first, since
     /// losing anything else can let someone in.
     pub fn note_own(&mut self, new: Own) {
         let Addressed { stream, entry } = &*new.addressed;
-        self.own.retain(|old| old.addressed.entry.signature != entry.signature);
+        self.own.retain(|old| {
+            let old = &old.addressed.entry;
+            (old.salt, &old.content) != (entry.salt, &entry.content)
+        });
         self.forget_purged(*stream, &entry.content);
         self.own.push(new);
         let mut bytes: usize = self.own.iter().map(|it| it.bytes as usize).sum();

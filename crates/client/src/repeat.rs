@@ -5,10 +5,10 @@ use std::sync::Arc;
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
 use guildhall_protocol::verify::Receipt;
 use guildhall_protocol::{
-    Addressed, Chain, Content, Entry, Hash, NO_TURN, Positions, Refusal, StreamId, Time,
+    Addressed, Chain, Content, Hash, NO_TURN, Positions, Refusal, StreamId, Time,
 };
 
-use crate::losses::{Losses, Own, Place};
+use crate::losses::{Losses, Own, Place, author_hash};
 use crate::{Direction, Error, Group};
 
 /// One of the user's own commits that a declared loss has taken.
@@ -26,7 +26,7 @@ pub struct Lost {
 
 impl Lost {
     pub(crate) fn author_hash(&self) -> Hash {
-        Entry::author_hash(self.addressed.entry.author, self.addressed.entry.salt_hash())
+        author_hash(&self.addressed)
     }
 }
 

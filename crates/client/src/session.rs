@@ -143,6 +143,11 @@ impl Session {
     /// [`Session::confirm`]. For an application that may save, or stop, while it is handling one.
     pub async fn take(&mut self) -> Result<Option<Event>, Error> {
         loop {
+            // A later copy may bring back what the application is about to drop. Only a state that
+            // has this loss would then deliver it again.
+            if self.delivery.is_loss_next() {
+                self.group.persist_aside().await?;
+            }
             if let Some(event) = self.delivery.take() {
                 return Ok(Some(event));
             }

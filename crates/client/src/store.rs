@@ -17,6 +17,11 @@ pub trait Store: Send + Sync + 'static {
     /// Durably replaces what is stored by what `change` makes of it. No other process's update may
     /// come between the two.
     fn update(&self, change: &mut dyn FnMut(Option<GroupState>) -> GroupState) -> io::Result<()>;
+
+    /// Whether an update needs a thread for blocking work. One in memory does not.
+    fn blocks(&self) -> bool {
+        true
+    }
 }
 
 pub(crate) struct Kept {

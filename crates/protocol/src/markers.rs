@@ -29,10 +29,17 @@ pub struct Markers(BTreeMap<[u8; 8], (u64, Time)>);
 /// [`Markers`] as a home has them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SealedMarkers {
-    /// How often they have been replaced.
+    /// How often they have been replaced. A device that only asks gives the [tag](Self::tag) of those it has.
     pub version: u64,
-    /// Empty where the other side has that version.
+    /// Empty where the other side has them.
     pub bytes: Bytes,
+}
+
+impl SealedMarkers {
+    /// The end of the cipher's tag. It tells contents apart, where a restored home repeats versions.
+    pub fn tag(&self) -> u64 {
+        self.bytes.last_chunk().copied().map_or(0, u64::from_le_bytes)
+    }
 }
 
 fn prefix(stream: StreamId) -> [u8; 8] {

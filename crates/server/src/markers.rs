@@ -24,7 +24,7 @@ impl Server {
             log.propose(&Command::Deposit(added)).await?;
         }
         let mut held = held().unwrap_or_default();
-        if bytes.is_empty() && held.version == version {
+        if bytes.is_empty() && held.tag() == version {
             held.bytes.clear();
         }
         Ok(Frame::Markers(held))

@@ -22,6 +22,7 @@ mod marker;
 mod model;
 mod numbers;
 mod operator;
+mod outboxes;
 mod plan;
 mod record;
 #[cfg(test)]

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use guildhall_client::{Direction, Error, Event, Group, View};
 use guildhall_host::Task;
 use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{CommitId, Content, Refusal};
+use guildhall_protocol::{CommitId, Content, Hint, Refusal};
 use guildhall_server::Reopening;
 use guildhall_testhost::Image;
 use parking_lot::Mutex;
@@ -24,6 +24,7 @@ use crate::cast::NO_TAIL;
 use crate::dice::{Dice, ms, seconds};
 use crate::faults::{self, Fault};
 use crate::operator::Operator;
+use crate::outboxes::Bot;
 use crate::plan::Plan;
 use crate::{Cast, Report, Rule, Stage};
 
@@ -31,6 +32,7 @@ const ROUNDS: usize = 4;
 
 struct Run {
     cast: Cast,
+    bots: Vec<Bot>,
     /// Whether a backup may be restored after an earlier one, which brings lost commits back. Their
     /// authors may have repeated them, and only the loss slot tells an app what to drop.
     goes_forward: bool,
@@ -43,14 +45,16 @@ struct Run {
     views: Mutex<Vec<BTreeMap<u64, CommitId>>>,
 }
 
-pub async fn simulate(seed: u64, has_standbys: bool) -> Report {
+pub async fn simulate(seed: u64, has_standbys: bool, has_bots: bool) -> Report {
     let dice = Dice::new(seed);
     let delay_max = ms(dice.pick(&[1, 8, 25]));
     let plan = Plan { authorities: 1, circles: 0, delay_max, ..Plan::calm(&dice) };
     let plan = if has_standbys { standbys::plan(&dice, plan) } else { plan };
     let mut cast = Cast::new(&Stage::new(dice, plan));
     cast.populate().await.expect("nothing has failed yet");
+    let bots = if has_bots { Bot::join_two(&cast).await } else { Ok(Vec::new()) };
     let run = Arc::new(Run {
+        bots: bots.expect("nothing has failed yet"),
         sites: Mutex::new(vec![cast.operators[0].clone()]),
         goes_forward: !has_standbys && cast.stage.dice.one_in(3),
         cast,
@@ -87,6 +91,9 @@ impl Run {
         let _apps = Vec::from_iter(each().map(|it| Task::spawn(self.clone().follow(it))));
         cast.stage.set_stormy(true);
         let writers = Vec::from_iter(each().map(|it| tokio::spawn(self.clone().write(it))));
+        let run = self.clone();
+        let bots =
+            tokio::spawn(async move { Bot::all_write(&run.bots, &run.cast, || run.hints()).await });
 
         let mut backups = Vec::new();
         for _ in 0..ROUNDS {
@@ -108,10 +115,12 @@ impl Run {
         }
         cast.stage.set_stormy(false);
         futures::future::join_all(writers).await;
+        bots.await.expect("no bot panics")?;
         if has_standbys {
             self.outlive_a_hostile_source().await;
         }
         sleep(seconds(120)).await;
+        Bot::judge_all(&self.bots, cast, &self.hints()).await?;
 
         let stream = guild.id.stream();
         for handle in &handles {
@@ -134,6 +143,11 @@ impl Run {
             history.extend(page);
         }
         Ok(history)
+    }
+
+    /// Where the group is, as far as the founder has heard.
+    fn hints(&self) -> Vec<Hint> {
+        Vec::from_iter(self.cast.groups[0].handles[0].card().map(|card| card.hint))
     }
 
     fn site(&self) -> Arc<Operator> {

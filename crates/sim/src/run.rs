@@ -52,7 +52,13 @@ pub fn run_with(seed: u64, focus: Option<&str>) -> Report {
 
 async fn simulate(seed: u64, focus: Option<&str>) -> Report {
     if let Some(kind @ ("Restores" | "Standbys")) = focus {
-        return crate::restores::simulate(seed, kind == "Standbys").await;
+        return crate::restores::simulate(seed, kind == "Standbys", false).await;
+    }
+    if focus == Some("Outboxes") {
+        return match seed % 3 {
+            0 => story(seed, crate::outboxes::play).await,
+            kind => crate::restores::simulate(seed, kind == 2, true).await,
+        };
     }
     if focus == Some("Thieves") {
         return story(seed, crate::thieves::play).await;

@@ -93,7 +93,8 @@ export class Losses {
   private keep(own: Own): void {
     const { stream, entry } = own.addressed;
     const isOther = (old: Own) => old.place.position !== own.place.position || old.addressed.stream !== stream;
-    this.drop((old) => old.addressed.entry.signature === entry.signature && isOther(old));
+    // Each signing of an entry has the same salt.
+    this.drop((old) => old.addressed.entry.salt === entry.salt && isOther(old));
     this.own = this.own.filter(isOther);
     this.forgetPurged(stream, entry.content);
     this.own.push(own);

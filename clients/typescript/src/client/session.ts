@@ -267,14 +267,16 @@ export class Follower {
   }
 
   /** What `snapshot` shows to be lost of all that may have been delivered, and each stream that has newly lost a commit of the user's. */
-  private *tellLost(snapshot: Snapshot, chain: Chain, breaks: number): Generator<Event> {
+  private async *tellLost(snapshot: Snapshot, chain: Chain, breaks: number): AsyncGenerator<Event> {
     const isFirst = breaks !== this.breaks;
     const own = isFirst ? this.parts.requester.losses.lost(chain) : [];
     const untold = new Set(own.map(({ addressed }) => addressed.stream));
     // A branch that wins may have fewer tenures.
     if (isFirst) this.announcedTenure = Math.min(this.announcedTenure ?? 0, chain.current.number);
-    this.breaks = breaks;
     const hasLoss = breaks > 0 || chain.current.loss > 0 || [...this.delivered.values()].some((it) => it > indexOf(it));
+    // A later copy may bring back what the application is about to drop. Only a state that has this loss would then deliver it again.
+    if (hasLoss && isFirst) await this.parts.keeper.persist();
+    this.breaks = breaks;
     for (const { state, numbering } of hasLoss && this.cursors.isResumed ? snapshot.streams : []) {
       const { stream } = state.head;
       const cursor = this.cursors.get(stream)?.messages;

@@ -44,8 +44,8 @@ struct Shared {
     groups: Vec<Group>,
     /// Those that the home had last. It is also marked as changed when one of this device's moves.
     markers: watch::Sender<Markers>,
-    /// Of those at the home. Locked for the length of a sync.
-    version: tokio::sync::Mutex<u64>,
+    /// The version and tag of those at the home. Locked for the length of a sync.
+    held: tokio::sync::Mutex<(u64, u64)>,
     board: Mutex<Board>,
     news: Notify,
 }
@@ -61,9 +61,9 @@ struct Board {
 impl Client {
     /// Starts counting what is unread in `groups`, until the inbox is dropped.
     pub fn inbox(&self, groups: &[Group]) -> Inbox {
-        let (markers, version, board, news) = Default::default();
+        let (markers, held, board, news) = Default::default();
         let (client, groups) = (self.clone(), groups.to_vec());
-        let shared = Arc::new(Shared { client, groups, markers, version, board, news });
+        let shared = Arc::new(Shared { client, groups, markers, held, board, news });
         let count = |group: &Group| spawn(Counter::new(shared.clone(), group.clone()).run());
         let syncing = spawn(shared.clone().keep_in_sync());
         Inbox { _tasks: shared.groups.iter().map(count).chain([syncing]).collect(), shared }
@@ -126,13 +126,13 @@ impl Shared {
     }
 
     async fn sync(&self) -> Result<(), Error> {
-        let mut version = self.version.lock().await;
+        let mut held = self.held.lock().await;
         let (own, was_synced) = (self.own_markers(), { self.board.lock().is_synced });
         for group in self.groups.iter().filter(|_| !was_synced) {
             group.persist_aside().await?;
         }
         for _ in 0..EXCHANGES_MAX {
-            if self.exchange(&own, &mut version).await? {
+            if self.exchange(&own, &mut held).await? {
                 let board = &mut *self.board.lock();
                 board.is_synced = own == self.own_markers();
                 break;
@@ -148,10 +148,14 @@ impl Shared {
     }
 
     /// Says whether the home then has all of `own` that it ever will.
-    async fn exchange(&self, own: &Markers, version: &mut u64) -> Result<bool, Error> {
+    async fn exchange(
+        &self,
+        own: &Markers,
+        (version, tag): &mut (u64, u64),
+    ) -> Result<bool, Error> {
         let (client, news) = (&self.client, self.markers.borrow().shared_with(own));
         let sealed = SealedMarkers {
-            version: version.saturating_add(news.is_some().into()),
+            version: if news.is_some() { version.saturating_add(1) } else { *tag },
             bytes: news.map(|it| it.seal(client.key())).unwrap_or_default(),
         };
         let Some((link, mut vault)) = client.account().zip(client.keyring().vault([])) else {
@@ -162,7 +166,9 @@ impl Shared {
         let Frame::Markers(held) = client.call(link, &Request::Deposit(deposit)).await? else {
             return Err(Error::Lied { server: link.server(), lie: Lie::Shape });
         };
-        if std::mem::replace(version, held.version) != held.version || !held.bytes.is_empty() {
+        *version = held.version;
+        if held.version == 0 && *tag != 0 || !held.bytes.is_empty() {
+            *tag = held.tag();
             self.markers.send_replace(Markers::open(&held.bytes, client.key()));
         }
         Ok(self.markers.borrow().shared_with(own).is_none())

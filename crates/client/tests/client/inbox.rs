@@ -133,3 +133,31 @@ fn a_count_leaves_out_purges_and_own_messages_and_comes_back_with_the_user() {
         counts(Some(1)).await;
     });
 }
+
+#[test]
+fn devices_agree_although_a_restored_home_gives_a_version_out_again() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let [(asleep, phone), (_, laptop)] = [(); 2].map(|()| device(&world));
+        phone.register("eve").await.unwrap();
+        phone.join(&world.link, &View::default()).await.unwrap();
+        let (stream, last) = (world.stream, world.post(9).await);
+        let home = world.world.node(&world.home.addresses[0]);
+        let backup = home.disk().image();
+        let read_all_but = async |client: &Client, unread: u64| {
+            let group = client.invited(&world.link);
+            let inbox = client.inbox(std::slice::from_ref(&group));
+            mark(&inbox, &group, stream, last - unread).await;
+            assert_eq!(news(&inbox).await, [(stream, Some(unread))].into());
+            inbox
+        };
+        let here = read_all_but(&phone, 7).await;
+        world.world.isolate(asleep.node.address());
+        home.power_loss();
+        home.disk().restore(&backup);
+        start(&world.world, "home", 1).await;
+        read_all_but(&laptop, 2).await;
+        world.world.heal();
+        assert_eq!(news(&here).await, [(stream, Some(2))].into());
+    });
+}

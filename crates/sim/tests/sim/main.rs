@@ -3,6 +3,7 @@
 mod blind_spots;
 mod crowd;
 mod fronts;
+mod outboxes;
 mod planted;
 mod quick;
 mod replay;

@@ -2,6 +2,7 @@
 
 import { hash } from "../../rules/hashes.js";
 import { type Marker, mergeMarkers, prefixOf, sharedWith } from "../../rules/markers.js";
+import { decode, u64 } from "../../wire/bcs.js";
 import type { Hash } from "../../wire/state.js";
 import type { User } from "../directory.js";
 import type { Group } from "../group.js";
@@ -24,8 +25,8 @@ export class Inbox implements AsyncIterable<Unread> {
   private readonly counts = new Map<Hash, Unread>();
   private readonly untold = new Map<Hash, Unread>();
   private wake = () => {};
-  /** What the home had last. */
-  private held = { version: 0n, markers: [] as readonly Marker[] };
+  /** What the home had last. A restored one repeats versions, so `tag`, the end of the cipher's, tells contents apart. */
+  private held = { version: 0n, tag: 0n, markers: [] as readonly Marker[] };
   private readonly marks = { made: 1, synced: 0 };
   private syncing: Promise<unknown> = Promise.resolve();
 
@@ -105,14 +106,15 @@ export class Inbox implements AsyncIterable<Unread> {
     const { key, home, timeLimitMs } = this.user;
     const [vault, own] = [key.vault([]), this.groups.flatMap(({ markers }) => markers)];
     if (!home || !vault) return true;
-    const [{ version }, news] = [this.held, sharedWith(this.held.markers, own)];
+    const [{ version, tag }, news] = [this.held, sharedWith(this.held.markers, own)];
     const markers = news
       ? { version: version + 1n, bytes: key.sealMarkers(news) }
-      : { version, bytes: new Uint8Array() };
+      : { version: tag, bytes: new Uint8Array() };
     const value = key.signed(hash.deposit, { home: home.server, vault: { ...vault, notes: [], markers } });
     const { value: held } = await soleCall(home, { kind: "Deposit", value }, "Markers", timeLimitMs);
-    if (held.version !== version || held.bytes.length > 0) {
-      this.held = { version: held.version, markers: key.openMarkers(held.bytes) };
+    if ((held.version === 0n && tag !== 0n) || held.bytes.length > 0) {
+      const end = held.bytes.length < 8 ? 0n : decode(u64, held.bytes.slice(-8));
+      this.held = { version: held.version, tag: end, markers: key.openMarkers(held.bytes) };
       await Promise.all([...this.counters.values()].map((counter) => counter.recount()));
     }
     return !sharedWith(this.held.markers, own);

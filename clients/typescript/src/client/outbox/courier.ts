@@ -39,6 +39,9 @@ async function all(tasks: readonly Promise<void>[]): Promise<void> {
 }
 
 export class Courier {
+  /** The directory's, when this round made sure of its streams' heads. */
+  private breaks = 0;
+
   constructor(
     private readonly group: Group,
     private readonly parts: GroupParts,
@@ -57,6 +60,7 @@ export class Courier {
     const { group } = this;
     if (this.waiting().some(isSigned) || this.hasMetLoss) await this.review();
     const { requester, reader, keeper } = this.parts;
+    this.breaks = requester.breaks;
     const isPlaced = (item: Waiting) => isCreation(item) || reader.heads.has(item.stream);
     if (!requester.time.isKnown || !this.waiting().every(isPlaced)) await group.snapshot();
     const deadline = requester.deadline();
@@ -90,6 +94,8 @@ export class Courier {
   }
 
   private sign(item: Waiting, deadline: number): void {
+    // A loss has just set the heads aside. With none, no search could show that it has not landed.
+    if (this.breaks !== this.parts.requester.breaks) return;
     const [{ id, chain }, { key }, { content, annex }] = [this.group, this.parts.user, item.addressed.entry];
     const signer = key.signerOf(content, false);
     // Nothing comes before a circle's creation, and the same bytes make the same circle again.
@@ -145,18 +151,17 @@ export class Courier {
   private takeBackLost(snapshot: Snapshot): void {
     const [{ chain }, { losses }] = [this.group, this.parts.requester];
     if (!chain) return;
-    const kept = new Map(losses.lost(chain).map((lost) => [authorHash(lost.addressed.entry), lost]));
+    const lost = new Set(losses.lost(chain).map(({ addressed }) => authorHash(addressed.entry)));
+    // They stay there until they have landed again, since another process may undo this change.
+    const kept = new Map(losses.saved().own.map(({ addressed }) => [authorHash(addressed.entry), addressed]));
     for (const item of this.items.all()) {
-      const { status, stream } = item;
+      const [{ status, stream }, addressed] = [item, kept.get(item.authorHash)];
       if (status.kind !== "Sent" || !this.mayBeLost(item)) continue;
-      const lost = kept.get(item.authorHash);
-      if (lost) {
-        losses.dismiss(lost);
-        this.items.change(item, { status: { kind: "Waiting" }, addressed: lost.addressed });
-      } else {
-        const isThere = chain.has(status.record) && viewOf(snapshot, stream)?.numbering.has(status.position) !== false;
-        this.items.change(item, { status: isThere ? { ...status, record: chain.current.record } : { kind: "Lost" } });
-      }
+      const survives = viewOf(snapshot, stream)?.numbering.has(status.position) ?? !lost.has(item.authorHash);
+      if (survives && chain.has(status.record))
+        this.items.change(item, { status: { ...status, record: chain.current.record } });
+      else
+        this.items.change(item, addressed ? { status: { kind: "Waiting" }, addressed } : { status: { kind: "Lost" } });
     }
   }
 
