@@ -17,3 +17,6 @@ But users now get past a home that is cut off sooner, so one can be told `CutOff
 |---|---|
 | A new handshake each second while cut off | Five times the handshakes at an authority that is only swamped |
 | End the rest once the home says `Idle` | A home that flaps, or lies, could draw its users back again and again |
+
+A second reader, a model, left out the leave and the join, and opened the tail as the relay was mended. It then went direct in 4 runs of 4 with 0.4.0, and in 4 of 4 at `aa2afcf0`.
+Their homes had a trunk again after 1.0 to 3.1 s, and after 2.1 to 2.9 s. The tail is placed within 0.6 s, so a handshake each second would often come too late as well.
