@@ -79,12 +79,6 @@ async function begin(plot: Plot) {
         isWhole = ((await wholeAsOf(owned)) ?? 0) > since;
       trial("the standby catches up", isWhole ? "done" : "it stays behind");
     },
-    /** K633 */
-    async nameAgain() {
-      if (plot.standby !== rolledBack) return;
-      await must("--profile", profile, "standby", "dismiss", id);
-      await nameStandby(owned, plot.standby, note);
-    },
     async empty() {
       const { position } = await stayer.group.sendText(live.stream, newMark());
       for (let count = plot.isHeavy ? HEAVY : 1; count > 0; count--) await live.say(32 << 10);
@@ -164,7 +158,6 @@ await restartAll(restored.replicas, async () => {
   await must("restore", backup, ...config, "--replica", "0");
 });
 note({ kind: "fault", what: "long absence, restore and rollback of standbys", start: gone, end: now() });
-await each((play) => play.nameAgain());
 await each((play) => play.catchUp());
 await sleep(ERASURE_MS);
 await search([ember, tower, away, restored, rolledBack], true);
