@@ -75,7 +75,7 @@ fn sign(
     let client = group.client();
     let (user, secret) = (client.user(), client.random().bytes());
     let nonce = Ask::nonce_of(&secret);
-    let record = group.knowledge().directory.record_of(tenure).filter(|_| via.is_none());
+    let record = group.finder().directory.record_of(tenure).filter(|_| via.is_none());
     let certificate = match presents {
         true => client.keyring().certificate().cloned().map(Box::new),
         false => client.keyring().credential(),
@@ -107,7 +107,7 @@ pub(crate) fn unexpected(frame: &Frame) -> Fault {
 fn verdict(group: &Group, verifier: Verifier, ask: &Ask, frame: Frame) -> Result<Verdict, Fault> {
     let Frame::Verdicts(signed) = frame else { return Err(unexpected(&frame)) };
     let (verdict, time) = verifier.verdict(ask, &signed)?;
-    group.knowledge().set_time(time);
+    group.finder().set_time(time);
     Ok(verdict)
 }
 
@@ -145,7 +145,7 @@ impl Question for TimeProbe {
 impl Group {
     /// The authority's time. It is asked unless it signed one lately.
     pub async fn time(&self) -> Result<Time, Error> {
-        let fresh = |group: &Self| group.knowledge().time.fresh();
+        let fresh = |group: &Self| group.finder().time.fresh();
         if let Some(time) = fresh(self) {
             return Ok(time);
         }

@@ -10,7 +10,7 @@ use guildhall_protocol::{PublicKey, Time};
 
 use crate::dispatcher::millis;
 use crate::router::{Source, Standing};
-use crate::time::Moment;
+use crate::state::time::Moment;
 use crate::{Fault, Silence};
 
 /// Resolves when a question has ended.

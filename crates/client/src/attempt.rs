@@ -83,7 +83,7 @@ impl<'a> Attempt<'a> {
     ) -> Result<(Q::Answer, Arc<Link>, Reply), Setback> {
         let (group, client) = (self.group, self.group.client());
         let (asked, link) = match (self.way, client.home()) {
-            (Way::Home, Some(home)) => (group.knowledge().directory.tenure(), home.clone()),
+            (Way::Home, Some(home)) => (group.finder().directory.tenure(), home.clone()),
             _ => {
                 let (tenure, link) = group.location().ok_or(Fault::Behind)?;
                 client.dispatcher().go_direct(group.route(), &link);
@@ -91,8 +91,8 @@ impl<'a> Attempt<'a> {
             }
         };
         let is_direct = self.way == Way::Direct;
-        let record = || group.knowledge().directory.record_of(asked);
-        let (bound_to, breaks) = (record(), group.knowledge().breaks);
+        let record = || group.finder().directory.record_of(asked);
+        let (bound_to, breaks) = (record(), group.reader().breaks);
         let (request, sent) =
             question.lock().request(group, asked, (!is_direct).then(|| link.server()))?;
         // A request that is signed for one tenure must not go to the server of its rival.
@@ -139,21 +139,21 @@ impl<'a> Attempt<'a> {
             client.dispatcher().until_home_is_heard(group.route()).await;
         }
         // Whatever an ended tenure says is dropped, so that a client never goes back to it.
-        let tenure = group.knowledge().directory.tenure();
+        let tenure = group.finder().directory.tenure();
         if tenure > asked && frame.statement().is_none_or(|it| it.value.tenure < tenure)
             || bound_to.is_some() && bound_to != record()
-            || breaks != group.knowledge().breaks
+            || breaks != group.reader().breaks
         {
             if question.lock().has_tail() && matches!(frame, Frame::Snapshot { .. }) {
                 link.close_only(reply.replica);
             }
             return Err(Setback::Again);
         }
-        let chain = group.knowledge().directory.usable().cloned().ok_or(Fault::Behind)?;
+        let chain = group.finder().directory.usable().cloned().ok_or(Fault::Behind)?;
         let verifier = Verifier { chain: &chain, authors: &*client.options().authors };
         let answer = question.lock().check(group, verifier, sent, frame)?;
         if !is_direct {
-            group.knowledge().known_to_home = Some(chain.current().record);
+            group.finder().known_to_home = Some(chain.current().record);
         }
         Ok((answer, link, reply))
     }
@@ -181,12 +181,12 @@ impl<'a> Attempt<'a> {
         if let Request::ViaHome { time_left_ms, chain: handed, .. } = &mut request {
             let left = deadline.map(|at| at.saturating_duration_since(Instant::now()).as_millis());
             *time_left_ms = left.and_then(|left| left.try_into().ok()).unwrap_or(u32::MAX);
-            let knowledge = self.group.knowledge();
-            let chain = knowledge.directory.usable().filter(|chain| {
+            let finder = self.group.finder();
+            let chain = finder.directory.usable().filter(|chain| {
                 chain.records().len() <= HANDED_RECORDS_MAX
-                    && knowledge.known_to_home != Some(chain.current().record)
+                    && finder.known_to_home != Some(chain.current().record)
             });
-            *handed = chain.map(|chain| chain.part(0, knowledge.directory.card.clone()));
+            *handed = chain.map(|chain| chain.part(0, finder.directory.card.clone()));
         }
         loop {
             let body = wanted.added_to(request.to_bytes());
@@ -224,7 +224,7 @@ impl Observer for Attempt<'_> {
             _ => false,
         };
         if is_interim {
-            group.knowledge().counts.received_bytes += bytes.len() as u64;
+            group.finder().counts.received_bytes += bytes.len() as u64;
         }
         if is_interim && Frame::is_chain(bytes) {
             self.ask_sources();
@@ -243,7 +243,7 @@ impl Observer for Attempt<'_> {
     fn heard(&self, bytes: u64) {
         self.signs.lock().doubt.take_if(|fault| *fault == Fault::Silent);
         self.signs.lock().bytes_heard += bytes;
-        self.group.knowledge().bytes_heard += bytes;
+        self.group.finder().bytes_heard += bytes;
         self.tell(News::Heard(bytes));
     }
 }
@@ -255,7 +255,7 @@ impl Group {
     }
 
     fn decode_stapled(&self, bytes: &[u8]) -> Result<(Frame, Staples), Fault> {
-        self.knowledge().counts.received_bytes += bytes.len() as u64;
+        self.finder().counts.received_bytes += bytes.len() as u64;
         match decode_with_additions(bytes.get(4..).unwrap_or_default()).map_err(Lie::from)? {
             (Frame::Problem(problem), _) => Err(problem.into()),
             (frame, additions) => Ok((frame, Staples::among(additions))),

@@ -76,7 +76,7 @@ impl Connection {
 
     pub fn take_status(&mut self, group: &Group, status: Status) -> Result<(), Fault> {
         self.reply.expect_within(IDLE_STATUS_PERIOD);
-        let ping = group.knowledge().directory.request(group.id());
+        let ping = group.finder().directory.request(group.id());
         self.pings = Some(spawn(ping_until_silent(self.link.clone(), self.reply.replica, ping)));
         match (self.way, status) {
             (Way::Home, Status::CutOff) => return Err(Fault::CutOff),

@@ -14,10 +14,10 @@ use guildhall_protocol::{Claim, PublicKey, Staple, Staples, Time, Wanted};
 use tokio::time::{Instant, timeout};
 
 use crate::dispatcher::millis;
-use crate::group::Knowledge;
+use crate::group::Finder;
 use crate::question::Routing;
 use crate::router::{Due, Occasion, Purpose, Standing, Way, age_of_vouch};
-use crate::time::Moment;
+use crate::state::time::Moment;
 use crate::{Client, Fault, Group, Silence};
 
 /// How long an answer waits for sources that have yet to speak.
@@ -38,7 +38,7 @@ impl Routing {
     }
 }
 
-impl Knowledge {
+impl Finder {
     /// The sources whose word is `due`, for an answer that comes by `way`.
     fn sources_due(
         &mut self,
@@ -79,20 +79,20 @@ impl Knowledge {
 impl Group {
     /// The hints that answers have waited for in vain. [`Group::state`] does not have them.
     pub fn silences(&self) -> BTreeMap<PublicKey, Silence> {
-        self.knowledge().sources.silences.clone()
+        self.finder().sources.silences.clone()
     }
 
     /// Puts back what [`Group::silences`] gave, which spares this run's first answer that wait.
     pub fn restore_silences(&self, silences: BTreeMap<PublicKey, Silence>) {
-        self.knowledge().sources.silences = silences;
+        self.finder().sources.silences = silences;
     }
 
     /// What a request that goes by `way` would have stapled to its answer.
     pub(crate) fn wanted(&self, way: Way, routing: Routing) -> Wanted {
         let due: &[_] = if self.client().options().vouches { &WANTED } else { &[] };
-        let sources = self.knowledge().sources_due(self.client(), (way, routing), due);
+        let sources = self.finder().sources_due(self.client(), (way, routing), due);
         let witnesses = sources.iter().map(|it| it.server()).take(WANTED_VOUCHES_MAX).collect();
-        let directory = &self.knowledge().directory;
+        let directory = &self.finder().directory;
         let serial = directory.card.as_ref().map_or(0, |card| card.value.serial);
         Wanted { witnesses, held: (way == Way::Direct).then(|| (directory.records(), serial)) }
     }
@@ -117,14 +117,14 @@ impl Group {
             let staple = staples.vouches.iter().find(is_its)?;
             let age =
                 Duration::from_millis(age_of_vouch(staple.time, clock.wall().as_millis() as u64)?);
-            let last = self.knowledge().sources.of(&source).map(|it| it.at.elapsed(&*clock));
+            let last = self.finder().sources.of(&source).map(|it| it.at.elapsed(&*clock));
             let at = Moment::ago(&*clock, age).filter(|_| last.is_none_or(|last| age < last))?;
             Some(((source, at), staple.claim(&chain)?))
         };
-        let sources = self.knowledge().sources_due(self.client(), (way, routing), &WANTED);
+        let sources = self.finder().sources_due(self.client(), (way, routing), &WANTED);
         let (heard, claims): (Vec<_>, Vec<_>) = sources.into_iter().filter_map(vouched).unzip();
         if !claims.is_empty() && Claim::all_hold(&claims) {
-            let known = &mut self.knowledge().sources;
+            let known = &mut self.finder().sources;
             heard.iter().for_each(|(source, at)| known.note(source, *at, Ok(())));
             known.has_taken_vouch = true;
         }
@@ -133,11 +133,11 @@ impl Group {
     /// Asks each source whose word is too old for an answer that comes by `way`.
     pub(crate) fn ask_sources(&self, way: Way, routing: Routing) {
         // Without a chain it is not known who need not be asked.
-        let knowledge = &mut *self.knowledge();
-        if knowledge.directory.usable().is_none() {
+        let finder = &mut *self.finder();
+        if finder.directory.usable().is_none() {
             return;
         }
-        let mut due = |due| knowledge.sources_due(self.client(), (way, routing), &[due]);
+        let mut due = |due| finder.sources_due(self.client(), (way, routing), &[due]);
         let (mut sources, mut drawn) = (due(Due::Now), due(Due::One));
         if !drawn.is_empty() {
             sources
@@ -146,7 +146,7 @@ impl Group {
         for source in sources {
             let question = tokio::spawn(self.clone().question(source.clone(), routing));
             let end = question.map(drop).boxed().shared();
-            knowledge.sources.begin(source, end, &*self.client().clock());
+            finder.sources.begin(source, end, &*self.client().clock());
         }
     }
 
@@ -154,10 +154,10 @@ impl Group {
     /// leaves half of the time until `deadline`.
     pub(crate) async fn corroborate(&self, way: Way, routing: Routing, deadline: Option<Instant>) {
         self.ask_sources(way, routing);
-        let ends = self.knowledge().sources.awaited();
+        let ends = self.finder().sources.awaited();
         let left = deadline.map_or(PATIENCE, |at| at.duration_since(Instant::now()) / 2);
         let is_late = timeout(PATIENCE.min(left), join_all(ends.clone())).await.is_err();
-        let (clock, known) = (self.client().clock(), &mut self.knowledge().sources);
+        let (clock, known) = (self.client().clock(), &mut self.finder().sources);
         if is_late {
             known.give_up(&ends, clock.wall().as_secs() as Time);
         }

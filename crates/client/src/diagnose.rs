@@ -59,7 +59,7 @@ impl Client {
         let tenure = part.flatten().and_then(|part| {
             alone.learn(&part, &source)?;
             all.learn(&part, &source)?;
-            let usable = alone.knowledge().directory.usable().map(|chain| *chain.current());
+            let usable = alone.finder().directory.usable().map(|chain| *chain.current());
             usable.ok_or(Fault::Behind)
         });
         let (is_home, elapsed) = (self.is_home(&source), began.elapsed());

@@ -17,7 +17,7 @@ use crate::error::{Fault, Incident};
 use crate::group::Group;
 use crate::question::Setback;
 use crate::router::{Decision, Event, Ms, Outcome, Way};
-use crate::time::Moment;
+use crate::state::time::Moment;
 
 /// The home soon asks another user, and until then each holds a connection to a silent authority.
 const VOUCH_LIMIT: Duration = Duration::from_secs(2);
@@ -103,15 +103,14 @@ impl Group {
             self.direct_call_failed(&link, fault, true);
         }
         let incident = fault.map(|fault| Incident { server: link.server(), fault });
-        *self.knowledge().reports.of(way) = incident;
+        *self.finder().reports.of(way) = incident;
         outcome
     }
 
     /// Every server that may know of a later authority, the home last.
     fn sources(&self) -> Vec<Arc<Link>> {
         let (client, authority) = (self.client(), self.location().map(|(_, link)| link));
-        let mut links =
-            Vec::from_iter(self.knowledge().directory.sources().map(|it| client.link(it)));
+        let mut links = Vec::from_iter(self.finder().directory.sources().map(|it| client.link(it)));
         links.retain(|link| !client.is_home(link));
         links.extend(client.home().cloned());
         links.retain(|link| authority.as_ref().is_none_or(|it| !Arc::ptr_eq(it, link)));
@@ -122,18 +121,18 @@ impl Group {
         let sources = self.sources();
         let is_last = index + 1 >= sources.len();
         if index == 0 {
-            let knowledge = &mut *self.knowledge();
-            knowledge.reports.sources.clear();
-            knowledge.shown.clear();
+            let finder = &mut *self.finder();
+            finder.reports.sources.clear();
+            finder.shown.clear();
         }
         let Some(source) = sources.get(index) else {
             return Event::Searched { outcome: Outcome::Failed, is_last };
         };
         let outcome = match self.consult(source, self.hedge(), deadline).await {
             Ok(records) => {
-                self.knowledge().shown.push((source.clone(), records));
+                self.finder().shown.push((source.clone(), records));
                 self.correct_sources();
-                self.knowledge().directory.usable().map(drop).ok_or(Fault::Behind)
+                self.finder().directory.usable().map(drop).ok_or(Fault::Behind)
             }
             Err(fault) => Err(fault),
         };
@@ -142,7 +141,7 @@ impl Group {
         };
         let outcome = outcome_of(&fault);
         self.note_incident(source.server(), &fault);
-        self.knowledge().reports.sources.push(Incident { server: source.server(), fault });
+        self.finder().reports.sources.push(Incident { server: source.server(), fault });
         Event::Searched { outcome, is_last }
     }
 
@@ -160,7 +159,7 @@ impl Group {
         let part = part.unwrap_or(Err(Fault::Silent));
         let learned = part.and_then(|part| self.learn(&part, source).map(|()| part));
         let is_silent = matches!(learned, Err(Fault::Silent));
-        self.knowledge().sources.note(source, began, learned.as_ref().map(drop));
+        self.finder().sources.note(source, began, learned.as_ref().map(drop));
         // Only a new connection tells a dead handshake from a frozen server.
         if is_silent && source.signs() == signs && !source.is_in_line(Lane::Live) {
             source.avoid(source.replica());
@@ -195,9 +194,9 @@ impl Group {
         let client = self.client();
         let request = match client.is_home(source) {
             true => Request::Lookup(self.lookup(source.server())),
-            false => self.knowledge().directory.request(self.id()),
+            false => self.finder().directory.request(self.id()),
         };
-        self.knowledge().counts.round_trips += 1;
+        self.finder().counts.round_trips += 1;
         let call = (Route::Client, Lane::Live, request.to_bytes());
         match self.decode(&source.call_with(call, hedge, &()).await?.0)? {
             Frame::Chain(part) => Ok(part),
@@ -212,7 +211,7 @@ impl Group {
             let believed = chain.tenures().iter().rfind(|tenure| tenure.records <= *records);
             believed.is_some_and(|it| it != chain.current() && it.server == link.server())
         };
-        let mistaken = Vec::from_iter(self.knowledge().shown.extract_if(.., is_mistaken));
+        let mistaken = Vec::from_iter(self.finder().shown.extract_if(.., is_mistaken));
         for (link, _) in mistaken {
             tokio::spawn(self.clone().witness(link, None));
         }
@@ -220,7 +219,7 @@ impl Group {
 
     /// Brings the home the authority's signature, which shows it that it alone is cut off.
     async fn vouch(&self) -> Option<()> {
-        let (wanted, replica) = self.knowledge().challenge.take()?;
+        let (wanted, replica) = self.finder().challenge.take()?;
         let (_, link) = self.location().filter(|(_, link)| link.server() == wanted.server)?;
         let borrowed = Borrowed(self, &link);
         let call = |request: Request| (Route::Client, Lane::Live, request.to_bytes());

@@ -101,7 +101,7 @@ impl<'a> Exchange<'a> {
             let way = attempt.way;
             match outcome {
                 Ok((answer, link, reply)) => {
-                    group.knowledge().reports = Reports::default();
+                    group.finder().reports = Reports::default();
                     ticket.tell(way, News::Answered);
                     return Ok((answer, Connection::new(reply, link, way, ticket)));
                 }
@@ -149,7 +149,7 @@ impl<'a> Exchange<'a> {
     fn failure(&self, last: &Attempt, routing: Routing) -> Error {
         let signs = last.signs.lock().clone();
         signs.link.filter(|_| signs.failure.is_none()).inspect(|it| last.note(it, Fault::Silent));
-        let mut errands = self.group.knowledge().reports.clone();
+        let mut errands = self.group.finder().reports.clone();
         let authority = self.group.chain().map(|chain| chain.current().server);
         let mut of = |it: &Attempt| it.signs.lock().failure.take().or(errands.of(it.way).take());
         let direct = of(&self.direct).filter(|it| Some(it.server) == authority);

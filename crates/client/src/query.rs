@@ -52,7 +52,7 @@ impl<T> Question for Query<T> {
                 if !matches!(signed.value.verdicts[..], [Verdict::Refused(_)]) =>
             {
                 let answer = (self.read)(verifier, &ask, &signed)?;
-                group.knowledge().set_time(signed.value.time);
+                group.finder().set_time(signed.value.time);
                 Ok(answer)
             }
             frame => Err(self.asker.other(group, verifier, &ask, frame)),

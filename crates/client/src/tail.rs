@@ -13,8 +13,8 @@ use guildhall_protocol::verify::{
 use guildhall_protocol::{Frame, Head, Statement, Status, StreamId, TailMode};
 
 use crate::connection::{Connection, Received};
-use crate::heads::SignedHead;
 use crate::router::Way;
+use crate::state::heads::SignedHead;
 use crate::{CallError, Error, Fault, Group};
 
 /// The most frames whose signatures are checked together, and the size at which no more are added.
@@ -34,7 +34,7 @@ pub(crate) struct Tail {
     /// Frames that have been taken in, and what came after them if it was no tail frame.
     signed: VecDeque<Result<SignedFrame, Lie>>,
     after: Option<Result<Frame, End>>,
-    /// The group's [breaks](crate::group::Knowledge::breaks) when it began. It crosses no loss.
+    /// The group's [breaks](crate::group::Reader::breaks) when it began. It crosses no loss.
     breaks: u64,
 }
 
@@ -141,7 +141,7 @@ impl Tail {
                 next = self.connection.reply.frames.next_prefixed().now_or_never();
             }
         }
-        group.knowledge().counts.received_bytes += bytes as u64;
+        group.finder().counts.received_bytes += bytes as u64;
         let chain = group.chain().ok_or(End::Renew)?;
         let verifier = Verifier { chain: &chain, authors: &*group.client().options().authors };
         self.signed = SignedFrame::check_all(verifier, frames).into();
@@ -157,7 +157,7 @@ impl Tail {
         // Such a frame may lie beyond a seal, and a direct tail would end at the seals anyway.
         if self.connection.way == Way::Direct
             && frame.statement.value.tenure < chain.current().number
-            || self.breaks != group.knowledge().breaks
+            || self.breaks != group.reader().breaks
         {
             return Err(End::Renew);
         }
@@ -165,14 +165,19 @@ impl Tail {
         let from = follower.head();
         let update = follower.advance(verifier, &checked)?;
         let knowledge = &mut *group.knowledge();
-        let contradicted = knowledge.heads.contradicted(head.stream, update.commits()).is_some();
+        let contradicted =
+            knowledge.reader.heads.contradicted(head.stream, update.commits()).is_some();
         let signed = SignedHead { head, statement: Arc::new(checked.into_frame().statement) };
         if contradicted {
-            knowledge.heads.agree(&chain, &signed).map_err(End::Final)?;
+            knowledge.reader.heads.agree(&chain, &signed).map_err(End::Final)?;
             return Err(Lie::Fork.into());
         }
-        knowledge.heads.hindsight.check(&chain, update.commits())?;
-        knowledge.heads.prove(&chain, signed, Some(from), update.commits()).map_err(End::Final)?;
+        knowledge.reader.heads.hindsight.check(&chain, update.commits())?;
+        knowledge
+            .reader
+            .heads
+            .prove(&chain, signed, Some(from), update.commits())
+            .map_err(End::Final)?;
         Ok(Some(News::Advanced(head, update.into_commits())))
     }
 }

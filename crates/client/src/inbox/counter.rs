@@ -30,7 +30,7 @@ impl Counter {
 
     pub async fn run(mut self) {
         let copy = self.shared.client.restore(self.group.state());
-        let mut acted = self.group.knowledge().acted.get_or_insert_default().subscribe();
+        let mut acted = self.group.reader().acted.get_or_insert_default().subscribe();
         for failures in 1.. {
             copy.clear_cursors();
             acted.mark_unchanged();
@@ -92,7 +92,7 @@ impl Counter {
         let (numbering, total) = (shown.numbering(), follower.tip().counts().less_purges());
         let marked = {
             let (shared, own) =
-                (self.shared.markers.borrow().of(stream), &mut self.group.knowledge().markers);
+                (self.shared.markers.borrow().of(stream), &mut self.group.reader().markers);
             own.merge(&shared);
             own.first_unread(stream)
         };
@@ -113,7 +113,7 @@ impl Counter {
         };
         tally.base = (start <= end).then_some((start, before));
         let (mut count, mut past) = (total.saturating_sub(before), Markers::default());
-        for own in &self.group.knowledge().losses.own {
+        for own in &self.group.reader().losses.own {
             let position = own.place.position;
             let is_counted = (start..end).contains(&position) && numbering.has(position);
             if is_counted && own.is_message() && own.addressed.stream == stream {
@@ -123,7 +123,7 @@ impl Counter {
         }
         // The user's other devices cannot tell whose these are.
         if count == 0 && total > before {
-            self.group.knowledge().markers.merge(&past);
+            self.group.reader().markers.merge(&past);
             self.shared.board.lock().is_synced = false;
         }
         let (group, count) = (copy.id(), Some(count));

@@ -13,7 +13,6 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use self::counter::Counter;
-use crate::group::Knowledge;
 use crate::parallel::spawn;
 use crate::{Client, Error, Group};
 
@@ -70,12 +69,6 @@ impl Client {
     }
 }
 
-impl Knowledge {
-    pub(crate) fn tell_inboxes(&self) {
-        self.acted.iter().for_each(|it| it.send_replace(()));
-    }
-}
-
 impl Inbox {
     /// Each stream's count once, and then whenever it or its name changes. Safe to cancel.
     pub async fn next(&self) -> Unread {
@@ -92,7 +85,7 @@ impl Inbox {
         let marker =
             Markers::after(commit.header().stream, commit.position(), commit.header().time);
         for group in self.shared.groups.iter().filter(|it| it.id() == group) {
-            group.knowledge().markers.merge(&marker);
+            group.reader().markers.merge(&marker);
         }
         self.shared.board.lock().is_synced = false;
         self.shared.markers.send_modify(|_| {});
@@ -143,7 +136,7 @@ impl Shared {
 
     fn own_markers(&self) -> Markers {
         let mut own = Markers::default();
-        self.groups.iter().for_each(|group| own.merge(&group.knowledge().markers));
+        self.groups.iter().for_each(|group| own.merge(&group.reader().markers));
         own
     }
 

@@ -1,0 +1,139 @@
+//! What an owner does with a standby: a server that keeps a copy, from which the group can be rescued.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use guildhall_protocol::verify::Lie;
+use guildhall_protocol::{
+    Chain, Endorsement, Frame, Hint, Problem, Provision, PublicKey, Refusal, Request, Tenure,
+};
+
+use crate::govern::with_room;
+use crate::{Error, Group};
+
+/// A standby's own word on its copy.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Standby {
+    /// The server.
+    pub server: Hint,
+    /// It has all that was saved until this long ago, in whole seconds. While the group-wide stream is
+    /// quiet that rises to 10 s, whatever circles do. `None` until its copy is first whole: it
+    /// cannot rescue the group before that.
+    pub lag: Option<Duration>,
+}
+
+impl Group {
+    /// As the owner, makes `server` the standby in place of any other, or dismisses the standby.
+    /// **It reads every circle**, and the members are told so. Its operator must admit the group as
+    /// for a handoff, and the authority must reach it: else the error is [`Error::Declined`].
+    ///
+    /// Naming the same server again gives it new addresses, and keeps its copy.
+    pub async fn set_standby(&self, server: Option<&Hint>) -> Result<(), Error> {
+        let chain = self.owned(self.locate().await?)?;
+        let named = server.map(|hint| hint.server);
+        if chain.provisions().standby == named
+            && (named.is_none() || self.homes().await?.0.first() == server)
+        {
+            return Ok(());
+        }
+        let amendment = with_room(&chain)?.amendment(Provision::Standby(named));
+        let amendment = self.client().owner_key(&chain)?.sign(amendment);
+        let request = match server {
+            Some(hint) => Request::Appoint { amendment, hint: hint.clone() },
+            None => Request::Amend(amendment),
+        };
+        self.order_at(&self.location().ok_or(Error::NotMember)?.1, &request).await?;
+        match self.chain().filter(|now| now.last() != chain.last()) {
+            Some(now) if now.provisions().standby == named => {
+                server.into_iter().for_each(|hint| self.add_hint(hint.clone()));
+                Ok(())
+            }
+            Some(_) => Err(Refusal::StaleChain.into()),
+            None => {
+                // This is refused if a handoff is under way.
+                if let Some(card) = self.card() {
+                    self.stay(&chain, &card.hint).await?;
+                }
+                let declined = |server| Error::Declined { server, problem: Problem::NotAllowed };
+                Err(named.map_or(Refusal::StaleChain.into(), declined))
+            }
+        }
+    }
+
+    /// As the owner, asks the standby how far behind it is. `None` if the chain that this client
+    /// knows names none.
+    ///
+    /// It also tells the standby that chain. **A new owner should call this until it succeeds**: a
+    /// standby that has not heard of her would still rescue the group for her predecessor.
+    pub async fn standby(&self) -> Result<Option<Standby>, Error> {
+        let chain = self.owned(self.known_chain().await?)?;
+        let Some(server) = chain.provisions().standby else { return Ok(None) };
+        let (hint, client) = (self.standby_hint(server).await?, self.client());
+        let word = Endorsement { server, group: self.id(), chain: chain.part(0, None) };
+        let cosignature = client.keyring().cosign(&word);
+        let request = Request::Lag { word: client.keyring().first().sign(word), cosignature };
+        let Frame::Lag(lag_s) = client.call(&client.link(&hint), &request).await? else {
+            return Err(Error::Lied { server, lie: Lie::Shape });
+        };
+        Ok(Some(Standby { server: hint, lag: lag_s.map(|it| Duration::from_secs(it.into())) }))
+    }
+
+    /// As the owner, has the group go on from its standby's copy, by a declared loss. It does not ask
+    /// the authority, which may still be serving: if that works, [`Self::move_to`] loses nothing.
+    /// `server` says where the standby is, for a client that does not know. Safe to repeat.
+    ///
+    /// With no standby it is refused with [`Refusal::NoSuchTarget`], and [`Error::Declined`] says that
+    /// the copy is not whole yet. [`Error::Stopped`] is as for [`Self::reopen`].
+    pub async fn rescue(&self, server: Option<&Hint>) -> Result<Tenure, Error> {
+        // The standby, or the server that has rescued the group already.
+        let rescuer = |chain: &Chain| {
+            let tenure = chain.current();
+            let has_rescued = tenure.copied.is_some() && chain.has_had_standby(tenure.server);
+            chain.provisions().standby.or(has_rescued.then_some(tenure.server))
+        };
+        let hint = match server {
+            Some(hint) => hint.clone(),
+            None => {
+                let server = rescuer(&*self.known_chain().await?);
+                self.standby_hint(server.ok_or(Refusal::NoSuchTarget)?).await?
+            }
+        };
+        self.add_hint(hint.clone());
+        let link = self.client().link(&hint);
+        // The standby may know that it has been named, or that this user has become the owner.
+        if self.chain().and_then(|it| rescuer(&*self.owned(it).ok()?)) != Some(hint.server) {
+            let request = self.finder().directory.request(self.id());
+            self.order_at(&link, &request).await?;
+        }
+        let chain = self.owned(self.known_chain().await?)?;
+        if chain.provisions().standby == Some(hint.server) {
+            self.order_loss(link, chain).await
+        } else if chain.current().server == hint.server {
+            // It serves already, or an earlier rescue or a handoff has stopped halfway.
+            self.reopen(Some(&hint)).await
+        } else {
+            Err(Refusal::NoSuchTarget.into())
+        }
+    }
+
+    async fn known_chain(&self) -> Result<Arc<Chain>, Error> {
+        match self.chain() {
+            Some(chain) => Ok(chain),
+            None => self.locate().await,
+        }
+    }
+
+    fn owned(&self, chain: Arc<Chain>) -> Result<Arc<Chain>, Error> {
+        (chain.owner() == self.client().user()).then_some(chain).ok_or(Refusal::NotAllowed.into())
+    }
+
+    /// From this client's hints, or else from the authority.
+    async fn standby_hint(&self, server: PublicKey) -> Result<Hint, Error> {
+        let known = self.finder().directory.sources().find(|it| it.server == server).cloned();
+        let hint = match known {
+            Some(hint) => Some(hint),
+            None => self.homes().await?.0.into_iter().find(|it| it.server == server),
+        };
+        Ok(hint.ok_or(Refusal::StaleChain)?)
+    }
+}

@@ -1,0 +1,47 @@
+//! What becomes of heads and cursors when the chain or a stream crosses a declared loss.
+
+use guildhall_protocol::verify::VerifiedStream;
+use guildhall_protocol::{Chain, Head, index_of};
+
+use crate::group::Reader;
+use crate::state::heads::SignedHead;
+use crate::state::losses::Place;
+
+impl Reader {
+    /// Follows the chain's change from `old`. Across a loss, what was asked or verified before says
+    /// nothing of what is answered after.
+    pub fn follow_chain(&mut self, old: &Chain, new: &Chain) {
+        if !self.losses.set_aside(old, new, &mut self.heads) {
+            return;
+        }
+        self.breaks += 1;
+        // Only `--anyway` gives two branches one number. Their positions are then not to be told apart.
+        let is_shared = |number| new.tenures().iter().any(|it| it.loss == number);
+        let mut left = old.tenures().iter().filter(|it| it.copied.is_some() && !new.has(it.record));
+        if let Some(tenure) = left.find(|it| is_shared(it.loss)) {
+            let streams = Vec::from_iter(self.cursors.known());
+            streams.into_iter().for_each(|it| self.deliver_again(it, tenure.position(0)));
+        }
+    }
+
+    /// Takes the numbering of a verified snapshot's stream. The heads that have survived bind again.
+    pub fn follow_numbering(&mut self, chain: &Chain, stream: &VerifiedStream) {
+        let (id, new) = (stream.id(), stream.numbering());
+        let survives =
+            |(place, head, _): &mut (Place, Head, _)| head.stream == id && place.is_in(chain, new);
+        for (_, head, statement) in self.losses.aside.extract_if(.., survives) {
+            self.heads.receipts.insert(SignedHead { head, statement });
+        }
+        let old = self.losses.numbering(id);
+        let Some(index) = old.parting(new) else { return };
+        match new.is_plain() {
+            true => self.losses.numberings.remove(&id),
+            false => self.losses.numberings.insert(id, new.clone()),
+        };
+        // A new loss lies beyond every cursor. But a later copy, or a branch that wins, can bring
+        // back commits that a cursor has passed over.
+        if new.position(index) <= old.position(index_of(u64::MAX)) {
+            self.deliver_again(id, new.position(index));
+        }
+    }
+}

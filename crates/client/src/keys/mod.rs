@@ -1,0 +1,143 @@
+//! The user's keys in one group.
+
+pub mod recovery;
+
+use guildhall_protocol::verify::{VerifiedSnapshot, Verifier};
+use guildhall_protocol::{
+    Ask, Chain, Frame, KeyError, Operation, Provision, PublicKey, Refusal, Request, Role, SecretKey,
+};
+use tokio::time::timeout;
+
+use crate::ask::Asker;
+use crate::govern::with_room;
+use crate::question::{Question, Routing, Setback};
+use crate::{Client, Error, Fault, Group};
+
+impl Client {
+    /// What signs for the user in `chain`: their recovery key if it says so, and else their first.
+    pub(crate) fn owner_key(&self, chain: &Chain) -> Result<SecretKey, Error> {
+        let keyring = self.keyring();
+        match chain.owner() == self.user() && chain.provisions().owner_key != self.user() {
+            true => Ok(keyring.phrase().ok_or(KeyError::NeedsPhrase)?.recovery()),
+            false => Ok(keyring.first().clone()),
+        }
+    }
+}
+
+/// An ask that is made for the certificate that it shows.
+struct Presentation(Asker);
+
+impl Question for Presentation {
+    type Sent = Ask;
+    /// Whether the way that it came is one that the user may read by.
+    type Answer = bool;
+
+    fn routing(&self) -> Routing {
+        Routing::Live
+    }
+
+    fn request(
+        &mut self,
+        group: &Group,
+        tenure: u32,
+        via: Option<PublicKey>,
+    ) -> Result<(Request, Ask), Error> {
+        Ok(self.0.sign(group, tenure, via, Operation::Heads))
+    }
+
+    fn check(
+        &mut self,
+        group: &Group,
+        verifier: Verifier<'_>,
+        ask: Ask,
+        frame: Frame,
+    ) -> Result<bool, Setback> {
+        match frame {
+            Frame::Verdicts(signed) if signed.value.verdicts.is_empty() => {
+                Ok(verifier.heads(&ask, &signed).map(|_| true)?)
+            }
+            frame => match self.0.other(group, verifier, &ask, frame) {
+                // The key is checked first, and a new one has cleared the home.
+                Setback::Fault(Fault::WrongHome) => Ok(false),
+                setback => Err(setback),
+            },
+        }
+    }
+}
+
+impl Group {
+    /// Returns once the authority has signed that it admits the client's certificate, which it
+    /// commits first if that is news. False if it has refused the client's home.
+    pub(crate) async fn present_key(&self) -> Result<bool, Error> {
+        self.exchange(&mut Presentation(Asker::presenting())).await
+    }
+
+    /// Has the group take the client's keys, whether the user is in it or has left. It also names the
+    /// client's home again, which a new key clears, and [protects](Self::protect_ownership) an owner.
+    pub async fn announce_keys(&self) -> Result<(), Error> {
+        let may_read = match self.present_key().await {
+            // It is deleted. One that is only blocked still takes a key.
+            Err(Error::Blocked { .. }) => return Ok(()),
+            presented => presented?,
+        };
+        let home = self.client().profile().home;
+        let home = home.filter(|_| self.client().keyring().keys().number > 0);
+        let as_member = async {
+            if home.is_some() && !may_read {
+                self.set_home().await?;
+            }
+            let snapshot = self.snapshot().await?;
+            let named = snapshot.streams().first().and_then(|wide| wide.member().profile.home);
+            if home.is_some() && named != home {
+                self.set_home().await?;
+            }
+            Ok(())
+        };
+        let named = as_member.await;
+        let cause = named.as_ref().err().map(|error| match error {
+            Error::OutcomeUnknown { cause, .. } => cause,
+            error => error,
+        });
+        match cause {
+            // The key is taken, although its thief may have used up the quota that the home needs.
+            None | Some(Error::OverQuota { .. }) => self.protect_ownership().await,
+            Some(Error::NotMember | Error::Blocked { .. }) => Ok(()),
+            Some(_) => named,
+        }
+    }
+
+    /// If the user owns the group, makes their recovery key the one that signs in its chain. From
+    /// then on a handoff, a reopening and a change of owner or provisions take the phrase.
+    pub async fn protect_ownership(&self) -> Result<(), Error> {
+        let (client, keyring) = (self.client(), self.client().keyring());
+        let is_due = || self.chain().is_some_and(|it| it.provisions().owner_key == client.user());
+        let recovery = keyring.recovery().filter(|_| client.options().protects_ownership);
+        let Some(recovery) = recovery.filter(|_| is_due()) else { return Ok(()) };
+        let chain = self.locate().await?;
+        if let Some((_, link)) = self.location().filter(|_| is_due()) {
+            let amendment = with_room(&chain)?.amendment(Provision::OwnerKey(recovery));
+            self.order_at(&link, &Request::Amend(keyring.first().sign(amendment))).await?;
+        }
+        if is_due() { Err(Refusal::StaleChain.into()) } else { Ok(()) }
+    }
+
+    /// Supplies what `snapshot` shows to be missing, as after a loss or a change of owner. What fails
+    /// here holds nothing else up, and is tried again with the next.
+    pub(crate) async fn keep_keys(&self, snapshot: &VerifiedSnapshot) {
+        let wide =
+            snapshot.streams().first().filter(|_| self.client().keyring().recovery().is_some());
+        let Some(row) = wide.map(|stream| stream.member()) else { return };
+        let supply = async {
+            if row.keys.recovery.is_none() {
+                self.present_key().await?;
+            }
+            if row.role == Role::Owner
+                && self.chain().is_some_and(|it| it.owner() != self.client().user())
+            {
+                self.locate().await?;
+            }
+            self.protect_ownership().await
+        };
+        let _ = Box::pin(timeout(self.client().options().outage_limit, supply)).await;
+    }
+}

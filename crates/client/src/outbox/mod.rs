@@ -1,0 +1,154 @@
+//! Writes that the library sees through by itself, each under an id of the application's.
+
+mod courier;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use guildhall_protocol::{Content, Policy, Profile, Refusal, StreamId};
+
+use crate::group::{Sending, WeakGroup};
+use crate::outbox::courier::Courier;
+use crate::outgoing::{Outgoing, Status, UNSIGNED};
+use crate::parallel::spawn;
+use crate::{Error, Group};
+
+const ID_BYTES_MAX: usize = 256;
+
+/// Lands each item once, and those of one stream in order. With a [`Store`](crate::Store) that holds
+/// across restarts too. It works until the group is dropped.
+#[derive(Clone)]
+pub struct Outbox(Group);
+
+impl Group {
+    /// The group's outbox. One that was restored sends nothing until this is called, or
+    /// [`Client::open`](crate::Client::open): a mere copy does not share the original's store.
+    pub fn outbox(&self) -> Outbox {
+        let outbox = Outbox(self.clone());
+        outbox.sending();
+        outbox
+    }
+
+    /// Has an outbox that is in use try at once.
+    pub(crate) fn hasten_outbox(&self) {
+        self.writes().sending.iter().for_each(|(it, _)| it.wake.notify_one());
+    }
+}
+
+impl Outbox {
+    /// Returns once it is stored, which needs no server. If `id` is one of the last
+    /// [1,024](crate::OUTBOX_ITEMS_MAX), nothing is added. An id has at most 256 bytes.
+    pub async fn add(&self, id: &str, stream: StreamId, content: Content) -> Result<(), Error> {
+        content.check_size()?;
+        if id.len() > ID_BYTES_MAX {
+            return Err(Refusal::TooLarge.into());
+        } else if content.takes_turn() || content.tightens_history() {
+            return Err(Error::CannotWait);
+        }
+        let draft = self.0.sign_until(stream, content, UNSIGNED, None);
+        let author_hash = draft.entry.hashes(self.0.id(), stream).author;
+        {
+            let items = &mut self.0.writes().outbox;
+            if items.get(id).is_none() && !items.add(id, draft, author_hash) {
+                return Err(Error::OutboxFull);
+            }
+        }
+        self.changed().await
+    }
+
+    /// [Adds](Self::add) a message of type `text/plain`.
+    pub async fn add_text(&self, id: &str, stream: StreamId, text: &str) -> Result<(), Error> {
+        let body = Bytes::copy_from_slice(text.as_bytes());
+        self.add(id, stream, Content::Message { content_type: "text/plain".into(), body }).await
+    }
+
+    /// Creates one circle for `id`, however often this is called, and waits for its stream.
+    pub async fn create_circle(
+        &self,
+        id: &str,
+        name: &str,
+        history: Policy,
+    ) -> Result<StreamId, Error> {
+        let content = Content::Create { name: name.into(), history, profile: Profile::default() };
+        self.add(id, StreamId::ZERO, content).await?;
+        Ok(self.landed(id).await?.stream)
+    }
+
+    /// Waits until the item is sent, through any outage. Fails with [`Error::NotSent`].
+    pub async fn landed(&self, id: &str) -> Result<Arc<Outgoing>, Error> {
+        let mut rounds = self.sending().problem.subscribe();
+        let is_settled = |_: &_| self.get(id).is_none_or(|it| it.status != Status::Waiting);
+        let _ = rounds.wait_for(is_settled).await;
+        match self.get(id) {
+            Some(item) if matches!(item.status, Status::Sent { .. }) => Ok(item),
+            item => Err(Error::NotSent(item.map_or(Status::Discarded, |it| it.status))),
+        }
+    }
+
+    /// The item with this id.
+    pub fn get(&self, id: &str) -> Option<Arc<Outgoing>> {
+        self.0.writes().outbox.get(id).cloned()
+    }
+
+    /// All but the discarded ones, oldest first.
+    pub fn items(&self) -> Vec<Arc<Outgoing>> {
+        let items = &self.0.writes().outbox;
+        items.all().iter().filter(|it| it.status != Status::Discarded).cloned().collect()
+    }
+
+    /// What the last try met, if it failed. It is also marked as changed whenever the items may have.
+    pub fn problem(&self) -> tokio::sync::watch::Receiver<Option<Error>> {
+        self.sending().problem.subscribe()
+    }
+
+    /// Has an item that was refused or is unknown wait again. The latter may then be there twice.
+    pub async fn retry(&self, id: &str) -> Result<(), Error> {
+        let item = self.get(id).filter(|it| it.content().is_some() && it.status != Status::Waiting);
+        item.inspect(|it| self.0.writes().outbox.change(it, |it| it.status = Status::Waiting));
+        self.changed().await
+    }
+
+    /// Stops sending an item. Its id stays used. If it has left already, it may land for two minutes more.
+    pub async fn discard(&self, id: &str) -> Result<(), Error> {
+        {
+            let items = &mut self.0.writes().outbox;
+            if let Some(item) = items.get(id).cloned() {
+                items.change(&item, |it| (it.status, it.addressed) = (Status::Discarded, None));
+            }
+        }
+        self.changed().await
+    }
+
+    async fn changed(&self) -> Result<(), Error> {
+        self.sending().problem.send_modify(|_| {});
+        self.0.hasten_outbox();
+        self.0.persist_aside().await
+    }
+
+    fn sending(&self) -> Arc<Sending> {
+        let start = || {
+            let sending = Arc::<Sending>::default();
+            (sending.clone(), spawn(run(self.0.downgrade(), sending)))
+        };
+        self.0.writes().sending.get_or_insert_with(start).0.clone()
+    }
+}
+
+async fn run(group: WeakGroup, sending: Arc<Sending>) {
+    let mut failures = 0;
+    while let Some(group) = group.upgrade() {
+        let courier = Courier(&group);
+        let before = courier.work();
+        // Also with no work, since another process may have done it.
+        sending.problem.send_replace(if before > 0 { courier.round().await.err() } else { None });
+        let left = courier.work();
+        failures = if left < before.max(1) { 0 } else { failures + 1 };
+        let pause = group.client().pause(failures);
+        drop(group);
+        tokio::select! {
+            biased;
+            () = sending.wake.notified() => {}
+            () = pause, if left > 0 => {}
+        }
+    }
+}

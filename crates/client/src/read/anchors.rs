@@ -1,0 +1,225 @@
+//! Holding each snapshot to the heads that were verified before it.
+
+use std::sync::Arc;
+
+use guildhall_protocol::verify::{Lie, VerifiedSnapshot, VerifiedStream, Verifier};
+use guildhall_protocol::{
+    Addressed, Ask, Chain, Evidence, Head, Operation, Signed, Statement, StreamId, StreamSnapshot,
+};
+
+use crate::question::Setback;
+use crate::state::heads::{Heads, SignedHead, fork};
+use crate::state::receipts::LEFT;
+use crate::{Error, Group};
+
+/// Statements shown at once to an authority that has lost them.
+const WITNESSES_MAX: usize = 8;
+
+/// What a snapshot must not fall behind: the heads verified before it was asked for.
+#[derive(Default)]
+pub(crate) struct Anchors {
+    /// In the order of their streams' ids.
+    pub proven: Vec<SignedHead>,
+    receipts: Vec<SignedHead>,
+}
+
+impl Anchors {
+    /// Those of one stream, or of all that are not disputed.
+    pub fn of(group: &Group, stream: Option<StreamId>) -> Self {
+        let streams = stream.unwrap_or(StreamId::ZERO)..=stream.unwrap_or(StreamId([0xff; 32]));
+        let heads = &group.reader().heads;
+        let binds =
+            |it: &&SignedHead| stream.is_some() || !heads.disputed.contains_key(&it.head.stream);
+        let proven =
+            heads.proven.range(streams).map(|(_, head)| head).filter(binds).cloned().collect();
+        let receipts = match stream {
+            Some(stream) => heads.receipts.of(stream).to_vec(),
+            None => heads.receipts.all().filter(binds).cloned().collect(),
+        };
+        Self { proven, receipts }
+    }
+
+    /// `head` alone.
+    pub fn at(head: SignedHead) -> Self {
+        Self { proven: vec![head], receipts: Vec::new() }
+    }
+
+    fn all(&self) -> impl Iterator<Item = &SignedHead> {
+        self.proven.iter().chain(&self.receipts)
+    }
+
+    /// Those that lie beyond the head which `statement` gives their stream.
+    fn beyond<'a>(&'a self, statement: &'a Statement) -> impl Iterator<Item = &'a SignedHead> {
+        self.all().filter(|SignedHead { head: old, .. }| {
+            let earlier = |head: &Head| head.stream == old.stream && head.position < old.position;
+            statement.heads.iter().any(earlier)
+        })
+    }
+
+    fn has_receipt_beyond_seal(
+        &self,
+        chain: &Chain,
+        statement: &Statement,
+        parts: &[StreamSnapshot],
+    ) -> bool {
+        let mut ended =
+            self.receipts.iter().filter(|old| old.statement.value.tenure < statement.tenure);
+        ended.any(|old| {
+            part_for(old, statement, parts)
+                .is_some_and(|(_, part)| beyond_seal(chain, old, part).is_some())
+        })
+    }
+
+    /// Verifies a snapshot, and holds it to the heads that have come since it was asked for.
+    pub fn verify(
+        &self,
+        group: &Group,
+        verifier: Verifier<'_>,
+        ask: &Ask,
+        signed: Arc<Signed<Statement>>,
+        parts: &[StreamSnapshot],
+    ) -> Result<VerifiedSnapshot, Setback> {
+        let known: Vec<Head> = self.proven.iter().map(|anchor| anchor.head).collect();
+        let snapshot = match verifier.snapshot(ask, &known, (*signed).clone(), parts) {
+            Ok(_) if !self.receipts.is_empty() && self.beyond(&signed.value).next().is_some() => {
+                Err(Lie::Rollback)
+            }
+            Ok(_) if self.has_receipt_beyond_seal(verifier.chain, &signed.value, parts) => {
+                Err(Lie::Fork)
+            }
+            checked => checked,
+        };
+        let snapshot = snapshot.map_err(|lie| match lie {
+            Lie::Rollback | Lie::Fork => self.accuse(verifier.chain, lie, &signed, parts),
+            lie => lie.into(),
+        });
+        let heads = &mut group.reader().heads;
+        let snapshot = snapshot.and_then(|mut snapshot| {
+            if matches!(ask.operation, Operation::Open(_)) {
+                heads.set_aside(&mut snapshot);
+            }
+            for stream in snapshot.streams() {
+                let new = SignedHead { head: stream.head(), statement: signed.clone() };
+                heads.agree(verifier.chain, &new)?;
+                hold_to_heads(heads, stream)?;
+            }
+            let mut streams = snapshot.streams().iter();
+            streams.try_for_each(|stream| heads.hindsight.check_page(verifier.chain, stream))?;
+            Ok(snapshot)
+        });
+        if let Err(Setback::Disowned(..)) = snapshot {
+            heads.keep_proof(verifier.chain, &self.proven, &signed, parts);
+        }
+        snapshot
+    }
+
+    /// Verifies a snapshot, and keeps its heads.
+    pub fn check(
+        &self,
+        group: &Group,
+        verifier: Verifier<'_>,
+        ask: &Ask,
+        kept: Arc<Signed<Statement>>,
+        parts: &[StreamSnapshot],
+    ) -> Result<VerifiedSnapshot, Setback> {
+        let snapshot = self.verify(group, verifier, ask, kept.clone(), parts)?;
+        let knowledge = &mut *group.knowledge();
+        knowledge.finder.set_time(snapshot.time());
+        let is_open = matches!(ask.operation, Operation::Open(_));
+        let has_room = !is_open || knowledge.reader.heads.has_room_for(&kept.value.heads);
+        for stream in snapshot.streams() {
+            let (id, floor) = (stream.id(), stream.member().floor);
+            knowledge.reader.follow_numbering(verifier.chain, stream);
+            if !has_room && id != group.id().stream() && !knowledge.reader.heads.has(id) {
+                // Its head waits for `Group::admit_circles`.
+                continue;
+            }
+            let new = SignedHead { head: stream.head(), statement: kept.clone() };
+            let from = self.proven.binary_search_by_key(&id, |old| old.head.stream);
+            let from = from.ok().map(|at| self.proven[at].head).filter(|it| it.position >= floor);
+            knowledge.reader.heads.hide(id, floor);
+            knowledge.reader.heads.receipts.trees.insert(id, stream.tip().tree().clone());
+            knowledge.reader.heads.prove(verifier.chain, new, from, stream.page())?;
+        }
+        // Only an open lists all of the user's streams, and so shows which they have left.
+        if is_open {
+            let left = self.all().filter(|old| snapshot.stream(old.head.stream).is_none());
+            left.for_each(|old| knowledge.reader.heads.hide(old.head.stream, LEFT));
+        }
+        knowledge.reader.heads.receipts.trim(verifier.chain);
+        Ok(snapshot)
+    }
+
+    /// Makes the most of a signed snapshot that does not continue what was verified.
+    fn accuse(
+        &self,
+        chain: &Chain,
+        lie: Lie,
+        statement: &Signed<Statement>,
+        parts: &[StreamSnapshot],
+    ) -> Setback {
+        for old in self.all() {
+            let position = old.head.position;
+            let Some((head, part)) = part_for(old, &statement.value, parts) else { continue };
+            if let Some(evidence) = beyond_seal(chain, old, part) {
+                return Error::Forked(Box::new(evidence)).into();
+            }
+            let rival = head.position == position && head.id != old.head.id;
+            let evidence = rival.then(|| fork(chain, old, statement));
+            if let Some(evidence) = evidence.filter(|evidence| evidence.check().is_ok()) {
+                return Error::Forked(Box::new(evidence)).into();
+            }
+        }
+        let lost = self.beyond(&statement.value).chain(self.all().filter(|_| lie == Lie::Fork));
+        disowned(lie.clone(), lost)
+    }
+}
+
+/// With those statements of the `lost` heads that can still be shown to the authority.
+fn disowned<'a>(lie: Lie, lost: impl Iterator<Item = &'a SignedHead>) -> Setback {
+    let mut statements: Vec<_> =
+        lost.filter(|old| old.is_provable()).map(|old| old.statement.clone()).collect();
+    statements.dedup_by(|one, other| Arc::ptr_eq(one, other));
+    statements.truncate(WITNESSES_MAX);
+    Setback::Disowned(lie, statements)
+}
+
+/// Fails if the page of `stream` has another commit in the place of one of `heads`.
+fn hold_to_heads(heads: &Heads, stream: &VerifiedStream) -> Result<(), Setback> {
+    match heads.contradicted(stream.id(), stream.page()) {
+        Some(lost) => Err(disowned(Lie::Fork, [lost].into_iter())),
+        None => Ok(()),
+    }
+}
+
+/// The head and the part that a snapshot has for the stream of `old`.
+fn part_for<'a>(
+    old: &SignedHead,
+    statement: &'a Statement,
+    parts: &'a [StreamSnapshot],
+) -> Option<(&'a Head, &'a StreamSnapshot)> {
+    statement.heads.iter().zip(parts).find(|(head, _)| head.stream == old.head.stream)
+}
+
+fn beyond_seal(chain: &Chain, old: &SignedHead, part: &StreamSnapshot) -> Option<Evidence> {
+    let span = part.seal.as_ref().filter(|span| span.opening.position < old.head.position)?;
+    let entry = span.slots.iter().next()?.ok()?.entry()?.clone();
+    (chain.tenure(old.statement.value.tenure)?.key == entry.author).then_some(())?;
+    let (seal, statement) =
+        (Addressed { stream: old.head.stream, entry }, (*old.statement).clone());
+    let evidence = Evidence::BeyondSeal { chain: chain.clone(), statement, seal };
+    evidence.check().is_ok().then_some(evidence)
+}
+
+#[test]
+fn an_abridged_statement_is_not_shown_as_a_witness() {
+    use guildhall_protocol::{CommitId, GroupId, StreamId, decode};
+
+    let head = Head { stream: StreamId::ZERO, position: 1, id: CommitId::ZERO };
+    let (group, heads, verdicts) = (GroupId::ZERO, vec![head], Vec::new());
+    let value = Statement { group, tenure: 0, time: 0, request: None, heads, verdicts };
+    let whole = Arc::new(Signed { value, signature: decode(&[0; 64]).unwrap() });
+    let lost = [crate::signed_head::abridged(&whole), whole.clone()];
+    let lost = lost.map(|statement| SignedHead { head, statement });
+    assert!(matches!(disowned(Lie::Fork, lost.iter()), Setback::Disowned(_, it) if it == [whole]));
+}

@@ -1,0 +1,13 @@
+//! Snapshots, pages and listings, each held to what was verified before.
+
+pub mod admissions;
+mod anchors;
+pub mod audit;
+mod blame;
+pub mod disputes;
+pub mod history;
+pub mod listing;
+pub mod open;
+mod proofs;
+pub mod read_ahead;
+mod receipt_checks;

@@ -1,0 +1,241 @@
+//! A session's events on their way to the application.
+//!
+//! A session has cursors of its own, which pass an event as it is taken. The group's, which are the
+//! ones that are saved, follow once the event is confirmed.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use guildhall_protocol::verify::Commit;
+use guildhall_protocol::{Entry, Head, Numbering, StreamId, TailMode};
+
+use crate::session::start::{Admission, Start};
+use crate::state::cursor::Cursors;
+use crate::state::progress::Progress;
+use crate::{Cursor, Event, Group, Origin, Selection};
+
+/// What taking an event does to its stream's cursor.
+enum Move {
+    Place(Cursor),
+    /// Passes the event's commits, which are what this mode has from this position on.
+    Pass(TailMode, u64),
+    Drop,
+}
+
+/// A move of the session's cursor, for the group's to follow.
+#[derive(Clone, Copy)]
+struct Step {
+    stream: StreamId,
+    before: Progress,
+    after: Progress,
+    /// How many of the group's rewinds the session had followed by then.
+    rewinds: usize,
+}
+
+pub(crate) struct Delivery {
+    group: Group,
+    pub mode: TailMode,
+    pub selection: Selection,
+    events: VecDeque<(Event, Option<(StreamId, Move)>)>,
+    /// One for each event that has been taken and not confirmed.
+    unconfirmed: VecDeque<Option<Step>>,
+    /// The group's when the session began, moved by this session alone.
+    cursors: Cursors,
+    /// Whether the group had never been read, and its first snapshot is still to be placed.
+    is_first: bool,
+    /// How many of the group's rewinds those have followed.
+    rewinds: usize,
+    /// How often the group's cursors had been cleared. After one more, this moves them no longer.
+    clearings: u64,
+}
+
+impl Delivery {
+    pub fn new(group: Group, mode: TailMode, selection: Selection) -> Self {
+        let (kept, rewinds, clearings) = {
+            let reader = group.reader();
+            (reader.cursors.clone(), reader.rewinds.len(), reader.clearings)
+        };
+        let (is_first, (events, unconfirmed)) = (!kept.is_resumed(), Default::default());
+        let cursors = if selection.skips_backlog { Cursors::default() } else { kept };
+        Self { group, mode, selection, events, unconfirmed, cursors, is_first, rewinds, clearings }
+    }
+
+    pub fn reads(&self, stream: StreamId) -> bool {
+        self.selection.has(stream)
+    }
+
+    pub fn cursor(&self, stream: StreamId) -> Option<Cursor> {
+        self.cursors.get(stream)
+    }
+
+    pub fn has_left(&self, stream: StreamId) -> bool {
+        matches!(self.cursors.progress(stream), Progress::Left(_))
+    }
+
+    /// See [`Cursors::is_resumed`].
+    pub fn is_resumed(&self) -> bool {
+        self.cursors.is_resumed()
+    }
+
+    /// For each stream that is read, the position after the last that was delivered.
+    pub fn ends(&self) -> BTreeMap<StreamId, u64> {
+        let read = self.cursors.iter().filter(|(stream, _)| self.reads(*stream));
+        read.map(|(stream, cursor)| (stream, cursor.messages)).collect()
+    }
+
+    /// The next position that is wanted of each stream.
+    pub fn starts(&self) -> BTreeMap<StreamId, u64> {
+        let read = self.cursors.iter().filter(|(stream, _)| self.reads(*stream));
+        read.map(|(stream, cursor)| (stream, cursor.start(self.mode))).collect()
+    }
+
+    /// Whether some call has found that what this session delivers may be of a false history.
+    pub fn is_rewound(&self) -> bool {
+        self.group.reader().rewinds.len() > self.rewinds
+    }
+
+    /// Goes back by the group's new rewinds, and returns them.
+    pub fn follow_rewinds(&mut self) -> Vec<(StreamId, u64)> {
+        let new = self.group.rewinds().split_off(self.rewinds);
+        new.iter().for_each(|&(stream, position)| self.cursors.rewind(stream, position));
+        self.rewinds += new.len();
+        new
+    }
+
+    /// Queues an event that moves no cursor.
+    pub fn tell(&mut self, event: Event) {
+        self.events.push_back((event, None));
+    }
+
+    fn queue(&mut self, event: Event, stream: StreamId, movement: Move) {
+        let movement = self.reads(stream).then_some((stream, movement));
+        self.events.push_back((event, movement));
+    }
+
+    /// Starts a stream of a snapshot by [`Start::of`], and returns the first position to deliver.
+    pub fn begin(
+        &mut self,
+        (stream, numbering): (StreamId, &Numbering),
+        admission: Admission,
+        is_resumed: bool,
+        screen: u64,
+    ) -> u64 {
+        let start = Start::of(
+            admission,
+            self.cursors.progress(stream).renumbered(numbering),
+            is_resumed,
+            screen,
+        );
+        let (cursor, is_read) = (start.cursor(), self.reads(stream));
+        let is_its_loss =
+            |event: &Event| matches!(event, Event::Lost { stream: id, .. } if *id == stream);
+        let loss = self.events.iter_mut().rfind(|(event, _)| is_its_loss(event));
+        match start {
+            _ if !is_read && !self.is_first => {}
+            // The cursor stays among the lost positions until the app has heard of them.
+            Start::Continued(_) if loss.is_some() => {
+                loss.into_iter().for_each(|(_, it)| *it = Some((stream, Move::Place(cursor))));
+            }
+            // No event tells of these, so none is waited for: a state that is saved before the
+            // first must not look like that of a group which has never been read.
+            Start::First(_) | Start::Continued(_) => {
+                let step = self.step(stream, Progress::At(cursor));
+                self.keep(step);
+            }
+            Start::Returned(_) | Start::Entered(_) => {
+                if let Start::Returned(_) = start {
+                    self.tell(Event::StreamRemoved(stream));
+                }
+                self.queue(Event::StreamAdded(stream), stream, Move::Place(cursor));
+            }
+        }
+        if is_read { cursor.start(self.mode) } else { admission.end }
+    }
+
+    /// Queues what a reader in `mode` has from `start` up to `head`.
+    pub fn deliver(
+        &mut self,
+        start: u64,
+        head: Head,
+        mut commits: Vec<Commit>,
+        origin: Origin,
+        mode: TailMode,
+    ) {
+        if self.mode != TailMode::Full {
+            // A page brings its first and last slot, whatever they hold.
+            let user = Some(self.group.client().user());
+            let is_own = |entry: &Entry| entry.admits().or(entry.shuts_out()) == user;
+            commits.retain(|it| !it.is_skippable() || it.entry().is_some_and(is_own));
+        }
+        let stream = head.stream;
+        self.queue(
+            Event::Commits { stream, head, commits, notices: Vec::new(), origin },
+            stream,
+            Move::Pass(mode, start),
+        );
+    }
+
+    pub fn remove(&mut self, stream: StreamId) {
+        self.queue(Event::StreamRemoved(stream), stream, Move::Drop);
+    }
+
+    pub fn is_loss_next(&self) -> bool {
+        matches!(self.events.front(), Some((Event::Lost { .. }, _)))
+    }
+
+    /// The next event, which the session's own cursors pass.
+    pub fn take(&mut self) -> Option<Event> {
+        let (mut event, movement) = self.events.pop_front()?;
+        let step = movement.and_then(|(stream, movement)| {
+            let after = match (movement, &mut event) {
+                (Move::Place(cursor), _) => Progress::At(cursor),
+                (Move::Pass(mode, start), Event::Commits { head, commits, notices, .. }) => {
+                    let before = self.cursor(stream).expect("a stream begins before its commits");
+                    let positions = commits.iter().map(Commit::position);
+                    let after = before.after(mode, start..head.position + 1, positions);
+                    let is_counted = |commit: &Commit| commit.header().class.is_counted();
+                    let undue = commits.extract_if(.., |it| {
+                        !before.delivers(after, it.position(), is_counted(it))
+                    });
+                    let is_told = |it: &Commit| {
+                        !it.is_skippable() || it.entry().and_then(Entry::shuts_out).is_some()
+                    };
+                    notices.extend(undue.filter(|it| !is_counted(it) && is_told(it)));
+                    Progress::At(after)
+                }
+                (Move::Pass(..), _) => unreachable!("only commits are passed"),
+                (Move::Drop, _) => Progress::Left(self.cursor(stream)?),
+            };
+            Some(self.step(stream, after))
+        });
+        self.unconfirmed.push_back(step);
+        Some(event)
+    }
+
+    /// Has the group's cursors pass the oldest event that they have not. Says whether there was one.
+    pub fn confirm(&mut self) -> bool {
+        self.unconfirmed.pop_front().map(|step| step.map(|step| self.keep(step))).is_some()
+    }
+
+    /// The same for only the part of that event which lies before `position`.
+    pub fn confirm_before(&mut self, position: u64) {
+        if let Some(&Some(step)) = self.unconfirmed.front() {
+            self.keep(Step { after: step.after.capped(position), ..step });
+        }
+    }
+
+    fn step(&mut self, stream: StreamId, after: Progress) -> Step {
+        let before = self.cursors.progress(stream);
+        self.cursors.set(stream, after);
+        Step { stream, before, after, rewinds: self.rewinds }
+    }
+
+    fn keep(&self, Step { stream, before, after, rewinds }: Step) {
+        let reader = &mut *self.group.reader();
+        if reader.clearings == self.clearings {
+            // What was queued before a rewind must not carry the group's cursor past it again.
+            let later = reader.rewinds[rewinds..].iter().filter(|(id, _)| *id == stream);
+            let limit = later.map(|(_, position)| *position).min().unwrap_or(u64::MAX);
+            reader.cursors.follow(stream, before, after.capped(limit));
+        }
+    }
+}

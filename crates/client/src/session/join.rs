@@ -1,0 +1,125 @@
+//! Joining and resuming.
+
+use std::collections::BTreeMap;
+
+use guildhall_protocol::limits::ENTRIES_MAX;
+use guildhall_protocol::verify::VerifiedSnapshot;
+use guildhall_protocol::{InviteLink, Refusal, SecretKey, StreamId, TailMode, Window};
+
+use crate::read::open::Opener;
+use crate::session::delivery::Delivery;
+use crate::{Client, Error, Group, Selection, Session};
+
+/// What a session shows.
+#[derive(Clone, Debug)]
+pub struct View {
+    /// How many of the newest readable commits make a first screen. For a light tail, how many messages.
+    pub first_screen: u32,
+    /// The streams that get one. `None` is the group-wide stream and those being joined.
+    pub streams: Option<Vec<StreamId>>,
+    /// How all the user's streams are followed. With `None` the session ends once caught up.
+    pub tail: Option<TailMode>,
+}
+
+impl Default for View {
+    fn default() -> Self {
+        Self { first_screen: 50, streams: None, tail: Some(TailMode::Full) }
+    }
+}
+
+impl Client {
+    /// Joins by `link`. See [`Group::join`].
+    pub async fn join(&self, link: &InviteLink, view: &View) -> Result<Session, Error> {
+        self.invited(link).join(link, view).await
+    }
+}
+
+impl Group {
+    /// Joins by `link`, and returns with verified state, the first screens and an open tail.
+    ///
+    /// No tenure older than the link's is accepted, whatever is stored. Joining again is harmless.
+    /// It never changes a member's home, even if the client has another: see [`Group::set_home`].
+    /// If the link names a rival branch of the chain, the client changes to it. One that gives up
+    /// heads of its own branch by that fails once, with [`Error::Forked`].
+    /// The call fails if the user is then in none of the link's streams. Otherwise a refused circle
+    /// shows in the snapshot's [refusals](VerifiedSnapshot::refusals).
+    pub async fn join(&self, link: &InviteLink, view: &View) -> Result<Session, Error> {
+        self.join_for(link, view, None).await
+    }
+
+    /// [`Group::join`] with a link, or else [`Group::resume`], for a selection. It returns with the
+    /// snapshot, and what that lacks of a full tail's first screens is read like a gap.
+    pub async fn select(
+        &self,
+        link: Option<&InviteLink>,
+        view: &View,
+        selection: Selection,
+    ) -> Result<Session, Error> {
+        match link {
+            Some(link) => self.join_for(link, view, Some(selection)).await,
+            None => self.start(view, Some(selection), Vec::new()).await,
+        }
+    }
+
+    async fn join_for(
+        &self,
+        link: &InviteLink,
+        view: &View,
+        selection: Option<Selection>,
+    ) -> Result<Session, Error> {
+        if link.group != self.id() {
+            return Err(Error::InviteInvalid);
+        }
+        self.follow_link(link).await?;
+        self.start(view, selection, link.invites.clone()).await
+    }
+
+    /// Starts a session as a member. Streams that were read before continue from where they were
+    /// left, under heads proven to descend from those verified then.
+    pub async fn resume(&self, view: &View) -> Result<Session, Error> {
+        self.start(view, None, Vec::new()).await
+    }
+
+    /// The current state of all the user's streams, with no commits.
+    pub async fn snapshot(&self) -> Result<VerifiedSnapshot, Error> {
+        let (snapshot, _) = Opener::bare().snapshot(self).await?;
+        self.hasten_outbox();
+        if snapshot.streams().is_empty() { Err(Error::NotMember) } else { Ok(snapshot) }
+    }
+
+    /// Takes a snapshot, which hides the heads and receipts of each stream that it lacks.
+    pub(crate) async fn hide_streams_left(&self) -> Result<(), Error> {
+        self.exchange(&mut Opener::bare()).await.map(drop)
+    }
+
+    async fn start(
+        &self,
+        view: &View,
+        selection: Option<Selection>,
+        invites: Vec<(StreamId, SecretKey)>,
+    ) -> Result<Session, Error> {
+        if invites.len() > ENTRIES_MAX {
+            return Err(Refusal::TooLarge.into());
+        }
+        let (has_whole_screens, selection) = (selection.is_none(), selection.unwrap_or_default());
+        let untailed = if selection.skips_movements { TailMode::Messages } else { TailMode::Full };
+        let (mode, pace) = (view.tail.unwrap_or(untailed), self.client().pace());
+        let delivery = Delivery::new(self.clone(), mode, selection);
+        let mut opener = Opener::resuming(&delivery.starts(), (mode, view.tail), pace);
+        let joined = invites.iter().map(|(stream, _)| *stream);
+        let usual = || joined.chain([self.id().stream()]).collect();
+        let newest = if mode == TailMode::Full { Window::newest } else { Window::newest_messages };
+        let screen = |stream| (stream, newest(view.first_screen));
+        let screens = view.streams.clone().unwrap_or_else(usual).into_iter().map(screen).collect();
+        for (&stream, &window) in BTreeMap::iter(&screens).filter(|it| delivery.reads(*it.0)) {
+            opener.windows.entry(stream).or_insert(window);
+        }
+        opener.has_whole_screens = has_whole_screens;
+        opener.invites = invites;
+        let opened = opener.run(self.clone()).await?;
+        if opened.snapshot.streams().is_empty() {
+            return Err(Error::NotMember);
+        }
+        Ok(Session::new(self.clone(), view.tail, delivery, opened, &screens))
+    }
+}

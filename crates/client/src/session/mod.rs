@@ -1,0 +1,485 @@
+//! A member's view of a group over time, whatever happens to the connection under it.
+
+mod delivery;
+pub mod event;
+mod gaps;
+pub mod join;
+mod newest;
+pub mod selection;
+mod spot_check;
+mod start;
+pub mod stored_event;
+pub mod texts;
+
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::future::RemoteHandle;
+use guildhall_protocol::verify::{Commit, Follower, VerifiedSnapshot, VerifiedStream};
+use guildhall_protocol::{Entry, Head, Positions, Refusal, StreamId, TailMode, Window, index_of};
+use tokio::time::{Instant, sleep_until};
+
+use crate::parallel::spawn;
+use crate::question::Routing;
+use crate::read::open::{Opened, Opener};
+use crate::router::Way;
+use crate::session::delivery::Delivery;
+use crate::session::gaps::Gaps;
+use crate::session::spot_check::SpotChecks;
+use crate::session::start::Admission;
+use crate::state::heads::SignedHead;
+use crate::state::progress::page_mode;
+use crate::tail::{End, News, Tail};
+use crate::{Cursor, Error, Event, Fault, Group, Incident, Origin};
+
+/// Notes when a wait for the tail ends, also one that the application cancels.
+struct Reading<'a>(&'a mut Instant);
+
+impl Drop for Reading<'_> {
+    fn drop(&mut self) {
+        *self.0 = Instant::now();
+    }
+}
+
+/// A stream of [`Event`]s. Dropping it closes its connection. Each session of a group delivers
+/// everything from where the group's cursors were when it began.
+pub struct Session {
+    group: Group,
+    mode: Option<TailMode>,
+    snapshot: Arc<VerifiedSnapshot>,
+    delivery: Delivery,
+    /// For each of the user's streams, the first position that is not in an event yet.
+    cursors: BTreeMap<StreamId, u64>,
+    /// How many of the group's [breaks](crate::group::Reader::breaks) came before the last opening.
+    breaks: u64,
+    /// Whether the last snapshot was given up, and no opening has brought another yet.
+    is_outdated: bool,
+    /// The reading of the screens that go ahead of the gaps.
+    newest: Option<RemoteHandle<Result<Vec<Event>, Error>>>,
+    gaps: Gaps,
+    tail: Option<Tail>,
+    /// Runs by itself, so that cancelling [`Session::next`] loses no progress, and no server is
+    /// blamed for the time in which the application did not read.
+    opening: Option<RemoteHandle<Result<Opened, Error>>>,
+    /// The last tenure announced.
+    tenure: u32,
+    /// Since when nobody has been reading the tail.
+    unread_since: Instant,
+    spot_checks: SpotChecks,
+    /// Whether the tail's server last said that it cannot reach the authority.
+    is_upstream_down: bool,
+    /// What the application was last told of the authority.
+    is_reachable: bool,
+}
+
+impl Session {
+    pub(crate) fn new(
+        group: Group,
+        mode: Option<TailMode>,
+        delivery: Delivery,
+        opened: Opened,
+        screens: &BTreeMap<StreamId, Window>,
+    ) -> Self {
+        let Opened { snapshot, pages, connection, breaks } = opened;
+        let (snapshot, now) = (Arc::new(snapshot), Instant::now());
+        let mut session = Self {
+            spot_checks: SpotChecks::new(&group, connection.way),
+            is_upstream_down: false,
+            is_reachable: true,
+            is_outdated: false,
+            breaks,
+            group,
+            mode,
+            tenure: snapshot.statement().value.tenure,
+            tail: mode.map(|mode| Tail::new(connection, &snapshot, mode, breaks)),
+            snapshot,
+            cursors: delivery.starts(),
+            delivery,
+            newest: None,
+            gaps: Gaps::default(),
+            opening: None,
+            unread_since: now,
+        };
+        session.tell_lost(true);
+        session.absorb(pages, screens);
+        session
+    }
+
+    /// The group, to write to, to page and to store the [state](Group::state) of.
+    pub fn group(&self) -> &Group {
+        &self.group
+    }
+
+    /// The latest snapshot, without its pages.
+    pub fn snapshot(&self) -> &Arc<VerifiedSnapshot> {
+        &self.snapshot
+    }
+
+    /// A stream's settings, roots and head as far as the open tail has been verified.
+    pub fn follower(&self, stream: StreamId) -> Option<&Follower> {
+        self.tail.as_ref()?.follower(stream)
+    }
+
+    /// Whether the open tail comes through the user's home.
+    pub fn is_via_home(&self) -> bool {
+        self.tail.as_ref().is_some_and(|tail| tail.connection.way == Way::Home)
+    }
+
+    /// Whether a tail is open, as opposed to being reopened.
+    pub fn is_connected(&self) -> bool {
+        self.tail.is_some()
+    }
+
+    /// Makes the next spot check at once. [`Session::next`] does the work.
+    pub fn spot_check(&mut self) {
+        self.spot_checks.hasten();
+    }
+
+    /// Opens the tail again, for an application that knows its connection to be dead.
+    pub fn reconnect(&mut self) {
+        self.group.client().forget_connections();
+        self.tail = None;
+    }
+
+    /// The next event, or `None` once the user is in no stream or a session without a tail has
+    /// caught up. After an error, calling again tries again with no gap. Safe to cancel.
+    pub async fn next(&mut self) -> Result<Option<Event>, Error> {
+        let event = self.take().await?;
+        while self.delivery.confirm() {}
+        Ok(event)
+    }
+
+    /// As [`Session::next`], but a [state](Group::state) counts the event as delivered only after
+    /// [`Session::confirm`]. For an application that may save, or stop, while it is handling one.
+    pub async fn take(&mut self) -> Result<Option<Event>, Error> {
+        loop {
+            // A later copy may bring back what the application is about to drop. Only a state that
+            // has this loss would then deliver it again.
+            if self.delivery.is_loss_next() {
+                self.group.persist_aside().await?;
+            }
+            if let Some(event) = self.delivery.take() {
+                return Ok(Some(event));
+            }
+            if let Some(opening) = &mut self.opening {
+                let opened = opening.await;
+                self.opening = None;
+                self.take_opened(opened?);
+            } else if self.is_outdated || self.delivery.is_rewound() || self.has_crossed_loss() {
+                self.reopen();
+            } else if let Some(newest) = &mut self.newest {
+                let screens = newest.await;
+                (self.newest, self.is_outdated) = (None, screens.is_err());
+                match screens {
+                    Err(Error::Refused(Refusal::NoAccess)) => {}
+                    screens => screens?.into_iter().for_each(|it| self.delivery.tell(it)),
+                }
+            } else if !self.gaps.is_empty() {
+                match self.gaps.next(&self.group).await {
+                    Err(Error::Refused(Refusal::NoAccess)) => self.reopen(),
+                    commits => self.fill_gap(commits?),
+                }
+            } else if self.mode.is_none() || self.cursors.is_empty() {
+                self.tail = None;
+                return Ok(None);
+            } else if let Some(tail) = &mut self.tail {
+                self.spot_checks.excuse(self.unread_since.elapsed());
+                let reading = Reading(&mut self.unread_since);
+                self.spot_checks.compare_receipts(&self.group, tail);
+                let behind = self.spot_checks.behind(tail);
+                let news = tokio::select! {
+                    biased;
+                    () = until(behind) => Err(End::Fault(Fault::Withheld)),
+                    // Before the tail, which a home could keep ready for good.
+                    checked = self.spot_checks.next(&self.group) => checked.map(|()| News::Checked),
+                    news = tail.next(&self.group) => news,
+                };
+                drop(reading);
+                match news {
+                    Ok(News::Advanced(head, commits)) => self.advanced(head, commits),
+                    Ok(News::Chain) => self.announce_tenures(u32::MAX),
+                    Ok(News::Offers) => self.delivery.tell(Event::Offers),
+                    Ok(News::Status(status)) => self.set_upstream_down(status.is_down()),
+                    // A former authority may keep a tail open and quiet for as long as it likes.
+                    Ok(News::Checked) if self.is_tail_outdated() => self.ended(End::Renew)?,
+                    Ok(News::Checked) => self.tell_reachable(),
+                    Err(end) => self.ended(end)?,
+                }
+            } else {
+                self.reopen();
+            }
+        }
+    }
+
+    /// Notes that the oldest event which was [taken](Session::take) and not confirmed is handled.
+    pub fn confirm(&mut self) {
+        self.delivery.confirm();
+    }
+
+    pub(crate) fn confirm_before(&mut self, position: u64) {
+        self.delivery.confirm_before(position);
+    }
+
+    /// How far this session has got in `stream`, with the events that are not confirmed.
+    pub fn cursor(&self, stream: StreamId) -> Option<Cursor> {
+        self.delivery.cursor(stream)
+    }
+
+    /// Whether the tail is direct, and a later tenure than its own has answered a spot check.
+    fn is_tail_outdated(&self) -> bool {
+        let own = self.snapshot.statement().value.tenure;
+        self.tail.as_ref().is_some_and(|tail| tail.connection.way == Way::Direct)
+            && self.spot_checks.owed().is_some_and(|shown| shown.tenure > own)
+    }
+
+    fn take_opened(&mut self, Opened { snapshot, pages, connection, breaks }: Opened) {
+        self.tail = self.mode.map(|mode| Tail::new(connection, &snapshot, mode, breaks));
+        (self.snapshot, self.is_outdated) = (Arc::new(snapshot), false);
+        self.unread_since = Instant::now();
+        self.spot_checks.settle();
+        self.set_upstream_down(false);
+        // The group may have moved on since the snapshot, which must not look like going back.
+        self.announce_tenures(self.snapshot.statement().value.tenure);
+        let has_crossed = std::mem::replace(&mut self.breaks, breaks) != breaks;
+        if has_crossed {
+            // A branch that wins may have fewer tenures.
+            self.tenure = self.tenure.min(self.snapshot.statement().value.tenure);
+        }
+        self.tell_lost(has_crossed);
+        self.absorb(pages, &BTreeMap::new());
+        self.announce_tenures(u32::MAX);
+    }
+
+    fn has_crossed_loss(&self) -> bool {
+        self.breaks != self.group.reader().breaks
+    }
+
+    /// Goes before a new snapshot's events. Tells what it shows to be lost of all that may have been
+    /// delivered, and each stream that has lost a commit of the user's. Unless the snapshot `is_first`
+    /// since a loss, only a cursor that is set back has anything to be told.
+    fn tell_lost(&mut self, is_first: bool) {
+        let Some(chain) = self.group.chain() else { return };
+        let ends = self.delivery.ends();
+        let own = if is_first { self.group.lost() } else { Vec::new() };
+        let mut untold = BTreeSet::from_iter(own.iter().map(|it| it.addressed.stream));
+        let is_plain = |end: &u64| index_of(*end) == *end;
+        if chain.current().loss > 0 || self.breaks > 0 || !ends.values().all(is_plain) {
+            // A snapshot from before the latest loss would move a cursor that it has set back.
+            if !self.has_crossed_loss() {
+                self.follow_rewinds();
+            }
+            for shown in self.snapshot.streams() {
+                let stream = shown.id();
+                let end = ends.get(&stream).copied().unwrap_or(0);
+                let next = self.delivery.cursor(stream).map_or(0, |it| it.messages);
+                let is_read = self.delivery.is_resumed() && self.delivery.reads(stream);
+                if is_read && (is_first || next < end) {
+                    for positions in shown.numbering().lost_since(next, end) {
+                        untold.remove(&stream);
+                        self.delivery.tell(Event::Lost { stream, positions });
+                    }
+                }
+            }
+        }
+        for stream in untold {
+            self.delivery.tell(Event::Lost { stream, positions: 0..0 });
+        }
+    }
+
+    fn follow_rewinds(&mut self) {
+        for (stream, position) in self.delivery.follow_rewinds() {
+            self.cursors.entry(stream).and_modify(|next| *next = position.min(*next));
+        }
+    }
+
+    /// Turns a new snapshot into events and gaps.
+    fn absorb(&mut self, pages: Vec<Vec<Commit>>, screens: &BTreeMap<StreamId, Window>) {
+        let (snapshot, is_resumed) = (self.snapshot.clone(), self.delivery.is_resumed());
+        let mut before = std::mem::take(&mut self.cursors);
+        // It names every stream's head, so all gaps share one copy.
+        let statement = LazyCell::new(|| Arc::new(snapshot.statement().clone()));
+        self.delivery.tell(Event::Snapshot(snapshot.clone()));
+        let mut newest = Vec::new();
+        for (stream, page) in snapshot.streams().iter().zip(pages) {
+            let (id, head) = (stream.id(), stream.head());
+            let start = |window: &Window| match window.skips() {
+                true => page.first().map_or(stream.indexes().end, Commit::index),
+                false => window.within(stream.indexes()).start,
+            };
+            let screen = screens.get(&id).map(start);
+            let counted = page
+                .last()
+                .map_or(u64::MAX, |last| guildhall_protocol::Counts(last.header().messages).all());
+            let counted = stream.tip().messages().saturating_sub(counted);
+            let screen = screen.map(|index| stream.numbering().position(index));
+            self.absorb_stream(stream, page, before.remove(&id), screen, is_resumed);
+            let next = index_of(self.cursors[&id]);
+            if next <= head.position {
+                let start =
+                    self.delivery.cursor(id).map_or(0, |it| it.messages).max(self.cursors[&id]);
+                let window = |count| {
+                    (id, Window::MessagesBefore { start, end: stream.readable().end, count })
+                };
+                newest.extend(self.delivery.selection.newest_first.map(window));
+                let counted = (self.delivery.mode != TailMode::Full).then_some(counted);
+                self.gaps.add(
+                    next,
+                    SignedHead { head, statement: Arc::clone(&statement) },
+                    counted,
+                );
+            }
+        }
+        self.newest = (!newest.is_empty()).then(|| spawn(newest::read(self.group.clone(), newest)));
+        before.into_keys().for_each(|id| self.delivery.remove(id));
+        if self.gaps.is_empty() {
+            self.delivery.tell(Event::CaughtUp);
+        }
+    }
+
+    /// `page` is what follows `next`, or else the end of the first screen that begins at `screen`.
+    fn absorb_stream(
+        &mut self,
+        stream: &VerifiedStream,
+        mut page: Vec<Commit>,
+        next: Option<u64>,
+        screen: Option<u64>,
+        is_resumed: bool,
+    ) {
+        let (id, head, numbering) = (stream.id(), stream.head(), stream.numbering());
+        let Positions { start: floor, end } = stream.readable();
+        let [first, joined] =
+            [stream.first_joined(), stream.member().joined].map(|it| numbering.position(it));
+        let admission = Admission { floor, first, joined, end };
+        let start =
+            self.delivery.begin((id, numbering), admission, is_resumed, screen.unwrap_or(end));
+        // A tail of heads is ahead of its cursor.
+        let first =
+            next.map_or(start, |next| numbering.position(numbering.index(next)).clamp(floor, end));
+        self.cursors.insert(id, first);
+        let is_linked = page.first().is_some_and(|commit| commit.position() <= first);
+        // A screen skips purges. Those before the reader's time are owed to no session, and any other takes a gap's read.
+        let lacks_purge =
+            |pair: &[Commit]| is_resumed && is_linked && pair[0].has_counted_before(&pair[1]);
+        if let Some(at) = page.windows(2).rposition(lacks_purge) {
+            let (rest, last) = (page.split_off(at + 2), &page[at + 1]);
+            if self.delivery.has_left(id) || last.position() > admission.first {
+                page.clear();
+            } else {
+                self.deliver_as(TailMode::Full, last.header().head(), page, Origin::FirstScreen);
+                if rest.is_empty() {
+                    return;
+                }
+                page = rest;
+            }
+        }
+        page.retain(|commit| is_linked && first <= commit.position());
+        let is_screen = next.is_none() && !(is_resumed && page.is_empty());
+        let origin = if is_screen { Origin::FirstScreen } else { Origin::Gap };
+        if let Some(last) = page.last() {
+            let mode = page_mode(self.delivery.mode, is_resumed);
+            self.deliver_as(mode, last.header().head(), page, origin);
+        } else if first < end && self.mode == Some(TailMode::Heads) {
+            self.deliver(head, Vec::new(), origin);
+        }
+    }
+
+    fn deliver(&mut self, head: Head, commits: Vec<Commit>, origin: Origin) {
+        self.deliver_as(self.delivery.mode, head, commits, origin);
+    }
+
+    /// The cursor moves as in `mode`. In a full one, nothing is left to a later session.
+    fn deliver_as(&mut self, mode: TailMode, mut head: Head, commits: Vec<Commit>, origin: Origin) {
+        self.group.reader().losses.note_purges(&commits);
+        // Finding a stream costs a search, which a group with no loss is spared.
+        if self.snapshot.streams().first().is_some_and(|it| !it.numbering().is_plain())
+            && let Some(stream) = self.snapshot.stream(head.stream)
+        {
+            head.position = stream.numbering().position(head.position);
+        }
+        let start = self.cursors.insert(head.stream, head.position + 1);
+        let start = start.unwrap_or(head.position + 1);
+        self.delivery.deliver(start, head, commits, origin, mode);
+    }
+
+    fn fill_gap(&mut self, commits: Vec<Commit>) {
+        // With none, the user's floor has moved since the snapshot, so they left and came back.
+        let Some(last) = commits.last() else { return self.reopen() };
+        self.deliver(last.header().head(), commits, Origin::Gap);
+        if self.gaps.is_empty() {
+            self.delivery.tell(Event::CaughtUp);
+        }
+    }
+
+    fn removes_user(&self, commit: &Commit) -> bool {
+        commit.entry().and_then(Entry::shuts_out) == Some(self.group.client().user())
+    }
+
+    fn advanced(&mut self, head: Head, mut commits: Vec<Commit>) {
+        let Some(index) = commits.iter().position(|commit| self.removes_user(commit)) else {
+            return self.deliver(head, commits, Origin::Tail);
+        };
+        commits.truncate(index + 1);
+        let removal = commits[index].header().head();
+        self.deliver(removal, commits, Origin::Tail);
+        self.cursors.remove(&head.stream);
+        self.tail.iter_mut().for_each(|tail| tail.unfollow(removal));
+        self.delivery.remove(head.stream);
+    }
+
+    fn set_upstream_down(&mut self, is_down: bool) {
+        if std::mem::replace(&mut self.is_upstream_down, is_down) && !is_down {
+            self.spot_checks.retry(&self.group);
+        }
+        self.tell_reachable();
+    }
+
+    fn tell_reachable(&mut self) {
+        let is_reachable = !self.is_upstream_down && self.spot_checks.is_answered();
+        if std::mem::replace(&mut self.is_reachable, is_reachable) != is_reachable {
+            self.delivery.tell(Event::Reachable(is_reachable));
+        }
+    }
+
+    /// Announces those that are known, up to `last`.
+    fn announce_tenures(&mut self, last: u32) {
+        let Some(chain) = self.group.chain() else { return };
+        let new = chain.tenures().iter().skip(self.tenure as usize + 1);
+        for tenure in new.take_while(|tenure| tenure.number <= last) {
+            self.delivery.tell(Event::Handoff(*tenure));
+            self.tenure = tenure.number;
+        }
+    }
+
+    fn ended(&mut self, end: End) -> Result<(), Error> {
+        let Some(Tail { connection, .. }) = self.tail.take() else { return Ok(()) };
+        let fault = match end {
+            End::Final(error) => return Err(error),
+            End::Fault(fault) => Some(fault),
+            End::Renew => None,
+        };
+        let server = connection.link.server();
+        let was_direct = connection.way == Way::Direct;
+        connection.end(&self.group, fault.as_ref());
+        match fault {
+            Some(fault @ Fault::Lied(_)) if was_direct => Err(Incident { server, fault }.into()),
+            _ => Ok(()),
+        }
+    }
+
+    fn reopen(&mut self) {
+        (self.tail, self.gaps, self.is_outdated) = (None, Gaps::default(), true);
+        self.follow_rewinds();
+        let (group, pace) = (self.group.clone(), self.group.client().pace());
+        let mut opener = Opener::resuming(&self.cursors, (self.delivery.mode, self.mode), pace);
+        opener.routing = Routing::Reopen;
+        self.opening = Some(spawn(opener.run(group)));
+    }
+}
+
+async fn until(moment: Option<Instant>) {
+    match moment {
+        Some(moment) => sleep_until(moment).await,
+        None => std::future::pending().await,
+    }
+}

@@ -1,0 +1,209 @@
+//! Tests a tail against heads that the authority signs for this reader alone, now.
+//!
+//! A tail's frames are signed for everyone, so they cannot show that a relay is holding some back.
+
+use std::collections::BTreeMap;
+use std::pin::Pin;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{RemoteHandle, select_all};
+use guildhall_protocol::limits::STATUS_PERIOD;
+use guildhall_protocol::{Head, Operation, Statement};
+use tokio::time::{Instant, Sleep, sleep};
+
+use crate::query::Query;
+use crate::question::Routing;
+use crate::router::{TERM_ALONE, Way};
+use crate::tail::{End, Tail};
+use crate::{Error, Group};
+
+/// How long a tail has to bring what a spot check showed. Time in which the application is not
+/// reading does not count.
+const GRACE: Duration = Duration::from_secs(10);
+
+/// The spot checks of one session. They keep to their times, however long a server holds one up.
+///
+/// A check passes only once the tail has brought what it showed. One that fails for good ends the
+/// tail, so that a snapshot takes its place. One that gets no answer leaves the tail open, but
+/// [unconfirmed](Self::is_answered).
+pub(crate) struct SpotChecks {
+    /// When the last one began, and how long after that the next is due.
+    planned: (Instant, Duration),
+    is_hastened: bool,
+    /// The oldest, which is left the time to go around a home, and the newest, each with when it
+    /// began. They run by themselves, so a slow application does not make them fail.
+    under_way: Vec<(Instant, RemoteHandle<Result<Shown, Error>>)>,
+    /// What the tail has yet to bring, and by when.
+    owed: Option<(Statement, Instant)>,
+    /// When the tail was last compared with the reader's receipts, and those that it lacked.
+    lacked: (Instant, Vec<Head>),
+    is_answered: bool,
+    /// When every word that the first snapshot rested on has lapsed, until a check since then is answered.
+    lapse: Option<Instant>,
+    /// Kept, since every frame of the tail cancels the wait for it.
+    timer: Pin<Box<Sleep>>,
+}
+
+/// What the authority said, and what it had signed for the reader before it was asked.
+struct Shown {
+    statement: Statement,
+    before: Vec<Head>,
+}
+
+impl Shown {
+    async fn ask(group: Group, before: Vec<Head>, is_first: bool) -> Result<Self, Error> {
+        let mut query =
+            Query::new(Operation::Heads, Routing::Check { is_first }, |verifier, ask, signed| {
+                verifier.heads(ask, signed).map(|_| signed.value.clone())
+            });
+        let (mut statement, disputed) = (group.exchange(&mut query).await?, group.disputed());
+        statement.heads.retain(|head| !disputed.contains(&head.stream));
+        Ok(Self { statement, before })
+    }
+
+    fn goes_back(&self) -> bool {
+        let now = BTreeMap::from_iter(self.statement.heads.iter().map(|it| (it.stream, it)));
+        self.before.iter().any(|old| {
+            now.get(&old.stream).is_some_and(|&head| head.position <= old.position && head != old)
+        })
+    }
+}
+
+impl SpotChecks {
+    /// The session's snapshot came by `way`. If it rested on vouches and no home would tell of a
+    /// handoff, the first check is made once every vouch from before it has lapsed.
+    pub fn new(group: &Group, way: Way) -> Self {
+        let (is_hastened, under_way, owed) = Default::default();
+        let (mut planned, lacked) = (Self::plan(group), (Instant::now(), Vec::new()));
+        let (term, finder) = (Duration::from_millis(TERM_ALONE), group.finder());
+        if finder.sources.has_taken_vouch && !finder.is_relayed(group.client(), way) {
+            planned.1 = planned.1.min(term);
+        }
+        let lapse = Some(planned.0 + term);
+        let timer = Box::pin(sleep(GRACE));
+        Self { planned, is_hastened, under_way, owed, lacked, is_answered: true, lapse, timer }
+    }
+
+    /// Whether the authority has answered since a check last went unanswered. Without that,
+    /// nothing shows that the tail is live, whatever its server says.
+    pub fn is_answered(&self) -> bool {
+        self.is_answered
+    }
+
+    /// Makes the next one at once.
+    pub fn hasten(&mut self) {
+        self.is_hastened = true;
+    }
+
+    /// Makes one at once if `tail` has lacked a commit of the reader's own for a whole grace.
+    pub fn compare_receipts(&mut self, group: &Group, tail: &Tail) {
+        if self.lacked.0.elapsed() < GRACE {
+            return;
+        }
+        let lacks = |head: &Head| {
+            tail.follower(head.stream).is_some_and(|it| it.tip().size() <= head.position)
+        };
+        // In an outage, more checks would only add to the crowd.
+        let is_checked = !self.is_answered || self.owed.is_some() || !self.under_way.is_empty();
+        self.is_hastened |= !is_checked && self.lacked.1.iter().any(lacks);
+        let lacked = group.reader().heads.all().map(|it| it.head).filter(lacks).collect();
+        self.lacked = (Instant::now(), lacked);
+    }
+
+    /// The home says that an outage is over. If that cost a check, another follows soon: at a
+    /// random time, since all of the home's users hear it at once.
+    pub fn retry(&mut self, group: &Group) {
+        if !self.is_answered {
+            let (began, wait) = self.planned;
+            self.planned.1 = wait.min(began.elapsed() + group.client().jitter(GRACE));
+        }
+    }
+
+    fn plan(group: &Group) -> (Instant, Duration) {
+        let least = group.client().options().spot_check_after;
+        (Instant::now(), least.saturating_add(group.client().jitter(least)))
+    }
+
+    /// When it is time to begin one, if ever. Each is given a moment before another joins it.
+    fn due(&self) -> Option<Instant> {
+        let (began, wait) = self.planned;
+        let wait = if self.under_way.is_empty() { wait } else { wait.max(STATUS_PERIOD) };
+        began.checked_add(wait)
+    }
+
+    fn begin(&mut self, group: &Group) {
+        (self.planned, self.is_hastened) = (Self::plan(group), false);
+        let before = group.reader().heads.all().map(|it| it.head).collect();
+        let (check, outcome) =
+            Shown::ask(group.clone(), before, self.lapse.is_some()).remote_handle();
+        tokio::spawn(check);
+        self.under_way.truncate(1);
+        self.under_way.push((Instant::now(), outcome));
+    }
+
+    /// Waits for the next one to end or to be overdue, or until receipts are to be compared. Safe to cancel.
+    pub async fn next(&mut self, group: &Group) -> Result<(), End> {
+        if self.is_hastened {
+            self.begin(group);
+        }
+        let (outcome, index) = loop {
+            let (compared_at, is_any) = (self.lacked.0 + GRACE, !self.under_way.is_empty());
+            let due = self.due().filter(|due| *due <= compared_at);
+            self.timer.as_mut().reset(due.unwrap_or(compared_at));
+            let ended = async { select_all(self.under_way.iter_mut().map(|it| &mut it.1)).await };
+            tokio::select! {
+                biased;
+                (outcome, index, _) = ended, if is_any => break (outcome, index),
+                () = &mut self.timer => {}
+            }
+            if due.is_none() {
+                return Ok(());
+            }
+            self.begin(group);
+            // Under a long time limit, a check that is held up would never fail.
+            if self.under_way[0].0.elapsed() > GRACE && std::mem::take(&mut self.is_answered) {
+                return Ok(());
+            }
+        };
+        let began = self.under_way[index].0;
+        self.under_way.drain(..=index);
+        match outcome {
+            // A new snapshot will make the most of it.
+            Ok(shown) if shown.goes_back() => return Err(End::Renew),
+            Ok(shown) => {
+                self.is_answered = true;
+                self.lapse.take_if(|lapse| *lapse <= began);
+                // What an earlier check showed stays due when it was.
+                self.owed.get_or_insert((shown.statement, Instant::now() + GRACE));
+            }
+            Err(error) if error.is_passing() => self.is_answered = false,
+            Err(error @ Error::Forked(_)) => return Err(End::Final(error)),
+            Err(_) => return Err(End::Renew),
+        }
+        Ok(())
+    }
+
+    /// Notes that the application was not reading for `away`.
+    pub fn excuse(&mut self, away: Duration) {
+        self.owed.iter_mut().for_each(|(_, due)| *due += away);
+        self.lacked.0 = Instant::now().min(self.lacked.0 + away);
+    }
+
+    /// A new snapshot has overtaken every check so far, which may list other streams than it does.
+    pub fn settle(&mut self) {
+        (self.owed, self.is_answered) = (None, true);
+        self.under_way.clear();
+    }
+
+    /// What a check has shown, until the tail is seen to have brought it.
+    pub fn owed(&self) -> Option<&Statement> {
+        self.owed.as_ref().map(|(shown, _)| shown)
+    }
+
+    /// If `tail` still owes anything, until when.
+    pub fn behind(&mut self, tail: &Tail) -> Option<Instant> {
+        self.owed.take_if(|(shown, _)| tail.has_reached(shown));
+        self.owed.as_ref().map(|(_, due)| *due)
+    }
+}

@@ -1,0 +1,139 @@
+//! Many callers' entries, carried in few requests.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use guildhall_protocol::Addressed;
+use guildhall_protocol::verify::Receipt;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use crate::group::queue::{Order, Queue, Signer};
+use crate::parallel::spawn;
+use crate::{Error, Group};
+
+/// Submits signed entries of any authors to one group, batching those that wait. Clones share
+/// the batches. Entries that are under way at the same time may be committed in any order.
+#[derive(Clone)]
+pub struct Writer {
+    group: Group,
+    queue: Arc<Mutex<Queue>>,
+}
+
+/// A place in the queue, which is given up with the call.
+struct Place<'a>(&'a Writer, u64);
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        self.0.change(|queue| queue.withdraw(self.1));
+    }
+}
+
+impl Writer {
+    /// A writer that goes the way `group` does. Through a home, every author must be registered
+    /// there.
+    pub fn new(group: Group) -> Self {
+        Self { group, queue: Arc::new(Mutex::new(Queue::new(Order::Any))) }
+    }
+
+    /// The one that keeps the user's own writes in order.
+    pub(crate) fn ordered(group: &Group) -> Self {
+        let writes = &mut group.writes().ordered;
+        let queue = writes.upgrade().unwrap_or_else(|| Mutex::new(Queue::new(Order::Kept)).into());
+        *writes = Arc::downgrade(&queue);
+        Self { group: group.clone(), queue }
+    }
+
+    /// Ends when the last write that has a place now does.
+    pub(crate) fn earlier(&self) -> impl Future<Output = ()> + use<> {
+        self.queue.lock().watch_last().map(drop)
+    }
+
+    /// As [`Group::commit`]. If this is cancelled, the entry may or may not be committed.
+    pub async fn commit(&self, entry: Addressed) -> Result<Receipt, Error> {
+        entry.entry.content.check_size()?;
+        self.commit_once_signed(async { Ok(entry) }, Signer::Caller).await
+    }
+
+    /// Takes its place at once, however long the signing takes. Later writes wait for that, so it
+    /// goes on whether or not the caller is polled.
+    pub(crate) async fn commit_once_signed(
+        &self,
+        signing: impl Future<Output = Result<Addressed, Error>> + Send + 'static,
+        signer: Signer,
+    ) -> Result<Receipt, Error> {
+        let (place, mut verdict) = self.queue.lock().reserve(signer);
+        let place = Place(self, place);
+        let (writer, number) = (self.clone(), place.1);
+        let mut filling = Box::pin(signing.map(move |signed| match signed {
+            Ok(entry) => {
+                writer.change(|queue| queue.fill(number, entry));
+                Ok(())
+            }
+            Err(error) => {
+                writer.change(|queue| queue.withdraw(number));
+                Err(error)
+            }
+        }));
+        // Most need no request, and so no task.
+        match (&mut filling).now_or_never() {
+            Some(filled) => filled?,
+            None => spawn(filling).await?,
+        }
+        // Waiting for the link is no failure, but waiting behind requests that fail is.
+        let overdue = async {
+            sleep(self.group.client().options().time_limit).await;
+            let mut failures = self.queue.lock().failure.subscribe();
+            failures.wait_for(Option::is_some).await.ok().and_then(|failure| failure.clone())
+        };
+        let verdict = tokio::select! {
+            biased;
+            verdict = &mut verdict => verdict,
+            Some(cause) = overdue => {
+                self.change(|queue| queue.give_up(place.1, cause));
+                verdict.await
+            }
+        };
+        verdict.expect("a place is left only with a verdict, or by its owner")
+    }
+
+    /// The next request leaves from a task of its own, so that calls made at once share it.
+    fn change(&self, change: impl FnOnce(&mut Queue)) {
+        let is_due = {
+            let queue = &mut *self.queue.lock();
+            change(queue);
+            queue.may_send() && !std::mem::replace(&mut queue.is_scheduled, true)
+        };
+        if let (true, Ok(runtime)) = (is_due, tokio::runtime::Handle::try_current()) {
+            runtime.spawn(self.clone().carry());
+        }
+    }
+
+    async fn carry(self) {
+        let now = self.group.guess_time();
+        let (taken, order) = {
+            let queue = &mut *self.queue.lock();
+            queue.is_scheduled = false;
+            (queue.take(|unsent| self.group.renew(unsent, now)), queue.order)
+        };
+        let Some((mut batch, entries)) = taken else { return };
+        self.change(|_| {});
+        let result = tokio::select! {
+            biased;
+            _ = &mut batch.abandoned => None,
+            result = self.group.submit_keeping(entries, order) => Some(result),
+        };
+        self.change(|queue| {
+            match result {
+                Some(Ok((verdicts, entries))) => {
+                    let results = verdicts.results().iter().zip(&entries);
+                    let verdicts = results.map(|(result, entry)| (*result, entry));
+                    queue.answered(&batch, verdicts);
+                }
+                Some(Err(error)) => queue.failed(&batch, error),
+                None => {}
+            }
+            queue.end(batch);
+        });
+    }
+}
