@@ -1,6 +1,9 @@
 # K634: a loss in the middle of a read looks like a fork
 
-**Open.** Found by the rule `noLiesOrCrashes` in `checks/`, on real processes, in TypeScript, once in 35 losses.
+**Closed** in both libraries. A check that follows an answer now knows whether a loss has come since that answer, and not since its own start. It then holds the authority to nothing, keeps no head, and asks again.
+Rust's reads of a gap had the same window. The test is TypeScript's "a loss between a page and the check of its floor accuses nobody". Rust's side was mended by reading, and has no test of its own.
+
+ Found by the rule `noLiesOrCrashes` in `checks/`, on real processes, in TypeScript, once in 35 losses.
 
 A client took an answer from an authority that ran on after a rescue, and learned of the loss while it checked that answer's receipts. It then read its admission from the new authority, under the lost head.
 The call failed, and said that this honest server had failed the check `Fork`. Nothing false was delivered.

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
+import { GroupReader } from "../src/client/reader.js";
 import { Client, type Group, parseHint, SecretKey, type Session } from "../src/index.js";
 import { PinnedTransport } from "../src/net/pinned.js";
 import { type Cluster, startCluster } from "./cluster.js";
@@ -49,6 +50,20 @@ test("a session follows its group to the standby that rescues it", { timeout: 12
   const slot = ONE + before + 2n;
   assert.deepEqual(await readTo(session, slot), { delivered: [slot], lost: [[before + 2n, slot]] });
   assert.equal((await group.sendText(group.id, "after")).position, slot + 1n);
+});
+
+test("a loss between a page and the check of its floor accuses nobody", { timeout: 120_000 }, async ({ mock }) => {
+  const link = await cluster.found("Between");
+  const { group, session } = await new Client({ key: new SecretKey(), transport }).join(link);
+  session.close();
+  const restore = await cluster.backUpEmber();
+  await cluster.owner("send", "Between", "taken");
+  const meanwhile = () => restore().then(() => group.locate());
+  mock.method(GroupReader.prototype as unknown as { checkReceipts(): unknown }, "checkReceipts", meanwhile, {
+    times: 1,
+  });
+  const { page } = await group.read(group.id, { kind: "From", start: 0n, count: 0 });
+  assert.deepEqual([page, group.chain?.current.loss], [[], 1]);
 });
 
 test("one backup is restored twice, and each device is told what it lost", { timeout: 300_000 }, async ({ signal }) => {

@@ -11,6 +11,12 @@ pub(crate) struct SignedHead {
 }
 
 impl SignedHead {
+    /// Whether a tenure of `chain` signed it, with no loss since.
+    pub fn is_since_last_loss(&self, chain: &guildhall_protocol::Chain) -> bool {
+        chain.tenure(self.tenure()).is_some_and(|it| chain.continues(it.record))
+            && guildhall_protocol::verify::check_statement(chain, &self.statement).is_ok()
+    }
+
     /// The tenure that signed it.
     pub fn tenure(&self) -> u32 {
         self.statement.value.tenure

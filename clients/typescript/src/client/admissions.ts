@@ -10,14 +10,21 @@ import type { Key } from "../wire/state.js";
 import { Refused } from "./errors.js";
 import type { Requester } from "./requester.js";
 
-/** Who signed the entry that admitted the user to the stream. It is read under the view's head, unless its page has it. */
-export async function admitterTo(view: StreamView, requester: Requester, signal: AbortSignal): Promise<Key> {
+/**
+ * Who signed the entry that admitted the user to the stream. It is read under the view's head, unless its page has it.
+ * Throws `NoAccess` if the chain has crossed a loss since the view's `breaks`.
+ */
+export async function admitterTo(
+  view: StreamView,
+  breaks: number,
+  requester: Requester,
+  signal: AbortSignal,
+): Promise<Key> {
   const [{ head }, { joined }] = [view.state, view.member];
   const find = (page: readonly Commit[]) => page.find(({ index }) => index === joined);
   const [paged, { stream }] = [find(view.page), head];
   const known = paged && admitterOf(paged, requester.userKey);
   if (known) return known;
-  const { breaks } = requester;
   const verify = async (chain: Chain, ask: Ask, frame: Frame) => {
     const { statement, streams } = await verifySnapshot(
       chain,
@@ -25,7 +32,7 @@ export async function admitterTo(view: StreamView, requester: Requester, signal:
       new Map(breaks === requester.breaks ? [[stream, head]] : []),
       frame,
     );
-    const commit = find(streams[0]?.page ?? []);
+    const commit = breaks === requester.breaks ? find(streams[0]?.page ?? []) : undefined;
     const admitter = commit && admitterOf(commit, ask.user);
     check(admitter !== null, "Membership");
     return { statement, admitter };

@@ -171,19 +171,19 @@ export class GroupReader {
     refused: readonly Hash[] = [],
   ): Promise<Won<Reply<Snapshot>>> {
     const won = await this.snapshotOf(opening, terms);
-    const { streams, statement } = won.value.answer;
-    for (const view of streams) {
+    const { answer, breaks } = won.value;
+    for (const view of answer.streams) {
       const { stream } = view.state.head;
       try {
-        if (!this.has(stream)) await this.admit(view, statement, terms.signal);
+        if (!this.has(stream)) await this.admit(view, breaks, answer.statement, terms.signal);
         await this.checkReceipts(view, terms.signal);
         // A screen that reaches the floor has the commit there.
         const window = opening.windowOf(stream);
-        if (isForwards(window)) await this.checkFloor(view, window, terms.signal);
+        if (isForwards(window)) await this.checkFloor(view, breaks, window, terms.signal);
       } catch (error) {
         won.hangUp();
-        if (!isNoAccess(error) || refused.includes(stream)) throw error;
-        // The user has been removed since, which the next snapshot must show.
+        if (!isNoAccess(error) || (refused.includes(stream) && breaks === this.requester.breaks)) throw error;
+        // The user has been removed since, or there has been a loss, which the next snapshot must show.
         return this.confirmed(opening, terms, [...refused, stream]);
       }
     }
@@ -191,9 +191,16 @@ export class GroupReader {
   }
 
   /** Keeps the head of a circle that there was no room for, once the user is proven to have entered it. */
-  private async admit(view: StreamView, statement: VerifiedStatement, signal: AbortSignal): Promise<void> {
+  private async admit(
+    view: StreamView,
+    breaks: number,
+    statement: VerifiedStatement,
+    signal: AbortSignal,
+  ): Promise<void> {
     const { head } = view.state;
-    if ((await admitterTo(view, this.requester, signal)) !== this.requester.userKey) this.unasked.add(head.stream);
+    const admitter = await admitterTo(view, breaks, this.requester, signal);
+    if (breaks !== this.requester.breaks) throw new Refused("NoAccess");
+    if (admitter !== this.requester.userKey) this.unasked.add(head.stream);
     this.hold({ ...head, tenure: statement.value.tenure, statement }, undefined, view.page);
   }
 
@@ -227,20 +234,26 @@ export class GroupReader {
   }
 
   private async readIndexes(stream: Hash, window: Window, signal: AbortSignal, terms: ReadTerms): Promise<StreamView> {
+    const { breaks } = this.requester;
     const view = await this.readPage(stream, window, signal, terms);
-    await this.checkReceipts(view, signal);
-    await this.checkFloor(view, window, signal);
-    return view;
+    try {
+      await this.checkReceipts(view, signal);
+      await this.checkFloor(view, breaks, window, signal);
+      return view;
+    } catch (error) {
+      if (!isNoAccess(error) || breaks === this.requester.breaks) throw error;
+      return this.readIndexes(stream, window, signal, terms);
+    }
   }
 
   /** Throws if the view's floor keeps the user from some of `window`, and the commit that it goes by is not their admission. */
-  private async checkFloor(view: StreamView, window: Window, signal: AbortSignal): Promise<void> {
+  private async checkFloor(view: StreamView, breaks: number, window: Window, signal: AbortSignal): Promise<void> {
     const [{ stream, position }, { floor, joined }] = [view.state.head, view.member];
     // One that goes back for messages has no start of its own, and if the floor stops it, its page has the commit there.
     if (window.kind === "MessagesBefore" && view.page.length > 0) return;
     if (floor <= windowRange(window, 0n, position + 1n).start || this.admitted.get(stream) === joined) return;
-    await admitterTo(view, this.requester, signal);
-    this.admitted.set(stream, joined);
+    await admitterTo(view, breaks, this.requester, signal);
+    if (breaks === this.requester.breaks) this.admitted.set(stream, joined);
   }
 
   /** Checks receipts of `stream` until there is room for another, and says whether that took any. */

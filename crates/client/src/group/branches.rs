@@ -10,9 +10,16 @@ use std::sync::Arc;
 use guildhall_protocol::{Card, Chain, ChainPart, Contest, InviteLink, Signed, StreamId};
 
 use crate::group::Knowledge;
+use crate::signed_head::SignedHead;
 use crate::{Error, Fault, Group, GroupState, Link};
 
 impl Knowledge {
+    /// Whether a loss may have taken a head that was verified earlier in this run.
+    pub fn may_have_lost(&self, head: &SignedHead) -> bool {
+        let chain = self.finder.directory.chain.as_ref();
+        self.reader.breaks > 0 && chain.is_some_and(|chain| !head.is_since_last_loss(chain))
+    }
+
     /// As [`crate::group::directory::Directory::take`], and follows any loss that `chain` brings.
     fn take(
         &mut self,

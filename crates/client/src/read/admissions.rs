@@ -7,6 +7,7 @@ use guildhall_protocol::limits::READS_MAX;
 use guildhall_protocol::verify::{Commit, Lie, VerifiedSnapshot, VerifiedStream};
 use guildhall_protocol::{Member, PublicKey, Refusal, StreamId, Window};
 
+use crate::group::Reader;
 use crate::state::heads::SignedHead;
 use crate::{Error, Group};
 
@@ -35,7 +36,11 @@ impl Group {
         let admit = async |circle: &VerifiedStream| {
             let head = SignedHead { head: circle.head(), statement: statement.clone() };
             let signer = self.admitter(circle, circle.page(), head.clone()).await?;
-            let heads = &mut self.reader().heads;
+            let knowledge = &mut *self.knowledge();
+            if knowledge.may_have_lost(&head) {
+                return Err(Refusal::NoAccess.into());
+            }
+            let heads = &mut knowledge.reader.heads;
             heads.unasked.extend((signer != self.client().user()).then_some(circle.id()));
             heads.prove(&chain, head, None, circle.page())
         };
@@ -56,14 +61,34 @@ impl Group {
         page: &[Commit],
         start: u64,
     ) -> Result<(), Error> {
+        let outcome = self.check_floor_now(shown, page, start).await;
+        let is_outdated =
+            || self.chain().is_some_and(|it| !shown.numbering().is_under(it.current()));
+        if outcome == Err(Refusal::NoAccess.into()) && is_outdated() {
+            // A loss has come between, so only the present floor can be checked.
+            let window = Window::From { start, count: 1 };
+            return Box::pin(self.read_indexes(shown.id(), window)).await.map(drop);
+        }
+        outcome
+    }
+
+    async fn check_floor_now(
+        &self,
+        shown: &VerifiedStream,
+        page: &[Commit],
+        start: u64,
+    ) -> Result<(), Error> {
         let (stream, &Member { floor, joined, .. }) = (shown.id(), shown.member());
         let head = {
-            let heads = &self.reader().heads;
+            let Reader { heads, losses, .. } = &*self.reader();
             if floor <= start || heads.admitted.get(&stream) == Some(&joined) {
                 return Ok(());
             }
             let mut kept = heads.of(stream).filter(|it| it.head.position >= joined);
-            kept.next().ok_or(Refusal::NoAccess)?.clone()
+            kept.next()
+                .filter(|_| losses.numbering(stream) == *shown.numbering())
+                .ok_or(Refusal::NoAccess)?
+                .clone()
         };
         self.admitter(shown, page, head).await?;
         self.reader().heads.admitted.insert(stream, joined);

@@ -116,8 +116,6 @@ struct Read<'a> {
     authors: &'a dyn AuthorCheck,
     /// See [`Group::read_under`].
     under: Option<SignedHead>,
-    /// See [`crate::group::Reader::breaks`].
-    breaks: u64,
     asker: Asker,
 }
 
@@ -135,7 +133,7 @@ impl Question for Read<'_> {
         tenure: u32,
         via: Option<PublicKey>,
     ) -> Result<(Request, Self::Sent), Error> {
-        if self.under.is_some() && self.breaks != group.reader().breaks {
+        if self.under.as_ref().is_some_and(|head| group.knowledge().may_have_lost(head)) {
             // That head may be lost, which a new snapshot will show.
             return Err(Refusal::NoAccess.into());
         }
@@ -257,8 +255,8 @@ impl Group {
         window: Window,
         authors: &dyn AuthorCheck,
     ) -> Result<Reading, Error> {
-        let (users, under, breaks, asker) = Default::default();
-        self.read_in_time(Read { stream, window, users, authors, under, breaks, asker }).await
+        let (users, under, asker) = Default::default();
+        self.read_in_time(Read { stream, window, users, authors, under, asker }).await
     }
 
     /// The rows of those `users` who are in `stream`. The others are proven not to be. Names are in
@@ -270,8 +268,8 @@ impl Group {
     ) -> Result<BTreeMap<PublicKey, Member>, Error> {
         let (mut rows, authors) = (BTreeMap::new(), &*self.client().options().authors);
         for users in users.chunks(NAMED_USERS_MAX) {
-            let (window, (under, breaks, asker)) = (Window::NONE, Default::default());
-            let read = Read { stream, window, users, authors, under, breaks, asker };
+            let (window, (under, asker)) = (Window::NONE, Default::default());
+            let read = Read { stream, window, users, authors, under, asker };
             let shown = self.read_in_time(read).await?.stream;
             self.check_receipts(&shown).await?;
             rows.extend(shown.rows().iter().cloned());
@@ -287,8 +285,8 @@ impl Group {
         window: Window,
     ) -> Result<Vec<Commit>, Error> {
         let (stream, authors) = (head.head.stream, &*self.client().options().authors);
-        let (breaks, asker) = (self.reader().breaks, Asker::default());
-        let read = Read { stream, window, users: &[], authors, under: Some(head), breaks, asker };
+        let asker = Asker::default();
+        let read = Read { stream, window, users: &[], authors, under: Some(head), asker };
         Ok(self.read_in_time(read).await?.page)
     }
 

@@ -132,6 +132,8 @@ impl Opener {
             };
             match self.confirm(group, &snapshot).await {
                 Ok(()) => return Ok((snapshot, connection)),
+                Err((_, Error::Refused(Refusal::NoAccess)))
+                    if self.breaks != group.reader().breaks => {}
                 // The user has been removed since, which the next snapshot must show.
                 Err((stream, Error::Refused(Refusal::NoAccess))) if refused.insert(stream) => {}
                 Err((_, error)) => return Err(error),
