@@ -29,6 +29,8 @@ use super::patience::Patience;
 const PING_PAUSE: Duration = Duration::from_millis(50);
 /// With its parity, a request that writers may wait for takes no more than a replica's connections.
 const URGENT_FRAGMENTS_MAX: usize = 15;
+/// A sender's third of the requests that each replica takes. The slowest would gather them all.
+const PLACES: usize = COPY_PIECES_MAX / 3;
 
 pub enum Failure {
     /// Worth another try. The cause is for the operator, if it turns out to be the last.
@@ -71,7 +73,6 @@ pub struct Courier {
     health: watch::Sender<Vec<Health>>,
     window: watch::Sender<BulkWindow>,
     turns: Arc<Mutex<()>>,
-    /// This sender's third of the requests that each replica takes. The slowest would gather them all.
     places: Vec<Semaphore>,
     dealt: parking_lot::Mutex<usize>,
     /// The next number for a request in fragments. Each of the source's replicas has its own range.
@@ -90,7 +91,7 @@ impl Courier {
             window: watch::Sender::new(BulkWindow::new(Instant::now())),
             patience: Patience::default(),
             turns: Arc::default(),
-            places: addresses.iter().map(|_| Semaphore::new(COPY_PIECES_MAX / 3)).collect(),
+            places: addresses.iter().map(|_| Semaphore::new(PLACES)).collect(),
             requests_under_way: watch::Sender::new(0),
             replica,
             target: target.server,
@@ -181,16 +182,18 @@ impl Courier {
         }
     }
 
-    /// The replica whose turn it is to check a request. The leader misses every other one, since it
-    /// also sends the log to the rest.
+    /// The replica that is to check a request. Every other goes round, so the copy leaves none behind, and
+    /// the rest to whichever has the fewest under way. The leader gets no more than its equal share, since
+    /// it sends what it checks to both fellows, and would seem the freest however full its link was.
     fn deal(&self) -> usize {
         let (mut dealt, health) = (self.dealt.lock(), self.health.borrow());
-        let count = health.len().max(1);
-        let is_missed = |turn: &usize| {
-            turn / count % 2 == 1 && health.get(turn % count).is_some_and(|it| it.leads)
-        };
-        *dealt = (*dealt + 1..).find(|turn| !is_missed(turn)).unwrap_or(0);
-        *dealt
+        *dealt = (*dealt + 1) % (2 * health.len()).max(1);
+        if dealt.is_multiple_of(2) {
+            return *dealt / 2;
+        }
+        let takers = (0..health.len()).filter(|&it| !health[it].leads || *dealt == 1);
+        let room = |&it: &usize| (!health[it].is_silent, self.places[it].available_permits());
+        takers.max_by_key(room).unwrap_or(0)
     }
 
     async fn send_to_any(&self, request: &PeerRequest, pace: Pace) -> Result<PeerFrame, Failure> {
