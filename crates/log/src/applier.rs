@@ -141,7 +141,8 @@ impl<M: Machine> Applier<M> {
                         let outcome = self.machine.apply(self.applied.time, command.clone());
                         outcomes.extend(callers.is_some().then_some(outcome));
                     }
-                    gave_way |= self.give_way().await;
+                    // Each view makes the next copy what it changes, and nobody waits for a backlog's.
+                    gave_way |= self.give_way().await && !is_replay;
                 }
                 self.answers.extend(callers.map(|callers| (callers, outcomes)));
             }
