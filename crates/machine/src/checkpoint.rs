@@ -210,14 +210,13 @@ fn load_group(
     let stream = |(id, retries): &(StreamId, Option<Retries>)| {
         Ok((*id, Arc::new(load_stream(archive, &tenure, (*id, retries.clone()), (format, time))?)))
     };
-    let runs = parallel::runs(rows, &streams, |run| run.iter().map(stream).collect());
-    let runs = runs.into_iter().collect::<Result<Vec<Vec<_>>, StoreError>>()?;
-    let streams = runs.into_iter().flatten().collect();
+    let streams =
+        parallel::map(rows, &streams, stream).into_iter().collect::<Result<_, StoreError>>()?;
     Ok(Group::with_streams(Arc::new(tenure), streams).with_homes(homes))
 }
 
 /// Folds the rows of homes, which each format has stored in its own way.
-fn with_homes<Name: Ord + Sync, Home: Sync>(
+fn with_homes<Name: Ord, Home>(
     changes: Vec<TenureChanges<Name, Home>>,
     convert: fn(Vec<(Name, Home)>) -> HomeRows,
 ) -> (Vec<Rows<StreamId, ()>>, Vec<RefusalRows>, HomeRows) {
@@ -252,16 +251,19 @@ fn load_stream(
     (saved.warrants.0, saved.unread) = (fold(warrants).collect(), fold(unread).collect());
     let (roster, bans, invites, purged): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
         changes.into_iter().collect();
-    let roster = table::settle(roster);
-    let names = names::Pages::read(store, names, roster.iter().flatten().flat_map(|row| &row.1))?;
-    let named = |(user, member): &(PublicKey, Option<Member>)| {
-        Some(names.named(member.clone()?).map(|member| (*user, member)))
+    let members = table::in_map_order(&roster);
+    let build = || {
+        let names = names::Pages::read(store, names, &members)?;
+        let named =
+            |&(user, member): &(&PublicKey, &Member)| Ok((*user, names.named(member.clone())?));
+        let parts = parallel::runs(&members, |run| {
+            run.iter().map(named).collect::<Result<_, StoreError>>()
+        });
+        parts.into_iter().try_for_each(|part| part.map(|part| saved.state.roster.merge(part)))
     };
-    let build = |run: &[_]| run.iter().filter_map(named).collect::<Result<_, StoreError>>();
-    for part in roster.iter().flat_map(|rows| parallel::runs(rows.len(), rows, build)) {
-        saved.state.roster.merge(part?);
-    }
-    drop((roster, names));
+    let index = || saved.state.names.index(members.iter().copied());
+    parallel::both(members.len(), index, build).1?;
+    drop(roster);
     saved.state.bans = fold(bans).collect();
     saved.state.invites = fold(invites).collect();
     saved.state.turns = fold(turns).collect();

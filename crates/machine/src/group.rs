@@ -19,6 +19,7 @@ use super::homes::{HomeRows, Homes};
 use super::mandates::Awaited;
 use super::refusals::Refusals;
 use crate::history::Stream;
+use crate::parallel;
 
 /// Names a tenure of a group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -296,10 +297,11 @@ impl Group {
         let roster = streams.get(&tenure.id.group.stream()).map(|stream| &stream.state().roster);
         let homes = || roster.map(Homes::new).unwrap_or_default();
         let (circles, homes) =
-            crate::parallel::both(roster.map_or(0, |it| it.len() as usize), circles, homes);
+            parallel::both(roster.map_or(0, |it| it.len() as usize), circles, homes);
         let mut group = Self { tenure, streams, circles, homes, outsiders: 0, sealed };
         if group.tenure.source().is_some() {
-            group.outsiders = group.circles.users().filter(|it| group.member(it).is_none()).count();
+            let users = Vec::from_iter(group.circles.users());
+            group.outsiders = parallel::runs(&users, |run| group.count_outsiders(run)).iter().sum();
         }
         group
     }
@@ -385,6 +387,11 @@ impl Group {
         self.outsiders > 0 && self.outsiders > self.dormant_users()
     }
 
+    fn count_outsiders(&self, users: &[&PublicKey]) -> usize {
+        let wide = self.group_wide().map(|it| it.state().roster.clone()).unwrap_or_default();
+        users.len() - MerkleMap::count_found(users.iter().map(|it| (&wide, *it)), |_, _| true)
+    }
+
     /// Follows what an import does to the roster of `stream`, which it does not read. Returns the most
     /// circles that any of those users is in.
     pub(super) fn index_imported(&mut self, stream: StreamId, moves: &[Move]) -> usize {
@@ -404,11 +411,7 @@ impl Group {
                 users[usize::from(!is_in)].extend((count == usize::from(is_in)).then_some(user));
                 most = most.max(count);
             }
-            let wide = self.group_wide().map(|it| it.state().roster.clone()).unwrap_or_default();
-            counts = users.map(|users| {
-                users.len()
-                    - MerkleMap::count_found(users.iter().map(|it| (&wide, *it)), |_, _| true)
-            });
+            counts = users.map(|users| self.count_outsiders(&users));
         }
         self.outsiders = self.outsiders + counts[0] - counts[1];
         most

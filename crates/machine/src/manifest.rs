@@ -158,6 +158,7 @@ impl Folded {
             self;
         let mut saved = SavedStream { purged, warrants, unread, ..saved };
         (saved.state.turns, saved.state.names) = (turns, names);
+        saved.state.names.index(saved.state.roster.iter());
         saved.state.meters = meters;
         let mut retries = Retries::default();
         retries.extend(rows, time);

@@ -1,46 +1,53 @@
-//! Spreads the loading of a large group over the cores. A small one never leaves its caller's thread.
+//! The threads that share the loading of a large group, and the fold of a long import. Small jobs never
+//! leave their caller's thread, and no outcome depends on where a job runs.
 
-use std::panic::resume_unwind;
-use std::thread::{available_parallelism, scope};
+use std::sync::LazyLock;
+
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 
 /// Fewer rows are not worth a thread.
-const ROWS_MIN: usize = 1 << 14;
+const ROWS_MIN: usize = 1 << 12;
+/// A request's edits make about sixteen jobs.
+const THREADS_MAX: usize = 8;
+
+static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(THREADS_MAX);
+    let pool = ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "fold".into());
+    pool.build().expect("a few threads can be started")
+});
+
+/// See [`guildhall_protocol::Both`].
+pub fn join(one: &mut (dyn FnMut() + Send), other: &mut (dyn FnMut() + Send)) {
+    POOL.join(one, other);
+}
 
 /// The results of two jobs that go through so many `rows`.
-pub fn both<A, B: Send>(
+pub fn both<A: Send, B: Send>(
     rows: usize,
-    one: impl FnOnce() -> A,
+    one: impl FnOnce() -> A + Send,
     other: impl FnOnce() -> B + Send,
 ) -> (A, B) {
-    if rows < ROWS_MIN {
-        return (one(), other());
-    }
-    scope(|scope| {
-        let other = scope.spawn(other);
-        (one(), other.join().unwrap_or_else(|panic| resume_unwind(panic)))
-    })
+    if rows < ROWS_MIN { (one(), other()) } else { POOL.join(one, other) }
 }
 
-/// What `work` makes of each of some runs of `items`, in order.
-pub fn runs<T: Sync, U: Send>(rows: usize, items: &[T], work: impl Fn(&[T]) -> U + Sync) -> Vec<U> {
-    if rows < ROWS_MIN {
-        return vec![work(items)];
+/// What `work` makes of each of `items`, in order. Together they have so many `rows`.
+pub fn map<T: Sync, U: Send>(rows: usize, items: &[T], work: impl Fn(&T) -> U + Sync) -> Vec<U> {
+    match rows < ROWS_MIN {
+        true => items.iter().map(work).collect(),
+        false => POOL.install(|| items.par_iter().with_max_len(1).map(&work).collect()),
     }
-    let threads = available_parallelism().map_or(1, usize::from).min(rows / ROWS_MIN);
-    scope(|scope| {
-        let runs = items.chunks(items.len().div_ceil(threads).max(1));
-        let jobs = Vec::from_iter(runs.map(|run| scope.spawn(|| work(run))));
-        jobs.into_iter()
-            .map(|job| job.join().unwrap_or_else(|panic| resume_unwind(panic)))
-            .collect()
-    })
 }
 
-#[test]
-fn runs_cover_all_items_in_order_whatever_their_weight() {
-    for (rows, count) in [(0, 0), (0, 5), (9 * ROWS_MIN, 0), (9 * ROWS_MIN, 1), (3 * ROWS_MIN, 100)]
-    {
-        let items = Vec::from_iter(0..count);
-        assert_eq!(runs(rows, &items, <[u32]>::to_vec).concat(), items);
+/// What `work` makes of each of some runs of `rows`, in order.
+pub fn runs<T: Sync, U: Send>(rows: &[T], work: impl Fn(&[T]) -> U + Sync) -> Vec<U> {
+    map(rows.len(), &Vec::from_iter(rows.chunks(ROWS_MIN)), |run| work(run))
+}
+
+/// A stable sort, which works each key out once.
+pub fn sort_by_key<T: Send + Sync, K: Ord + Send>(rows: &mut [T], key: impl Fn(&T) -> K + Sync) {
+    match rows.len() < ROWS_MIN {
+        true => rows.sort_by_cached_key(key),
+        false => POOL.install(|| rows.par_sort_by_cached_key(&key)),
     }
 }

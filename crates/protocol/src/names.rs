@@ -7,12 +7,12 @@ use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
 
-use crate::{Class, Content, Entry, Positions, PublicKey, ReplayError, Settings, State};
+use crate::{Class, Content, Entry, Member, Positions, PublicKey, ReplayError, Settings, State};
 
 /// It follows from the stream's entries, and no root covers it. Cloning is cheap.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Names {
-    /// Whose name each slot holds, of those in use. See [`State::index_names`].
+    /// Whose name each slot holds, of those in use. See [`Self::index`].
     #[serde(skip)]
     users: OrdMap<u64, PublicKey>,
     /// The slots that hold only former texts.
@@ -25,6 +25,15 @@ pub struct Names {
 }
 
 impl Names {
+    /// Completes one that was stored, from the rows of its roster.
+    pub fn index<'a>(&mut self, roster: impl Iterator<Item = (&'a PublicKey, &'a Member)>) {
+        let named = roster.filter_map(|(user, member)| Some((member.naming?.position, *user)));
+        // A tree grows several times faster in order.
+        let mut named = Vec::from_iter(named);
+        named.sort_unstable_by_key(|(position, _)| *position);
+        self.users = named.into_iter().collect();
+    }
+
     /// How many positions it holds.
     pub fn rows(&self) -> usize {
         self.users.len() + self.former.len() + self.awaited.len()
@@ -53,15 +62,6 @@ fn removed<V>(item: DiffItem<'_, '_, u64, V>) -> Option<u64> {
 }
 
 impl State {
-    /// Completes a state whose rows were stored.
-    pub fn index_names(&mut self) {
-        let named = self.roster.iter().filter_map(|(user, it)| Some((it.naming?.position, *user)));
-        // A tree grows several times faster in order.
-        let mut named = Vec::from_iter(named);
-        named.sort_by_key(|(position, _)| *position);
-        self.names.users = named.into_iter().collect();
-    }
-
     fn uses_text_at(&self, position: u64) -> bool {
         self.names.users.contains_key(&position) || self.settings.is_named_at(position)
     }

@@ -5,11 +5,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use guildhall_protocol::{Cover, MapValue, Member, Names, State, decode, encode};
+use guildhall_protocol::{Cover, MapValue, Member, Names, PublicKey, State, decode, encode};
 use guildhall_store::{Batch, Key, Life, Space, Store, StoreError};
 use serde::{Serialize, Serializer};
 
 use super::damaged;
+use crate::parallel;
 
 const PAGE_POSITIONS: u64 = 1024;
 
@@ -42,37 +43,44 @@ pub fn save(batch: &mut Batch, space: Space, old: Option<&Names>, new: &State) {
 pub struct Pages(BTreeMap<u64, Page>);
 
 struct Page {
-    /// Where each name is within it, ascending. Rows come in no order of theirs, and these stay in the cache.
-    offsets: Vec<u16>,
+    /// Which of `names` each of its positions has. Rows come in no order of theirs.
+    places: Vec<u16>,
     names: Vec<(u64, Cover, String)>,
 }
 
-fn offset(position: u64) -> u16 {
-    (position % PAGE_POSITIONS) as u16
+fn offset(position: u64) -> usize {
+    (position % PAGE_POSITIONS) as usize
 }
 
 impl Pages {
     /// Those that `members` need.
-    pub fn read<'a>(
+    pub fn read(
         store: &dyn Store,
         space: Space,
-        members: impl Iterator<Item = &'a Member>,
+        members: &[(&PublicKey, &Member)],
     ) -> Result<Self, StoreError> {
-        let indexes = members.filter_map(|it| Some(it.naming?.position / PAGE_POSITIONS));
-        let read = |index| {
+        let page_of = |(_, member): &(_, &Member)| Some(member.naming?.position / PAGE_POSITIONS);
+        let mut indexes = BTreeSet::new();
+        parallel::runs(members, |run| BTreeSet::from_iter(run.iter().filter_map(page_of)))
+            .into_iter()
+            .for_each(|some| indexes.extend(some));
+        let read = |&index: &u64| {
             let page = store.get(Key { space, index })?.unwrap_or_default();
             let names: Vec<(u64, _, _)> = decode(&page).map_err(damaged)?;
-            Ok((index, Page { offsets: names.iter().map(|it| offset(it.0)).collect(), names }))
+            let mut places = vec![u16::MAX; PAGE_POSITIONS as usize];
+            names.iter().zip(0..u16::MAX).for_each(|(name, place)| places[offset(name.0)] = place);
+            Ok((index, Page { places, names }))
         };
-        BTreeSet::from_iter(indexes).into_iter().map(read).collect::<Result<_, _>>().map(Self)
+        let pages = parallel::map(members.len(), &Vec::from_iter(indexes), read);
+        pages.into_iter().collect::<Result<_, _>>().map(Self)
     }
 
     pub fn named(&self, mut member: Member) -> Result<Member, StoreError> {
         let Some(naming) = &mut member.naming else { return Ok(member) };
         let page = &self.0[&(naming.position / PAGE_POSITIONS)];
-        let found = page.offsets.binary_search(&offset(naming.position));
+        let found = page.names.get(usize::from(page.places[offset(naming.position)]));
         (_, naming.cover, member.profile.name) =
-            page.names[found.map_err(|_| damaged("a name is missing"))?].clone();
+            found.ok_or_else(|| damaged("a name is missing"))?.clone();
         Ok(member)
     }
 }

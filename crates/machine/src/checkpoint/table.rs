@@ -7,13 +7,13 @@
 
 use std::collections::BTreeMap;
 
-use guildhall_protocol::{decode, encode};
+use guildhall_protocol::{PublicKey, Tag, decode, encode, hash};
 use guildhall_store::{Batch, Key, Life, Space, Store, StoreError};
 use imbl::OrdMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::damaged;
+use super::{STORED_ROW_BYTES, damaged};
 use crate::{diff, parallel};
 
 /// What a value weighs beyond its length, so that many tiny ones also lead to a new base.
@@ -64,31 +64,29 @@ fn weight(lengths: &[u32]) -> usize {
 }
 
 /// The header, and the base followed by each later change.
-pub fn load<Header: DeserializeOwned, Changes: DeserializeOwned>(
+pub fn load<Header: DeserializeOwned, Changes: DeserializeOwned + Send>(
     store: &dyn Store,
     space: Space,
 ) -> Result<(Header, Vec<Changes>), StoreError> {
     let count = store.lengths(space, 0..u64::MAX).len().max(2) as u64;
     let values = store.get_run(space, 0..count)?.into_iter().collect::<Option<Vec<_>>>();
     let values = values.ok_or_else(|| damaged("a part of the checkpoint is missing"))?;
-    let changes = values[1..].iter().map(|value| decode(value)).collect::<Result<_, _>>();
-    Ok((decode(&values[0]).map_err(damaged)?, changes.map_err(damaged)?))
+    let rows = values.iter().map(|value| value.len() / STORED_ROW_BYTES).sum();
+    let changes = parallel::map(rows, &values[1..], |value| decode(value).map_err(damaged));
+    Ok((decode(&values[0]).map_err(damaged)?, changes.into_iter().collect::<Result<_, _>>()?))
 }
 
-/// The rows that are left after a base and its later changes, in no order.
-pub fn fold<K: Ord + Sync, V: Sync>(changes: Vec<Rows<K, V>>) -> impl Iterator<Item = (K, V)> {
-    settle(changes).into_iter().flatten().filter_map(|(key, value)| Some((key, value?)))
+/// The rows that are left after a base and its later changes.
+pub fn fold<K: Ord, V>(changes: Vec<Rows<K, V>>) -> impl Iterator<Item = (K, V)> {
+    let mut rows = BTreeMap::new();
+    rows.extend(changes.into_iter().flatten());
+    rows.into_iter().filter_map(|(key, value)| Some((key, value?)))
 }
 
-/// The same without a copy: what stands of the base, and the last change of each other key.
-pub fn settle<K: Ord + Sync, V: Sync>(changes: Vec<Rows<K, V>>) -> [Rows<K, V>; 2] {
-    let mut changes = changes.into_iter();
-    let mut base = changes.next().unwrap_or_default();
-    let mut later = BTreeMap::new();
-    later.extend(changes.flatten());
-    let search =
-        |run: &[(K, _)]| Vec::from_iter(run.iter().map(|(key, _)| later.contains_key(key)));
-    let mut are_changed = parallel::runs(base.len(), &base, search).into_iter().flatten();
-    base.retain(|_| are_changed.next() == Some(false));
-    [base, Vec::from_iter(later)]
+/// The same without a copy, and in the order of a Merkle map, so that maps of its runs merge at once.
+pub fn in_map_order<V: Sync>(changes: &[Rows<PublicKey, V>]) -> Vec<(&PublicKey, &V)> {
+    let mut rows = Vec::from_iter(changes.iter().flatten());
+    parallel::sort_by_key(&mut rows, |(key, _)| hash(Tag::MapPath, key));
+    let last = rows.chunk_by(|one, other| one.0 == other.0).filter_map(<[_]>::last);
+    last.filter_map(|(key, value)| Some((key, value.as_ref()?))).collect()
 }

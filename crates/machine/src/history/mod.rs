@@ -2,7 +2,6 @@
 
 mod archive;
 mod block;
-mod cores;
 mod leaves;
 mod links;
 mod messages;

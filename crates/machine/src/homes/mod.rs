@@ -28,9 +28,11 @@ pub struct Homes {
 
 impl Homes {
     pub(super) fn new(roster: &MerkleMap<Member>) -> Self {
-        let mut homes = Self::default();
-        roster.iter().for_each(|(_, member)| homes.moved(None, member.profile.home));
-        homes
+        let mut members = hashbrown::HashMap::<_, u64>::new();
+        for home in roster.iter().filter_map(|(_, member)| member.profile.home) {
+            *members.entry(home).or_default() += 1;
+        }
+        Self { members: members.into_iter().collect(), ..Self::default() }
     }
 
     /// Follows one member, who may have come, gone or named another home.

@@ -9,9 +9,9 @@ use guildhall_protocol::{
 };
 
 use super::{Stream, entry_hash, note_purge};
-use crate::history::cores::both;
 use crate::history::links::{BlockLink, Links, by_block};
 use crate::history::{BLOCK_SLOTS, Block};
+use crate::parallel;
 
 /// Why recorded slots cannot be appended.
 #[derive(Debug, thiserror::Error)]
@@ -50,7 +50,7 @@ impl Stream {
     ) -> Result<(), ImportError> {
         let (moves, mut settled) = (self.ledger.moves(), Ok(()));
         if moves.len() > JOB_ROWS {
-            both(&mut || meanwhile(&moves), &mut || settled = self.ledger.settle());
+            parallel::join(&mut || meanwhile(&moves), &mut || settled = self.ledger.settle());
         } else {
             meanwhile(&moves);
             settled = self.ledger.settle();
@@ -67,7 +67,7 @@ impl Stream {
         now: Time,
         mut each: impl FnMut(&Entry),
     ) -> Result<(), ImportError> {
-        self.ledger.unsettle(both);
+        self.ledger.unsettle(parallel::join);
         for piece in by_block(self.size(), slots) {
             let mut read = |owed: &mut Owed, position, encoded: &[u8]| {
                 let slot: Slot = decode(encoded).or(Err(ImportError::Malformed))?;

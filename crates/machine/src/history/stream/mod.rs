@@ -336,10 +336,8 @@ impl Stream {
         group: GroupId,
         saved: SavedStream,
     ) -> Result<Self, RestoreError> {
-        let SavedStream {
-            mut state, mut open, head, expired, owed, purged, warrants, unread, ..
-        } = saved;
-        state.index_names();
+        let SavedStream { state, mut open, head, expired, owed, purged, warrants, unread, .. } =
+            saved;
         open.left_out = head.position + 1 - open.start() - open.slots.count();
         let stored =
             || archive.load(Key { space, index: open.start() / BLOCK_SLOTS }).map(Arc::new);
