@@ -7,6 +7,7 @@ use futures::{FutureExt, Stream, StreamExt, stream};
 use guildhall_host::Response;
 use guildhall_link::decode_frame;
 use guildhall_machine::{Known, TenureId};
+use guildhall_protocol::limits::WANTED_VOUCHES_MAX;
 use guildhall_protocol::{
     Ask, Frame, GroupId, Hash, Lookup, Operation, Problem, PublicKey, Relayed, Request, Signed,
     Submit, Wanted,
@@ -54,10 +55,11 @@ impl Home {
         deadline: Instant,
         ahead: impl Fn(Frame) + Sync,
     ) -> Answer {
-        let (mut has_moved, began) = (false, Instant::now());
+        let (mut former, began) = (None, Instant::now());
         let joiner =
             if let Relayed::Ask { ask, .. } = &request.0 { joiner(&ask.value) } else { None };
-        let answer = self.carry_on(lookup, request, (deadline, ahead), &mut has_moved).await;
+        let answer = self.carry_on(lookup, request, (deadline, ahead), &mut former).await;
+        let has_moved = former.is_some();
         if let Some(user) = joiner {
             debug!(target: JOINS_LOG, %user, has_moved, ms = began.elapsed().as_millis(), "carried");
         }
@@ -67,13 +69,13 @@ impl Home {
         }
     }
 
-    /// Sets `has_moved` once a tenure that may have carried the request out is found to be over.
+    /// Sets `former` to the server of a tenure that may have carried the request out, and is over.
     async fn carry_on(
         self: Arc<Self>,
         lookup: Signed<Lookup>,
-        (request, wanted): (Relayed, Wanted),
+        (request, mut wanted): (Relayed, Wanted),
         (deadline, ahead): (Instant, impl Fn(Frame) + Sync),
-        has_moved: &mut bool,
+        former: &mut Option<PublicKey>,
     ) -> Answer {
         let request = match request {
             Relayed::Submit(submit) => Carried::Submit(submit),
@@ -107,6 +109,13 @@ impl Home {
             }
             let id = known.tenure();
             let is_own = known.chain.current().server == self.base.server();
+            // A user whose home has become the authority needs the word of the server before it, and
+            // could not have known to ask for that.
+            if let Some(former) = former.filter(|it| is_own && !wanted.witnesses.contains(it))
+                && wanted.witnesses.len() < WANTED_VOUCHES_MAX
+            {
+                wanted.witnesses.push(former);
+            }
             let answer = if let Some(local) = self.local.as_ref().filter(|_| is_own) {
                 match request.clone() {
                     Carried::Ask(ask) => {
@@ -138,7 +147,7 @@ impl Home {
             };
             match answer {
                 Err(reply) if is_elsewhere(&reply.0) && !request.is_order() => {
-                    *has_moved = true;
+                    *former = Some(known.chain.current().server);
                     if let Ok(Frame::Chain(part)) = decode_frame(&reply.0) {
                         self.base
                             .directory

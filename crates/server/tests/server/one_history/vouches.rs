@@ -121,6 +121,32 @@ fn no_join_asks_a_hint_around_a_switch() {
     });
 }
 
+/// K590
+#[test]
+fn no_join_at_the_targets_own_home_asks_the_source_although_its_link_does_not_name_that() {
+    run(async {
+        let (scene, _homes, mut link) = with_witnesses().await;
+        link.hints.retain(|hint| hint.server != scene.first.key());
+        let (second, mut residents) = (scene.site("second").await, Vec::new());
+        scene.join(&scene.resident(&second).await).await;
+        for _ in 0..150 {
+            residents.push(scene.resident(&second).await);
+        }
+        scene.world.set_delay(ms(20), ms(21));
+        let joins = residents.iter().zip(0..).map(async |(user, number)| {
+            sleep(ms(30) * number).await;
+            let session = user.group.client().join(&link, &View::default()).await.unwrap();
+            assert!(!user.tap.has_called(scene.first.key()), "join {number}");
+            session.snapshot().statement().value.tenure
+        });
+        let hint = second.hint();
+        let (tenures, handed) =
+            tokio::join!(futures::future::join_all(joins), scene.owner.hand_off(&hint));
+        handed.unwrap();
+        assert_eq!((tenures[0], tenures[149]), (0, 1));
+    });
+}
+
 #[test]
 fn a_hint_is_asked_if_its_vouch_is_old_if_the_users_clock_is_wrong_or_if_the_user_takes_none() {
     run(async {
