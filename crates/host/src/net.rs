@@ -135,6 +135,8 @@ pub struct FailedCall {
 pub enum Expected<'a> {
     /// What is exchanged with this address now, pages aside.
     Like(&'a str),
+    /// The same, without its lasting replies.
+    CallsLike(&'a str),
     /// So much in answers, and as much in lasting replies.
     BytesPerSecond(u64),
     /// So many bytes a second in requests, on this lane.

@@ -171,6 +171,7 @@ impl Net for HttpNet {
     fn warm(&self, server: ServerKey, address: &str, expected: Expected) {
         let (lane, load) = match expected {
             Expected::Like(other) => (Lane::Live, self.0.load_of(other)),
+            Expected::CallsLike(other) => (Lane::Live, [self.0.load_of(other)[0], 0.0]),
             Expected::BytesPerSecond(rate) => (Lane::Live, [rate as f64; 2]),
             Expected::Requests(lane, rate) => (lane, [rate as f64, 0.0]),
         };

@@ -162,6 +162,10 @@ impl Connection {
                     if sections.iter().any(|section| !section.batches.is_empty()) {
                         self.handle(Event::Commits);
                     }
+                    let is_busy = self.machine.is_busy(Instant::now().into_std());
+                    for section in &sections {
+                        self.upstreams.take_notice((upstream, is_busy), section);
+                    }
                     self.upstreams.take_flush(upstream, sections);
                 }
                 _ => self.handle(Event::Closed),

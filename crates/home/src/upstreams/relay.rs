@@ -89,7 +89,6 @@ impl Upstreams {
         let (mut wakes, mut room) = (Wakes::default(), FRAME_BYTES_MAX);
         for packed in sections {
             let (group, tenure) = (packed.group, packed.tenure);
-            self.warm(upstream, &packed);
             let section = upstream.dictionary.lock().unpack(packed, &mut room);
             // Only the server of the last tenure known is heard, and only for that tenure.
             let is_heard = |it: &Route| it.tenure == tenure && Arc::ptr_eq(&it.upstream, upstream);

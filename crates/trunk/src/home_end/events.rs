@@ -61,6 +61,8 @@ pub enum Event {
     },
     /// A request is likely to come, so the trunk is to stay open.
     Wanted,
+    /// So many are that they will be spread over the authority's replicas.
+    SparesWanted,
 }
 
 /// What the owner must do.

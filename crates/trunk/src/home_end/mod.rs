@@ -60,11 +60,15 @@ pub struct HomeEnd {
     siblings: usize,
     trunk: Option<Trunk>,
     has_opened: bool,
+    /// The other replicas are to be pinged, once there is a trunk to spread from.
+    wants_spares: bool,
 
     /// Each is under way at one peer, or `queued` for a way, or `held` until the trunk is confirmed.
     requests: BTreeMap<RequestId, Request>,
     queued: BTreeSet<RequestId>,
     held: BTreeSet<RequestId>,
+    /// When the last few came.
+    arrivals: VecDeque<Instant>,
 
     /// Openings begun since the trunk was last confirmed, and the candidate whose turn it is.
     tries: u32,
@@ -99,9 +103,11 @@ impl HomeEnd {
             siblings,
             trunk: None,
             has_opened: false,
+            wants_spares: false,
             requests: BTreeMap::new(),
             queued: BTreeSet::new(),
             held: BTreeSet::new(),
+            arrivals: VecDeque::new(),
             tries: 0,
             turn: 0,
             retry_at: now,
@@ -132,7 +138,7 @@ impl HomeEnd {
         match event {
             Event::Request(id, class) => {
                 self.used = now;
-                self.add_request(id, class);
+                self.add_request(id, class, now);
             }
             Event::Answered(id) => {
                 self.used = now;
@@ -190,6 +196,7 @@ impl HomeEnd {
                 (self.tries, self.turn, self.retry_at) = (0, 0, now);
             }
             Event::Wanted => self.used = now,
+            Event::SparesWanted => self.wants_spares = true,
         }
     }
 

@@ -1,6 +1,6 @@
 //! Which replica each request goes to, and when it goes again.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::peer::{Health, Purpose};
 use super::{Action, HomeEnd, Links, RequestId};
@@ -14,6 +14,9 @@ const WRITE_MARGIN: usize = 4;
 /// A join is slower to leave, because any other replica must answer it in full. So is a page, which
 /// needs a further connection there.
 const JOIN_MARGIN: usize = 16;
+
+/// About how long requests pile up when a group changes servers.
+const PAUSE: Duration = Duration::from_millis(250);
 
 fn margin(class: Class) -> usize {
     match class {
@@ -36,7 +39,14 @@ pub(super) struct Request {
 }
 
 impl HomeEnd {
-    pub(super) fn add_request(&mut self, id: RequestId, class: Class) {
+    /// Whether requests come so fast that a pause would leave more than one replica is given.
+    pub fn is_busy(&self, now: Instant) -> bool {
+        self.arrivals.get(JOIN_MARGIN - 1).is_some_and(|oldest| now < *oldest + PAUSE)
+    }
+
+    pub(super) fn add_request(&mut self, id: RequestId, class: Class, now: Instant) {
+        self.arrivals.truncate(JOIN_MARGIN - 1);
+        self.arrivals.push_front(now);
         let refused_by = Vec::new();
         self.requests
             .insert(id, Request { class, sends: 0, peer: None, refused_by, is_riding: false });
@@ -160,9 +170,10 @@ impl HomeEnd {
             self.peers[peer].requests.insert(id);
             let is_busy = self.peers[peer].requests.len() > margin(request.class);
             self.expect_answer(peer, now);
-            if is_busy && self.can_spread(target) {
-                self.ping_spares(now, links);
-            }
+            self.wants_spares |= is_busy && self.can_spread(target);
+        }
+        if self.can_spread(target) && std::mem::take(&mut self.wants_spares) {
+            self.ping_spares(now, links);
         }
     }
 
