@@ -43,9 +43,16 @@ impl Home {
         Ok(Frame::Done)
     }
 
-    /// Returns once the group has turned out to have a later tenure than `id`. While its authority
-    /// is down the hints are asked, ever more rarely.
-    pub(crate) async fn until_moved(
+    /// Returns once this process knows of a later tenure than `id`, however it has heard.
+    pub(crate) async fn until_moved(&self, lookup: &Lookup, id: TenureId) {
+        let mut notices = self.base.directory.notices();
+        while self.leading_somewhere(lookup, id.number + 1).is_none() {
+            let _ = notices.recv().await;
+        }
+    }
+
+    /// The same, but only if the authority is down. The hints are then asked, ever more rarely.
+    pub(crate) async fn until_found(
         self: &Arc<Self>,
         lookup: &Signed<Lookup>,
         id: TenureId,

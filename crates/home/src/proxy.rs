@@ -39,6 +39,10 @@ impl Carried {
         Arc::new(Passed { request, wanted: wanted.clone() })
     }
 
+    fn is_join(&self) -> bool {
+        matches!(self, Self::Ask(ask) if joiner(&ask.as_ask().value).is_some())
+    }
+
     /// The end of its tenure is the answer to an order, which is carried no further.
     fn is_order(&self) -> bool {
         matches!(self, Self::Ask(ask) if matches!(ask.as_ask().value.operation, Operation::HandOff { .. }))
@@ -142,7 +146,11 @@ impl Home {
                     biased;
                     answer = self.forward(tenure, &upstream, (user, Some(deadline)), passed) => answer,
                     never = self.tell_of_outage(&upstream, &ahead) => match never {},
-                    () = self.until_moved(&lookup, id, &upstream) => Err(Problem::UnknownGroup.into()),
+                    () = self.until_found(&lookup, id, &upstream) => Err(Problem::UnknownGroup.into()),
+                    // Its own redirect may stand behind the seals of every home's streams.
+                    () = self.until_moved(&lookup.value, id), if request.is_join() => {
+                        Err(Problem::UnknownGroup.into())
+                    }
                 }
             };
             match answer {
