@@ -112,10 +112,7 @@ impl Upstreams {
     /// Keeps feeds, and their screens, for readers who will follow them within `spell`.
     pub(super) fn hold(&self, guards: Vec<FeedGuard>, spell: Duration) {
         if !guards.is_empty() {
-            self.base.serving.spawn(async move {
-                tokio::time::sleep(spell).await;
-                drop(guards);
-            });
+            self.after(spell, move || drop(guards));
         }
     }
 
@@ -174,8 +171,10 @@ impl Upstreams {
         };
         let vouched = (group, passing.wanted.witnesses.clone());
         let staples = self.staples.get(&vouched);
+        // Streams that began at this snapshot's heads would leave the hub's other readers a gap.
+        let is_stated = self.route(group).is_none_or(|route| route.is_stated);
         let held = Held {
-            trunk: passing.upstream.trunk(),
+            trunk: passing.upstream.trunk().filter(|_| is_stated),
             streams: kept.iter().map(held).collect(),
             staples: staples.as_deref().map(Staples::digest),
         };

@@ -5,10 +5,12 @@
 
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
+use std::time::Duration;
 
 use guildhall_host::Expected;
 use guildhall_machine::TenureId;
 use guildhall_protocol::{Card, GroupId, Signed};
+use guildhall_tail::Hub;
 use guildhall_trunk::{Event, LINGER, PackedBatch, Section};
 use tokio::time::Instant;
 
@@ -19,7 +21,23 @@ use crate::way::Ways;
 /// What a member of a busy group is reckoned to add to a trunk, where there is none yet to measure.
 const MEMBER_BYTES_PER_S: u64 = 250;
 
+/// The homes' turns to restate their readers are spread over so long for each of the group's members,
+const SPREAD_PER_MEMBER: Duration = Duration::from_micros(1);
+/// and at most over this, which is well within what the authority's feeds keep.
+const SPREAD_MAX: Duration = Duration::from_secs(2);
+
 impl Upstreams {
+    /// How long this home leaves the next tenure to requests, before it states the readers of `hub`.
+    ///
+    /// Each reader costs the authority a grant, and each stream an opening and a seal. If all homes
+    /// asked at once those would fill its link, just when the joins that waited are answered. A
+    /// home's processes all draw the same turn.
+    pub(super) fn wait_to_restate(&self, group: GroupId, hub: &Hub) -> Duration {
+        let feed = hub.feed(group.stream());
+        let members = feed.and_then(|feed| Some(feed.tip.lock().as_ref()?.roots().members));
+        turn(members.unwrap_or(0), self.base.server().0[4] ^ group.0[4])
+    }
+
     /// Takes an authority's notice that it is about to hand a group off, if `section` has one.
     pub(super) fn take_notice(
         self: &Arc<Self>,
@@ -83,4 +101,16 @@ impl Upstreams {
         }
         Some(())
     }
+}
+
+/// In whole milliseconds, so a small group waits for no clock.
+fn turn(members: u64, drawn: u8) -> Duration {
+    let spread = SPREAD_PER_MEMBER * u32::try_from(members).unwrap_or(u32::MAX);
+    Duration::from_millis((spread.min(SPREAD_MAX) * drawn.into() / 256).as_millis() as u64)
+}
+
+#[test]
+fn turns_spread_with_the_group_and_no_count_of_members_holds_a_home_for_long() {
+    let turns = |members| [0, 128, 255].map(|drawn| turn(members, drawn).as_millis());
+    assert_eq!([1000, 1_000_000, u64::MAX].map(turns), [[0; 3], [0, 500, 996], [0, 1000, 1992]]);
 }
