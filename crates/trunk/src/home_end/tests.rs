@@ -397,3 +397,19 @@ fn connections_that_waited_out_an_outage_do_not_hide_the_next_from_a_new_trunk()
         assert!(took < Duration::from_secs(2), "{took:?} after an outage of {outage_ms} ms");
     }
 }
+
+#[test]
+fn a_busy_home_has_spares_ready_for_its_first_requests_to_a_successor() {
+    let mut old = Rig::established(0);
+    (0..15).for_each(|_| drop(old.request(JOIN)));
+    assert!(!old.end.is_busy(old.now));
+    old.request(WRITE);
+    assert!(old.end.is_busy(old.now) && !old.end.is_busy(old.now + Duration::from_secs(1)));
+
+    let mut rig = Rig::new(0);
+    assert!(rig.tell(Event::SparesWanted).is_empty());
+    assert_eq!(rig.pong(0), ["ping 1", "ping 2"]);
+    [1, 2].into_iter().for_each(|peer| assert!(rig.pong(peer).is_empty()));
+    (0..46).for_each(|_| drop(rig.request(JOIN)));
+    assert_eq!(rig.loads(), [26, 10, 10]);
+}
