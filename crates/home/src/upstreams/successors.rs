@@ -7,7 +7,7 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_host::Expected;
+use guildhall_host::{Expected, Lane};
 use guildhall_machine::TenureId;
 use guildhall_protocol::{Card, GroupId, Signed};
 use guildhall_tail::Hub;
@@ -67,8 +67,10 @@ impl Upstreams {
         members: u64,
     ) {
         if successor.value.hint.server != self.base.server() {
-            let expected = Expected::BytesPerSecond(members * MEMBER_BYTES_PER_S);
-            self.prepare((tenure.group, tenure.number), successor, Some(expected), None);
+            let rate = members * MEMBER_BYTES_PER_S;
+            let (trunk, spares) =
+                (Expected::BytesPerSecond(rate), Expected::Requests(Lane::Live, rate));
+            self.prepare((tenure.group, tenure.number), successor, Some(trunk), Some(spares));
         }
     }
 
