@@ -8,7 +8,7 @@
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -17,7 +17,7 @@ use tokio::sync::Notify;
 use tokio::task::coop::consume_budget;
 use tokio::time::Instant;
 
-use crate::feed::{HOLD, TRUNK_HOLD};
+use crate::feed::{Filled, HOLD, TRUNK_HOLD};
 use crate::listener::Waker;
 use crate::rate_limit::RateLimit;
 use crate::ring::RING_AGE;
@@ -29,8 +29,13 @@ const BEAT: Duration = Duration::from_millis(10);
 const BEATS_PER_TICK: u64 = 5;
 /// The first commit of a stream that has been quiet this long does not wait for a tick.
 const LULL: Duration = Duration::from_secs(1);
-/// A feed is [aged](Feed::age) when one of its batches is as old as each of these.
-const AGES: [Duration; 3] = [TRUNK_HOLD, HOLD, RING_AGE];
+/// What a feed is told when one of its batches is so old, with where that batch ends.
+type Aged = fn(&Feed, u64, &mut Wakes);
+const AGES: [(Duration, Aged); 3] = [
+    (TRUNK_HOLD, Feed::end_trunk_hold),
+    (HOLD, Feed::end_hold),
+    (RING_AGE, |feed, _, _| feed.age()),
+];
 
 /// Whoever can fill a feed, or with none, find out whether its source has ended.
 pub(crate) trait Fill: Send + Sync {
@@ -68,24 +73,26 @@ struct State {
     /// When `queued` and `trunks` are next served, and when `tails` are. `None` while they are empty.
     beat_due: Option<Instant>,
     tick_due: Option<Instant>,
-    /// Feeds, each with the time at which it got a batch, by which of the [`AGES`] that reaches next.
-    aging: [VecDeque<(Instant, Weak<Feed>)>; AGES.len()],
+    /// When each batch came, by which of the [`AGES`] it reaches next.
+    aging: [VecDeque<(Instant, Filled)>; AGES.len()],
 }
 
 impl State {
-    fn take_aged(&mut self, now: Instant) -> Vec<Arc<Feed>> {
+    fn take_aged(&mut self, now: Instant) -> Vec<(Aged, Arc<Feed>, u64)> {
         let (mut aged, mut passed) = (Vec::new(), Vec::new());
-        for (queue, age) in self.aging.iter_mut().zip(AGES) {
+        for (queue, (age, tell)) in self.aging.iter_mut().zip(AGES) {
             queue.extend(passed);
             let count = queue.partition_point(|(filled, _)| *filled + age <= now);
             passed = Vec::from_iter(queue.drain(..count));
-            aged.extend(passed.iter().filter_map(|(_, feed)| feed.upgrade()));
+            aged.extend(
+                passed.iter().filter_map(|(_, (feed, end))| Some((tell, feed.upgrade()?, *end))),
+            );
         }
         aged
     }
 
     fn next_aged(&self) -> Option<Instant> {
-        self.aging.iter().zip(AGES).filter_map(|(queue, age)| Some(queue.front()?.0 + age)).min()
+        self.aging.iter().zip(AGES).filter_map(|(it, (age, _))| Some(it.front()?.0 + age)).min()
     }
 }
 
@@ -174,7 +181,7 @@ impl Fanout {
         if state.aging[0].is_empty() && !filled.is_empty() {
             self.work.notify_one();
         }
-        state.aging[0].extend(filled.into_iter().map(|feed| (now, feed)));
+        state.aging[0].extend(filled.into_iter().map(|batch| (now, batch)));
         for waker in resting {
             let rests_until = waker.rests_until.load(Ordering::Relaxed);
             if waker.is_trunk() {
@@ -198,8 +205,9 @@ impl Fanout {
 
     /// Fills feeds and wakes readers. Never returns.
     pub async fn run(self: Arc<Self>) {
-        let [trunks, tails] =
-            [&self.trunk_sweep, &self.tail_sweep].map(|it| it.run(|round| self.wake_now(round)));
+        let wake = |round: &[_]| self.wake_now(round);
+        let trunks = self.trunk_sweep.run(wake, Instant::now);
+        let tails = self.tail_sweep.run(wake, || self.full_tails.paid_at());
         tokio::join!(biased; self.keep_time(), trunks, tails);
     }
 
@@ -218,7 +226,7 @@ impl Fanout {
                 (queued, (is_beat, is_tick), state.take_aged(now))
             };
             let mut wakes = Wakes::default();
-            aged.iter().for_each(|feed| feed.age(now, &mut wakes));
+            aged.into_iter().for_each(|(tell, feed, end)| tell(&feed, end, &mut wakes));
             for (hub, feed) in queued {
                 if hub.fill(feed.clone(), &mut wakes).await {
                     self.queue(hub, feed.as_ref());

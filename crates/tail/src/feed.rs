@@ -33,8 +33,11 @@ const SHARED_MAX: usize = 16;
 #[derive(Default)]
 pub struct Wakes {
     pub(crate) wakers: Vec<Arc<Waker>>,
-    pub(crate) filled: Vec<Weak<Feed>>,
+    pub(crate) filled: Vec<Filled>,
 }
+
+/// A feed that got a batch, and where that ends.
+pub(crate) type Filled = (Weak<Feed>, u64);
 
 impl Wakes {
     pub(crate) fn add(&mut self, listener: &Listener) {
@@ -95,6 +98,8 @@ pub struct Feed {
     ring: RwLock<Ring>,
     /// For each mode. A lighter one is never due more, and all are due what lies before the ring.
     tails: [Waiters; 3],
+    /// Whether the ring held any when the last batch came.
+    has_joins: AtomicBool,
     /// What a light trunk to another server is due, unless tails of messages are due more.
     light_trunks_end: AtomicU64,
     /// The latest, each with the limit that it was made for.
@@ -118,6 +123,7 @@ impl Feed {
             moved,
             ring,
             tails,
+            has_joins: AtomicBool::default(),
             light_trunks_end: AtomicU64::default(),
             shared,
         })
@@ -140,9 +146,13 @@ impl Feed {
 
     /// Makes all before `end` due to tails of the `lightest` mode, and so to the others.
     fn release(&self, lightest: TailMode, end: u64, wakes: &mut Wakes) {
-        self.tails[..=lightest as usize]
-            .iter()
-            .for_each(|tails| tails.raise(end, |it| wakes.add_waker(it)));
+        let gives_way = self.has_joins.load(Ordering::Relaxed);
+        for tails in &self.tails[..=lightest as usize] {
+            tails.raise(end, |tail| {
+                tail.gives_way.store(gives_way, Ordering::Relaxed);
+                wakes.add_waker(tail);
+            });
+        }
     }
 
     /// Gives a feed that nobody follows, and that has no position yet, the position `end`.
@@ -210,6 +220,7 @@ impl Feed {
         }
         ring.push(batch.start.max(end), batch.clone(), Instant::now());
         let ring = parking_lot::RwLockWriteGuard::downgrade(ring);
+        self.has_joins.store(ring.has_joins(), Ordering::Relaxed);
         let has_news = batch.runs.iter().any(|run| run.kind >= TailMode::Messages.into());
         self.release(if has_news { TailMode::Messages } else { TailMode::Full }, batch.end, wakes);
         self.release(TailMode::Heads, ring.crowded_end(), wakes);
@@ -220,7 +231,7 @@ impl Feed {
         for (user, _) in &batch.removals {
             self.readers.upgrade().inspect(|it| it.hasten(*user, self.stream, wakes));
         }
-        wakes.filled.push(Arc::downgrade(self));
+        wakes.filled.push((Arc::downgrade(self), batch.end));
         self.tell(wakes);
     }
 
@@ -244,16 +255,23 @@ impl Feed {
         self.ring.read().filled_at()
     }
 
-    /// Ends the holds that have lasted long enough, and [ages](Ring::age) the ring.
-    pub(crate) fn age(&self, now: Instant, wakes: &mut Wakes) {
-        self.backfills.age(now);
-        let [for_trunks, for_tails] =
-            [TRUNK_HOLD, HOLD].map(|it| self.ring.read().older_end(it, now));
-        if for_trunks > self.trunk_end(true) {
+    /// All before `end` has waited for [`TRUNK_HOLD`].
+    pub(crate) fn end_trunk_hold(&self, end: u64, wakes: &mut Wakes) {
+        if end > self.trunk_end(true) {
             self.light_trunks_end.fetch_max(self.end(), Ordering::AcqRel);
             self.tell(wakes);
         }
-        self.release(TailMode::Heads, for_tails, wakes);
+    }
+
+    /// All before `end` has waited for [`HOLD`].
+    pub(crate) fn end_hold(&self, end: u64, wakes: &mut Wakes) {
+        self.release(TailMode::Heads, end, wakes);
+    }
+
+    /// Drops all that is too old.
+    pub(crate) fn age(&self) {
+        let now = Instant::now();
+        self.backfills.age(now);
         let mut ring = self.ring.write();
         ring.age(now);
         let start = ring.start().unwrap_or(u64::MAX);

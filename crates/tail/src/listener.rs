@@ -28,6 +28,8 @@ pub(crate) struct Waker {
     pub mode: Option<TailMode>,
     /// The fan-out has it in a list, and will wake it.
     pub is_due: AtomicBool,
+    /// The stream that last woke it has had joins lately, and more should not wait behind its crowd.
+    pub gives_way: AtomicBool,
     /// Any number, from which follows the beat that its ticks begin with.
     pub phase: u64,
     /// The first beat in which it may be woken again.

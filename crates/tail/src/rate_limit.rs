@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 const BYTES_PER_CORE_S: usize = 32 << 20;
-/// So much of the budget may be saved up.
-const BURST: Duration = Duration::from_millis(500);
+/// So much of the budget may be saved up: about a round of tails. More would overflow the link's queue.
+const BURST: Duration = Duration::from_millis(10);
 
 /// Frames go in the order in which they became ready. Each tail has one waiting, so tails take turns.
 #[derive(Clone)]
@@ -27,6 +27,11 @@ impl RateLimit {
     pub fn new(cores: usize) -> Self {
         let spent_until = Arc::new(Mutex::new(Instant::now()));
         Self { bytes_per_s: (BYTES_PER_CORE_S * cores) as f64, spent_until }
+    }
+
+    /// When the frames so far will have been paid for.
+    pub fn paid_at(&self) -> Instant {
+        *self.spent_until.lock()
     }
 
     /// When `bytes` more may go, unless that is now.

@@ -30,6 +30,8 @@ pub(crate) struct Ring {
     skippable_bytes: usize,
     /// The size of all else that has ever been added.
     added_bytes: u64,
+    /// Where the last batch ends that has anything that light readers skip.
+    joins_end: u64,
 }
 
 struct Entry {
@@ -67,6 +69,9 @@ impl Ring {
         let size = slot_bytes(&batch, |kind| kind > Kind::Other)
             + Outline::size_bytes(&batch.runs)
             + size_of_val(&batch.warrants[..]);
+        if batch.runs.iter().any(|run| run.kind == Kind::Other) {
+            self.joins_end = batch.end;
+        }
         let entry = Entry { start, batch, added_at: now, offset: self.added_bytes };
         self.added_bytes += size as u64;
         self.skippable_bytes += entry.skippable_bytes();
@@ -80,10 +85,6 @@ impl Ring {
         if is_any { self.entries.partition_point(is_beyond) } else { 0 }
     }
 
-    fn count_older(&self, age: Duration, now: Instant) -> usize {
-        self.entries.partition_point(|entry| entry.added_at + age <= now)
-    }
-
     fn drop_oldest(&mut self, count: usize) {
         self.thinned = self.thinned.saturating_sub(count);
         self.entries.drain(..count).for_each(|it| self.skippable_bytes -= it.skippable_bytes());
@@ -95,26 +96,24 @@ impl Ring {
 
     /// Drops the batches that are too old. They may hold text that has been purged since.
     pub fn age(&mut self, now: Instant) {
-        self.drop_oldest(self.count_older(RING_AGE, now));
+        let is_old = |entry: &&Entry| entry.added_at + RING_AGE <= now;
+        self.drop_oldest(self.entries.iter().take_while(is_old).count());
     }
 
-    /// Where the batches end that have been here for `age`, or 0.
-    pub fn older_end(&self, age: Duration, now: Instant) -> u64 {
-        self.end_of_oldest(self.count_older(age, now))
-    }
-
-    /// Where those end that later ones have pushed half way out, or 0.
+    /// Where the batches end that later ones have pushed half way out, or 0.
     pub fn crowded_end(&self) -> u64 {
-        self.end_of_oldest(self.count_beyond(RING_BYTES / 2))
-    }
-
-    fn end_of_oldest(&self, count: usize) -> u64 {
+        let count = self.count_beyond(RING_BYTES / 2);
         count.checked_sub(1).map_or(0, |last| self.entries[last].batch.end)
     }
 
     /// Where the oldest batch starts.
     pub fn start(&self) -> Option<u64> {
         Some(self.entries.front()?.start)
+    }
+
+    /// Whether it has any joins, or other commits that light readers skip.
+    pub fn has_joins(&self) -> bool {
+        self.start().is_some_and(|start| start < self.joins_end)
     }
 
     /// When the newest came.

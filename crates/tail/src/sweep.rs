@@ -4,20 +4,22 @@
 //! write. So only a few are woken at a time, and the next few once the scheduler has run dry. The
 //! more readers there are, the longer each waits for its turn, and the more it gets in it.
 //!
-//! Their packets would stand in the link's queue in the same way, and no clock shows that. So a crowd
-//! of light tails is also spread evenly over some of the time that they can spare.
+//! Their packets would stand in the link's queue in the same way, and no clock shows that. So full
+//! tails go at the pace of their budget of bytes, and a crowd of light ones is spread evenly over
+//! some of the time that it can spare. Tails of messages spare it only while their stream has joins.
 //!
 //! Tails of messages go first, then those of heads, and full ones get the time that is left.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use guildhall_protocol::TailMode;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use crate::listener::Waker;
 
@@ -28,30 +30,37 @@ pub(crate) struct Pace {
     round_per_core: usize,
     /// The time that is left to other threads and to the kernel's sending, for each unit of work.
     rest_per_work: f64,
+    /// One who has waited this long goes with the next round, however large that makes it.
+    patience: Duration,
 }
 
-pub(crate) const TAILS: Pace = Pace { round_per_core: 16, rest_per_work: 1.0 / 3.0 };
+pub(crate) const TAILS: Pace =
+    Pace { round_per_core: 16, rest_per_work: 1.0 / 3.0, patience: Duration::MAX };
 /// A flush costs several times a tail's frame, and most of that whatever its size. Its replica also
-/// has the log to run, and each join passes through the scheduler there several times.
-pub(crate) const TRUNKS: Pace = Pace { round_per_core: 4, rest_per_work: 2.0 };
+/// has the log to run, and each join passes through the scheduler there several times. But a full
+/// scheduler never runs dry, and a later flush only carries the same bytes, so none waits over a tick.
+pub(crate) const TRUNKS: Pace =
+    Pace { round_per_core: 4, rest_per_work: 2.0, patience: Duration::from_millis(50) };
 
 /// So much rest may be owed, which lets a short sweep go at full speed. No round earns more,
 /// since a long one shows only that the process was held up.
 const BURST: Duration = Duration::from_millis(5);
 
 /// For each kind of reader, the most urgent first: the longest that a crowd is spread over.
-const SPANS: [Duration; 3] =
-    [Duration::from_millis(250), Duration::from_millis(800), Duration::ZERO];
+const SPANS: [Duration; 4] =
+    [Duration::ZERO, Duration::from_millis(250), Duration::from_millis(800), Duration::ZERO];
 /// A smaller crowd gets its share of that.
 const CROWD_PER_CORE: u32 = 1000;
 /// Those who are due within this go together, so a few readers wait for no clock.
-const SLACK: Duration = Duration::from_millis(4);
+const SLACK: Duration = Duration::from_millis(2);
+
+const FULL: usize = 3;
 
 fn rank(reader: &Waker) -> usize {
     match reader.mode {
-        Some(TailMode::Messages) => 0,
-        Some(TailMode::Heads) => 1,
-        Some(TailMode::Full) | None => 2,
+        Some(TailMode::Messages) => reader.gives_way.load(Ordering::Relaxed).into(),
+        Some(TailMode::Heads) => 2,
+        Some(TailMode::Full) | None => FULL,
     }
 }
 
@@ -59,14 +68,13 @@ fn rank(reader: &Waker) -> usize {
 struct Queue {
     readers: VecDeque<(Instant, Arc<Waker>)>,
     last_due: Instant,
-    span: Duration,
 }
 
 impl Queue {
-    fn add(&mut self, readers: Vec<Arc<Waker>>, crowd: u32, now: Instant) {
+    fn add(&mut self, readers: Vec<Arc<Waker>>, (span, crowd): (Duration, u32), now: Instant) {
         self.last_due = self.last_due.max(now);
-        let left = now + self.span - self.last_due;
-        let gap = (self.span / crowd).min(left / readers.len().max(1) as u32);
+        let left = now + span - self.last_due;
+        let gap = (span / crowd).min(left / readers.len().max(1) as u32);
         for reader in readers {
             self.last_due += gap;
             self.readers.push_back((self.last_due, reader));
@@ -75,49 +83,60 @@ impl Queue {
 }
 
 pub(crate) struct Sweep {
-    round: usize,
-    crowd: u32,
-    rest_per_work: f64,
+    pace: Pace,
+    cores: usize,
     waiting: Mutex<[Queue; SPANS.len()]>,
     added: Notify,
 }
 
 impl Sweep {
-    pub fn new(Pace { round_per_core, rest_per_work }: Pace, cores: usize) -> Self {
-        let queue = |span| Queue { readers: VecDeque::new(), last_due: Instant::now(), span };
-        let (round, crowd) = (round_per_core * cores, CROWD_PER_CORE * cores as u32);
-        Self { round, crowd, rest_per_work, waiting: SPANS.map(queue).into(), added: Notify::new() }
+    pub fn new(pace: Pace, cores: usize) -> Self {
+        let now = Instant::now();
+        let waiting = SPANS.map(|_| Queue { readers: VecDeque::new(), last_due: now }).into();
+        Self { pace, cores, waiting, added: Notify::new() }
     }
 
     pub fn add(&self, readers: Vec<Arc<Waker>>) {
-        if !readers.is_empty() {
-            let mut kinds = SPANS.map(|_| Vec::new());
-            readers.into_iter().for_each(|reader| kinds[rank(&reader)].push(reader));
-            let (mut waiting, now) = (self.waiting.lock(), Instant::now());
-            waiting.iter_mut().zip(kinds).for_each(|(queue, it)| queue.add(it, self.crowd, now));
-            self.added.notify_one();
+        if readers.is_empty() {
+            return;
         }
+        let mut kinds = SPANS.map(|_| Vec::new());
+        readers.into_iter().for_each(|reader| kinds[rank(&reader)].push(reader));
+        let (mut waiting, now) = (self.waiting.lock(), Instant::now());
+        for ((queue, readers), span) in waiting.iter_mut().zip(kinds).zip(SPANS) {
+            queue.add(readers, (span, CROWD_PER_CORE * self.cores as u32), now);
+        }
+        self.added.notify_one();
     }
 
-    /// The readers whose turn it is, or else when the next is due.
-    fn next_round(&self) -> Result<Vec<Arc<Waker>>, Option<Instant>> {
-        let (mut round, mut waiting, soon) =
-            (Vec::new(), self.waiting.lock(), Instant::now() + SLACK);
-        for Queue { readers, .. } in &mut *waiting {
+    /// The readers whose turn it is, or else when the next is due. No kind is before its `start`.
+    fn next_round(
+        &self,
+        starts: [Instant; SPANS.len()],
+    ) -> Result<Vec<Arc<Waker>>, Option<Instant>> {
+        let (mut round, mut waiting, now) = (Vec::new(), self.waiting.lock(), Instant::now());
+        let size = self.pace.round_per_core * self.cores;
+        for (Queue { readers, .. }, start) in waiting.iter_mut().zip(starts) {
             // No kind waits for good.
-            let room = self.round.saturating_sub(round.len()).max(self.round / 8);
-            let count = readers.iter().take(room).take_while(|(due, _)| *due <= soon).count();
+            let room = size.saturating_sub(round.len()).max(size / 8);
+            let goes = |(place, (due, _)): &(usize, &(Instant, _))| {
+                start.max(*due) <= now + SLACK
+                    && (*place < room || now - *due >= self.pace.patience)
+            };
+            let count = readers.iter().enumerate().take_while(goes).count();
             round.extend(readers.drain(..count).map(|(_, reader)| reader));
         }
-        let next = || waiting.iter().filter_map(|it| Some(it.readers.front()?.0)).min();
+        let first = |(it, start): (&Queue, Instant)| Some(it.readers.front()?.0.max(start));
+        let next = || waiting.iter().zip(starts).filter_map(first).min();
         if round.is_empty() { Err(next()) } else { Ok(round) }
     }
 
-    /// Gives each reader to `wake` in its turn. Never returns.
-    pub async fn run(&self, wake: impl Fn(&[Arc<Waker>])) {
-        let mut rested_at = Instant::now();
+    /// Gives each reader to `wake` in its turn. Never returns. `paid_at` says when the budget will
+    /// have paid for what full readers were sent.
+    pub async fn run(&self, wake: impl Fn(&[Arc<Waker>]), paid_at: impl Fn() -> Instant) {
+        let (mut rested_at, mut starts) = (Instant::now(), SPANS.map(|_| Instant::now()));
         loop {
-            let round = match self.next_round() {
+            let round = match self.next_round(starts.map(|it| it.max(rested_at - BURST))) {
                 Ok(round) => round,
                 Err(due) => {
                     until_notified(&self.added, due).await;
@@ -128,9 +147,11 @@ impl Sweep {
             wake(&round);
             yield_now().await;
             let took = began.elapsed();
-            rested_at = rested_at.max(began) + took + took.mul_f64(self.rest_per_work).min(BURST);
-            if rested_at > began + took + BURST {
-                sleep_until(rested_at - BURST).await;
+            let rest = took.mul_f64(self.pace.rest_per_work).min(BURST);
+            rested_at = rested_at.max(began) + took + rest;
+            // Asked once for a round, or readers who catch up could put the next off for good.
+            if round.last().is_some_and(|it| rank(it) == FULL) {
+                starts[FULL] = paid_at();
             }
         }
     }
@@ -146,33 +167,54 @@ pub(crate) async fn until_notified(notify: &Notify, due: Option<Instant>) {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicUsize, Ordering};
+    use std::sync::atomic::AtomicUsize;
 
     use super::*;
 
-    /// When the last of 10 rounds of trunks is woken, if each takes `work`.
-    fn last_woken(work: Duration) -> Duration {
+    /// When the last of the `readers` is woken, in ms, if each round takes `work_ms`.
+    fn last_woken(pace: Pace, readers: usize, work_ms: u64) -> u128 {
         guildhall_testhost::run(async move {
-            let (sweep, began) = (Sweep::new(TRUNKS, 1), Instant::now());
-            sweep.add(Vec::from_iter((0..10 * TRUNKS.round_per_core).map(|_| Arc::default())));
-            let rounds = AtomicUsize::new(0);
-            let mut run = std::pin::pin!(sweep.run(|_| _ = rounds.fetch_add(1, Ordering::Relaxed)));
+            let (sweep, began, woken) = (Sweep::new(pace, 1), Instant::now(), AtomicUsize::new(0));
+            sweep.add(Vec::from_iter((0..readers).map(|_| Arc::default())));
+            let count = |round: &[_]| _ = woken.fetch_add(round.len(), Ordering::Relaxed);
+            let mut run = std::pin::pin!(sweep.run(count, Instant::now));
             loop {
-                let before = rounds.load(Ordering::Relaxed);
+                let before = woken.load(Ordering::Relaxed);
                 assert!(futures::poll!(&mut run).is_pending());
-                match rounds.load(Ordering::Relaxed) {
-                    10 => return began.elapsed(),
-                    now if now > before => tokio::time::sleep(work).await,
-                    _ => tokio::time::sleep(Duration::from_millis(1)).await,
-                }
+                let pause_ms = match woken.load(Ordering::Relaxed) {
+                    now if now == readers => return began.elapsed().as_millis(),
+                    now if now > before => work_ms,
+                    _ => 1,
+                };
+                tokio::time::sleep(Duration::from_millis(pause_ms)).await;
             }
         })
     }
 
     #[test]
     fn trunks_take_a_third_of_the_time_and_a_held_up_round_earns_no_long_rest() {
-        let [busy, held_up] = [2, 1000].map(Duration::from_millis).map(last_woken);
-        assert_eq!((busy.as_millis(), held_up.as_millis()), (9 * 6 - 5, 9 * 1005 - 5));
+        assert_eq!(last_woken(TRUNKS, 10 * TRUNKS.round_per_core, 2), 9 * 6 - 5);
+        assert_eq!(last_woken(TAILS, 10 * TAILS.round_per_core, 1000), 9 * 1005 - 5);
+    }
+
+    /// K580. Four at a time, these took 990 ms.
+    #[test]
+    fn a_full_scheduler_keeps_no_trunk_waiting_for_much_over_a_tick() {
+        assert_eq!(last_woken(TRUNKS, 133, 25), 55);
+    }
+
+    #[test]
+    fn full_tails_wait_until_the_last_round_is_paid_for() {
+        guildhall_testhost::run(async {
+            let (sweep, times, began) =
+                (Sweep::new(TAILS, 1), Mutex::new(Vec::new()), Instant::now());
+            let reader = |_| Arc::new(Waker { mode: Some(TailMode::Full), ..Waker::default() });
+            sweep.add((0..3 * TAILS.round_per_core).map(reader).collect());
+            let note = |_: &[_]| times.lock().push(began.elapsed().as_millis());
+            let run = sweep.run(note, || Instant::now() + Duration::from_millis(7));
+            assert!(tokio::time::timeout(Duration::from_secs(1), run).await.is_err());
+            assert_eq!(*times.lock(), [0, 7, 14]);
+        });
     }
 
     #[test]
@@ -182,7 +224,10 @@ mod tests {
             for mode in [TailMode::Full, TailMode::Heads, TailMode::Messages].map(Some) {
                 sweep.add((0..500).map(|_| Arc::new(Waker { mode, ..Waker::default() })).collect());
             }
-            let run = sweep.run(|round| modes.lock().extend(round.iter().flat_map(|it| it.mode)));
+            let run = sweep.run(
+                |round| modes.lock().extend(round.iter().flat_map(|it| it.mode)),
+                Instant::now,
+            );
             assert!(futures::poll!(std::pin::pin!(run)).is_pending());
             let round =
                 [&[TailMode::Messages; 16][..], &[TailMode::Heads; 2], &[TailMode::Full; 2]];
@@ -191,13 +236,19 @@ mod tests {
     }
 
     /// When each reader of two cores is woken, in ms, if a crowd comes every 100.
-    fn times_woken(mode: TailMode, crowds: &[usize]) -> Vec<u128> {
+    fn times_woken(mode: TailMode, crowds: &[usize], gives_way: bool) -> Vec<u128> {
         guildhall_testhost::run(async {
             let (sweep, times, began) =
                 (Sweep::new(TAILS, 2), Mutex::new(Vec::new()), Instant::now());
             let add = async {
                 for &count in crowds {
-                    let reader = |_| Arc::new(Waker { mode: Some(mode), ..Waker::default() });
+                    let reader = |_| {
+                        Arc::new(Waker {
+                            mode: Some(mode),
+                            gives_way: gives_way.into(),
+                            ..Waker::default()
+                        })
+                    };
                     sweep.add((0..count).map(reader).collect());
                     tokio::time::sleep(Duration::from_millis(100)).await;
                 }
@@ -206,7 +257,7 @@ mod tests {
             let note = |round: &[_]| {
                 times.lock().extend(round.iter().map(|_| began.elapsed().as_millis()))
             };
-            tokio::select! { () = add => {}, () = sweep.run(note) => {} }
+            tokio::select! { () = add => {}, () = sweep.run(note, Instant::now) => {} }
             times.into_inner()
         })
     }
@@ -214,14 +265,15 @@ mod tests {
     #[test]
     fn a_few_light_tails_go_at_once_and_a_crowd_evenly_within_its_span() {
         use TailMode::*;
-        assert_eq!(times_woken(Messages, &[32]), [0; 32]);
+        assert_eq!(times_woken(Messages, &[16], true), [0; 16]);
+        assert_eq!(times_woken(Messages, &[4000], false), [0; 4000]);
         for (mode, crowds, last) in [
             (Messages, &[800][..], 100),
             (Messages, &[4000], 250),
             (Messages, &[4000, 1600], 350),
             (Heads, &[9000], 800),
         ] {
-            let times = times_woken(mode, crowds);
+            let times = times_woken(mode, crowds, mode == Messages);
             assert_eq!(times.len(), crowds.iter().sum::<usize>());
             assert!((last - 5..=last).contains(&times[times.len() - 1]), "{crowds:?}");
             assert!(times.chunk_by(PartialEq::eq).all(|together| together.len() <= 100));
@@ -249,7 +301,7 @@ mod tests {
             });
             sweep.add(wakers);
             tokio::spawn(async move {
-                sweep.run(|round| round.iter().for_each(|waker| waker.wake(0))).await;
+                sweep.run(|round| round.iter().for_each(|waker| waker.wake(0)), Instant::now).await;
             });
             assert!(request.await.unwrap() <= 100 + TAILS.round_per_core);
             futures::future::try_join_all(tails).await.unwrap();
