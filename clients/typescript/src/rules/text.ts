@@ -67,9 +67,9 @@ function stripNamed(text: string, naming: Naming | null): [string, Naming | null
   return [left, { ...naming, cover }];
 }
 
-export function strippedRow(row: Member): Member {
-  const [name, naming] = stripNamed(row.profile.name, row.naming);
-  return { ...row, profile: { ...row.profile, name }, naming };
+export function strippedRow({ role, joined, joined_at, floor, profile, demoted, naming: whole, keys }: Member): Member {
+  const [name, naming] = stripNamed(profile.name, whole);
+  return { role, joined, joined_at, floor, profile: { name, home: profile.home }, demoted, naming, keys };
 }
 
 export function settingsHash(settings: Settings): string {

@@ -13,11 +13,9 @@ export interface Codec<T> {
 
 export type Infer<C> = C extends Codec<infer T> ? T : never;
 
-/** Each hexadecimal digit's character code, and its value by that code. */
+/** Each hexadecimal digit's character code, and its value by that code, or else -1. */
 const DIGITS = Array.from("0123456789abcdef", (digit) => digit.charCodeAt(0));
-const NIBBLES = Float64Array.from({ length: 128 }, (_, code) =>
-  DIGITS.includes(code) ? DIGITS.indexOf(code) : Number.NaN,
-);
+const NIBBLES = Int8Array.from({ length: 128 }, (_, code) => DIGITS.indexOf(code));
 
 /** Items of lists beyond one for each hash's worth of input: more than the tokens of a listing's proof. */
 const SHORT_ITEMS_MAX = 540_000;
@@ -105,11 +103,21 @@ export class Writer {
   }
 
   hex(text: Hex): void {
-    for (let at = this.grow(text.length / 2), index = 0; index < text.length; at++, index += 2) {
-      const byte = 16 * (NIBBLES[text.charCodeAt(index)] as number) + (NIBBLES[text.charCodeAt(index + 1)] as number);
-      if (Number.isNaN(byte)) throw new RangeError("expected lower-case hexadecimal digits");
-      this.buffer[at] = byte;
+    const first = this.grow(text.length / 2);
+    const { buffer } = this;
+    for (let at = first, index = 0; index < text.length; at++, index += 2) {
+      const byte = ((NIBBLES[text.charCodeAt(index)] ?? -1) << 4) | (NIBBLES[text.charCodeAt(index + 1)] ?? -1);
+      if (byte < 0) throw new RangeError("expected lower-case hexadecimal digits");
+      buffer[at] = byte;
     }
+  }
+
+  /** With its length. Most are short and in ASCII, where the encoder's new buffer costs more than all else. */
+  text(text: string): void {
+    const encoded = /^[ -~]{0,64}$/.test(text) ? null : utf8(text);
+    this.length((encoded ?? text).length);
+    if (encoded) this.put(encoded);
+    else for (let index = 0; index < text.length; index++) this.number(1, text.charCodeAt(index));
   }
 
   number(width: number, value: number): void {
@@ -227,7 +235,7 @@ export const string: Codec<string> = {
       throw new Lie("Malformed");
     }
   },
-  write: (writer, value) => bytes.write(writer, utf8(value)),
+  write: (writer, value) => writer.text(value),
 };
 
 export function fixed(size: number): Codec<Hex> {

@@ -86,17 +86,20 @@ const RowEnding = variants({
 
 export const Member = reshaped(
   struct({ role: Role, joined: u64, joined_at: u32, floor: u64, name: string, end: RowEnding }),
-  ({ name, end, ...rest }) => {
-    const { home, demoted, naming } = { home: null, demoted: null, naming: null, ...end };
+  // A roster has very many rows, and spreading an object costs several times as much as naming its fields.
+  ({ role, joined, joined_at, floor, name, end }) => {
+    const profile = { name, home: "home" in end ? end.home : null };
+    const [demoted, naming] = ["demoted" in end ? end.demoted : null, "naming" in end ? end.naming : null];
     const keys: Keys =
       end.kind === "Keyed" ? { recovery: end.recovery, number: end.number } : { recovery: null, number: 0 };
-    return { ...rest, profile: { name, home }, demoted, naming, keys };
+    return { role, joined, joined_at, floor, profile, demoted, naming, keys };
   },
-  ({ profile: { name, home }, demoted, naming, keys: { recovery, number }, ...rest }) => {
-    if (recovery) return { ...rest, name, end: { kind: "Keyed", home, demoted, naming, recovery, number } as const };
-    const plain = home === null ? ({ kind: "Homeless" } as const) : ({ kind: "Home", home } as const);
-    const old = demoted === null ? plain : ({ kind: "Demoted", home, demoted } as const);
-    return { ...rest, name, end: naming ? ({ kind: "Named", home, demoted, naming } as const) : old };
+  ({ role, joined, joined_at, floor, profile: { name, home }, demoted, naming, keys: { recovery, number } }) => {
+    const row = (end: Infer<typeof RowEnding>) => ({ role, joined, joined_at, floor, name, end });
+    if (recovery) return row({ kind: "Keyed", home, demoted, naming, recovery, number });
+    if (naming) return row({ kind: "Named", home, demoted, naming });
+    if (demoted !== null) return row({ kind: "Demoted", home, demoted });
+    return row(home === null ? { kind: "Homeless" } : { kind: "Home", home });
   },
 );
 export type Member = Infer<typeof Member>;
