@@ -23,7 +23,6 @@
 
 mod answers;
 mod applier;
-mod beat;
 mod clocks;
 mod config;
 mod delays;

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
-use crate::beat::Beat;
 use crate::entry::CommandBatch;
 
 /// A batch, and whom to tell once it is committed.
@@ -27,12 +26,11 @@ impl NextRound {
         committed.await.ok()
     }
 
-    /// Waits until there are any, and for the `beat`.
-    pub async fn take_on(&self, beat: &Beat) -> Vec<Waiting> {
+    /// Waits until there are any.
+    pub async fn take(&self) -> Vec<Waiting> {
         while self.waiting.lock().is_empty() {
             self.arrived.notified().await;
         }
-        beat.until_due().await;
         std::mem::take(&mut self.waiting.lock())
     }
 }

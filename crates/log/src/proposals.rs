@@ -1,4 +1,8 @@
 //! Gathers callers' commands into batches, and sees each batch through to this replica's machine.
+//!
+//! One batch is on its way at a time, and takes all that came during the last. So batches grow as
+//! rounds slow down under load, and nobody waits for a timer. A second batch would leave right
+//! behind the first with next to nothing in it, and cost as much.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -23,8 +27,6 @@ const QUEUE_WEIGHT_MAX: usize = 64 << 20;
 const QUEUE_COMMANDS_MAX: usize = 1 << 17;
 const BATCH_WEIGHT_MAX: usize = 2 << 20;
 const BATCH_COMMANDS_MAX: usize = 4096;
-/// While this many batches are on their way, commands gather. So batches grow with the load.
-const BATCHES_IN_FLIGHT_MAX: usize = 2;
 
 pub struct Proposals<Outcome> {
     origin: u64,
@@ -145,7 +147,7 @@ impl<Outcome> Proposals<Outcome> {
         let (mut flights, mut submissions) = (FuturesUnordered::new(), FuturesUnordered::new());
         let mut sequence = 0;
         loop {
-            while flights.len() < BATCHES_IN_FLIGHT_MAX
+            if flights.is_empty()
                 && let Some((batch, settled)) = self.seal(sequence)
             {
                 replica.echoes.keep(&batch);

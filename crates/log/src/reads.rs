@@ -9,7 +9,6 @@ use openraft::ReadPolicy;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 
-use crate::beat::Beat;
 use crate::entry::{Ballot, Position, count_through};
 use crate::replica::{Replica, Route, Service};
 use crate::timing;
@@ -26,35 +25,30 @@ pub async fn run(replica: Arc<Replica>, mut queue: mpsc::Receiver<Reader>) {
     // follows it does not hold up the next.
     let mut rounds = FuturesUnordered::new();
     let mut waits = FuturesUnordered::new();
-    let (mut readers, mut beat) = (Vec::new(), Beat::new());
-    let ask = move |route| async move { Some((route, read_index(replica, route).await?)) };
-    // Whether a reader came during the last round.
-    let mut has_waited = false;
+    let mut readers = Vec::new();
     loop {
-        let has_readers = !readers.is_empty();
         tokio::select! {
             biased;
             Some(again) = waits.next() => readers.extend(again),
             Some(confirmed) = rounds.next() => {
-                has_waited = !queue.is_empty();
                 if let Some(((route, count), readers)) = confirmed {
                     waits.push(wake_when_applied(replica, route, count, readers));
                 }
             }
-            count = queue.recv_many(&mut readers, READERS_MAX), if rounds.is_empty() && !has_readers => {
+            count = queue.recv_many(&mut readers, READERS_MAX), if rounds.is_empty() => {
                 if count == 0 {
                     return;
                 }
             }
-            () = beat.until_due(), if rounds.is_empty() && has_readers => {
-                let mut readers = std::mem::take(&mut readers);
-                readers.extend((0..queue.len()).map_while(|_| queue.try_recv().ok()));
-                if readers.len() > 1 || has_waited {
-                    beat.count(readers.len());
-                }
-                let round = async move { Some((replica.through_leader(ask).await, readers)) };
-                rounds.push(replica.while_serving(round));
-            }
+        }
+        if rounds.is_empty() && !readers.is_empty() {
+            let readers = std::mem::take(&mut readers);
+            let ask = move |route| async move { Some((route, read_index(replica, route).await?)) };
+            rounds.push(
+                replica.while_serving(
+                    async move { Some((replica.through_leader(ask).await, readers)) },
+                ),
+            );
         }
     }
 }

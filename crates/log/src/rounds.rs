@@ -1,6 +1,4 @@
-//! The leader's side of a proposal: batches from all three replicas share a round.
-//!
-//! A round costs three syncs, ten messages and three new views, so rounds keep to a [`Beat`].
+//! The leader's side of a proposal: batches enter the log at once, in the order that they came.
 
 use std::sync::Arc;
 
@@ -10,27 +8,19 @@ use futures::stream::FuturesUnordered;
 use openraft::ReadPolicy;
 use tokio::sync::oneshot;
 
-use crate::beat::Beat;
 use crate::entry::{CommandBatch, Stamped};
 use crate::next_round::Waiting;
 use crate::replica::Replica;
 
 pub async fn run(replica: Arc<Replica>) {
-    let (mut rounds, mut beat, mut last_origin) = (FuturesUnordered::new(), Beat::new(), None);
+    let mut rounds = FuturesUnordered::new();
     loop {
         let mut waiting = tokio::select! {
             biased;
             Some(()) = rounds.next() => continue,
-            waiting = replica.next_round.take_on(&beat) => waiting,
+            waiting = replica.next_round.take() => waiting,
         };
         waiting.retain(|(_, sender)| !sender.is_closed());
-        let commands: usize = waiting.iter().map(|(batch, _)| batch.commands.len()).sum();
-        // A follower applies its batch before its round ends here, so its next one competes with nobody.
-        let origin = waiting.first().map(|(batch, _)| batch.origin);
-        let is_another = std::mem::replace(&mut last_origin, origin) != origin;
-        if commands > 1 || is_another && !rounds.is_empty() {
-            beat.count(commands);
-        }
         rounds.push(round(&replica, waiting));
     }
 }
