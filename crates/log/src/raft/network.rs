@@ -167,6 +167,9 @@ impl PeerClient {
             handed_by: request.leadership_transfer_from.map(Into::into),
             is_trial,
         };
+        // Trials come faster than a full link carries them, and all else would queue behind them.
+        let trial = is_trial.then(|| self.replica.trials[self.peer].try_lock());
+        let _only_trial = trial.transpose().or(Err(CallError::Silent))?;
         let limit = if is_trial { SHORT_CALL } else { WAIT_LIMIT };
         let deferrals = self.replica.state.lock().deferrals;
         match self.replica.call(self.peer, request, limit).await? {

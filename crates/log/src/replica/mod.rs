@@ -61,6 +61,8 @@ pub struct Replica {
     pub lacking: watch::Sender<Option<(usize, u64)>>,
     /// Held while Raft installs a peer's state, which a restart of Raft must not interrupt.
     pub installing: tokio::sync::Mutex<()>,
+    /// Held while a peer is asked for a trial vote.
+    pub trials: [tokio::sync::Mutex<()>; 3],
     /// A peer that asks where this replica stands is up, so it is worth asking back at once.
     pub peer_started: [Notify; 3],
     /// Tells the election timer that its plans are out of date.
@@ -153,6 +155,7 @@ impl Replica {
             applied: watch::Sender::new(count_through(mark.position)),
             lacking: watch::Sender::new(None),
             installing: tokio::sync::Mutex::new(()),
+            trials: Default::default(),
             peer_started: Default::default(),
             reconsider: Notify::new(),
             call_was_slow: Notify::new(),

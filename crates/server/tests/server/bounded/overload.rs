@@ -251,7 +251,7 @@ fn direct_joins_get_in_again_soon_after_a_pause() {
 #[test]
 fn direct_joins_that_nearly_fill_a_server_get_in_again_after_a_pause() {
     // The load takes 83% of the leader's link.
-    assert_eq!([Duration::ZERO, seconds(12)].map(|pause| missed_after(pause, 650)), [0, 0]);
+    assert_eq!([0, 11_000, 12_000, 12_500].map(|pause| missed_after(ms(pause), 650)), [0; 4]);
 }
 
 #[test]
