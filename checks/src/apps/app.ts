@@ -6,6 +6,7 @@ import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client, type Commit, type Event, Keyring, parseHint } from "guildhall";
 import { FileStore, PinnedTransport } from "guildhall/node";
+import { noteEveryLie } from "../observe.js";
 import type { Shown } from "../record.js";
 
 export interface Settings {
@@ -47,6 +48,7 @@ function show(event: Event): void {
     print({ kind: "dropped", stream: event.stream, first: Number(event.start), last: Number(event.end) });
 }
 
+noteEveryLie((fact) => complain(JSON.stringify(fact)));
 const { keyring, store, link, home, follows, counts }: Settings = JSON.parse(process.argv[2] ?? "");
 const [key, transport] = [Keyring.import(keyring), new PinnedTransport()];
 const client = new Client({ key, transport, ...(home ? { home: parseHint(home) } : {}) });

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use guildhall_client::{Client, Error, Event, FileStore, Group, Options, Selection, Status, View};
+use guildhall_client::{
+    Client, Error, Event, Fault, FileStore, Group, Options, Selection, Status, View,
+};
 use guildhall_net::{NetOptions, system_host};
 use guildhall_protocol::verify::Commit;
 use guildhall_protocol::{Content, Keyring, TailMode, Window};
@@ -55,6 +57,7 @@ async fn main() -> Result<()> {
             }
         });
     }
+    tokio::spawn(report_lies(group.clone()));
     for line in std::io::stdin().lines() {
         let value = match serde_json::from_str(&line?)? {
             Command::Add { stream, mark } => {
@@ -85,7 +88,16 @@ fn items(group: &Group) -> Value {
     }))
 }
 
-fn complain(error: Error) {
+/// The client works around a false answer, and these servers are meant to be honest.
+async fn report_lies(group: Group) {
+    loop {
+        let faults = group.take_incidents().into_iter().map(|it| it.fault);
+        faults.filter(|it| matches!(it, Fault::Lied(_) | Fault::Forked(_))).for_each(complain);
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}
+
+fn complain(error: impl std::fmt::Debug) {
     println!("{}", json!({"kind": "error", "what": format!("{error:?}")}));
 }
 
