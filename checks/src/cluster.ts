@@ -56,8 +56,10 @@ export class Replica {
     if (child?.kill(signal)) await once(child, "exit");
   }
 
-  async serving(): Promise<void> {
-    for (const limit = now() + RECOVERY_LIMIT_MS; now() < limit; await sleep(50)) {
+  /** A front's time counts only while any of its `replicas` runs. */
+  async serving(replicas: readonly Replica[] = []): Promise<void> {
+    for (let limit = now() + RECOVERY_LIMIT_MS; now() < limit; await sleep(50)) {
+      if (replicas.length > 0 && replicas.every(({ child }) => !child)) limit += 50;
       if ((await this.operator("health?replica")) !== null) return;
     }
     this.note({ kind: "trouble", what: `${this.name} did not serve within ${RECOVERY_LIMIT_MS} ms` });

@@ -54,7 +54,7 @@ export async function startWithFronts(
 }
 
 /** Kills, drains or pauses one front after another. */
-export async function harassFronts({ fronts }: Server, dice: Dice, note: Note, until: number): Promise<void> {
+export async function harassFronts({ fronts, replicas }: Server, dice: Dice, note: Note, until: number): Promise<void> {
   while (fronts.length > 0 && now() < until) {
     await dice.pause(4000);
     const [front, signal, start] = [dice.pick(fronts), dice.pick(["SIGKILL", "SIGTERM", "SIGSTOP"] as const), now()];
@@ -62,7 +62,7 @@ export async function harassFronts({ fronts }: Server, dice: Dice, note: Note, u
     await sleep(500 + dice.below(3000));
     if (signal === "SIGSTOP") front.signal("SIGCONT");
     else front.start();
-    await front.serving();
+    await front.serving(replicas);
     note({ kind: "fault", what: `${signal} of a front`, start, end: now() });
   }
 }
