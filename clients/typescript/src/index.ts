@@ -26,6 +26,7 @@ export { clearRaid, purgeAuthors, type Raid, raiders, retractAll } from "./clien
 export { ChainFull } from "./client/orders.js";
 export { NotSent, type Outbox, type Outgoing } from "./client/outbox/outbox.js";
 export { NotRetracted } from "./client/retraction.js";
+export type { Roster } from "./client/roster.js";
 export type { Event, Session, View } from "./client/session.js";
 export type { Standby } from "./client/standby.js";
 export type { Store } from "./client/store.js";

@@ -15,6 +15,7 @@ import type { Group } from "./group.js";
 import { protectOwnership } from "./keys.js";
 import { knownChain, latest } from "./orders.js";
 import { retraction } from "./retraction.js";
+import { type Roster, rosterOf } from "./roster.js";
 import type { GroupParts } from "./session.js";
 import { never } from "./timing.js";
 
@@ -50,6 +51,11 @@ export abstract class MemberCalls {
   /** One member's row, or null if they are proven not to be in the stream. Names are in the group-wide stream's. */
   async member(this: Group, stream: Hash, user: Key): Promise<Member | null> {
     return (await this.members(stream, [user])).get(user) ?? null;
+  }
+
+  /** All members at one head, checked as a whole against its root. Throws `Refused` if the user rejoins meanwhile, or a loss comes. */
+  roster(this: Group, stream: Hash): Promise<Roster> {
+    return rosterOf(this, stream);
   }
 
   /** Makes the first commit of a group that is `chartered`, with its charter's history policy, unless an earlier call has. */

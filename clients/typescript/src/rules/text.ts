@@ -83,10 +83,13 @@ export function isWhole(...namings: readonly (Naming | null)[]): boolean {
   return !namings.some((naming) => isHash(naming?.cover));
 }
 
-/** Whether `purge` names the commit at `index` by itself. A name that is in use goes only so. */
+/** The indexes that `purge` names each by itself. A name that is in use goes only so. */
+export function singles(purge: Content): bigint[] {
+  if (purge.kind === "Retract") return [indexOf(purge.position)];
+  const ranges = purge.kind === "Purge" ? purge.ranges : [];
+  return ranges.filter(({ start, end }) => end === start + 1n).map(({ start }) => indexOf(start));
+}
+
 export function singlesOut(purge: Content, index: bigint): boolean {
-  if (purge.kind === "Retract") return indexOf(purge.position) === index;
-  return (
-    purge.kind === "Purge" && purge.ranges.some(({ start, end }) => indexOf(start) === index && end === start + 1n)
-  );
+  return singles(purge).includes(index);
 }
