@@ -7,7 +7,6 @@ import { Client, Declined, Full, Incompatible, Lie, SecretKey, type Transport, U
 import { decodeMessage } from "../src/wire/bcs.js";
 import type { Frame } from "../src/wire/frames.js";
 import { Request } from "../src/wire/requests.js";
-import { knownBug } from "./known.js";
 import {
   type Answer,
   authority,
@@ -49,7 +48,7 @@ test("tries thin out in a lasting outage, and the next request does not begin wi
 });
 
 // The rule of the story `strangers` in `checks/`, at the longest pause that can be drawn.
-knownBug("K70: in after over 5 s")("a user is in within 5 s of when a full server has room again", async (context) => {
+test("a user is in within 5 s of when a full server has room again", async (context) => {
   let roomAt = Infinity;
   const { write, settled } = await scene(context, (address, request) => {
     if (Date.now() > roomAt) return [100, signedAnswer(request)];
@@ -58,7 +57,7 @@ knownBug("K70: in after over 5 s")("a user is in within 5 s of when a full serve
   });
   (Math.random as Mock<() => number>).mock.mockImplementation(() => 0.999);
   assert.ok(Array.isArray(await settled(write(1))));
-  assert.ok(Date.now() - roomAt <= 5000, `K70: in after over 5 s: ${Date.now() - roomAt} ms`);
+  assert.ok(Date.now() - roomAt <= 5000, `${Date.now() - roomAt} ms`);
 });
 
 test("a busy replica is asked again when it said, and nobody else is", async (context) => {

@@ -93,6 +93,9 @@ export class Step {
   }
 
   afterBackoff(failures: number, most?: number): number {
-    return this.after([0, backoffLimit(failures, most)]);
+    const limit = backoffLimit(failures, most);
+    // The last fifth of the longest pause is left for the try. Cutting both ends keeps the mean.
+    const cut = Math.max(limit - (PAUSE_MAX * 4) / 5, 0);
+    return this.after([cut, limit - cut]);
   }
 }

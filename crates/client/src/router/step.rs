@@ -84,7 +84,10 @@ impl Step {
 
     /// The moment of the next try after so many `failures`.
     pub fn after_backoff(&self, failures: u32, most: Ms) -> Ms {
-        self.after((0, backoff_limit(failures, Duration::from_millis(most)).as_millis() as Ms))
+        let limit = backoff_limit(failures, Duration::from_millis(most)).as_millis() as Ms;
+        // The last fifth of the longest pause is left for the try. Cutting both ends keeps the mean.
+        let cut = limit.saturating_sub(PAUSE_MAX * 4 / 5);
+        self.after((cut, limit - cut))
     }
 }
 
