@@ -157,7 +157,12 @@ impl Group {
                 None => Box::pin(group.probe()).await,
             }
         };
-        self.probes().take(self.client().options().time_limit, probe).await
+        tokio::select! {
+            biased;
+            // Writes that left the line one by one would each take a request.
+            time = self.probes().after_any(|| fresh(self)) => Ok(time),
+            time = self.probes().take(self.client().options().time_limit, probe) => time,
+        }
     }
 
     /// Gets the authority's signed time, which shows that it is serving.

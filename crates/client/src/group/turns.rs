@@ -31,6 +31,17 @@ impl Turns {
         spawn(async move { turns.wait_and_run(limit, job).await }).await
     }
 
+    /// What `found` gives at the end of anyone's job. All who wait so go on together.
+    pub async fn after_any<T>(&self, found: impl Fn() -> Option<T>) -> T {
+        let mut ends = self.failure.subscribe();
+        loop {
+            ends.changed().await.expect("the sender is borrowed");
+            if let Some(found) = found() {
+                return found;
+            }
+        }
+    }
+
     async fn wait_and_run<T>(
         &self,
         limit: Duration,

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use futures::future::RemoteHandle;
 use guildhall_protocol::verify::{Commit, Follower, VerifiedSnapshot, VerifiedStream};
 use guildhall_protocol::{Entry, Head, Positions, Refusal, StreamId, TailMode, Window, index_of};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 use crate::parallel::spawn;
 use crate::question::Routing;
@@ -187,10 +187,9 @@ impl Session {
                 self.spot_checks.excuse(self.unread_since.elapsed());
                 let reading = Reading(&mut self.unread_since);
                 self.spot_checks.compare_receipts(&self.group, tail);
-                let behind = self.spot_checks.behind(tail);
+                self.spot_checks.compare_heads(tail);
                 let news = tokio::select! {
                     biased;
-                    () = until(behind) => Err(End::Fault(Fault::Withheld)),
                     // Before the tail, which a home could keep ready for good.
                     checked = self.spot_checks.next(&self.group) => checked.map(|()| News::Checked),
                     news = tail.next(&self.group) => news,
@@ -474,12 +473,5 @@ impl Session {
         let mut opener = Opener::resuming(&self.cursors, (self.delivery.mode, self.mode), pace);
         opener.routing = Routing::Reopen;
         self.opening = Some(spawn(opener.run(group)));
-    }
-}
-
-async fn until(moment: Option<Instant>) {
-    match moment {
-        Some(moment) => sleep_until(moment).await,
-        None => std::future::pending().await,
     }
 }

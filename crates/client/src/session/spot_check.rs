@@ -143,6 +143,7 @@ impl SpotChecks {
     }
 
     /// Waits for the next one to end or to be overdue, or until receipts are to be compared. Safe to cancel.
+    /// It fails once the tail is overdue with what it [owes](Self::compare_heads).
     pub async fn next(&mut self, group: &Group) -> Result<(), End> {
         if self.is_hastened {
             self.begin(group);
@@ -150,14 +151,18 @@ impl SpotChecks {
         let (outcome, index) = loop {
             let (compared_at, is_any) = (self.lacked.0 + GRACE, !self.under_way.is_empty());
             let due = self.due().filter(|due| *due <= compared_at);
-            self.timer.as_mut().reset(due.unwrap_or(compared_at));
+            let wake = due.unwrap_or(compared_at);
+            let overdue = self.owed.as_ref().map(|(_, due)| *due).filter(|due| *due <= wake);
+            self.timer.as_mut().reset(overdue.unwrap_or(wake));
             let ended = async { select_all(self.under_way.iter_mut().map(|it| &mut it.1)).await };
             tokio::select! {
                 biased;
                 (outcome, index, _) = ended, if is_any => break (outcome, index),
                 () = &mut self.timer => {}
             }
-            if due.is_none() {
+            if overdue.is_some() {
+                return Err(End::Fault(crate::Fault::Withheld));
+            } else if due.is_none() {
                 return Ok(());
             }
             self.begin(group);
@@ -201,9 +206,8 @@ impl SpotChecks {
         self.owed.as_ref().map(|(shown, _)| shown)
     }
 
-    /// If `tail` still owes anything, until when.
-    pub fn behind(&mut self, tail: &Tail) -> Option<Instant> {
+    /// Notes if `tail` has brought what it owed.
+    pub fn compare_heads(&mut self, tail: &Tail) {
         self.owed.take_if(|(shown, _)| tail.has_reached(shown));
-        self.owed.as_ref().map(|(_, due)| *due)
     }
 }
