@@ -42,13 +42,16 @@ test("a return shows the stream that was open, a count and a line, and another d
 
 test("after a long gap the newest messages come first, and each shows once", async (context) => {
   const page = await member(context, "Asleep", holdTails);
+  // If the posting is slow, the page gives its silent tail up, and must get no other.
+  await page.route("**/v1/client", (route) => route.abort());
   await page.evaluate("holdTails()");
   await post(context, (await cluster.owner("invite", "create", "Asleep")).link, 3000);
   await page.evaluate(`new MutationObserver(() => {
     const texts = [...document.querySelectorAll(".text")].map((it) => it.textContent);
     window.first ??= texts.find((it) => it === "news 1000" || it === "news 2999");
-  }).observe(document.querySelector(".timeline ol"), { childList: true });
-  dispatchEvent(new Event("online"))`);
+  }).observe(document.querySelector(".timeline ol"), { childList: true })`);
+  await page.unroute("**/v1/client");
+  await page.evaluate(`dispatchEvent(new Event("online"))`);
   await sees(page, ".text", "news 2999");
   await sees(page, "#check-tail.passed");
   assert.equal(await page.evaluate("first"), "news 2999");
