@@ -1,7 +1,7 @@
 // Each position comes once and in order: across new circles, removals, returns, restarts and `close()`.
 
 import assert from "node:assert/strict";
-import { after, before, test } from "node:test";
+import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { type Cursor, cursorAfter, isDue, merged, type Progress } from "../src/client/progress.js";
 import { startOf } from "../src/client/start.js";
@@ -16,8 +16,8 @@ import {
   type Snapshot,
   type Transport,
 } from "../src/index.js";
-import { PinnedTransport } from "../src/net/pinned.js";
-import { type Cluster, startCluster } from "./cluster.js";
+import { pinned } from "./resident.js";
+import { cluster } from "./running.js";
 import { shown, vectors } from "./vectors.js";
 
 function progress(value: [number, number] | { left: [number, number] } | null): Progress {
@@ -54,18 +54,7 @@ for (const { name, floor, first, joined, end, cursor, resumed, screen, left, kin
 }
 
 const limit = { timeout: 120_000 };
-const pinned = new PinnedTransport();
-let cluster: Cluster;
 let groups = 0;
-
-before(async () => {
-  cluster = await startCluster();
-});
-
-after(async () => {
-  pinned.close();
-  await cluster.stop();
-});
 
 /** An application that stores positions, and checks each event against those before it. */
 class App {

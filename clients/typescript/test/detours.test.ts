@@ -2,27 +2,18 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { after, before, test } from "node:test";
+import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { readSaved, writeSaved } from "../src/client/saved.js";
 import { type Call, Client, OutcomeUnknown, parseHint, type Receipt, SecretKey, Withheld } from "../src/index.js";
 import { decodeMessage } from "../src/wire/bcs.js";
 import { Request } from "../src/wire/requests.js";
-import { type Cluster, frozen, startCluster } from "./cluster.js";
+import { frozen } from "./cluster.js";
 import { IDLE, pinned, resident } from "./resident.js";
+import { cluster } from "./running.js";
 
 const limit = { timeout: 120_000 };
 const FIFTY = [...Array(50).keys()].map(String);
-let cluster: Cluster;
-
-before(async () => {
-  cluster = await startCluster();
-});
-
-after(async () => {
-  pinned.close();
-  await cluster.stop();
-});
 
 test("a quiet tail leaves a frozen home with the user's write", limit, async (context) => {
   const user = await resident(cluster, "Quiet", context.signal);

@@ -1,24 +1,14 @@
 // A check that fails or never ends is never taken for one that passed.
 
 import assert from "node:assert/strict";
-import { after, before, describe, test } from "node:test";
+import { describe, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { Withheld } from "../src/index.js";
 import type { Frame } from "../src/wire/frames.js";
-import { type Cluster, startCluster } from "./cluster.js";
-import { IDLE, pinned, resident, WAITING } from "./resident.js";
+import { IDLE, resident, WAITING } from "./resident.js";
+import { cluster } from "./running.js";
 
 const limit = { timeout: 120_000 };
-let cluster: Cluster;
-
-before(async () => {
-  cluster = await startCluster();
-});
-
-after(async () => {
-  pinned.close();
-  await cluster.stop();
-});
 
 function isCheck(frame: Frame): boolean {
   return frame.kind === "Verdicts" && frame.value.value.verdicts.length === 0;

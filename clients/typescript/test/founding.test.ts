@@ -1,7 +1,7 @@
 // Founding, circles, invites and a member's calls, against real servers.
 
 import assert from "node:assert/strict";
-import { after, before, test } from "node:test";
+import { test } from "node:test";
 import {
   type Call,
   Client,
@@ -14,19 +14,8 @@ import {
 } from "../src/index.js";
 import { decodeMessage } from "../src/wire/bcs.js";
 import { Request } from "../src/wire/requests.js";
-import { type Cluster, startCluster } from "./cluster.js";
 import { pinned } from "./resident.js";
-
-let cluster: Cluster;
-
-before(async () => {
-  cluster = await startCluster();
-});
-
-after(async () => {
-  pinned.close();
-  await cluster.stop();
-});
+import { cluster } from "./running.js";
 
 const user = (name: string) => new Client({ key: Keyring.generate(), transport: pinned, name });
 

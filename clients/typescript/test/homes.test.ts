@@ -1,25 +1,15 @@
 // What a session makes of its home, against real servers. The client's own transport plays the bad homes.
 
 import assert from "node:assert/strict";
-import { after, before, describe, test } from "node:test";
+import { describe, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { type Call, Client, parseHint, SecretKey, Withheld } from "../src/index.js";
 import { decodeMessage } from "../src/wire/bcs.js";
 import { Request } from "../src/wire/requests.js";
-import { type Cluster, startCluster } from "./cluster.js";
 import { IDLE, pinned, resident, WAITING } from "./resident.js";
+import { cluster } from "./running.js";
 
 const limit = { timeout: 120_000 };
-let cluster: Cluster;
-
-before(async () => {
-  cluster = await startCluster();
-});
-
-after(async () => {
-  pinned.close();
-  await cluster.stop();
-});
 
 // Each waits out the grace, so they run side by side.
 describe("spot checks", { concurrency: true }, () => {

@@ -1,23 +1,12 @@
 // A leave keeps its place among a stream's writes.
 
 import assert from "node:assert/strict";
-import { after, before, test } from "node:test";
+import { test } from "node:test";
 import { type Call, Client, parseLink, SecretKey } from "../src/index.js";
 import { decodeMessage } from "../src/wire/bcs.js";
 import { Request } from "../src/wire/requests.js";
-import { type Cluster, startCluster } from "./cluster.js";
 import { pinned, resident } from "./resident.js";
-
-let cluster: Cluster;
-
-before(async () => {
-  cluster = await startCluster();
-});
-
-after(async () => {
-  pinned.close();
-  await cluster.stop();
-});
+import { cluster } from "./running.js";
 
 test("a write does not overtake a leave after a join that got no answer", { timeout: 120_000 }, async ({ signal }) => {
   const link = await cluster.found("Overtaken");

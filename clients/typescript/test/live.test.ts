@@ -1,7 +1,7 @@
 // The client against real servers.
 
 import assert from "node:assert/strict";
-import { after, before, test } from "node:test";
+import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import {
   type Addressed,
@@ -27,23 +27,12 @@ import {
   Unreachable,
   WebTransport,
 } from "../src/index.js";
-import { PinnedTransport } from "../src/net/pinned.js";
 import { decodeMessage } from "../src/wire/bcs.js";
 import { Request } from "../src/wire/requests.js";
-import { type Cluster, startCluster } from "./cluster.js";
+import { pinned } from "./resident.js";
+import { cluster } from "./running.js";
 
 const limit = { timeout: 120_000 };
-const pinned = new PinnedTransport();
-let cluster: Cluster;
-
-before(async () => {
-  cluster = await startCluster();
-});
-
-after(async () => {
-  pinned.close();
-  await cluster.stop();
-});
 
 function direct(options: Partial<Options> = {}): Client {
   return new Client({ key: new SecretKey(), transport: pinned, name: "Tess", ...options });

@@ -1,23 +1,11 @@
 // The client against a real server that is restored from a backup, and goes on by a declared loss.
 
 import assert from "node:assert/strict";
-import { after, before, test } from "node:test";
+import { test } from "node:test";
 import { GroupReader } from "../src/client/reader.js";
 import { Client, type Group, parseHint, SecretKey, type Session } from "../src/index.js";
-import { PinnedTransport } from "../src/net/pinned.js";
-import { type Cluster, startCluster } from "./cluster.js";
-
-const transport = new PinnedTransport();
-let cluster: Cluster;
-
-before(async () => {
-  cluster = await startCluster();
-});
-
-after(async () => {
-  transport.close();
-  await cluster.stop();
-});
+import { pinned as transport } from "./resident.js";
+import { cluster } from "./running.js";
 
 /** The position of index 0 after a first loss. */
 const ONE = 1n << 40n;

@@ -1,21 +1,10 @@
 // Rules, raids and retractions against real servers.
 
 import assert from "node:assert/strict";
-import { after, before, test } from "node:test";
+import { test } from "node:test";
 import { Client, clearRaid, type Group, parseLink, type Rule, retractAll, SecretKey } from "../src/index.js";
-import { type Cluster, startCluster } from "./cluster.js";
 import { pinned } from "./resident.js";
-
-let cluster: Cluster;
-
-before(async () => {
-  cluster = await startCluster();
-});
-
-after(async () => {
-  pinned.close();
-  await cluster.stop();
-});
+import { cluster } from "./running.js";
 
 async function join(link: string, name: string): Promise<Group> {
   const { group, session } = await new Client({ key: new SecretKey(), transport: pinned, name }).join(link);

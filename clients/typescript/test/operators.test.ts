@@ -1,23 +1,12 @@
 // What the client makes of an operator's blocks, tokens and quotas, against real servers.
 
 import assert from "node:assert/strict";
-import { after, before, test } from "node:test";
+import { test } from "node:test";
 import { Blocked, Client, Declined, OutcomeUnknown, parseHint, SecretKey } from "../src/index.js";
-import { PinnedTransport } from "../src/net/pinned.js";
-import { type Cluster, startCluster } from "./cluster.js";
+import { pinned as transport } from "./resident.js";
+import { cluster } from "./running.js";
 
 const limit = { timeout: 120_000 };
-const transport = new PinnedTransport();
-let cluster: Cluster;
-
-before(async () => {
-  cluster = await startCluster();
-});
-
-after(async () => {
-  transport.close();
-  await cluster.stop();
-});
 
 function newcomer(): Client {
   return new Client({ key: new SecretKey(), transport, name: "Tess", home: parseHint(cluster.hearth) });

@@ -1,21 +1,10 @@
 // Keys on real servers, between this library and the command line.
 
 import assert from "node:assert/strict";
-import { after, before, test } from "node:test";
+import { test } from "node:test";
 import { Client, Keyring, Phrase, parseHint, SecretKey } from "../src/index.js";
-import { type Cluster, startCluster } from "./cluster.js";
 import { pinned as transport } from "./resident.js";
-
-let cluster: Cluster;
-
-before(async () => {
-  cluster = await startCluster();
-});
-
-after(async () => {
-  transport.close();
-  await cluster.stop();
-});
+import { cluster } from "./running.js";
 
 const wrongKey = { name: "Refused", refusal: "WrongKey" };
 

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { readdirSync } from "node:fs";
 import { test } from "node:test";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { messagesBefore, ofOthers, unreadRange } from "../src/client/inbox/rules.js";
 import { authorHash, entryDigest, entryHash } from "../src/rules/entry.js";
 import { hash } from "../src/rules/hashes.js";
 import { SecretKey, signatureHolds } from "../src/rules/keys.js";
@@ -46,7 +47,7 @@ const CODECS: Json = {
 test("no file of vectors is left out", () => {
   const files = readdirSync(new URL("../../../vectors", import.meta.url)).filter((name) => name.endsWith(".json"));
   const covered =
-    "answers chains cursors encodings evidence hashes histories keys links maps markers outbox positions routes signatures sources starts trees upgrades vouches";
+    "answers chains cursors encodings evidence hashes histories keys links maps markers outbox positions routes signatures sources starts trees unread upgrades vouches";
   assert.deepEqual(
     files.sort(),
     covered.split(" ").map((name) => `${name}.json`),
@@ -190,6 +191,18 @@ test("positions", () => {
     };
     assert.deepEqual(shown(found), expected);
   }
+});
+
+test("unread", () => {
+  const { counts, headers } = vectors("unread");
+  for (const it of counts) {
+    const numbering = new Numbering(it.losses.map(BigInt), positionIn(it, 0n));
+    const unread = unreadRange(numbering, BigInt(it.marker), BigInt(it.joined), BigInt(it.size));
+    const count = ofOthers(BigInt(it.messages), it.own.map(BigInt), unread, numbering);
+    assert.deepEqual([[unread.start, unread.end].map(Number), count], [it.unread, it.count], it.name);
+  }
+  for (const it of headers)
+    assert.equal(messagesBefore({ ...it, messages: BigInt(it.messages) }), BigInt(it.before), it.name);
 });
 
 test("which branch wins", () => {

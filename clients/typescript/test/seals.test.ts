@@ -1,7 +1,7 @@
 // What a member gives up when two tenures tell different histories.
 
 import assert from "node:assert/strict";
-import { after, before, test } from "node:test";
+import { test } from "node:test";
 import type { Cursor } from "../src/client/progress.js";
 import type { Held } from "../src/client/receipts.js";
 import { readSaved, writeSaved } from "../src/client/saved.js";
@@ -9,20 +9,10 @@ import { sealWithout } from "../src/client/seals.js";
 import type { GroupParts } from "../src/client/session.js";
 import { Forked, SecretKey, Unreachable } from "../src/index.js";
 import type { StreamView } from "../src/verify/snapshot.js";
-import { type Cluster, startCluster } from "./cluster.js";
-import { pinned, resident, WAITING } from "./resident.js";
+import { resident, WAITING } from "./resident.js";
+import { cluster } from "./running.js";
 
 const limit = { timeout: 120_000 };
-let cluster: Cluster;
-
-before(async () => {
-  cluster = await startCluster();
-});
-
-after(async () => {
-  pinned.close();
-  await cluster.stop();
-});
 
 /** A member with a receipt in each of two tenures, and the way to a copy of them that holds made-up ones. */
 async function handedOff(name: string, signal: AbortSignal) {

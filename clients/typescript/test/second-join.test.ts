@@ -1,21 +1,10 @@
 // A join that finds its user in the group already, with another home.
 
 import assert from "node:assert/strict";
-import { after, before, test } from "node:test";
+import { test } from "node:test";
 import { Client, parseHint, parseLink, SecretKey, type Transport } from "../src/index.js";
-import { type Cluster, startCluster } from "./cluster.js";
 import { pinned } from "./resident.js";
-
-let cluster: Cluster;
-
-before(async () => {
-  cluster = await startCluster();
-});
-
-after(async () => {
-  pinned.close();
-  await cluster.stop();
-});
+import { cluster } from "./running.js";
 
 test("a member's home is changed by a new profile, and not by a join", async () => {
   const [link, key] = [await cluster.found("Moved"), new SecretKey()];

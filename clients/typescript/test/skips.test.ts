@@ -3,23 +3,12 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { type AddressInfo, connect, createServer } from "node:net";
-import { after, before, test } from "node:test";
+import { test } from "node:test";
 import { Client, type Commit, type Event, parseHint, SecretKey, type Session } from "../src/index.js";
-import { PinnedTransport } from "../src/net/pinned.js";
-import { type Cluster, startCluster } from "./cluster.js";
+import { pinned as transport } from "./resident.js";
+import { cluster } from "./running.js";
 
 const limit = { timeout: 120_000 };
-const transport = new PinnedTransport();
-let cluster: Cluster;
-
-before(async () => {
-  cluster = await startCluster();
-});
-
-after(async () => {
-  transport.close();
-  await cluster.stop();
-});
 
 async function member(link: string, name = "") {
   const key = new SecretKey();

@@ -223,25 +223,36 @@ fn the_rules_are_those_of_the_vectors() {
     for it in cases("batches") {
         assert_eq!(batch_length(&read::<Vec<_>>(&it["terms"])), it["length"], "{it}");
     }
+    let item = |(id, number, waits): (String, u64, bool)| Outgoing {
+        stream: StreamId::ZERO,
+        status: if waits { Status::Waiting } else { Status::Lost },
+        author_hash: guildhall_protocol::hash(guildhall_protocol::Tag::Author, &id),
+        id,
+        number,
+        signings: 0,
+        changes: 0,
+        since: 0,
+        last_deadline: UNSIGNED,
+        addressed: None,
+    };
+    for it in cases("lists") {
+        let items = |rows: Vec<_>| Items(rows.into_iter().map(item).map(Arc::new).collect());
+        let mut stored: Vec<(String, u64, bool)> = read(&it["stored"]);
+        stored.extend((0..read::<u64>(&it["filler"])).map(|at| (format!("#{at}"), 10 + at, false)));
+        stored.sort_by_key(|(_, number, _)| *number);
+        let (mut ours, mut base) = (items(read(&it["ours"])), items(read(&it["ours"])));
+        base.0.retain(|item| read::<Vec<String>>(&it["base"]).contains(&item.id));
+        ours.merge(&items(stored), &base);
+        let ids = ours.0.iter().map(|it| it.id.as_str()).filter(|id| !id.starts_with('#'));
+        assert_eq!(Value::from_iter(ids), it["ids"], "{it}");
+    }
     for it in cases("merges") {
         let [mut ours, stored] = [("ours", 1), ("stored", 0)].map(|(name, since)| {
             let (is_discarded, signings, changes) = read(&it[name]);
             let status = if is_discarded { Status::Discarded } else { Status::Waiting };
-            let (stream, author_hash) = (StreamId::ZERO, Hash::ZERO);
-            let (id, number, last_deadline, addressed) = Default::default();
-            let item = Outgoing {
-                id,
-                stream,
-                status,
-                author_hash,
-                number,
-                signings,
-                changes,
-                since,
-                last_deadline,
-                addressed,
-            };
-            Items(vec![item.into()])
+            Items(vec![
+                Outgoing { status, signings, changes, since, ..item(Default::default()) }.into(),
+            ])
         });
         ours.merge(&stored, &Items::default());
         assert_eq!(ours.0[0].since == 1, it["outranks"], "{it}");

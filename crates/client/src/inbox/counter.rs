@@ -4,9 +4,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use guildhall_protocol::{Class, Counts, Markers, StreamId, TailMode, Window};
+use guildhall_protocol::{Markers, Positions, StreamId, TailMode, Window};
 use tokio::sync::watch;
 
+use super::rules::{messages_before, of_others, unread_range};
 use super::{Shared, Unread};
 use crate::{Error, Event, Group, Session, View};
 
@@ -96,34 +97,34 @@ impl Counter {
             own.merge(&shared);
             own.first_unread(stream)
         };
-        let first = numbering.index(marked).max(shown.member().joined + 1);
-        let (start, end) = (numbering.position(first), numbering.position(follower.tip().size()));
+        let Positions { start, end } =
+            unread_range(numbering, marked, shown.member().joined, follower.tip().size());
         let (tally, copy) = (self.streams.entry(stream).or_default(), session.group().clone());
         tally.name.clone_from(&follower.settings().name);
         let before = match tally.base {
             _ if start >= end => total,
             Some((position, before)) if position == start => before,
             _ => match copy.read(stream, Window::From { start, count: 1 }).await?.page.first() {
-                Some(it) => {
-                    let through = Counts(it.header().messages).less_purges();
-                    through.saturating_sub((it.header().class == Class::Message).into())
-                }
+                Some(it) => messages_before(it.header().messages, it.header().class),
                 None => total,
             },
         };
         tally.base = (start <= end).then_some((start, before));
-        let (mut count, mut past) = (total.saturating_sub(before), Markers::default());
-        for own in &self.group.reader().losses.own {
-            let position = own.place.position;
-            let is_counted = (start..end).contains(&position) && numbering.has(position);
-            if is_counted && own.is_message() && own.addressed.stream == stream {
-                count = count.saturating_sub(1);
-                past.merge(&Markers::after(stream, position, own.time));
-            }
-        }
+        let mut own = self.group.reader().losses.own.clone();
+        own.retain(|it| it.is_message() && it.addressed.stream == stream);
+        let positions = own.iter().map(|it| it.place.position);
+        let count = of_others(total.saturating_sub(before), positions, start..end, numbering);
         // The user's other devices cannot tell whose these are.
         if count == 0 && total > before {
-            self.group.reader().markers.merge(&past);
+            for it in
+                own.iter().filter(|it| it.place.position < end && numbering.has(it.place.position))
+            {
+                self.group.reader().markers.merge(&Markers::after(
+                    stream,
+                    it.place.position,
+                    it.time,
+                ));
+            }
             self.shared.board.lock().is_synced = false;
         }
         let (group, count) = (copy.id(), Some(count));

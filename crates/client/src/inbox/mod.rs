@@ -1,6 +1,7 @@
 //! Unread counts for all of a user's groups, with read markers that their devices share.
 
 mod counter;
+mod rules;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

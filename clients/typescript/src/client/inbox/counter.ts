@@ -9,6 +9,7 @@ import { Refused } from "../errors.js";
 import type { Group } from "../group.js";
 import { larger } from "../progress.js";
 import { pause } from "../timing.js";
+import { messagesBefore, ofOthers, unreadRange } from "./rules.js";
 
 export interface Unread {
   readonly group: Hash;
@@ -114,15 +115,19 @@ export class Counter {
     const [own, shared] = [group.markers.find(isIts)?.next ?? 0n, board.held().find(isIts)];
     if (shared && shared.next > own) group.markers = mergeMarkers(group.markers, [shared]);
     const [{ numbering, member }, { tip, settings }] = [tally.view, tally.state];
-    const start = numbering.position(larger(numbering.index(larger(own, shared?.next ?? 0n)), member.joined + 1n));
-    const end = numbering.position(tip.tree.size);
+    const { start, end } = unreadRange(numbering, larger(own, shared?.next ?? 0n), member.joined, tip.tree.size);
     const total = countLessPurges(tip.messages);
     const known = start >= end ? total : tally.base?.[0] === start ? tally.base[1] : null;
     const before = known ?? (await this.messagesBefore(stream, start)) ?? total;
     tally.base = start <= end ? [start, before] : undefined;
     const kept = group.aside().losses.ownMessages(stream, start, end);
     const written = kept.filter(({ position }) => numbering.has(position));
-    const count = Math.max(Number(total - before) - written.length, 0);
+    const count = ofOthers(
+      total - before,
+      kept.map((it) => it.position),
+      { start, end },
+      numbering,
+    );
     // The user's other devices cannot tell whose these are.
     if (count === 0 && written.length > 0) {
       const past = written.map(({ position, time }) => ({ stream: prefixOf(stream), next: position + 1n, time }));
@@ -134,7 +139,7 @@ export class Counter {
 
   private async messagesBefore(stream: Hash, start: bigint): Promise<bigint | undefined> {
     const header = (await this.copy.read(stream, { kind: "From", start, count: 1 })).page[0]?.header;
-    return header && countLessPurges(header.messages) - BigInt(header.class === "Message");
+    return header && messagesBefore(header);
   }
 
   private drop(streams: readonly Hash[]): void {
