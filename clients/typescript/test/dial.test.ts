@@ -5,6 +5,7 @@ import { once } from "node:events";
 import { type AddressInfo, createServer, Socket } from "node:net";
 import { type TestContext, test } from "node:test";
 import { Link } from "../src/client/link.js";
+import { Client, SecretKey } from "../src/index.js";
 import { firstToConnect } from "../src/net/dial.js";
 import { PinnedTransport } from "../src/net/pinned.js";
 
@@ -112,4 +113,14 @@ test("a balancer's address gives one connection for each time that it is listed"
   for (const it of sockets) it.destroy();
   listener.close();
   assert.equal(sockets.length, 3);
+});
+
+test("a request that runs out of time in a search names the silent server", async (context) => {
+  const listener = createServer((socket) => context.after(() => socket.destroy())).listen(0, "127.0.0.1");
+  context.after(() => listener.close());
+  await once(listener, "listening");
+  const address = `127.0.0.1:${(listener.address() as AddressInfo).port}`;
+  const client = new Client({ key: new SecretKey(), transport: new PinnedTransport(), timeLimitMs: 1500 });
+  const group = client.group("1".repeat(64), [{ server: new SecretKey().public, addresses: [address] }]);
+  await assert.rejects(group.snapshot(), { message: `no server gave a true answer: ${address}: no answer` });
 });

@@ -108,7 +108,7 @@ impl Group {
     }
 
     /// Every server that may know of a later authority, the home last.
-    fn sources(&self) -> Vec<Arc<Link>> {
+    pub(crate) fn sources(&self) -> Vec<Arc<Link>> {
         let (client, authority) = (self.client(), self.location().map(|(_, link)| link));
         let mut links = Vec::from_iter(self.finder().directory.sources().map(|it| client.link(it)));
         links.retain(|link| !client.is_home(link));

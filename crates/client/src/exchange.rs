@@ -160,6 +160,11 @@ impl<'a> Exchange<'a> {
                 tried.push(incident.clone());
             }
         }
+        // A search that has met nothing yet is waiting for its first source.
+        if tried.is_empty() {
+            let first = self.group.sources().first().map(|link| link.server());
+            tried.extend(first.map(|server| Incident { server, fault: Fault::Silent }));
+        }
         // A home's no stands only if the authority was not tried itself. Nor does its lie end a
         // session, which goes around it as soon as the authority is back.
         let is_beside_the_point = |it: &Incident| {

@@ -3,7 +3,7 @@
 import { type Decision, errandLimit } from "../routing/step.js";
 import { LIMITS } from "../rules/limits.js";
 import type { Attestation, Frame } from "../wire/frames.js";
-import { failureOf, incompatibility } from "./errors.js";
+import { CallFailed, failureOf, incompatibility } from "./errors.js";
 import { type CallOptions, type Errand, type Link, runErrand } from "./link.js";
 import type { GroupRouter } from "./router.js";
 import { never, sleep } from "./timing.js";
@@ -110,13 +110,16 @@ export class Errands {
       ...(user.home ? [user.home] : []),
     ];
     const [link, began] = [sources[index], performance.now()];
+    const earlier = index > 0 ? this.sourceErrors : [];
+    // A request can run out of time before the first source does.
+    if (link && this.sourceErrors.length === 0) this.sourceErrors = [new CallFailed(`${link.addresses}`, "no answer")];
     const { outcome, errors } = link
       ? await runErrand((options) => directory.ask(link, options), limitMs, signal, link)
       : await Promise.resolve({ outcome: "Failed" as const, errors: [] });
     if (link && outcome === "Answered") router.corroboration.heard(link, performance.now() - began);
     if (link !== user.home && !(link?.server === router.authority?.server && router.isDirect)) link?.disconnect();
     if (signal.aborted) return;
-    this.sourceErrors = [...(index > 0 ? this.sourceErrors : []), ...errors];
+    this.sourceErrors = [...earlier, ...errors];
     const isLast = index + 1 >= sources.length;
     if (isLast && !router.authority) {
       router.failHopeless((atHome) => (directory.usable ? isRefused(atHome) : !!incompatibility(this.sourceErrors)));

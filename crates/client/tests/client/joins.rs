@@ -331,3 +331,19 @@ fn a_late_refusal_of_a_join_that_was_already_signed_anew_causes_no_third() {
         });
     }
 }
+
+#[test]
+fn a_join_that_runs_out_of_time_in_a_search_names_the_silent_server() {
+    for seconds in 1..=20 {
+        run(async move {
+            let world = Federation::new(Policy::Full).await;
+            let time_limit = Duration::from_secs(seconds);
+            let user = world.user_with(Options { time_limit, ..Options::default() });
+            user.net.silence(&world.first);
+            let error = user.client.join(&world.link, &View::default()).await.err().unwrap();
+            let Error::Unreachable { tried } = &error else { panic!("{error}") };
+            let named = Vec::from_iter(tried.iter().map(|it| it.server));
+            assert_eq!(named, [world.first.server], "after {seconds} s: {error}");
+        });
+    }
+}
