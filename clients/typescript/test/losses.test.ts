@@ -2,8 +2,12 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { GroupReader } from "../src/client/reader.js";
-import { Client, type Group, parseHint, SecretKey, type Session } from "../src/index.js";
+import { Client, type Group, parseHint, SecretKey, type Session, type Transport } from "../src/index.js";
+import { decodeMessage } from "../src/wire/bcs.js";
+import { Request } from "../src/wire/requests.js";
+import { frozen } from "./cluster.js";
 import { pinned as transport } from "./resident.js";
 import { cluster } from "./running.js";
 
@@ -38,6 +42,22 @@ test("a session follows its group to the standby that rescues it", { timeout: 12
   const slot = ONE + before + 2n;
   assert.deepEqual(await readTo(session, slot), { delivered: [slot], lost: [[before + 2n, slot]] });
   assert.equal((await group.sendText(group.id, "after")).position, slot + 1n);
+});
+
+test("a rescue whose witness is slow sends one order", { timeout: 120_000 }, async ({ signal }) => {
+  let orders = 0;
+  const call: Transport["call"] = (sent) => {
+    orders += Number(decodeMessage(Request, sent.body.subarray(1)).kind === "Reopen");
+    return transport.call(sent);
+  };
+  const [key, home] = [new SecretKey(), parseHint(cluster.hearth)];
+  const client = new Client({ key, home, transport: { addresses: transport.addresses, call } });
+  await client.register("slow");
+  const group = await client.found(parseHint(cluster.ember), "Slow");
+  await group.setStandby(parseHint(cluster.frost));
+  while ((await group.standby())?.lagS === null) signal.throwIfAborted();
+  const [, { loss }] = await Promise.all([frozen([cluster.hearthProcess], () => setTimeout(2000)), group.rescue()]);
+  assert.deepEqual([loss, orders], [1, 1]);
 });
 
 test("a loss between a page and the check of its floor accuses nobody", { timeout: 120_000 }, async ({ mock }) => {

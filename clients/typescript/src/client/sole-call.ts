@@ -20,10 +20,12 @@ export async function soleCall<Kind extends Frame["kind"]>(
   kind: Kind,
   limitMs: number,
 ): Promise<Extract<Frame, { kind: Kind }>> {
+  // Each replica that got the order would declare a loss of its own, and those are rivals.
+  const isErrand = request.kind === "Reopen";
   let cause: unknown = "no answer";
   const ask = async (signal: AbortSignal): Promise<Frame | null> => {
     for (let failures = 1; ; failures++) {
-      const first = await link.call(request, { signal }).then(({ first }) => first, unlessElecting);
+      const first = await link.call(request, { signal, isErrand }).then(({ first }) => first, unlessElecting);
       if (first.kind === kind) return first;
       cause = first.kind === "Problem" ? errorOf(first.value) : new Lie("Shape");
       if (first.kind !== "Problem" || first.value.kind !== "Busy") return null;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use guildhall_flow::{WAIT_LIMIT, backoff};
 use guildhall_host::{Lane, Route};
-use guildhall_link::{Link, decode_frame};
+use guildhall_link::{Hedge, Link, decode_frame};
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
     Chain, Charter, Content, Frame, Hint, Policy, Problem, PublicKey, Record, Refusal,
@@ -141,10 +141,13 @@ impl Client {
     ) -> Result<Frame, Error> {
         let outage_limit = self.options().outage_limit;
         let (began, body) = (Instant::now(), request.to_bytes());
+        // Each replica that got the order would declare a loss of its own, and those are rivals.
+        let hedge =
+            if matches!(request, Request::Reopen { .. }) { Hedge::Never } else { Hedge::Late };
         let mut failures = 0;
         loop {
             let left = time_limit.saturating_sub(began.elapsed());
-            let call = link.call(Route::Client, Lane::Live, body.clone());
+            let call = link.call_with((Route::Client, Lane::Live, body.clone()), hedge, &());
             let fault = match timeout(left, call).await {
                 Ok(Ok((frame, _))) => match decode_frame(&frame) {
                     Ok(Frame::Problem(problem)) => problem.into(),
