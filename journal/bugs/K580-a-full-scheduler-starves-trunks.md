@@ -4,7 +4,7 @@
 
 ## The wrong guess
 
-The largest home had sent 1.6% of its segments again, so its link was blamed. Its queue did overflow, [which is mended too](../decisions/the-cost-of-a-delivery.md#full-tails-on-a-narrow-link). But the records name each timed delivery's reader, and so their home.
+The largest home had sent 1.6% of its segments again, so its link was blamed. Its queue did overflow, [which is mended too](../decisions/the-cost-of-a-delivery.md). But the records name each timed delivery's reader, and so their home.
 
 | The large group, from 38 to 50 s | Median lag, ms | p99 |
 |---|---|---|
