@@ -288,8 +288,8 @@ fn a_home_that_is_full_of_chains_serves_a_new_group_and_files_an_old_ones_handof
     });
 }
 
-/// Compares six servers that have three hidden circles with six that have none.
-fn assert_that_the_room_tells_nothing(memory_bytes: u64) {
+/// Compares six servers that have so many `hidden` circles with six that have none.
+fn assert_that_the_room_tells_nothing(memory_bytes: u64, hidden: u64) {
     let room_beside = |hidden, seed| {
         run(async move {
             let world = World::new(seed);
@@ -303,16 +303,16 @@ fn assert_that_the_room_tells_nothing(memory_bytes: u64) {
             circles_until_full(&scene, &scene.member().await).await
         })
     };
-    let [none, three] = [0, 3]
+    let [none, some] = [0, hidden]
         .map(|hidden| Vec::from_iter((0..6).map(|seed| room_beside(hidden, hidden * 6 + seed))));
-    assert!(!three.contains(&0));
-    let is_told = three.iter().max() < none.iter().min();
-    assert!(!is_told, "a crowd of keys counted 3 hidden circles: {none:?}, and then {three:?}");
+    assert!(!some.contains(&0));
+    let is_told = some.iter().max() < none.iter().min();
+    assert!(!is_told, "a crowd of keys counted hidden circles: {none:?}, and then {some:?}");
 }
 
 #[test]
 fn the_room_that_is_left_does_not_tell_of_fewer_circles_than_it_varies_by() {
-    assert_that_the_room_tells_nothing(8 * MIB);
+    assert_that_the_room_tells_nothing(8 * MIB, 3);
 }
 
 #[test]
@@ -336,11 +336,12 @@ fn the_room_that_is_left_does_not_tell_how_many_circles_are_hidden() {
     assert!(ends[0].0 > 0 && ends == [ends[0]; 3], "{ends:?}");
 }
 
-/// A stated limit. With no quotas, one key stands for many.
+/// A stated limit. With no quotas, one key stands for many. The circles take more than the edge of
+/// a refusal can move, so no draw hides them.
 #[test]
-#[should_panic(expected = "a crowd of keys counted 3 hidden circles")]
+#[should_panic(expected = "a crowd of keys counted hidden circles")]
 fn enough_keys_to_fill_the_group_can_tell_how_much_is_hidden() {
-    assert_that_the_room_tells_nothing(2 * MIB);
+    assert_that_the_room_tells_nothing(2 * MIB, 12);
 }
 
 #[test]
