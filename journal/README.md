@@ -49,6 +49,7 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [Elections, rest and the log's speed](decisions/log-timing.md)
 - [A commit in one round trip](decisions/one-round-trip.md)
 - [The log's leader keeps the beat](decisions/one-beat.md)
+- [Group commit, and no beat](decisions/group-commit.md)
 - [The history store: packs, not an LSM tree](decisions/history-store.md)
 - [Full disks, slow names and open files](decisions/full-disks.md)
 - [An offline upgrade](decisions/an-offline-upgrade.md)

@@ -1,6 +1,7 @@
 # K461: a join's median has risen
 
-**Open, and not traced.** It has no expected failure, since only a benchmark shows it.
+**Narrowed.** The log's beat is gone, and a direct rush of 1,700 a second has a median of 14.4 ms where it had 18.9: see [group commit](../decisions/group-commit.md).
+`stampede-direct.toml` itself was void on the machines at hand, before and after, since its clients fill their cores. It has no expected failure, since only a benchmark shows it. What follows is the earlier record.
 
 | Median, ms | Before the work on the full house | After |
 |---|---|---|

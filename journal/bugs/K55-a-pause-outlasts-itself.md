@@ -1,7 +1,7 @@
 # K55: Direct joins do not recover from a pause
 
 **The pause is fixed, and overload is narrowed**: see [the line before the handshake](../decisions/a-line-before-the-handshake.md). The expected failure now passes, in `server/overload.rs`. Far past capacity goodput still falls,
-which no test can show, since simulated work takes no time. `scripts/overload` does: [the latest figures](../decisions/the-authority-in-a-full-house.md#past-capacity-k55). What follows is the earlier record.
+which no test can show, since simulated work takes no time. `scripts/overload` does: [the latest figures](../decisions/group-commit.md#past-capacity). What follows is the earlier record.
 
 **Fixed for a server with room to spare. Open for one that is nearly full.** Found in the lab's runs, and again by a tester, a model, with their script `older/02`.
 

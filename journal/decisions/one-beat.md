@@ -1,5 +1,7 @@
 # The log's leader keeps the beat
 
+[Group commit](group-commit.md) has since replaced the beat.
+
 **Problem.** 2,000 commits a second took 1.3 cores, with a p99 of 8 ms. The target was 0.6 cores and 4 ms. **It is missed.** Each replica gathered its requests on a beat of 3 ms before it checked their signatures,
 so by reading, up to three rounds of the log ran where one would do.
 

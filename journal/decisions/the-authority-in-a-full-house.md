@@ -11,7 +11,7 @@ The next whole run held every gate. Catch-ups had also been made fewer by then, 
 ## Rounds
 
 `scenarios/extra/authority-mix.toml` has 1,000 joins, 2,000 commits and 2,000 returns a second. The log's threads took 1.2 cores there, and 0.4 under five times as many joins: nearly each return had a round to itself.
-Reads now keep to the writes' beat, and the pages' own beat is gone. The beat also slows by 150 µs for each caller in a round, up to 15 ms.
+Reads now keep to the writes' beat, and the pages' own beat is gone. The beat also slows by 150 µs for each caller in a round, up to 15 ms. That slowed every join, and [group commit](group-commit.md) has replaced it.
 
 Each cell is one run on a quiet AMD EPYC of 32 cores without AVX-512. The last row ran on another such machine, with other changes too. `ceiling.toml` was cut to 8 s.
 
