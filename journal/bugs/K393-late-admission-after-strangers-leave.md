@@ -1,6 +1,8 @@
 # K393: A user gets in late after strangers leave
 
-**Closed.** A client paused for up to 5 s between tries, and then had to join. The longest pause is now drawn from 1 to 4 s, in both routers. Its mean is the same, so an outage brings no more calls, which a lower limit would have.
+**Open again.** After the mend below, at `bd8a934f`, the same case took 5,168 ms. Before it, 5,156 and 5,051. Each is just past the join's own time limit, 20 s after it began, so the client seems to wait that out with no further try. That was not traced.
+
+**A first mend.** A client paused for up to 5 s between tries, and then had to join. The longest pause is now drawn from 1 to 4 s, in both routers. Its mean is the same, so an outage brings no more calls, which a lower limit would have.
 The test is "a user is in within 5 s of when a full server has room again", at the longest draw.
 
 It was seen in one run of one. At `c3fa9420`,
