@@ -84,6 +84,11 @@ It does not excuse the switch, where the east was slowest. Divide the clients' m
 **`avalanche.toml`** ([report](avalanche-100-12b4e52e.txt)) had a p99 of 422 ms around the switch and a median of 114, against targets of 250 and 100. 0.4.0 had 620 and 299, and 0.3.0 had 282 and 99, on 90 machines.
 Its tails' lag was 712 ms, where 0.4.0 had 192. All its tails are full, and those now get only the time that is left, and are not spread: the largest home sent 1.6% of its segments again, five times as many as before. That was not traced either.
 
+## With the switch traced
+
+The questions: a scaled copy on one machine showed where a join's time goes at the switch, but not with 60,000 readers on one home, or with links that fill. Do the mends bring the worst seed under 400 ms? And does `avalanche.toml`'s lag come back?
+The west has 20 machines for clients instead of 13, which makes 107 with 452 cores, and the build has link-time optimization.
+
 ## What gives way at four times the audience
 
 By extrapolation from these runs. None was made at that size.
