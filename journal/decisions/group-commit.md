@@ -24,6 +24,8 @@ The second row is kept. It is the quickest wherever the load fits, and has no ti
 **Its cost.** Rounds take whatever processor time is spare, and give it back as they slow down. So the authority took 26% more in the rush, 41% more at 2,000 commits a second, and the same at the ceiling.
 A later run of those commits took 2.8 cores. Three replicas that share one overloaded core serve 10% fewer direct joins. Between distant replicas a busy commit takes one and a half round trips on average, and two at most.
 
+On separate machines, `full-house.toml` then met every budget at seed 45, with a p99 of 286 ms around the switch where it had 594. That build had other changes too.
+
 **Wrong guesses.** That waiting for the live threads to run dry would raise the ceiling. It helped only on one core, and elsewhere put each commit behind their whole queue.
 That the beat was all of K461: it explains 4.5 ms at 1,700 joins a second, and 16 to 17 ms near the ceiling.
 
@@ -39,7 +41,7 @@ The limits are estimates from unit costs: signatures, hashes, cache misses and s
 | 2,000 commits a second: cores; p99, ms | 0.6; 4 | 2.8; 6.5 | 0.1 cores | 28 times | The table above, and [slower rounds](one-round-trip.md) |
 | `firehose.toml`, worked out from 6 s of its overload | 280,000 | 116,000 | 670,000 | 6 times | [A thread for the applier](one-round-trip.md#the-firehose), and [shared tables](applying-in-place.md) |
 | Direct joins at four; thirteen times capacity | 90% | 71%; 24% | About 88%; 48% | 1.2; 2 times | [Below](#past-capacity) |
-| Through homes at eleven times, of what three times gave | 90% | 78% | | | [Newest first, and a share for writes](a-line-before-the-handshake.md). Not profiled. |
+| Through homes at eleven times, of what three times gave | 90% | 78% | | | [Newest first, and a share for writes](a-line-before-the-handshake.md) |
 
 Call stacks of the three replicas show why. They are from a busy machine, with the beat still in place.
 
@@ -62,7 +64,8 @@ Call stacks of the three replicas show why. They are from a busy machine, with t
 `stampede-direct.toml` was void on these machines, with the beat and without. In the rush, the 12 cores that the lab has left for clients were 98 to 100% busy, and the other 20 were at 45 to 78%.
 So its latency there is the generator's queue. That may be the rest of K461, whose figures came from different machines. The clients' profile is flat: the members who are online take 17%, pagers 12%, and checking snapshots 9%.
 
-`stampede-chat.toml` was void too, since its handoff took 7.3 s and so missed the rush. Its p99 around the switch was 201 ms. It was not profiled.
+`stampede-chat.toml` was void too, since its handoff took 7.3 s and so missed the rush. Its p99 around the switch was 201 ms.
+In a profiled run on a shared machine, the old authority used 4.6 of its six cores, 60% of that on the live threads. The new one used 3.5, and over a third of that checked the copy.
 
 ### Past capacity
 
@@ -82,10 +85,21 @@ At thirteen times the dials double, probably because the kernel's backlog overfl
 | Sixteen handshakes in a turn, for larger batches | 628 a second against 740, on a shared machine |
 | Batches that wait for the live threads | 629 against 483, but slower wherever the load fits |
 
+Through homes, at 8,000 a second on a shared machine, the homes keep the excess, and the authority's stacks are much as when the load fits: consensus 21%, applying 21, requests 15, signatures 9.
+But joiners who have waited dial more, 1.4 times for a join, and new connections take about 6%. The rest of the fall, and why over 1% of writes then go unanswered, was not found.
+
 ### The blackouts
 
 `blackout-small.toml`, cut to 65 s, held every gate and was void. Its backlog of 3,893 tasks was gone within 10 s of the pause's end. But its median join took 400 ms *before* the pause, so it measures the machine:
 240 processes and the lab share 20 cores, at a load average of 232. The small servers took 13 cores, and both authorities together 1.6.
 
 Of all 32 cores, live threads had 25%, consensus 17%, the lab 15%, and applying 0.8%. No function had over 1.3%. So consensus takes over five cores for 800 commits a second.
-By reading, that is heartbeats: a log that anyone has wanted within a second sends thirteen a second, and there are 240 logs. Slower heartbeats for a log that is seldom wanted are the thing to try. **No design was tried here**, and the long blackout was not run again.
+A log that anyone has wanted within a second sends thirteen heartbeats a second, and there are 240 logs. Two switches of a line or two were tried on 16 calm servers, with 120 small groups and 40 commits a second:
+
+| Cores, in two runs each on a shared machine | Consensus | All threads |
+|---|---|---|
+| **As it is** | 1.20, 1.19 | 2.4, 2.4 |
+| A log rests after 100 ms, not 1 s | 0.97, 0.93 | 2.1, 2.1 |
+| Heartbeats every 200 ms, not 75 | 0.81, 0.73 | 2.0, 1.8 |
+
+Neither is kept. The better saves a fifth, and would need a failover nearly three times as slow. The live threads of such a calm process wake 170 times a second, which was not traced. The long blackout was not run again.
