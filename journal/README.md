@@ -72,6 +72,7 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [A copy folds only whole cuts](decisions/whole-cuts.md)
 - [Erasing former copies without comparing circles](decisions/erasing-former-copies.md)
 - [The switch, with a full house online](decisions/the-switch-with-a-full-house.md)
+- [A switch, hop by hop](decisions/a-switch-hop-by-hop.md)
 
 ### Losing a server
 
@@ -177,4 +178,5 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [The record on wire 4](runs/the-record-on-wire-4.md)
 - [The timing channel](runs/the-timing-channel.md)
 - [A join's processor time, and the long tail: traced, not mended](runs/what-is-left-of-a-joins-cost.md)
+- [A long rush, and a wave of returns](runs/a-long-rush-and-a-wave-of-returns.md)
 - [What the mends of 0.4.0 cost](runs/what-the-mends-cost.md)
