@@ -1,6 +1,6 @@
 # K393: A user gets in late after strangers leave
 
-**Open again.** After the mend below, at `bd8a934f`, the same case took 5,168 ms. Before it, 5,156 and 5,051. Each is just past the join's own time limit, 20 s after it began, so the client seems to wait that out with no further try. That was not traced.
+**Open again.** After the mend below, at `bd8a934f`, the same case took 5,168 ms. That and the earlier failures were just past the join's own time limit, so a first guess was that the client waits that out. But at `26ed861e` one that had tried for only 6 s took 6,764 ms. Both runs shared the machine with the rest of the check, and neither was traced.
 
 **A first mend.** A client paused for up to 5 s between tries, and then had to join. The longest pause is now drawn from 1 to 4 s, in both routers. Its mean is the same, so an outage brings no more calls, which a lower limit would have.
 The test is "a user is in within 5 s of when a full server has room again", at the longest draw.

@@ -5,5 +5,5 @@
 The standby is killed whole after its witnesses have filed its loss, and before it has begun the tenure. It does not finish by itself when it is back.
 The owner's `rescue` then waits, and exits 3. A repeat succeeds, but first waits as long again.
 
-With a lost server that refuses connections, each wait was 2 s, in the one try of 30 that hit the moment. With one whose fronts still ran, a rescue took 40 s in place of 2 to 6, which fits two time limits.
+With a lost server that refuses connections, each wait was 2 s, in the one try of 30 that hit the moment. With one whose fronts still ran, two rescues took 42 and 43 s in place of 2 to 6, which fits two time limits.
 That the wait is for the lost server follows from those times, and was not traced in the code.

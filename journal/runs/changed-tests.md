@@ -469,6 +469,7 @@ Read by a model that wrote none of them, each against its commit.
 | `trunks_take_a_third…`, `a_few_light_tails…` (`07ed1cd2`) | Still exact. The held-up round is tried on tails, and a new test pins it for trunks. **Half as many light tails go at once beside joins:** 16. Without joins all do. |
 | `direct_joins_that_nearly_fill…`; K393's expected failure | Stricter by two pauses; turned round with its 5 s. |
 | The page's long gap (`12011e5f`) | As strict. It only keeps the page away until the gap is whole. |
+| `enough_keys_to_fill_the_group…` (`cb355992`) | It shows the stated limit with 12 hidden circles, where it had 3. The test that guards the blur is unchanged. |
 
 That reader changed `checks/`, and nobody else has read it. `losses` ends with two restores from one backup. A front's 30 s to serve count only while a replica of its server runs, which they nearly always do in the older parts.
 With `--cuts`, a backup, an appointment and a rescue may be repeated for 30 s.
