@@ -3,6 +3,8 @@
 **Problem.** In [the full house on separate machines](../runs/a-full-house-on-separate-machines.md), a packet costs about 20 µs at each end. At the largest home, joins had a median of 33 ms and a p99 of 86 to 132,
 and 1,000 joins a second added 55 MB/s to the authority's links, though their answers were 6.
 
+[Giving way to joins](giving-way-to-joins.md) has what was changed and measured after this.
+
 ## Before and after
 
 `14f34982` with and without these changes, in turn, on 32 quiet EPYC cores. The three scenarios of `scenarios/extra` ran side by side, and held every gate. A home has four threads.
