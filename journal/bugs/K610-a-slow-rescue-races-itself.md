@@ -7,4 +7,4 @@ On simulated time, a witness that took 1.5 s or more made `rescue` fail with `St
 
 The client took the silence for a dead replica's, and sent its order to the other two. Each made a loss record with a key of its own, and the witness filed whichever came first.
 
-The first guesses were a port that another demo had taken, and a tail that had gone around its home. Neither was seen. Orders from several devices still race: [K611](K611-rescues-at-once-leave-a-group-stopped.md).
+The first guesses were a port that another demo had taken, and a tail that had gone around its home. Neither was seen. Orders from several devices raced too: [K611](K611-rescues-at-once-leave-a-group-stopped.md).

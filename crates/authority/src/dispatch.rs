@@ -110,6 +110,12 @@ impl Authority {
             ReplicaRequest::Fragment { source, tenure, attempt, fragment } => {
                 return self.tenure(tenure).gather((source, attempt), fragment).await;
             }
+            ReplicaRequest::Reopen(order) => {
+                let (chain, order, cosignature) = *order;
+                return Ok(one(Box::pin(self.reopen_here(chain, order, cosignature))
+                    .await?
+                    .to_bytes()));
+            }
             ReplicaRequest::Cut { log, logs, since } => {
                 return backup::answer_cut(&self.replica, (log, logs), since).await;
             }

@@ -10,6 +10,7 @@ mod blocks;
 mod cards;
 mod certificates;
 mod debts;
+mod declarations;
 mod dispatch;
 mod formers;
 mod founding;

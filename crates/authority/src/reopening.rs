@@ -26,6 +26,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::Authority;
 use crate::certificates::has_present_key;
+use crate::declarations::pass_order;
 use crate::peers::Peer;
 
 /// Groups that are reopened at once.
@@ -54,7 +55,7 @@ pub enum Reopening {
     Torn,
     /// Its chain is at the limit of records.
     ChainFull,
-    /// The log did not take it. It may have been reopened.
+    /// The log did not take it, or another call is at it. It may have been reopened.
     Unsaved,
 }
 
@@ -119,6 +120,22 @@ impl Authority {
     /// waits for the operator. If what is held here is of a rival branch, the answer is that branch,
     /// so that the owner can order the group to go on along it.
     pub async fn reopen(
+        self: &Arc<Self>,
+        chain: ChainPart,
+        order: Signed<LossOrder>,
+        cosignature: Option<Cosignature>,
+    ) -> Answer<Frame> {
+        let log = &self.replica.shard(order.value.group).log;
+        log.confirm().await?;
+        match log.status().leader.ok_or(Problem::Unavailable)? {
+            own if own == self.replica.config.replica => {
+                self.reopen_here(chain, order, cosignature).await
+            }
+            leader => pass_order(&self.replica, leader, (chain, order, cosignature)).await,
+        }
+    }
+
+    pub(crate) async fn reopen_here(
         self: &Arc<Self>,
         chain: ChainPart,
         order: Signed<LossOrder>,
@@ -225,6 +242,9 @@ impl Authority {
 impl Run<'_> {
     /// `None` if the group is not stopped here.
     async fn reopen(&self, group: GroupId) -> Option<Reopening> {
+        let Some(_only) = self.authority.declarations.begin(group) else {
+            return Some(Reopening::Unsaved);
+        };
         let replica = &self.authority.replica;
         let (shard, own) = (replica.shard(group), replica.config.key.public());
         let mut known = Known::clone(&*replica.known(group)?);

@@ -129,7 +129,7 @@ fn nobody_else_can_land_a_lost_message_ahead_of_an_earlier_one() {
 }
 
 /// Has `devices` of the owner's order a rescue at once, while its only witness is paused for `slow_ms`.
-async fn rescue_slowly(slow_ms: u32, devices: usize) -> (Federation, Vec<Result<u32, Error>>) {
+async fn rescue_slowly(slow_ms: u32, devices: usize) -> Vec<Result<u32, Error>> {
     let (world, ms) = (with_standby().await.world, HOUR / 3_600_000);
     world.world.set_delay(ms, 20 * ms);
     world.each_replica(&world.first, Node::power_loss);
@@ -143,24 +143,21 @@ async fn rescue_slowly(slow_ms: u32, devices: usize) -> (Federation, Vec<Result<
         client.restore(world.owner.state()).rescue(None).await.map(|tenure| tenure.loss)
     };
     let (losses, ()) = tokio::join!(futures::future::join_all((0..devices).map(order)), wakes);
-    (world, losses)
+    losses
 }
 
 #[test]
 fn a_rescue_whose_witness_is_slow_declares_one_loss() {
     for slow_ms in (1500..4500).step_by(300) {
-        run(async move { assert_eq!(rescue_slowly(slow_ms, 1).await.1, [Ok(1)], "{slow_ms} ms") });
+        run(async move { assert_eq!(rescue_slowly(slow_ms, 1).await, [Ok(1)], "{slow_ms} ms") });
     }
 }
 
 #[test]
-#[should_panic(expected = "K611: rescues at once have left the group stopped")]
-fn a_group_can_be_rescued_after_several_devices_have_tried_at_once() {
+fn devices_that_order_a_rescue_at_once_declare_one_loss() {
     for slow_ms in (0..3000).step_by(50) {
         run(async move {
-            let (world, _) = rescue_slowly(slow_ms, 3).await;
-            let again = world.owner.rescue(None).await;
-            assert!(again.is_ok(), "K611: rescues at once have left the group stopped");
+            assert_eq!(rescue_slowly(slow_ms, 3).await, [Ok(1), Ok(1), Ok(1)], "{slow_ms} ms");
         });
     }
 }
