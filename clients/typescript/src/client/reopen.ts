@@ -45,11 +45,9 @@ export async function orderLoss(parts: GroupParts, link: Link, chain: Chain, cop
     cosign(user, hash.lossOrder(order.value)),
   ];
   const request = { kind: "Reopen", chain: whole, order, cosignature } as const;
-  // The order goes to one replica alone, so this finds one that answers.
+  // The order goes to one replica alone, so this finds one that answers. A handoff's target may not know the chain.
   const ping = { kind: "Chain", group: chain.group, known: chain.records.length, last: null } as const;
-  await soleCall(link, ping, "Chain", user.timeLimitMs).catch((error: unknown) => {
-    if (!(error instanceof Declined)) throw error;
-  });
+  await soleCall(link, ping, "Chain", user.timeLimitMs).catch(() => {});
   const { value } = await soleCall(link, request, "Chain", user.timeLimitMs).catch((error: unknown) => {
     // No witness has answered the server, which keeps the order for its operator.
     throw isDeclined(error, "Stopped") ? new Stopped() : error;

@@ -41,11 +41,10 @@ impl Group {
         link: Arc<Link>,
         mut chain: Arc<Chain>,
     ) -> Result<Tenure, Error> {
-        // The order goes to one replica alone, so this finds one that answers.
+        // The order goes to one replica alone, so this finds one that answers. The target of
+        // a handoff may not know the chain.
         let request = self.finder().directory.request(self.id());
-        if let Err(error @ Error::Unreachable { .. }) = self.chain_from(&link, &request).await {
-            return Err(error);
-        }
+        let _ = self.chain_from(&link, &request).await;
         // The server may know of records that the order must come after, or hold a rival branch.
         let mut copy = chain.clone();
         loop {
