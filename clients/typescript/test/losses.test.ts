@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { GroupReader } from "../src/client/reader.js";
+import { Requester } from "../src/client/requester.js";
 import { Client, type Group, parseHint, SecretKey, type Session, type Transport } from "../src/index.js";
 import { decodeMessage } from "../src/wire/bcs.js";
 import { Request } from "../src/wire/requests.js";
@@ -58,6 +59,25 @@ test("a rescue whose witness is slow sends one order", { timeout: 120_000 }, asy
   while ((await group.standby())?.lagS === null) signal.throwIfAborted();
   const [, { loss }] = await Promise.all([frozen([cluster.hearthProcess], () => setTimeout(2000)), group.rescue()]);
   assert.deepEqual([loss, orders], [1, 1]);
+});
+
+test("a resume that waits through a loss asks for proof of each head it then holds", { timeout: 180_000 }, async () => {
+  const client = new Client({ key: new SecretKey(), transport });
+  const joined = await client.join(await cluster.found("Waited", "full"));
+  joined.session.close();
+  const group = client.restore(joined.group.save());
+  const circle = await joined.group.createCircle("Unseen");
+  await (await cluster.backUpEmber())();
+  // Another call finds the circle, which then moves on, before the resume is made anew.
+  const { ask } = Requester.prototype;
+  Requester.prototype.ask = async function (this: Requester, ...all) {
+    Requester.prototype.ask = ask;
+    await group.snapshot().then(() => joined.group.sendText(circle, "on"));
+    return ask.apply(this, all as Parameters<typeof ask>);
+  } as typeof ask;
+  const session = await group.resume();
+  session.close();
+  assert.equal(session.snapshot.streams.length, 2);
 });
 
 test("a loss between a page and the check of its floor accuses nobody", { timeout: 120_000 }, async ({ mock }) => {

@@ -142,8 +142,8 @@ export class GroupReader {
 
   /** One request. Receipts are not checked. */
   private snapshotOf({ expected, windowOf, joins, tail }: Opening, terms: Terms): Promise<Won<Reply<Snapshot>>> {
-    const streams = [...new Set([...this.heads.keys(), ...expected])];
-    const wants = () => streams.map((stream) => this.want(stream, windowOf(stream)));
+    const streams = () => [...new Set([...this.heads.keys(), ...expected])];
+    const wants = () => streams().map((stream) => this.want(stream, windowOf(stream)));
     return this.snapshot(() => ({ kind: "Open", joins, wants: wants(), tail, home: null }), terms);
   }
 
