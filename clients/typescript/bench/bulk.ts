@@ -9,12 +9,14 @@ import { startCluster } from "../test/cluster.js";
 import { pinned } from "../test/resident.js";
 
 const cluster = await startCluster();
+const joinsMs: number[] = [];
 
 async function timed<T>(name: string, work: () => Promise<T>): Promise<T> {
   const [began, cpu, loop] = [performance.now(), process.cpuUsage(), performance.eventLoopUtilization()];
   const result = await work();
   const { user, system } = process.cpuUsage(cpu);
   const times = [performance.now() - began, (user + system) / 1000, performance.eventLoopUtilization(loop).active];
+  if (name === "join") joinsMs.push(Math.round(performance.now() - began));
   console.log("%s: %d ms, %d of processor time, %d on the main thread", name, ...times.map(Math.round));
   return result;
 }
@@ -30,7 +32,7 @@ async function member(link: string, key = new SecretKey()) {
 try {
   await cluster.as("owner", "group", "create", "bulk", "--server", cluster.ember, "--as", "Olga");
   const { link } = await cluster.as("owner", "invite", "create", "bulk");
-  for (let joins = 0; joins < 3; joins++) await member(link);
+  for (let joins = 0; joins < 19; joins++) await member(link);
   const key = new SecretKey();
   const [writer, reader] = [await member(link, key), await member(link)];
   // A plain member's quota would run out.
@@ -49,6 +51,7 @@ try {
     }
   });
   assert.deepEqual(read, sent);
+  console.log("of 21 joins, the first: %d ms, the median: %d ms", joinsMs[0], joinsMs.sort((a, b) => a - b)[10]);
 } finally {
   pinned.close();
   await cluster.stop();
