@@ -62,6 +62,8 @@ fn a_rescue_takes_seconds_and_loses_only_the_last_moment() {
         let (scene, member) = (&it.scene, &it.member.group);
         let hidden = member.create_circle("hidden", Policy::Full).await.unwrap();
         member.send_text(hidden, "kept").await.unwrap();
+        // The lag that is shown goes by the group-wide stream and a slow timer, to hide the circles.
+        scene.say("seen").await;
         sleep(ms(500)).await;
         assert!(it.lag_s().await <= Some(1));
         part(scene, &scene.first, &it.standby);
