@@ -89,6 +89,8 @@ Its tails' lag was 712 ms, where 0.4.0 had 192. All its tails are full, and thos
 The questions: a scaled copy on one machine showed where a join's time goes at the switch, but not with 60,000 readers on one home, or with links that fill. Do the mends bring the worst seed under 400 ms? And does `avalanche.toml`'s lag come back?
 The west has 20 machines for clients instead of 13, which makes 107 with 452 cores, and the build has link-time optimization.
 
+One seed had been a good draw before. So the last question is whether the release itself holds on the other seed that missed, and on the scenario's own, which nobody has played.
+
 ## What gives way at four times the audience
 
 By extrapolation from these runs. None was made at that size.

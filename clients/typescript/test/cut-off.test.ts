@@ -1,5 +1,4 @@
 // A home that is cut off from a healthy authority, on real processes.
-// The bound of 5 s is tested on simulated time: the home's part with the Rust client, and this client's by `routes.json`.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -12,7 +11,7 @@ import { shut, startServers } from "./servers.js";
 const status = encode(Frame, { kind: "Status", value: { kind: "CutOff" } });
 const CUT_OFF = Buffer.of(status.length, 0, 0, 0, ...status);
 
-test("users whose home is cut off take its word at once, and write and read again", {
+test("users whose home is cut off take its word at once, and write and read again within 5 s", {
   timeout: 120_000,
 }, async (context) => {
   const servers = startServers();
@@ -56,5 +55,6 @@ test("users whose home is cut off take its word at once, and write and read agai
   });
   const times = [(await written).ms, ...(await Promise.all(read))].map(Math.round);
   context.diagnostic(`the write and each tail, in ms: ${times}`);
+  assert.ok(Math.max(...times) < 5000, `${times}`);
   assert.deepEqual([heard.cutOff > 0, heard.afterIt], [true, 0]);
 });
