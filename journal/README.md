@@ -47,8 +47,8 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [One verdict at a start](decisions/one-verdict.md)
 - [The log's files, trimming and refills](decisions/log-files.md)
 - [Elections, rest and the log's speed](decisions/log-timing.md)
-- [A commit in one round trip](decisions/one-round-trip.md)
-- [The log's leader keeps the beat](decisions/one-beat.md)
+- [A commit in one round trip](decisions/one-round-trip.md), in part superseded by [Group commit, and no beat](decisions/group-commit.md)
+- [The log's leader keeps the beat](decisions/one-beat.md), superseded by [Group commit, and no beat](decisions/group-commit.md)
 - [Group commit, and no beat](decisions/group-commit.md)
 - [The history store: packs, not an LSM tree](decisions/history-store.md)
 - [Full disks, slow names and open files](decisions/full-disks.md)
@@ -69,6 +69,7 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [What a copy may take of the memory](decisions/memory-of-a-copy.md)
 - [Making a copy faster](decisions/speed-of-a-copy.md), in part superseded by [Handing off a million members](decisions/a-million-handed-off.md)
 - [Handing off a million members](decisions/a-million-handed-off.md)
+- [A quick start, and an even copy](decisions/a-quick-start-and-an-even-copy.md)
 - [A copy folds only whole cuts](decisions/whole-cuts.md)
 - [Erasing former copies without comparing circles](decisions/erasing-former-copies.md)
 - [The switch, with a full house online](decisions/the-switch-with-a-full-house.md)
@@ -81,6 +82,7 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [Reopening, and who may](decisions/reopening.md)
 - [Positions after a loss](decisions/positions-after-a-loss.md)
 - [A standby](decisions/standby.md), in part superseded by [A copy folds only whole cuts](decisions/whole-cuts.md)
+- [Erasing a circle in a group with a standby](decisions/erasing-with-a-standby.md)
 
 ### Homes and readers
 
@@ -96,7 +98,8 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [Names for readers who skip](decisions/names-for-readers-who-skip.md)
 - [A home without Raft](decisions/a-home-without-raft.md)
 - [Fronts](decisions/fronts.md)
-- [The cost of a delivery](decisions/the-cost-of-a-delivery.md)
+- [The cost of a delivery](decisions/the-cost-of-a-delivery.md), in part superseded by [Giving way to joins](decisions/giving-way-to-joins.md)
+- [Giving way to joins](decisions/giving-way-to-joins.md)
 
 ### Connections and overload
 
@@ -118,7 +121,8 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [Getting the rush to run](decisions/speed-of-the-rush.md)
 - [The rush on an ordinary network](decisions/an-ordinary-network.md)
 - [The cost of a join](decisions/the-cost-of-a-join.md)
-- [What a full house costs its authority](decisions/the-authority-in-a-full-house.md)
+- [What a join costs its client](decisions/a-clients-join.md)
+- [What a full house costs its authority](decisions/the-authority-in-a-full-house.md), in part superseded by [Group commit, and no beat](decisions/group-commit.md)
 - [Speed without the build flags](decisions/build-flags.md)
 
 ### Owners and operators
@@ -149,6 +153,7 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [Dishonest servers in the simulation](decisions/dishonest-servers.md)
 - [One checker for the simulation and the lab](decisions/one-checker.md)
 - [Expected failures](decisions/expected-failures.md)
+- [CI in lanes](decisions/ci-in-lanes.md)
 - [What the lab records, and how it is judged](decisions/lab-record.md)
 - [Faults and delay on one machine, without privileges](decisions/lab-faults.md)
 - [Stalled tails, and the load on an authority](decisions/lab-figures.md)
@@ -167,6 +172,7 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [Are the changed tests as strict?](runs/changed-tests.md)
 - [Checks that fail, and whom a seal accuses](runs/checks-that-fail.md)
 - [Timing every call, and three faults](runs/every-call.md)
+- [Every call, beside 0.4.0](runs/every-call-beside-0.4.0.md)
 - [A check from outside](runs/independent-check.md)
 - [Speed with a long history or a large roster](runs/long-histories-and-large-rosters.md)
 - [Runs on many machines, up to 0.3.0](runs/many-machines-up-to-0.3.0.md)
@@ -174,6 +180,7 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [Runs on one machine, up to 0.3.0](runs/one-machine-up-to-0.3.0.md)
 - [The main job on wire 4](runs/runs-on-wire-4.md)
 - [The last check of 0.4.0](runs/the-last-check.md)
+- [The check of 0.5.0](runs/the-check-of-0.5.0.md)
 - [The record after whole cuts and lent runs](runs/the-record-after-whole-cuts.md)
 - [The record on wire 4](runs/the-record-on-wire-4.md)
 - [The timing channel](runs/the-timing-channel.md)

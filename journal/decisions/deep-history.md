@@ -1,6 +1,6 @@
 # Pagers slow joins down, and what stops most of that
 
-Today's figures are in `docs/history-performance.md`. The problem, the first options and the other findings
+Later figures are in [a run's entry](../runs/long-histories-and-large-rosters.md). The problem, the first options and the other findings
 below date from `a4da056` and `10f3af4`.
 
 ## The problem
