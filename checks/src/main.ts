@@ -62,7 +62,18 @@ async function exercise(root: string, record: string, seed: string, seconds: num
 }
 
 const OF_APPS = ["apps", "restored-apps", "rescued-apps"];
-const PARTS = ["faults", "stories", "siege", "switch", "copies", "losses", "rescues", "standbys", ...OF_APPS];
+const PARTS = [
+  "faults",
+  "stories",
+  "siege",
+  "switch",
+  "copies",
+  "losses",
+  "rescues",
+  "standbys",
+  "aftermaths",
+  ...OF_APPS,
+];
 const TAKE_CUTS = ["faults", "losses", "rescues", ...OF_APPS];
 
 const { values, positionals } = parseArgs({
@@ -100,6 +111,7 @@ const PLANS: Record<string, (root: string, record: string) => Promise<void>> = {
   copies: (root, record) => start("copies.ts", { root, record, seed, seconds, fronts }).ended,
   rescues: (root, record) => start("losses.ts", { root, record, seed, seconds, fronts, byRescue: true }).ended,
   standbys: (root, record) => start("standbys.ts", { root, record }).ended,
+  aftermaths: (root, record) => start("aftermaths.ts", { root, record, seed, seconds }).ended,
   upgrade: (root, record) => upgrade(root, recorder(record), new Dice(seed), older ?? ""),
 };
 for (const part of OF_APPS)

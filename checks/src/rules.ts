@@ -449,6 +449,9 @@ export const RULES_OF: Record<string, RuleName[]> = {
   copies: names(saved, whole, OPENING_RULES, TAIL_RULES, LIGHT_RULES, secret, oneHistory, COPY_RULES).filter(
     (it) => !OF_DISKS.includes(it),
   ),
+  aftermaths: names(saved, whole, OPENING_RULES, TAIL_RULES, LIGHT_RULES, secret, oneHistory).filter(
+    (it) => !OF_DISKS.includes(it),
+  ),
   rescues: [...names(LOSS_RULES), "noLiesOrCrashes"],
   losses: [...names(LOSS_RULES), "noLiesOrCrashes"],
   apps: OF_APPS,
