@@ -294,6 +294,7 @@ export const DOCTORS: Record<RuleName, Doctor> = {
       const old = [...stream.texts].find(([at]) => at < values.floor && !isInUse(stream.at(values.floor), at));
       if (old) facts.push({ kind: "wire", user, start, end, lane: "history", marks: [old[1].text], circles: [] });
     }
+    some(facts[model.facts.length]);
   },
   purgedTextsAreNotSent(facts, model) {
     const marks = [strippedText(model).text];

@@ -464,12 +464,13 @@ Read by a model that wrote none of them, each against its commit.
 | K470's expected failure; `a_dead_standby_delays_nothing…` | Turned round. The second is stricter: it also searches the source, after 360 of the same 900 s. |
 | The judge's rule on expiry (K470) | **A little looser than its reason.** It lets an empty circle expire at once and in any group, where the product waits 5 minutes and needs a standby. Nobody can read such a circle. Left. |
 | The ranges of `Lost`, in both libraries (`f1e0095f`) | As strict: exact for the new rule, with one more reader. The doctor of `readersEndWithTheHistory` now takes out every drop, which is a coarser fault. |
-| `cut-off.test.ts` (`12011e5f`) | **Looser.** It lost its 5 s on real processes, and would pass a wait of 100 s. It does now assert that the cut took hold. **`checks/all` holds its waits to 5 s again,** but CI does not. |
+| `cut-off.test.ts` (`12011e5f`) | **Looser.** It lost its 5 s on real processes, and would pass a wait of 100 s. It does now assert that the cut took hold. **The 5 s are back** (`8f504468`), so it is now stricter. |
 | The log's `rounds.rs` (`ce4fe42d`) | **Looser on sharing, as the product is, and stricter on waits.** The same saving of writes to disk now takes six times the rate, and readers may have 301 rounds, not 159. Each write must end in 4 ms, and each read in 6, not 10. |
 | `trunks_take_a_third…`, `a_few_light_tails…` (`07ed1cd2`) | Still exact. The held-up round is tried on tails, and a new test pins it for trunks. **Half as many light tails go at once beside joins:** 16. Without joins all do. |
 | `direct_joins_that_nearly_fill…`; K393's expected failure | Stricter by two pauses; turned round with its 5 s. |
 | The page's long gap (`12011e5f`) | As strict. It only keeps the page away until the gap is whole. |
+| K611's expected failure; `a_rescue_takes_seconds…` (`8848c2ee`) | Turned round, and stricter. The second keeps its 1 s, which the manual promises only after a group-wide commit, and now makes one. |
 | `enough_keys_to_fill_the_group…` (`cb355992`) | It shows the stated limit with 12 hidden circles, where it had 3. The test that guards the blur is unchanged. |
 
 That reader changed `checks/`, and nobody else has read it. `losses` ends with two restores from one backup. A front's 30 s to serve count only while a replica of its server runs, which they nearly always do in the older parts.
-With `--cuts`, a backup, an appointment and a rescue may be repeated for 30 s.
+With `--cuts`, a backup, an appointment and a rescue may be repeated for 30 s. The doctor of `formerTextsKeepToFloors` now says when it had nothing to plant, which still fails the run.

@@ -3,7 +3,7 @@
 A model that wrote none of the product listed what the brief and the manual promise, recorded what clients sent and got on real processes, and judged that record.
 `checks/all` repeats it, in about eight minutes after the build. [Its README](../../checks/README.md) describes the parts. A rule passes only if it also fails on a copy of the record with a planted fault.
 
-Earlier runs of `checks/` cut no link, and had no outbox, inbox or stolen key. The option `--cuts`, four parts and 13 rules are new.
+Earlier runs of `checks/` cut no link, and had no outbox, inbox or stolen key. The option `--cuts`, five parts and 13 rules are new.
 
 ## The promises
 
@@ -40,29 +40,33 @@ Thieves use only the TypeScript client, and none is an owner. Unread counts are 
 | [K633](../bugs/K633-a-rolled-back-standby-stays-behind.md) | A standby on old copies never caught up | Closed |
 | [K634](../bugs/K634-a-loss-in-mid-read-looks-like-a-fork.md) | TypeScript accused an honest server | Closed |
 | [K635](../bugs/K635-an-interrupted-rescue-waits.md) | An interrupted rescue is slow to repeat | Open, time only |
-| [K636](../bugs/K636-a-resume-accuses-an-honest-rescuer.md) | TypeScript accused an honest server in another way | See its file |
+| [K636](../bugs/K636-a-resume-accuses-an-honest-rescuer.md) | TypeScript accused an honest server in another way | Closed |
 
 ## The last runs
 
-`checks/all --seed 7` at `26ed861e` took 498 s, with release programs on 32 shared cores. **11 of its 13 runs passed.** None showed a lost commit, a gap, a leak or a fork.
+`checks/all --seed 7` at `1e763fee` took 496 s, with release programs on 32 busy cores. **12 of its 14 runs passed.** None showed a lost commit, a gap, a leak, a fork or a false accusation.
 
 | Run | Faults, and cuts among them | Handoffs or losses | Rules | Cases | Result |
 |---|---|---|---|---|---|
-| A home that is cut off | 1 | | 1 | 6 | Passed: 3.7 s at most |
-| `faults` | 18 | 12 | 56 | 386,687 | Passed |
-| `faults --cuts --fronts` | 50, 11 | 12 | 56 | 539,502 | Passed |
-| `stories` | 28 | | 13 | 2,920 | **Failed** one case, by K393: 6,764 ms, where 5,000 are allowed |
-| `siege` | 33 | 18 | 30 | 55,116 | Passed |
-| `switch` | 15 | 15 | 39 | 49,704 | Passed |
-| `copies --fronts` | 47 | 8 | 39 | 52,954 | Passed |
-| `losses --cuts --fronts` | 17, 9 | 8 | 7 | 7,847 | Passed |
-| `rescues --cuts` | 14, 9 | 5 | 7 | 7,916 | Passed |
+| `cut-off.test.ts`, which the command has since left to CI | 1 | | 1 | 6 | Passed: 2.9 s at most |
+| `faults` | 16 | 12 | 56 | 277,872 | Passed |
+| `faults --cuts --fronts` | 36, 9 | 4 | 56 | 225,381 | Passed |
+| `stories` | 28 | | 13 | 2,932 | **Failed** one case: a TypeScript join whose home said only `Busy` ran out of time |
+| `siege` | 29 | 16 | 30 | 33,581 | Passed |
+| `switch` | 11 | 11 | 39 | 26,564 | Passed |
+| `copies --fronts` | 39 | 6 | 39 | 32,519 | Every rule held. **No pass,** since the record had no place to plant one rule's fault. |
+| `aftermaths` | 31 | 69 | 38 | 59,321 | Passed |
+| `losses --cuts --fronts` | 15, 9 | 6 | 7 | 4,523 | Passed |
+| `rescues --cuts` | 13, 9 | 4 | 7 | 6,598 | Passed |
 | `standbys` | 3 | 20 | 4 | 1,021 | Passed |
-| `apps --cuts --fronts` | 183, 12 | 5 | 13 | 50,104 | Passed |
-| `restored-apps --cuts` | 413, 29 | 15 | 14 | 188,078 | Passed |
-| `rescued-apps --cuts --fronts` | 512, 30 | 9 | 14 | 163,407 | **Failed** two cases, by one call: K636 |
+| `apps --cuts --fronts` | 179, 12 | 3 | 13 | 40,515 | Passed |
+| `restored-apps --cuts` | 335, 28 | 9 | 14 | 88,930 | Passed |
+| `rescued-apps --cuts --fronts` | 383, 29 | 8 | 14 | 97,103 | Passed |
 
-In the last three, most faults are kills and pauses of apps. Their outboxes landed 8,846 items, each once and in order, and 104 keys were replaced.
+In the last three, most faults are kills and pauses of apps. Their outboxes landed 6,387 items, each once and in order, and 88 keys were replaced.
+`aftermaths` has only a few readers at each home, and its 12 removals fell at chance moments.
+
+The story `stalls`, which has that join, and `copies --fronts` were then run once each on a quieter machine, with the same seed, and both passed. `stalls` is known to fail under overload (K70). That is the likely cause, and was not traced.
 
 ## The runs before, as they came
 
@@ -79,6 +83,7 @@ In the last three, most faults are kills and pauses of apps. Their outboxes land
 | | `stories` 5 | K393: 5,051 ms |
 | `1aa70853` | `rescued-apps --cuts --fronts` 2 | K635. The checker wrongly wanted a front to serve meanwhile, with no replica. |
 | `bd8a934f` | `checks/all` 6 | 11 of 12 runs passed. K393 again, after its mend: 5,168 ms. |
+| `26ed861e` | `checks/all` 7 | 11 of 13 passed. K636, and K393: 6,764 ms. Four more runs of that product were begun by mistake, and stopped at once. |
 
 **K470's lie** was told once on real processes, by a source of `aa2afcf0`, which erases a circle that its absent standby has not seen emptied.
 A standby of that build dropped the circle. The mended one refused, and its rescue had the circle, with and without 11 MB of backlog. That is not in `checks/`, since it needs the old build.
