@@ -21,3 +21,5 @@ The rest of a cold run is building, in which clippy went before the tests.
 | Add `scripts/check-deployments` | Left out. Its 110 s would fit, but it needs root, loop devices and btrfs. |
 
 A new suite needs no line in `scripts/test`: whatever that does not name runs in the second lane.
+
+In one run on a busy machine the tests then took 394 s, where they had taken 521 on a quiet one. A cold run has not been timed.

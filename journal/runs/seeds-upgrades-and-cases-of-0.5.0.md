@@ -14,7 +14,7 @@ A model ran these on a shared machine of 32 cores, at a load of up to 300.
 
 ## Upgrades
 
-`scripts/check-upgrades` passed from all four releases, to `aa2afcf0` and to `7752d3a9`. Its first run from 0.1.0 failed by its own fault, a message over that release's limit.
+`scripts/check-upgrades` passed from all four releases, to `aa2afcf0`, `7752d3a9` and `25cde4e1`. Its first run from 0.1.0 failed by its own fault, a message over that release's limit.
 It failed as it should with each of four planted faults: a repeat, a skip, a changed commit and a false receipt. `scripts/check-release` passed at `b293d32b` and `f31b443b`.
 
 ## Programs that follow the manual of 0.4.0
