@@ -91,6 +91,21 @@ The west has 20 machines for clients instead of 13, which makes 107 with 452 cor
 
 One seed had been a good draw before. So the last question is whether the release itself holds on the other seed that missed, and on the scenario's own, which nobody has played.
 
+The first two runs were of `8139a238` with [group commit](../decisions/group-commit.md) and [K580's mend](../decisions/giving-way-to-joins.md), just before those landed, with a profiler and each join logged. The others were of `1e763fee`, on a second set of machines.
+
+| `full-house.toml` | Budget | [Seed 45](full-house-107-seed-45.txt) | [31](full-house-107-seed-31.txt) | [43](full-house-107-seed-43.txt) |
+|---|---|---|---|---|
+| Join p99 around the switch, ms | 400 | 286, was 594 | 262 | 246, was 437 |
+| The slowest such join | | 453 | 392 | 299 |
+| Handoff, s | 40 | 38.6 | **40.5** | **84.7** |
+| Calm again, s | 5 | 3.6 | 3.3 | **6.8** |
+
+Every gate and every other budget held. These runs give only the joint gain of [the switch's mends](../decisions/a-switch-hop-by-hop.md), [the quicker start](../decisions/a-quick-start-and-an-even-copy.md), group commit, link-time optimization and seven more machines for clients.
+
+With seed 43, one of the target's machines lost 45% of its time to its host. A handoff ends only when all three replicas have applied the copy, so that is the likely cause of both misses. It was not traced, and the run was not repeated.
+
+**`avalanche.toml`** ([report](avalanche-107-seed-44.txt)) has its lag back at 177 ms. Its p99 around the switch is 376 and its median 105, so both still miss. Of its 15 slowest joins, 13 were at homes with a replica on one machine, which ran 19 processes and was 91% busy.
+
 ## What gives way at four times the audience
 
 By extrapolation from these runs. None was made at that size.
@@ -103,4 +118,4 @@ By extrapolation from these runs. None was made at that size.
 
 Fronts and clients only need more machines. A front's memory followed its readers, to 588 MiB, and the new authority's levelled near 1.75 GiB during the rush.
 
-All of this took 250 core-hours.
+All of this took 470 core-hours.

@@ -1,12 +1,13 @@
 // A home that is cut off from a healthy authority, on real processes.
+// It is timed by the real clock, so it runs after the other files, which all start at once.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { type Call, Client, parseHint, SecretKey } from "../src/index.js";
-import { PinnedTransport } from "../src/net/pinned.js";
-import { encode } from "../src/wire/bcs.js";
-import { Frame } from "../src/wire/frames.js";
-import { shut, startServers } from "./servers.js";
+import { type Call, Client, parseHint, SecretKey } from "../../src/index.js";
+import { PinnedTransport } from "../../src/net/pinned.js";
+import { encode } from "../../src/wire/bcs.js";
+import { Frame } from "../../src/wire/frames.js";
+import { shut, startServers } from "../servers.js";
 
 const status = encode(Frame, { kind: "Status", value: { kind: "CutOff" } });
 const CUT_OFF = Buffer.of(status.length, 0, 0, 0, ...status);
