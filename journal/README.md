@@ -187,3 +187,6 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [A join's processor time, and the long tail: traced, not mended](runs/what-is-left-of-a-joins-cost.md)
 - [A long rush, and a wave of returns](runs/a-long-rush-and-a-wave-of-returns.md)
 - [What the mends of 0.4.0 cost](runs/what-the-mends-cost.md)
+- [The manual, word for word](runs/the-manual-word-for-word.md)
+- [Seeds, upgrades and testers' scripts, for 0.5.0](runs/seeds-upgrades-and-cases-of-0.5.0.md)
+- [What says less than in 0.4.0](runs/what-says-less.md)

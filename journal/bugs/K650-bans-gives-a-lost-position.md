@@ -12,3 +12,5 @@ After a second restore the receipt said 2⁴¹ + 47, and `bans` again said 47. I
 Other rows that hold a position, and the libraries' listings, were not checked.
 
 It has no expected failure yet: it was found by [following the manual](../runs/the-manual-word-for-word.md), which built no tests.
+
+Rows hold indexes, as [the protocol](../../docs/protocol.md#positions) says. So the mend is to pass each row's ban, `joined` and `floor` through the stream's `Numbering` wherever it is shown, in both libraries and the command line.
