@@ -178,6 +178,7 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [Runs on many machines, up to 0.3.0](runs/many-machines-up-to-0.3.0.md)
 - [One machine, after trunks](runs/one-machine-after-trunks.md)
 - [Runs on one machine, up to 0.3.0](runs/one-machine-up-to-0.3.0.md)
+- [One machine, at 0.5.0](runs/one-machine-at-0.5.0.md)
 - [The main job on wire 4](runs/runs-on-wire-4.md)
 - [The last check of 0.4.0](runs/the-last-check.md)
 - [The check of 0.5.0](runs/the-check-of-0.5.0.md)
