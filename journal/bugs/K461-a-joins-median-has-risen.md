@@ -10,3 +10,13 @@
 
 The two columns are from different machines of one kind. [The runs](../runs/runs-on-wire-4.md#after-the-full-house) at each landing were on a machine too busy to show it.
 The first suspect is `8d1d108e`, which keeps reads to the log's beat and slows that from 3 ms to as much as 15.
+
+[Group commit](../decisions/group-commit.md) removed that beat, and did not close this. `stampede-direct.toml`, in turn on 32 cores:
+
+| | `aa2afcf0` | `e066eb40` |
+|---|---|---|
+| Median, ms | 32, 77, 48 | 37, 984 (void), 28 |
+| p99 around the switch | 132, 510, 185 | 237, 2,221, 117 |
+| Seconds that the cores waited for their host | 0.3, 7.2, 0.6 | 2.2, 33.6, 0.9 |
+
+With either build, the figures rise with the wait for the host.
