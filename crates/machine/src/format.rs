@@ -7,7 +7,7 @@ use super::legacy::format1;
 use super::{Command, View};
 
 /// The format that this release writes. It also reads every earlier one.
-pub const FORMAT: u8 = 4;
+pub const FORMAT: u8 = 5;
 
 /// Begins a command, before its format. Format 1 began with the variant, which is under 8.
 const VERSIONED: u8 = 0xff;

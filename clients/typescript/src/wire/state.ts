@@ -29,7 +29,7 @@ export const FORMAT_3: number = 3;
 /** The format of chain records. */
 export const RECORD_VERSION = 1;
 /** Of requests and frames. */
-export const WIRE_VERSION = 4;
+export const WIRE_VERSION = 5;
 
 export const Hash = fixed(32);
 export type Hash = Infer<typeof Hash>;
