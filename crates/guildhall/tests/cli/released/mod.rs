@@ -43,6 +43,7 @@ cases_of!(format_1, "1");
 cases_of!(format_2, "2");
 cases_of!(format_2b, "2b");
 cases_of!(format_3, "3");
+cases_of!(format_4, "4");
 
 struct Released {
     ember: LocalServer,
@@ -65,6 +66,13 @@ impl Released {
         if format != "1" {
             for name in ["ada", "bob"] {
                 world.user(name).ok(&format!("--direct group show Moved --server {}", frost.hint));
+            }
+        }
+        if format >= "4" {
+            for name in ["ada", "rex"] {
+                world
+                    .user(name)
+                    .ok(&format!("--direct group show Rescued --server {}", frost.hint));
             }
         }
         Self { ember, frost, hearth, world }
@@ -166,7 +174,7 @@ fn a_backup_of_the_upgraded_data_is_restored_whole_and_gets_a_standby(mut releas
     destroy(&mut released.frost);
     ada.ok(&format!("restore kept {config} --replica 1"));
     start(&mut released.frost);
-    // No release has given a standing order, and the witnesses have left their addresses.
+    // The witnesses have left their addresses.
     let owner = released.world.user("bob");
     let order = |command: &str, server: &LocalServer| {
         owner.fails(command, Kind::PartlyDone, "keeps your order");
@@ -311,7 +319,7 @@ fn a_resume_shows_a_stay_that_ended_unread_under_the_release(released: Released)
 
 #[test]
 fn a_handoff_that_only_the_logs_hold_stands_and_so_does_an_open_offer() {
-    ["2", "2b", "3"].into_iter().map(Released::start).for_each(assert_handoff_and_offer_stand);
+    ["2", "2b", "3", "4"].into_iter().map(Released::start).for_each(assert_handoff_and_offer_stand);
 }
 
 fn assert_handoff_and_offer_stand(released: Released) {
@@ -331,7 +339,7 @@ fn assert_handoff_and_offer_stand(released: Released) {
 
 #[test]
 fn cards_that_were_kept_beside_the_stream_follow_a_handoff_with_no_write_before_it() {
-    for format in ["2", "2b", "3"] {
+    for format in ["2", "2b", "3", "4"] {
         let mut released = Released::start(format);
         stop_all(&mut released.hearth, Signal::KILL);
         released.confirm_time();
@@ -345,5 +353,42 @@ fn cards_that_were_kept_beside_the_stream_follow_a_handoff_with_no_write_before_
         let retire = format!("server retire --config {}", frost.config_file().display());
         let untold = format!("home {}, which has not been told at 127.", hearth.hint.server);
         eventually("the home is listed", || bob.run(&retire, b"").1.contains(&untold));
+    }
+}
+
+#[test]
+fn a_replaced_key_its_vault_and_a_block_stand() {
+    let Released { world, ember, frost, hearth } = &Released::start("4");
+    let (first, phone) = (world.user("first"), world.user("phone"));
+    fs::create_dir_all(&first.profile).unwrap();
+    let phrase = fs::read(world.path().join("recorded/rex.phrase")).unwrap();
+    let restored = phone.run(&format!("key restore {}", hearth.hint), &phrase);
+    assert_eq!(phone.column("key show", "number"), [1], "{restored:?}");
+    first.run("key restore", &phrase);
+    let show = format!(
+        "--direct group show {} --server {}",
+        world.user("ada").column("--direct group show Rescued", "group")[0].as_str().unwrap(),
+        frost.hint
+    );
+    phone.ok(&show);
+    first.fails(&show, Kind::Refused, "replaced");
+    assert!(
+        phone.ok(&format!("admin account list --marked {}", config(ember))).contains("BLOCKED")
+    );
+}
+
+#[test]
+fn a_backup_that_the_release_wrote_is_restored_whole() {
+    let mut released = Released::start("4");
+    let (ada, config) = (released.world.user("ada"), config(&released.frost));
+    ada.ok("backup backups/frost --check");
+    destroy(&mut released.frost);
+    ada.ok(&format!("restore backups/frost {config} --replica 1"));
+    start(&mut released.frost);
+    // `Rescued` has a standby, and stays held.
+    ada.run(&format!("server reopen {config} --anyway"), b"");
+    for place in ["Guild", "Moved"] {
+        released.assert_as_recorded(&format!("history {place}"));
+        ada.ok(&format!("--direct audit {place}"));
     }
 }
