@@ -33,7 +33,7 @@ impl Drop for Declaration<'_> {
 pub async fn pass_order(
     replica: &Replica,
     leader: usize,
-    order: (ChainPart, Signed<LossOrder>, Option<Cosignature>),
+    order: (ChainPart, Signed<LossOrder>, Option<Cosignature>, bool),
 ) -> Answer<Frame> {
     let _ticket = replica.admission.admit(vec![Load::Errands])?;
     let request = ReplicaRequest::Reopen(Box::new(order));

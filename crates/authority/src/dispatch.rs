@@ -111,8 +111,8 @@ impl Authority {
                 return self.tenure(tenure).gather((source, attempt), fragment).await;
             }
             ReplicaRequest::Reopen(order) => {
-                let (chain, order, cosignature) = *order;
-                return Ok(one(Box::pin(self.reopen_here(chain, order, cosignature))
+                let (chain, order, cosignature, is_rescue) = *order;
+                return Ok(one(Box::pin(self.reopen_here(chain, order, cosignature, is_rescue))
                     .await?
                     .to_bytes()));
             }

@@ -124,14 +124,17 @@ impl Authority {
         chain: ChainPart,
         order: Signed<LossOrder>,
         cosignature: Option<Cosignature>,
+        is_rescue: bool,
     ) -> Answer<Frame> {
         let log = &self.replica.shard(order.value.group).log;
         log.confirm().await?;
         match log.status().leader.ok_or(Problem::Unavailable)? {
             own if own == self.replica.config.replica => {
-                self.reopen_here(chain, order, cosignature).await
+                self.reopen_here(chain, order, cosignature, is_rescue).await
             }
-            leader => pass_order(&self.replica, leader, (chain, order, cosignature)).await,
+            leader => {
+                pass_order(&self.replica, leader, (chain, order, cosignature, is_rescue)).await
+            }
         }
     }
 
@@ -140,6 +143,7 @@ impl Authority {
         chain: ChainPart,
         order: Signed<LossOrder>,
         cosignature: Option<Cosignature>,
+        is_rescue: bool,
     ) -> Answer<Frame> {
         let (replica, group, own) = (&self.replica, order.value.group, order.value.server);
         if own != replica.config.key.public() {
@@ -172,6 +176,7 @@ impl Authority {
                     && !has_present_key(copy, claim.key, claim.digest, cosignature)
                 || due.overrules.is_some_and(|left| !branch.admits_overruling(&left))
                 || copy.is_unfinished_copy()
+                || is_rescue && !copy.is_for_rescue(&known.chain, own)
             {
                 return Err(Problem::NotAllowed.into());
             }

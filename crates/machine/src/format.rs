@@ -45,6 +45,8 @@ pub(crate) enum Rule {
     Ancestry,
     /// A promised copy folds only whole cuts.
     WholeCuts,
+    /// A reopening takes any released copy, and passes over an unfinished one, which it erases.
+    AnyWholeCopy,
 }
 
 impl Rule {
@@ -55,6 +57,7 @@ impl Rule {
             CountedRefusals | Limits | StrictImports => 2,
             Heirs | OffersEndWithStays | LinksSpentTogether | HomesAreTold | HaltsEnd | Dating => 3,
             Ancestry | EarlySeals | HomesInStream | Turns | WholeCuts => 4,
+            AnyWholeCopy => 5,
         }
     }
 }

@@ -9,6 +9,7 @@ use guildhall_protocol::{
     StreamId, Time,
 };
 
+use super::format::Rule;
 use super::{Awaited, Changes, Group, Halt, Keeper, Known, Outcome, Phase, TenureId, View};
 
 /// Why a server cannot go on from what it holds of a group.
@@ -67,6 +68,13 @@ impl Group {
             || is_ordered && self.entrustment(chain, own).is_some()
     }
 
+    /// Whether a rescue at `own` server may go on from this copy. That is a standby's whole one, or
+    /// else what that server has of the last tenure. An older one would lose more than the lag shows.
+    pub fn is_for_rescue(&self, chain: &Chain, own: PublicKey) -> bool {
+        self.tenure.last_cut().is_some()
+            || chain.current().server == own && self.id() >= TenureId::current(chain)
+    }
+
     /// What the first commit of `chain`'s last tenure says in `stream`.
     fn loss_slot(&self, stream: StreamId, chain: &Chain) -> Option<Content> {
         let held = &self.streams[&stream];
@@ -78,16 +86,20 @@ impl Group {
 
 impl View {
     /// The latest tenure of `group` that is held here and has stopped, unless another serves. A
-    /// released one counts, since its target may never begin. So do a promised copy and a
-    /// standby's, whose source may be lost.
+    /// released one counts, since it is erased once its target has the group safe. So do a promised
+    /// copy and a standby's, whose source may be lost. An unfinished one is the last choice.
     pub fn stopped(&self, group: GroupId) -> Option<&Arc<Group>> {
         let held = || self.held(group);
-        let has_stopped = |held: &&Arc<Group>| {
-            matches!(held.tenure.phase, Phase::Halted(_) | Phase::Released { activated: false, .. })
-                || held.tenure.incoming().is_some_and(|copy| copy.ready.is_some())
-                || held.tenure.following.is_some()
+        let takes_any = self.rules().has(Rule::AnyWholeCopy);
+        let has_stopped = |held: &&Arc<Group>| match &held.tenure.phase {
+            Phase::Halted(_) => true,
+            Phase::Released { activated, .. } => takes_any || !activated,
+            Phase::Incoming(copy) if copy.ready.is_some() => true,
+            _ => held.tenure.following.is_some(),
         };
-        held().rfind(has_stopped).filter(|_| !held().any(|held| held.tenure.governs()))
+        let rank = |held: &&Arc<Group>| (takes_any && !held.is_unfinished_copy(), held.id());
+        let best = held().filter(has_stopped).max_by_key(rank);
+        best.filter(|_| !held().any(|held| held.tenure.governs()))
     }
 
     /// The copy from which a loss after `chain` would go on.
@@ -155,6 +167,12 @@ impl View {
         self.erase(id, changes);
         self.succeed(group, id, key, changes);
         self.stop_following(id, changes);
+        if self.rules().has(Rule::AnyWholeCopy) {
+            let unfinished = self.held(id.group).filter(|it| it.is_unfinished_copy());
+            for id in Vec::from_iter(unfinished.map(|it| it.id())) {
+                self.erase(id, changes);
+            }
+        }
         let mut sequencer = self.sequencer(id, salt, changes)?;
         for (stream, loss) in slots {
             let format = sequencer.group.streams[&stream].state().settings.format;

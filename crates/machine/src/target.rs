@@ -46,9 +46,14 @@ enum Fault {
 impl View {
     /// Whether the tenure began here. Once it has been handed on and erased, only the chain shows it.
     pub fn has_activated(&self, id: TenureId) -> bool {
+        self.has_kept(id) || !self.groups.contains_key(&id) && self.check_undeleted(id).is_err()
+    }
+
+    /// Whether the tenure began here, and is still held or has a successor. One that the operator has
+    /// deleted may live on only in a former server's copy.
+    pub fn has_kept(&self, id: TenureId) -> bool {
         match self.groups.get(&id) {
             Some(held) => !held.tenure.is_copy(),
-            None if self.check_undeleted(id).is_err() => true,
             None => self.directory.get(&id.group).is_some_and(|known| known.tenure() > id),
         }
     }

@@ -68,8 +68,14 @@ pub enum Request {
     Vouch { servers: Vec<PublicKey>, root: Hash, tick: Option<Signed<Tick>> },
     /// To a witness, from a server that is about to go on from a copy: file this chain.
     Declare { group: GroupId, chain: ChainPart },
-    /// From the owner, to a server that holds a stopped copy: go on from it.
-    Reopen { chain: ChainPart, order: Signed<LossOrder>, cosignature: Option<crate::Cosignature> },
+    /// From the owner, to a server that holds a stopped copy: go on from it. A rescue takes no copy of
+    /// an earlier tenure.
+    Reopen {
+        chain: ChainPart,
+        order: Signed<LossOrder>,
+        cosignature: Option<crate::Cosignature>,
+        is_rescue: bool,
+    },
     /// From the owner, to the authority: any amendment that names no standby.
     Amend(Signed<crate::Amendment>),
     /// From anyone, to the authority: commit this certificate, if it is news.

@@ -133,7 +133,7 @@ pub enum ReplicaRequest {
     /// Keep this vouch. `No` says that the replica lacks its leaves.
     Vouch { vouch: (guildhall_protocol::Hint, Signed<Vouch>), leaves: Option<Vec<Hash>> },
     /// To the leader: an owner's order to declare a loss. It is answered as the owner would be.
-    Reopen(Box<(ChainPart, Signed<LossOrder>, Option<Cosignature>)>),
+    Reopen(Box<(ChainPart, Signed<LossOrder>, Option<Cosignature>, bool)>),
 }
 
 /// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.

@@ -97,8 +97,8 @@ impl ServesUsers for Server {
             Request::Declare { group, chain } => {
                 Box::pin(self.authority.declare(group, chain)).await?
             }
-            Request::Reopen { chain, order, cosignature } => {
-                Box::pin(self.authority.reopen(chain, order, cosignature)).await?
+            Request::Reopen { chain, order, cosignature, is_rescue } => {
+                Box::pin(self.authority.reopen(chain, order, cosignature, is_rescue)).await?
             }
             Request::Amend(signed) => Box::pin(self.authority.amend(signed)).await?,
             Request::Certify { group, tenure, user, certificate } => {

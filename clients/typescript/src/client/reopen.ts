@@ -24,7 +24,7 @@ import type { GroupParts } from "./session.js";
 import { soleCall } from "./sole-call.js";
 import { never } from "./timing.js";
 
-export async function reopen(parts: GroupParts, server?: Named): Promise<Tenure> {
+export async function reopen(parts: GroupParts, server?: Named, isRescue = false): Promise<Tenure> {
   if (server) parts.directory.expect(0, [server]);
   try {
     // If the source of a handoff still answers, its parcels lose nothing.
@@ -32,19 +32,28 @@ export async function reopen(parts: GroupParts, server?: Named): Promise<Tenure>
   } catch {
     const link = server ? linkTo(parts, server) : authorityOf(parts);
     // It may show that the user has become the owner.
-    return orderLoss(parts, link, await chainAt(parts, link).catch(() => knownChain(parts)));
+    return orderLoss(parts, link, await chainAt(parts, link).catch(() => knownChain(parts)), isRescue);
   }
 }
 
-/** Orders the server at `link` to go on from its copy, and gives its tenure once that serves. */
-export async function orderLoss(parts: GroupParts, link: Link, chain: Chain, copy = chain): Promise<Tenure> {
+/**
+ * Orders the server at `link` to go on from its copy, and gives its tenure once that serves.
+ * A rescue takes no copy of an earlier tenure.
+ */
+export async function orderLoss(
+  parts: GroupParts,
+  link: Link,
+  chain: Chain,
+  isRescue: boolean,
+  copy = chain,
+): Promise<Tenure> {
   const { user, directory } = parts;
   const order = ownerKey(user, chain).signed(hash.lossOrder, lossOrderFor(chain, link.server, copy));
   const [whole, cosignature] = [
     { skipped: 0, records: chain.records, card: null },
     cosign(user, hash.lossOrder(order.value)),
   ];
-  const request = { kind: "Reopen", chain: whole, order, cosignature } as const;
+  const request = { kind: "Reopen", chain: whole, order, cosignature, is_rescue: isRescue } as const;
   // The order goes to one replica alone, so this finds one that answers. A handoff's target may not know the chain.
   const ping = { kind: "Chain", group: chain.group, known: chain.records.length, last: null } as const;
   await soleCall(link, ping, "Chain", user.timeLimitMs).catch(() => {});
@@ -54,12 +63,13 @@ export async function orderLoss(parts: GroupParts, link: Link, chain: Chain, cop
   });
   // The server may hold a rival branch, or know of records that the order must come after.
   const rival = chain.rival(value)?.chain;
-  if (rival && chain.contest(rival) !== "Wins" && !order.value.overrules) return orderLoss(parts, link, chain, rival);
+  if (rival && chain.contest(rival) !== "Wins" && !order.value.overrules)
+    return orderLoss(parts, link, chain, isRescue, rival);
   const next = directory.learn(value, link.server);
   if (next.last === chain.last) throw new Declined({ kind: "NotAllowed" });
   return next.current.copied !== null && !chain.has(next.current.record)
     ? serving(parts)
-    : orderLoss(parts, link, next);
+    : orderLoss(parts, link, next, isRescue);
 }
 
 /** A `copy` with commits of a rival branch can only go on along that branch, so its order overrules `chain`. */

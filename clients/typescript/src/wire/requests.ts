@@ -1,6 +1,6 @@
 // The formats of what a client sends.
 
-import { choice, type Infer, list, option, string, struct, UNUSED, u32, u64, variants } from "./bcs.js";
+import { bool, choice, type Infer, list, option, string, struct, UNUSED, u32, u64, variants } from "./bcs.js";
 import { Addressed, Head } from "./entries.js";
 import { Attestation, Parcel, Statement } from "./frames.js";
 import { Certificate, Deposit, Recall, Unregistration } from "./keys.js";
@@ -114,7 +114,7 @@ export const Request = variants({
   Tell: UNUSED,
   Vouch: UNUSED,
   Declare: UNUSED,
-  Reopen: { chain: ChainPart, order: signed(LossOrder), cosignature: option(Cosignature) },
+  Reopen: { chain: ChainPart, order: signed(LossOrder), cosignature: option(Cosignature), is_rescue: bool },
   Amend: { value: signed(Amendment) },
   Certify: { group: Hash, tenure: u32, user: Key, certificate: Certificate },
   Deposit: { value: signed(Deposit) },

@@ -257,11 +257,11 @@ pub(super) fn gone(local: &LocalTenure) -> Answer<PeerFrame> {
     }
 }
 
-/// Whether the tenure has been activated on all three replicas.
+/// Whether the tenure has been activated on all three replicas, and not deleted.
 pub async fn settled(local: &LocalTenure) -> Answer<PeerFrame> {
     let (authority, request) = (&local.authority, ReplicaRequest::Holds { tenure: local.id });
     let _ticket = authority.replica.admission.admit(vec![Load::Errands])?;
-    let settled = local.shard().view().has_activated(local.id)
+    let settled = local.shard().view().has_kept(local.id)
         && all_replicas_say(&authority.replica.host, &authority.replica.config, &request).await;
     Ok(if settled { PeerFrame::Yes } else { PeerFrame::No })
 }

@@ -17,6 +17,15 @@ impl Group {
     /// [`Error::Stopped`] means that no witness has answered that server. It then keeps the order
     /// for its operator.
     pub async fn reopen(&self, server: Option<&Hint>) -> Result<Tenure, Error> {
+        self.order_loss_if_stopped(server, false).await
+    }
+
+    /// Returns the tenure that serves, or else [orders a loss](Self::order_loss).
+    pub(crate) async fn order_loss_if_stopped(
+        &self,
+        server: Option<&Hint>,
+        is_rescue: bool,
+    ) -> Result<Tenure, Error> {
         server.into_iter().for_each(|server| self.add_hint(server.clone()));
         let probed = match server {
             // If the source still answers, its parcels lose nothing.
@@ -32,14 +41,16 @@ impl Group {
         let link = server.map(|hint| self.client().link(hint));
         let link = link.or_else(|| Some(self.location()?.1));
         let (link, chain) = link.zip(self.chain()).ok_or(stopped)?;
-        self.order_loss(link, chain).await
+        self.order_loss(link, chain, is_rescue).await
     }
 
     /// Orders the server at `link` to go on from its copy, and returns its tenure once that serves.
+    /// A rescue takes no copy of an earlier tenure.
     pub(crate) async fn order_loss(
         &self,
         link: Arc<Link>,
         mut chain: Arc<Chain>,
+        is_rescue: bool,
     ) -> Result<Tenure, Error> {
         // The order goes to one replica alone, so this finds one that answers. The target of
         // a handoff may not know the chain.
@@ -54,7 +65,8 @@ impl Group {
             let due = chain.loss_order_for(link.server(), &copy);
             let order = self.client().owner_key(&chain)?.sign(due.clone());
             let cosignature = self.client().keyring().cosign(&due);
-            let request = Request::Reopen { chain: chain.part(0, None), order, cosignature };
+            let request =
+                Request::Reopen { chain: chain.part(0, None), order, cosignature, is_rescue };
             let part = self.chain_from(&link, &request).await?;
             let rival = chain.rival(&part).filter(|it| !chain.contest(it).is_better());
             if let Some(rival) = rival.filter(|_| due.overrules.is_none()) {

@@ -107,10 +107,10 @@ impl Group {
         }
         let chain = self.owned(self.known_chain().await?)?;
         if chain.provisions().standby == Some(hint.server) {
-            self.order_loss(link, chain).await
+            self.order_loss(link, chain, true).await
         } else if chain.current().server == hint.server {
             // It serves already, or an earlier rescue or a handoff has stopped halfway.
-            self.reopen(Some(&hint)).await
+            self.order_loss_if_stopped(Some(&hint), true).await
         } else {
             Err(Refusal::NoSuchTarget.into())
         }

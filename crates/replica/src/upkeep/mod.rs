@@ -105,7 +105,7 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
             return Ok(replica.memory.inherited_bytes().map_or(PeerFrame::No, PeerFrame::Memory));
         }
         ReplicaRequest::Holds { tenure } => {
-            let holds = replica.shard(tenure.group).view().has_activated(tenure);
+            let holds = replica.shard(tenure.group).view().has_kept(tenure);
             return Ok(if holds { PeerFrame::Yes } else { PeerFrame::No });
         }
         // The authority answers these.

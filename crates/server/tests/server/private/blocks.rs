@@ -145,21 +145,3 @@ fn a_full_server_still_deletes_the_group_that_has_filled_it() {
         crate::bounded::growth::other_group(&scene).await;
     });
 }
-
-#[test]
-fn a_former_server_erases_its_copy_of_a_group_that_was_deleted_as_it_arrived() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let target = scene.site("second").await;
-        scene.say("contraband").await;
-        target.crash(2);
-        scene.owner.hand_off(&target.hint()).await.unwrap();
-        let server = target.server(0);
-        let admin = server.admin().await.unwrap();
-        admin.block_group("Guild", Some(String::new())).await.unwrap();
-        admin.delete_group("Guild", false).await.unwrap();
-        target.start(2).await;
-        sleep(seconds(400)).await;
-        assert_eq!(scene.first.files_with(b"contraband"), []);
-    });
-}

@@ -133,7 +133,12 @@ fn only_the_owner_has_a_promised_copy_reopened() {
         let target = lose_source(&scene, "sending").await;
         let chain = scene.owner.chain().unwrap();
         let order = key_of("stranger").sign(chain.loss_order(target.key()));
-        let request = Request::Reopen { chain: chain.part(0, None), order, cosignature: None };
+        let request = Request::Reopen {
+            chain: chain.part(0, None),
+            order,
+            cosignature: None,
+            is_rescue: false,
+        };
         let answer = scene.wire(None).call((&target, 0), &request).await;
         assert_eq!(answer, Frame::Problem(Problem::NotAllowed));
         assert!(target.is_in_phase("promised"));

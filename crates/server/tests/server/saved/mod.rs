@@ -7,6 +7,7 @@ pub mod divergence;
 pub mod dormant_circles;
 pub mod full_disks;
 pub mod lagging_replicas;
+pub mod last_copies;
 pub mod losses;
 pub mod lost_foundings;
 pub mod lost_sources;

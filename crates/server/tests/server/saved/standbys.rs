@@ -443,7 +443,12 @@ fn it_signs_no_rescue_before_its_copy_is_whole_and_tells_only_the_owner_when_tha
         let order = stranger.sign(chain.loss_order(server));
         let requests = [
             Request::Lag { word: stranger.sign(word), cosignature: None },
-            Request::Reopen { chain: chain.part(0, None), order, cosignature: None },
+            Request::Reopen {
+                chain: chain.part(0, None),
+                order,
+                cosignature: None,
+                is_rescue: true,
+            },
         ];
         let probe = async || {
             for request in &requests {
@@ -492,7 +497,12 @@ fn a_former_owner_gets_no_rescue_and_a_new_one_finds_the_standby_by_herself() {
         scene.first.crash_all();
 
         let order = key_of("owner").sign(chain.loss_order(it.standby.key()));
-        let request = Request::Reopen { chain: chain.part(0, None), order, cosignature: None };
+        let request = Request::Reopen {
+            chain: chain.part(0, None),
+            order,
+            cosignature: None,
+            is_rescue: true,
+        };
         scene.wire(None).call((&it.standby, 0), &request).await;
         let refused = former.rescue(Some(&it.standby.hint())).await;
         assert_eq!((refused, it.standby.status(0).groups), (Err(Refusal::NotAllowed.into()), 0));
