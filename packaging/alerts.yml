@@ -60,6 +60,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: '{{ $labels.instance }} has damaged values that no other replica has mended.'
+      - alert: GuildhallDutyFailing
+        expr: guildhall_failing_duties > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: '{{ $labels.instance }} keeps failing to purge, erase, refill or feed a standby. `guildhall status` says why.'
       - alert: GuildhallTimeUnconfirmed
         expr: guildhall_time_unconfirmed == 1
         for: 5m

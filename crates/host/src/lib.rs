@@ -6,6 +6,7 @@
 
 mod aside;
 mod disk;
+mod duties;
 mod frames;
 mod locked;
 mod memory;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 
 pub use aside::{erase_set_aside, set_aside};
 pub use disk::{Disk, File, FileId, FileStat, FreeSpace, SystemDisk, is_device_error};
+pub use duties::{Duties, Duty, FailingDuty};
 pub use frames::Frames;
 pub use locked::LockedDisk;
 pub use memory::{MEMORY_BYTES_MIN, system_memory_bytes};

@@ -261,6 +261,11 @@ impl<M: Machine> Log<M> {
         status::status(&self.0.replica)
     }
 
+    /// The refill, if it keeps failing.
+    pub fn failing_duties(&self) -> Vec<guildhall_host::FailingDuty> {
+        self.0.replica.duties.failing()
+    }
+
     /// Answers a peer's request, given without its first byte.
     pub fn handle(&self, message: Bytes) -> Response {
         answers::respond(self.0.replica.clone(), message).flatten_stream().boxed()

@@ -23,10 +23,25 @@ pub async fn run(replica: Arc<Replica>) {
     let mut lacking = replica.lacking.subscribe();
     // The last round's manifest, while another round may follow.
     let mut earlier = None;
+    let duty = replica.duties.take_on(format!("refill log {}", replica.config.number));
+    // How many entries the last round was to bring, until they have come by any way.
+    let (mut applied, mut goal) = (replica.applied.subscribe(), None);
     loop {
-        let changed = match earlier {
-            Some(_) => timeout(CALL_LIMIT, lacking.changed()).await,
-            None => Ok(lacking.changed().await),
+        let changed = async {
+            match earlier {
+                Some(_) => timeout(CALL_LIMIT, lacking.changed()).await,
+                None => Ok(lacking.changed().await),
+            }
+        };
+        let changed = tokio::select! {
+            biased;
+            _ = applied.wait_for(|applied| Some(*applied) >= goal), if goal.is_some() => None,
+            changed = changed => Some(changed),
+        };
+        let Some(changed) = changed else {
+            duty.worked();
+            goal = None;
+            continue;
         };
         match changed {
             Ok(Ok(())) => {}
@@ -42,8 +57,10 @@ pub async fn run(replica: Arc<Replica>) {
         }
         tracing::info!(log = replica.config.number, source, "fetching a peer's state");
         replica.update(|state| state.refilling = true);
+        goal = Some(count);
         if let Err(error) = round(&replica, source, count, &mut earlier).await {
             tracing::warn!(log = replica.config.number, source, %error, "cannot fetch the state");
+            duty.failed(error);
             sleep(RETRY_MAX).await;
         }
         // Notices of trimmed entries from during the round are stale. The leader repeats one that holds.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use guildhall_flow::TIMEOUT_MIN;
+use guildhall_host::FailingDuty;
 use guildhall_log::{Log, Phase, Status, Unavailable};
 use guildhall_machine::{Command, Misdated, Outcome, View};
 use tokio::time::sleep;
@@ -45,6 +46,10 @@ impl Shard {
             }
         }
         status
+    }
+
+    pub fn failing_duties(&self) -> Vec<FailingDuty> {
+        [self.log.failing_duties(), self.state.duties.failing()].concat()
     }
 
     /// The log's times that may be younger than they seem, up to the last look at its time.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use guildhall_host::Host;
+use guildhall_host::{Duties, Host};
 use guildhall_machine::footprint::Footprint;
 use guildhall_machine::history::{Archive, Reach, ReadError};
 use guildhall_machine::{Changes, Folded, Manifest, Process, TenureId, View, process_of};
@@ -62,6 +62,8 @@ pub struct ShardState {
     pub authors: crate::quotas::Authors,
     pub disk_calls: Arc<Calls>,
     pub chores: Chores,
+    /// `status` fails while any keeps failing.
+    pub duties: Duties,
     /// The last repair of a damaged value failed.
     pub is_unmended: AtomicBool,
     /// Damaged values of which no fellow gave a copy when they were last asked.
@@ -79,6 +81,7 @@ impl ShardState {
         archive: Archive,
         view: View,
     ) -> Self {
+        let duties = Duties::default();
         Self {
             host,
             config,
@@ -98,7 +101,8 @@ impl ShardState {
             usage: Usage::default(),
             authors: Default::default(),
             disk_calls: Arc::default(),
-            chores: Chores::default(),
+            chores: Chores::new(duties.clone()),
+            duties,
             is_unmended: AtomicBool::new(false),
             uncopied_values: AtomicUsize::new(0),
             are_reads_given_up: watch::Sender::new(false),

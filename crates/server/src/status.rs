@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use guildhall_host::FailedCall;
+use guildhall_host::{FailedCall, FailingDuty};
 use guildhall_machine::{Group, Halt, Phase};
 use guildhall_protocol::{GroupId, Hint, PublicKey, Time};
 use serde::{Deserialize, Serialize};
@@ -61,6 +61,9 @@ pub struct Status {
     pub unreadable_values: usize,
     /// Logs that are stopped here because their state differs from both other replicas'.
     pub diverged_logs: Vec<u8>,
+    /// Work of its own that keeps failing, such as retention, erasure, a refill or a standby's feed.
+    #[serde(default)]
+    pub failing_duties: Vec<FailingDuty>,
     /// How often each limit has refused a request since the start.
     pub limits_fired: BTreeMap<String, u64>,
     /// Calls that failed because the other side speaks another wire version, by kind of peer.
@@ -251,6 +254,7 @@ impl Server {
                 .filter(|(_, shard)| shard.state.comparison.has_diverged.load(Ordering::Relaxed))
                 .map(|(log, _)| log)
                 .collect(),
+            failing_duties: self.replica.shards.iter().flat_map(|it| it.failing_duties()).collect(),
             limits_fired: self.replica.admission.fired(),
             version_mismatches: self.replica.versions.mismatches(),
             unreached,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use guildhall_flow::{CALL_LIMIT, WAIT_LIMIT, backoff};
-use guildhall_host::Lane;
+use guildhall_host::{Duty, Lane};
 use guildhall_machine::{Command, Group, NextStep};
 use guildhall_protocol::{Chain, Hint, StreamId, Time};
 use guildhall_replica::peer::{PeerFrame, PeerRequest};
@@ -30,11 +30,14 @@ struct Feed {
     failures: u32,
     /// Halved whenever it says that it is busy.
     requests_max: usize,
+    duty: Duty,
 }
 
 /// Runs on the leader, until it is dropped.
 pub async fn feed(local: LocalTenure, chain: Arc<Chain>, standby: Hint) {
-    let mut feed = Feed { local, chain, standby, failures: 0, requests_max: REQUESTS_MAX };
+    let name = format!("feed the standby {:.12} of group {}", standby.server, chain.group());
+    let duty = local.shard().state.duties.take_on(name);
+    let mut feed = Feed { local, chain, standby, failures: 0, requests_max: REQUESTS_MAX, duty };
     loop {
         let Err(failure) = feed.run().await;
         let cause = match failure {
@@ -46,6 +49,7 @@ pub async fn feed(local: LocalTenure, chain: Arc<Chain>, standby: Hint) {
             }
         };
         feed.failures += 1;
+        feed.duty.failed(&cause);
         if feed.failures > 1 && feed.failures.is_power_of_two() {
             tracing::warn!(group = %feed.chain.group(), cause, "the standby is falling behind");
         }
@@ -153,6 +157,7 @@ impl Feed {
                 sender.pass(group, then, true).await?;
                 sender.finish().await?;
                 (self.failures, sender.is_kept_whole) = (0, true);
+                self.duty.worked();
                 if let Some(circles) = spent {
                     self.sweep(courier, attempt, circles).await?;
                 }

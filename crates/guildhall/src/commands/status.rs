@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use guildhall_host::FailedCall;
+use guildhall_host::{FailedCall, FailingDuty};
 use guildhall_log::{Difference, Doubt, Phase};
 use guildhall_server::{DiskStatus, FullGroup, GroupStatus, Mismatches, Status, Unfit, Unreached};
 use serde_json::json;
@@ -185,6 +185,9 @@ fn describe(status: &Status) -> Vec<String> {
     lines.extend((status.unreadable_values > 0).then(|| {
         let count = status.unreadable_values;
         format!("  HISTORY CANNOT BE READ: no other replica gives a copy of {count} of them")
+    }));
+    lines.extend(status.failing_duties.iter().map(|FailingDuty { duty, cause, age_s }| {
+        format!("  KEEPS FAILING, for {}: cannot {duty}: {cause}", span(*age_s as u32))
     }));
     lines.extend(status.diverged_logs.iter().map(|log| {
         format!(

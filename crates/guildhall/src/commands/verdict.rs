@@ -7,6 +7,7 @@ use crate::failure::{Failure, Kind, Outcome};
 
 const CHECK_DISKS: &str =
     "check the disks under the data and sealed directories, and their free space";
+const MEND_DUTY: &str = "mend the cause of what keeps failing, which is named above";
 
 /// Fails with the first fault that is there. Each is its cause and its step.
 fn first<const N: usize>(faults: [(bool, &str, &str); N]) -> Outcome {
@@ -35,6 +36,8 @@ pub fn of_replicas<E>(answers: &[Result<Status, E>]) -> Outcome {
         "start or replace a missing one; one on another host is asked there, with --replica N"
     } else if any(|it| !it.serving && !it.failed_calls.is_empty()) {
         "if it could not call a replica, mend the cause that is named above; then give it time with --wait 5m"
+    } else if any(|it| !it.serving && !it.failing_duties.is_empty()) {
+        MEND_DUTY
     } else {
         "each that was asked is running: check that the others are, and can be reached, and give it time with --wait 5m"
     };
@@ -79,5 +82,6 @@ pub fn of_server<E>(answers: &[Result<Status, E>]) -> Outcome {
             "the server's memory is full",
             "give each replica more memory, and restart it",
         ),
+        (any(|it| !it.failing_duties.is_empty()), "the server's own work keeps failing", MEND_DUTY),
     ])
 }

@@ -53,6 +53,7 @@ const GAUGES: &[(&str, &str)] = &[
     ("disk_full", "1 while the server refuses all that only adds."),
     ("disk_room_bytes", "What this replica's disk can take before its reserve."),
     ("diverged_logs", "Logs that have stopped here because they differ from both other replicas'."),
+    ("failing_duties", "Work that keeps failing: retention, erasure, refills and standbys' feeds."),
     ("full_groups", "Groups that have used their share of the memory or the disk."),
     ("group_memory_bytes", "What all groups count for in memory."),
     ("group_memory_limit_bytes", "What all groups may count for in memory."),
@@ -134,6 +135,7 @@ pub fn publish(status: &Status) {
     gauge!("guildhall_serving").set(u8::from(status.serving));
     gauge!("guildhall_groups").set(status.groups as f64);
     gauge!("guildhall_held_groups").set(status.held_groups as f64);
+    gauge!("guildhall_failing_duties").set(status.failing_duties.len() as f64);
     gauge!("guildhall_memory_full").set(u8::from(!status.lacks_room_for.is_empty()));
     gauge!("guildhall_group_memory_bytes").set(status.group_memory_bytes as f64);
     gauge!("guildhall_group_memory_limit_bytes").set(status.group_memory_limit_bytes as f64);

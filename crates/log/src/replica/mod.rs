@@ -59,6 +59,7 @@ pub struct Replica {
     pub applied: watch::Sender<u64>,
     /// A leader that has trimmed this many entries, not all of which are here.
     pub lacking: watch::Sender<Option<(usize, u64)>>,
+    pub duties: guildhall_host::Duties,
     /// Held while Raft installs a peer's state, which a restart of Raft must not interrupt.
     pub installing: tokio::sync::Mutex<()>,
     /// Held while a peer is asked for a trial vote.
@@ -154,6 +155,7 @@ impl Replica {
             committed: watch::Sender::new(count_through(mark.position)),
             applied: watch::Sender::new(count_through(mark.position)),
             lacking: watch::Sender::new(None),
+            duties: <_>::default(),
             installing: tokio::sync::Mutex::new(()),
             trials: Default::default(),
             peer_started: Default::default(),

@@ -196,6 +196,7 @@ impl guildhall_log::Machine for Machine {
         let save = move || {
             let saved = state.checkpoints.save(&state.archive, &view, &last, mark);
             state.usage.note_checkpoint(applied_bytes, saved.is_ok());
+            state.duties.note("save a checkpoint, which erasure waits for", saved.as_ref().err());
             let saved = saved.map_err(io::Error::other)?;
             // The next checkpoint is compared with this view, which must not keep its blocks alive.
             view.forget(&saved.streams);

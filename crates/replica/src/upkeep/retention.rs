@@ -27,7 +27,11 @@ pub async fn enforce(shard: Shard) {
                 let commands;
                 (schedule, commands) = host.threads.bulk(round).await;
                 // A stream whose command fails is due again in a second.
-                join_all(commands.iter().map(|command| shard.propose(command))).await;
+                let outcomes = join_all(commands.iter().map(|it| shard.propose(it))).await;
+                for (command, outcome) in commands.iter().zip(outcomes) {
+                    // A log that is unavailable says so itself.
+                    outcome.iter().for_each(|it| schedule.note(&shard.state.duties, command, it));
+                }
             }
             if !schedule.has_backlog() {
                 tokio::time::sleep(UPKEEP_PERIOD).await;

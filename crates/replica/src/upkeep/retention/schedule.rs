@@ -2,10 +2,12 @@
 //! views, so a stream that is neither written nor due costs nothing.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fmt::Display;
 use std::sync::Arc;
 
+use guildhall_host::{Duties, Duty};
 use guildhall_machine::history::{Reach, ReadError, Reader, Stream};
-use guildhall_machine::{Command, Group, Misdated, TenureId, View, diff};
+use guildhall_machine::{Command, Group, Misdated, Outcome, TenureId, View, diff};
 use guildhall_protocol::{StreamId, Time};
 use imbl::OrdMap;
 
@@ -36,6 +38,15 @@ struct Watch {
     /// Its entry in `timers`.
     timer: Option<Time>,
     is_due: bool,
+    /// From a search or a purge that failed, until nothing is due or a purge works.
+    failing: Option<Duty>,
+}
+
+impl Watch {
+    fn fail(&mut self, duties: &Duties, (tenure, stream): Id, cause: impl Display) {
+        let name = format!("purge expired messages of group {}, stream {stream:.12}", tenure.group);
+        self.failing.get_or_insert_with(|| duties.take_on(name)).failed(cause);
+    }
 }
 
 fn grace_s(retention_s: u32) -> u32 {
@@ -129,11 +140,26 @@ impl Schedule {
                 (&group.streams[&id.1], |age_s| group.tenure.dating.cutoff(now, leaps, age_s));
             let looked = look(state, id, stream, &mut watch.oldest, cutoff);
             let goes_on = looked.is_ok() && watch.oldest.time.is_none();
-            commands.extend(looked.ok().flatten());
+            match looked {
+                Ok(Some(command)) => commands.push(command),
+                Ok(None) => watch.failing = None,
+                Err(error) => watch.fail(&state.duties, id, error),
+            }
             self.plan(id, Some(stream), now.saturating_add((!goes_on).into()));
         }
         self.follow(view, now);
         commands
+    }
+
+    /// Takes the log's answer to one of a round's commands.
+    pub fn note(&mut self, duties: &Duties, command: &Command, outcome: &Outcome) {
+        let &Command::Expire { tenure, stream, .. } = command else { return };
+        let Some(watch) = self.watches.get_mut(&(tenure, stream)) else { return };
+        match outcome {
+            Outcome::Done => watch.failing = None,
+            Outcome::Refused(refusal) => watch.fail(duties, (tenure, stream), refusal),
+            _ => watch.fail(duties, (tenure, stream), "the log does not take the purge"),
+        }
     }
 }
 
