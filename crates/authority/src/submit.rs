@@ -3,8 +3,8 @@
 use guildhall_machine::history::{ReadError, Reader};
 use guildhall_machine::{Finality, Sender, Write, Written};
 use guildhall_protocol::{
-    Addressed, Claim, Content, Entry, Frame, PublicKey, Refusal, Role, StreamId, Submit, Tagged,
-    Verdict,
+    Addressed, Claim, Class, Content, Entry, Facts, Frame, Hash, PublicKey, Refusal, Role,
+    StreamId, Submit, Tagged, Verdict,
 };
 use guildhall_replica::{Answer, Load, Retraction, one, parts_of_text};
 
@@ -184,16 +184,24 @@ impl LocalTenure {
             };
             if cut.grant(entry.author, *stream).is_some() {
                 let stream = cut.group.streams[stream].clone();
-                // An owner's purge is judged without the slot, so it also works where that is damaged.
                 let role = stream.state().roster.get(&entry.author).map(|member| member.role);
-                if matches!(entry.content, Content::Purge { .. }) && role == Some(Role::Owner) {
+                let is_purge = matches!(entry.content, Content::Purge { .. });
+                if is_purge && index >= stream.size() {
+                    // A purge goes only by the slot's age, and whatever comes there meanwhile is new.
+                    write.cited =
+                        Some(Facts { class: Class::Message, time: cut.time, author: Hash::ZERO });
                     continue;
                 }
                 let read = move |archive: &_, reach| {
                     let slot = || Reader::new(&stream, archive, reach).slot(index);
                     (index < stream.size()).then(slot).transpose()
                 };
-                let Some(slot) = self.shard().state.read(read).await? else { continue };
+                let slot = match self.shard().state.read(read).await {
+                    // An owner's purge needs no slot while they stay the owner, so it also mends damage.
+                    Err(_) if is_purge && role == Some(Role::Owner) => None,
+                    slot => slot?,
+                };
+                let Some(slot) = slot else { continue };
                 let facts = *write.cited.insert(slot.facts());
                 if let Content::Retract { salt_hash, .. } = entry.content
                     && facts.author == Entry::author_hash(entry.author, salt_hash)

@@ -45,6 +45,10 @@ pub(crate) enum Rule {
     Ancestry,
     /// A promised copy folds only whole cuts.
     WholeCuts,
+    /// A copy refuses no commit by a rate.
+    CopiesHaveNoRates,
+    /// No purge is counted without its slot, or takes the name that a group was founded with.
+    PurgesAreChecked,
     /// A reopening takes any released copy, and passes over an unfinished one, which it erases.
     AnyWholeCopy,
 }
@@ -57,6 +61,7 @@ impl Rule {
             CountedRefusals | Limits | StrictImports => 2,
             Heirs | OffersEndWithStays | LinksSpentTogether | HomesAreTold | HaltsEnd | Dating => 3,
             Ancestry | EarlySeals | HomesInStream | Turns | WholeCuts => 4,
+            CopiesHaveNoRates | PurgesAreChecked => 5,
             AnyWholeCopy => 5,
         }
     }

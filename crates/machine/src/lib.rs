@@ -45,6 +45,7 @@ mod offers;
 mod parallel;
 #[cfg(feature = "planted")]
 pub mod planted;
+mod purge_checks;
 mod refusals;
 mod reopen;
 mod restore;

@@ -420,6 +420,9 @@ impl Sequencer<'_> {
         {
             return Err(Refusal::InviteInvalid);
         }
+        if self.rules.has(Rule::PurgesAreChecked) {
+            self.group.check_purge(&write)?;
+        }
         let Write { addressed: Addressed { stream: id, entry }, hashes, cited } = write;
         let (tenure, change) = (&self.group.tenure, RosterChange::of(&entry));
         // Also one who enters the group may have a tail here, opened through a replica that is ahead.

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Authorship, Class, Content, Entry, Hash, Invite, NewOwner, Numbering, Positions, Profile,
-    PublicKey, Refusal, Role, Rule, Setting, Settings, State, Tenure, Time, Tip,
+    Authorship, Class, Content, Counter, Entry, Hash, Invite, NewOwner, Numbering, Positions,
+    Profile, PublicKey, Refusal, Role, Rule, Setting, Settings, State, Tenure, Time, Tip,
 };
 
 /// What stays known of a slot after a purge. See [`Content::cites`].
@@ -26,6 +26,7 @@ pub(crate) struct Place<'a> {
     pub time: Time,
     pub tenure: &'a Tenure,
     pub cited: Option<Facts>,
+    pub counter: Counter,
 }
 
 impl Place<'_> {
@@ -97,7 +98,8 @@ impl State {
         }
         let settings = self.settings_after(entry, place.position);
         require(settings.as_ref().is_none_or(Settings::within_limits), Refusal::TooLarge)?;
-        self.meter(entry, place.time, place.cited).map_err(|it| place.told(entry, it))?;
+        self.meter(entry, place.time, place.cited, place.counter)
+            .map_err(|it| place.told(entry, it))?;
         if let Some(settings) = settings {
             self.set_settings(settings);
         }
@@ -117,7 +119,7 @@ impl State {
     ) {
         let mut admitted = Vec::new();
         for (position, time, entry, cited) in entries {
-            let _ = self.meter(entry, time, cited);
+            let _ = self.meter(entry, time, cited, Counter::Auditor);
             if entry.content.class() == Class::Message {
                 continue;
             }

@@ -8,8 +8,8 @@ pub use self::unsettled::Move;
 use self::unsettled::Unsettled;
 use crate::fold::Place;
 use crate::{
-    Authorship, Chain, Class, Content, Entry, EntryHashes, Facts, GroupId, Header, LinkFault,
-    Makers, Refusal, Roots, Slot, Slots, State, StreamId, Tagged, Time, Tip,
+    Authorship, Chain, Class, Content, Counter, Entry, EntryHashes, Facts, GroupId, Header,
+    LinkFault, Makers, Refusal, Roots, Slot, Slots, State, StreamId, Tagged, Time, Tip,
 };
 
 /// A recorded slot is not what the fold makes of its entry.
@@ -48,7 +48,7 @@ impl Refold<'_> {
         self.ledger.state.settings.rules.let_all_post()
     }
 
-    /// Takes such a message, which need not be decoded. See [`Slot::message_author`].
+    /// Takes such a message, which need not be decoded. See [`Slot::bare_message_author`].
     pub fn message(&mut self, author: Authorship) -> Result<(), ReplayError> {
         self.chain.tenure(self.ledger.tip.tenure()).ok_or(Refusal::StaleChain)?;
         self.end.0 += 1;
@@ -114,7 +114,9 @@ impl Ledger {
     }
 
     /// Pairs a stored tip with a stored state, if they belong together.
-    pub fn restore(tip: Tip, state: State) -> Result<Self, LinkFault> {
+    pub fn restore(tip: Tip, mut state: State) -> Result<Self, LinkFault> {
+        // Format 4 kept these.
+        state.names.forget_awaited_before(tip.size());
         (*tip.roots() == state.roots())
             .then_some(Self { tip, state, unsettled: None })
             .ok_or(LinkFault::Roots)
@@ -157,10 +159,11 @@ impl Ledger {
     ) -> Result<(Slot, Header), Refusal> {
         crate::fold::require(!entry.is_stripped(), Refusal::Misplaced)?;
         let time = time.max(self.tip.time());
-        let changes =
-            self.fold(chain, self.end(), &entry, time, cited)?.changes_from(self.tip.roots());
+        let roots = self.fold(chain, self.end(), &entry, time, cited, Counter::Authority)?;
+        let changes = roots.changes_from(self.tip.roots());
         let facts = Facts { class: entry.content.class(), time, author: hashes.author };
         let header = self.tip.push(facts, (Some(&entry), hashes.entry), &changes);
+        self.state.names.forget_awaited_before(self.tip.size());
         Ok((Slot::Full { time, entry, changes }, header))
     }
 
@@ -188,7 +191,8 @@ impl Ledger {
             self.settle_so_far()?;
         }
         let roster = end.1.with(slot.changes()).roster;
-        let roots = Roots { roster, ..self.fold(chain, end, entry, slot.time(), cited)? };
+        let counter = self.unsettled.as_ref().map_or(Counter::Auditor, |it| it.counter);
+        let roots = Roots { roster, ..self.fold(chain, end, entry, slot.time(), cited, counter)? };
         if roots.changes_from(&end.1) != slot.changes() || !self.claim_roster(roster) {
             return Err(LinkFault::Roots.into());
         }
@@ -217,11 +221,13 @@ impl Ledger {
         entry: &Entry,
         time: Time,
         cited: Option<Facts>,
+        counter: Counter,
     ) -> Result<Roots, Refusal> {
         let tenure = chain.tenure_of(&entry.content, self.tip.tenure(), position);
         let tenure = tenure.ok_or(Refusal::StaleChain)?;
         let settings = Arc::as_ptr(&self.state.settings);
-        self.state.fold(entry, &Place { tip: &self.tip, position, time, tenure, cited })?;
+        self.state
+            .fold(entry, &Place { tip: &self.tip, position, time, tenure, cited, counter })?;
         // The fold makes the new settings before it drops the old, so the addresses differ.
         let unchanged = settings == Arc::as_ptr(&self.state.settings);
         let settings = if unchanged { old.settings } else { self.state.settings.digest() };

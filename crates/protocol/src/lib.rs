@@ -106,7 +106,7 @@ pub use message::{
     Additions, Mismatch, WIRE_VERSION, decode_message, decode_versioned, decode_weighed,
     decode_with_additions, encode_versioned,
 };
-pub use meters::{Meter, MeterRows, Meters};
+pub use meters::{Counter, Meter, MeterRows, Meters};
 pub use names::Names;
 pub use ordered::SealedSignatures;
 pub use overruling::Overruling;

@@ -1,13 +1,24 @@
 //! Counts what has a rate: posts in slow mode, joins by an invite, and moderators' purges of old history.
 //!
 //! No root covers the counts, and nobody can list them. A withheld slot does not show its author, so
-//! a replay can count fewer posts than the authority did, but never more: it takes all that the
-//! authority took. Replicas must decide alike, so one that is refilled is given its fellows' counts.
+//! two servers that copied one history at different times may count differently: see [`Counter`].
+//! Replicas must decide alike, so one that is refilled is given its fellows' counts.
 
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{PublicKey, Time};
+
+/// Who counts, which decides what becomes of a commit that is over its rate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Counter {
+    /// Refuses it.
+    Authority,
+    /// Refuses it, unless an honest authority can have counted otherwise.
+    Auditor,
+    /// Takes it as the start of a period. To refuse it would leave the group with no copy, for good.
+    Copy,
+}
 
 /// What is counted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -20,6 +31,8 @@ pub enum Meter {
     OldPurges(PublicKey),
     /// As [`Self::Posts`], for their changes of name or application keys.
     Changes(PublicKey, u32),
+    /// Runs while an auditor cannot tell when the period of a moderator's [`Self::OldPurges`] began.
+    UnknownDay(PublicKey),
 }
 
 impl Meter {
@@ -27,7 +40,7 @@ impl Meter {
         match self {
             Self::Posts(_, slow_s) | Self::Changes(_, slow_s) => slow_s,
             Self::Joins(_) => 60,
-            Self::OldPurges(_) => 24 * 3600,
+            Self::OldPurges(_) | Self::UnknownDay(_) => 24 * 3600,
         }
     }
 }
@@ -76,6 +89,19 @@ impl Meters {
         self.rows.insert(meter, (end, used));
         self.ends.insert((end, meter));
         Ok(())
+    }
+
+    pub(crate) fn is_running(&self, meter: Meter, now: Time) -> bool {
+        self.rows.get(&meter).is_some_and(|(end, _)| now < *end)
+    }
+
+    /// Begins a period with `count`, in place of any that is running.
+    pub(crate) fn restart(&mut self, meter: Meter, count: u32, now: Time) {
+        let end = now.saturating_add(meter.period_s());
+        if let Some((old, _)) = self.rows.insert(meter, (end, count)) {
+            self.ends.remove(&(old, meter));
+        }
+        self.ends.insert((end, meter));
     }
 
     /// Drops the periods that have ended. No outcome depends on when that is done.

@@ -34,6 +34,14 @@ impl Names {
         self.users = named.into_iter().collect();
     }
 
+    /// Drops what was awaited before `position`. A refill may be sent a slot whose purge then comes
+    /// by the log. That a replayed purge comes where it was said to is [`crate::Owed`]'s to check.
+    pub(crate) fn forget_awaited_before(&mut self, position: u64) {
+        while let Some(&(row, ())) = self.awaited.get_min().filter(|it| it.0.0 < position) {
+            self.awaited.remove(&row);
+        }
+    }
+
     /// How many positions it holds.
     pub fn rows(&self) -> usize {
         self.users.len() + self.former.len() + self.awaited.len()

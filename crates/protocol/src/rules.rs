@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::fold::require;
 use crate::limits::{PURGE_POSITIONS_MAX, RECENT_S};
-use crate::meters::Meter;
+use crate::meters::{Counter, Meter};
 use crate::{Content, Entry, Facts, PublicKey, Refusal, Role, Setting, State, Time};
 
 /// Part of a stream's [settings](crate::Settings), from format 3 on.
@@ -135,30 +135,51 @@ impl State {
         entry: &Entry,
         time: Time,
         cited: Option<Facts>,
+        counter: Counter,
     ) -> Result<(), Refusal> {
-        let (Rules { slow_s, guarded, .. }, author) = (self.settings.rules, entry.author);
+        let (slow_s, author) = (self.settings.rules.slow_s, entry.author);
+        let spend = |state: &mut Self, meter, count, most| {
+            match state.meters.spend(meter, count, most, time) {
+                Err(_) if counter == Counter::Copy => state.meters.restart(meter, count, time),
+                spent => spent?,
+            }
+            Ok(())
+        };
         if slow_s > 0
             && let Some(meter) = slowed(&entry.content)
             && self.role(&author) == Some(Role::Member)
         {
-            return self.meters.spend(meter(author, slow_s), 1, 1, time).map_err(Refusal::SlowMode);
+            return spend(self, meter(author, slow_s), 1, 1).map_err(Refusal::SlowMode);
         }
-        match entry.content {
-            Content::Join { invite, .. } => {
-                let Some(most) = self.invites.get(&invite).and_then(|it| it.gate.per_minute) else {
-                    return Ok(());
-                };
-                self.meters.spend(Meter::Joins(invite), 1, most, time).map_err(Refusal::InviteBusy)
-            }
-            Content::Purge { .. } if guarded && self.role(&author) == Some(Role::Moderator) => {
-                // Nothing is cited for one who was still the owner when their purge arrived.
-                if cited.is_some_and(|first| time < first.time.saturating_add(RECENT_S)) {
-                    return Ok(());
-                }
-                let (meter, count) = (Meter::OldPurges(author), entry.content.purged_count());
-                self.meters.spend(meter, count, PURGE_POSITIONS_MAX, time).or(Err(Refusal::Guarded))
-            }
-            _ => Ok(()),
+        if let Content::Join { invite, .. } = entry.content
+            && let Some(most) = self.invites.get(&invite).and_then(|it| it.gate.per_minute)
+        {
+            return spend(self, Meter::Joins(invite), 1, most).map_err(Refusal::InviteBusy);
         }
+        if !self.judges_by_age(entry) {
+            return Ok(());
+        }
+        let is_recent = cited.is_some_and(|first| time < first.time.saturating_add(RECENT_S));
+        // Release 0.5.0 took a recent purge for old if it had not read the slot, and began a day with
+        // it. Until the moderator rests for a day, one of the auditor's may then span two of those.
+        let may_begin = is_recent && !self.meters.is_running(Meter::OldPurges(author), time);
+        let is_unknown = counter == Counter::Auditor
+            && (may_begin || self.meters.is_running(Meter::UnknownDay(author), time));
+        if is_unknown {
+            self.meters.restart(Meter::UnknownDay(author), 0, time);
+        }
+        if is_recent {
+            return Ok(());
+        }
+        let most = if is_unknown { 2 * PURGE_POSITIONS_MAX } else { PURGE_POSITIONS_MAX };
+        let count = entry.content.purged_count();
+        spend(self, Meter::OldPurges(author), count, most).map_err(|_: u32| Refusal::Guarded)
+    }
+
+    /// Whether `entry` is a purge that counts if the slot that it [cites](Content::cites) is old.
+    pub fn judges_by_age(&self, entry: &Entry) -> bool {
+        matches!(entry.content, Content::Purge { .. })
+            && self.settings.rules.guarded
+            && self.role(&entry.author) == Some(Role::Moderator)
     }
 }

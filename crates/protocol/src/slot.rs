@@ -151,9 +151,10 @@ impl Slot {
         Some((time_of(encoded)?, rest.get(64..)?))
     }
 
-    /// The author of a well-formed encoded slot, if it holds a message under their first key.
+    /// The author of a well-formed encoded slot, if it holds a message with an empty annex. One from
+    /// an outbox, or under a later key, has more.
     #[inline]
-    pub fn message_author(encoded: &[u8]) -> Option<Authorship> {
+    pub fn bare_message_author(encoded: &[u8]) -> Option<Authorship> {
         let author =
             encoded.get(AUTHOR_OFFSET..)?.first_chunk().filter(|_| holds(encoded, MESSAGE));
         let (author, content) = (PublicKey(*author?), &encoded[CONTENT_OFFSET + 1..]);

@@ -113,6 +113,13 @@ impl Entry {
         }
     }
 
+    /// Whether it holds text that no purge takes: an application key, or a name or a topic from
+    /// before format 3.
+    pub fn has_lasting_text(&self) -> bool {
+        matches!(self.content, Content::Set(Setting::Key { .. }))
+            || self.version < FORMAT_3 && texts!(&self.content).any(|text| !text.is_empty())
+    }
+
     /// Whether its names or its topic have been taken out.
     pub fn is_stripped(&self) -> bool {
         self.annex.covers.iter().flatten().any(|cover| cover.is_stripped())

@@ -84,6 +84,7 @@ export class PastSettings {
     const isFull = new Trace(start?.isFull, "Membership");
     let root = start?.root;
     for (const commit of page) {
+      if (commit.isAmongSkippedSettings) continue;
       const [content, set] = [commit.entry?.content, policySet(commit)];
       if (content?.kind === "Create") for (const trace of [retentionS, isFull]) trace.set(undefined);
       isFull.claim(wasFull(root, set));

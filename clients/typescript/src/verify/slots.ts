@@ -32,6 +32,8 @@ export type Linked = {
   readonly isSkippable: boolean;
   /** For a purge, that means that it has taken a name. */
   readonly changesRoster: boolean;
+  /** It is a purge that its page has skipped, together with changes of the settings around it. */
+  readonly isAmongSkippedSettings?: true;
 } & ({ readonly entry: Entry; readonly purge: bigint | null } | { readonly entry: null; readonly purge: bigint });
 
 /**
@@ -185,7 +187,11 @@ export class Linker {
     for (const purge of purges) if (purge.settingsRoot === head.roots.settings) checkExpiry(purge, settings);
     const [first, last] = [page.span.opening.position, commits.at(-1)?.index ?? 0n];
     const isWithin = ({ index }: Linked) => first <= index && index < last;
-    const byIndex = new Map([...purges.filter(isWithin), ...commits].map((commit) => [commit.index, commit]));
+    const skipped = purges.filter(isWithin).map((purge): Linked => {
+      const before = commits[commits.findIndex(({ index }) => index >= purge.index) - 1];
+      return before && before.settingsRoot !== purge.settingsRoot ? { ...purge, isAmongSkippedSettings: true } : purge;
+    });
+    const byIndex = new Map([...skipped, ...commits].map((commit) => [commit.index, commit]));
     commits.splice(0, commits.length, ...[...byIndex.values()].sort((a, b) => Number(a.index - b.index)));
     return purges.filter((purge) => !isWithin(purge));
   }

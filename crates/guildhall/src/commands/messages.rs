@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io::Read;
 
 use guildhall_client::Error;
-use guildhall_protocol::limits::{MESSAGE_BYTES_MAX, PURGE_RANGES_MAX};
+use guildhall_protocol::limits::MESSAGE_BYTES_MAX;
 use guildhall_protocol::{Positions, Refusal, Role};
 use serde_json::json;
 
@@ -82,22 +82,7 @@ impl MessageCommand {
                 return purge_authors(account, &place, &author, since).await;
             }
             Self::Purge { place, positions, .. } => {
-                let visit = account.visit(&place).await?;
-                let (ranges, head) = (disjoint(positions), visit.state().readable().end - 1);
-                // The last first, so that a position past the head is refused before anything is done.
-                for (done, ranges) in ranges.rchunks(PURGE_RANGES_MAX).enumerate() {
-                    let receipt = match visit.group.purge(visit.stream, ranges.to_vec()).await {
-                        Err(error @ Error::PastHead { .. }) => {
-                            return Err(
-                                Failure::from(error).next(format!("name positions up to {head}"))
-                            );
-                        }
-                        Err(error) if done > 0 => return Err(Failure::from(error).after_change()),
-                        purged => purged?,
-                    };
-                    saved(account.output, "Purged", receipt);
-                }
-                return Ok(());
+                return super::purge::positions(account, &place, positions).await;
             }
         };
         saved(account.output, done, receipt);
@@ -145,24 +130,4 @@ fn body(words: &[String]) -> Outcome<Vec<u8>> {
         _ => Err(Failure::usage(format_args!("a message has at most {MESSAGE_BYTES_MAX} bytes"))
             .next("split it, or send a link")),
     }
-}
-
-/// The same positions as the ascending, disjoint ranges that the fold asks for.
-fn disjoint(mut ranges: Vec<Positions>) -> Vec<Positions> {
-    ranges.sort_by_key(|range| range.start);
-    ranges.dedup_by(|later, kept| {
-        // A position by itself also takes a name that is in use, so it joins no neighbour.
-        let has_single = [&*later, kept].iter().any(|it| it.end - it.start == 1);
-        let touches = later.start < kept.end || later.start == kept.end && !has_single;
-        if touches {
-            kept.end = kept.end.max(later.end);
-        }
-        touches
-    });
-    ranges
-}
-
-#[test]
-fn ranges_are_sorted_and_joined() {
-    assert_eq!(disjoint(vec![9..10, 1..6, 2..3, 6..8, 8..9]), [1..8, 8..9, 9..10]);
 }

@@ -16,6 +16,7 @@ mod members;
 mod messages;
 mod offers;
 mod page;
+mod purge;
 mod raids;
 mod reading;
 mod reopen;

@@ -228,3 +228,30 @@ fn a_member_of_a_closed_group_takes_back_the_texts_of_all_their_stays() {
     world.member("late", &link);
     ada.ok("audit Guild");
 }
+
+#[test]
+fn a_purge_takes_what_it_names_or_says_what_stays() {
+    let world = World::new();
+    let ember = world.server("ember", 3);
+    let (ada, link) = world.guild(&ember);
+    let bob = world.member("bob", &link);
+    let at = |command: &str| {
+        let saved: Value = serde_json::from_str(&ada.ok(&format!("--json {command}"))).unwrap();
+        saved["position"].as_u64().unwrap()
+    };
+    let [first, topic, last, key] = [
+        "send Guild FIRST",
+        "settings Guild --topic TOPIC",
+        "send Guild LAST",
+        "settings Guild --key note=INSULT",
+    ]
+    .map(at);
+    ada.fails("purge Guild 0", Kind::Refused, "holds the group's name");
+    ada.fails(&format!("purge Guild {first},{key}"), Kind::Refused, "an application key");
+    assert!(bob.ok("history Guild").contains("FIRST"));
+    ada.ok(&format!("purge Guild {first}-{last},{topic}"));
+    let history = bob.ok("history Guild");
+    assert!(!["FIRST", "TOPIC", "LAST"].iter().any(|it| history.contains(it)), "{history}");
+    let warning = ada.run(&format!("purge Guild {first}-{key}"), b"").2;
+    assert!(warning.contains(&format!("text stays, first at position {key}")), "{warning}");
+}

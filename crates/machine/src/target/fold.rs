@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Buf;
-use guildhall_protocol::{Content, PublicKey, Slots, Time};
+use guildhall_protocol::{Content, Counter, PublicKey, Slots, Time};
 
 use super::Fault;
 use crate::group::RosterChange;
@@ -17,6 +17,7 @@ impl Group {
         checked: &Checked,
         slots: &Slots,
         now: Time,
+        counter: Counter,
         erasures: &mut u64,
     ) -> Result<(Vec<PublicKey>, usize), Fault> {
         let mut most_circles = 0;
@@ -27,7 +28,7 @@ impl Group {
             let piece =
                 stop.map_or(rest.clone(), |at| rest.slice(0, (at - size).saturating_add(1)));
             rest.0.advance(piece.0.len());
-            let (out, circles) = self.import(checked, &piece, now, erasures)?;
+            let (out, circles) = self.import(checked, &piece, now, counter, erasures)?;
             users.extend(out);
             most_circles = most_circles.max(circles);
             let head = self.streams[&stream].head().head();
@@ -46,6 +47,7 @@ impl Group {
         Checked { run, links, cited }: &Checked,
         slots: &Slots,
         now: Time,
+        counter: Counter,
         erasures: &mut u64,
     ) -> Result<(Vec<PublicKey>, usize), Fault> {
         let tenure = self.tenure.clone();
@@ -56,7 +58,7 @@ impl Group {
         let (mut users, mut number, mut seals_fit) = (Vec::new(), stream.tip().tenure(), true);
         let (mut homes, mut notice, mut most_circles) = (Vec::new(), None, 0);
         stream
-            .begin_import(&tenure.chain, (slots, links), cited, now, |entry| {
+            .begin_import(&tenure.chain, (slots, links), cited, now, counter, |entry| {
                 let change = RosterChange::of(entry).filter(|_| entry.admits().is_none());
                 users.extend(change.map(|change| change.user));
                 number = entry.content.begins().unwrap_or(number);

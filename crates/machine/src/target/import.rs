@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use guildhall_protocol::limits::CIRCLES_MAX;
-use guildhall_protocol::{Class, Content, Entry, Slots};
+use guildhall_protocol::{Class, Content, Counter, Entry, Slots};
 
 use super::Fault;
 use crate::format::Rule;
@@ -147,8 +147,13 @@ impl View {
         {
             return Some(Err(Fault::Spare));
         }
-        let imported = group.import_awaited(checked, &new, self.time, &mut self.erasures).and_then(
-            |(users, most_circles)| {
+        let counter = match self.rules().has(Rule::CopiesHaveNoRates) {
+            true => Counter::Copy,
+            false => Counter::Authority,
+        };
+        let imported = group
+            .import_awaited(checked, &new, self.time, counter, &mut self.erasures)
+            .and_then(|(users, most_circles)| {
                 let head = *group.streams[&stream].head();
                 if self.rules().has(Rule::OffersEndWithStays) && stream == group.id().group.stream()
                 {
@@ -167,8 +172,7 @@ impl View {
                     _ if most_circles > COPIED_CIRCLES_MAX => Err(Fault::Circles),
                     _ => Ok(()),
                 }
-            },
-        );
+            });
         Some(imported.map(|()| new.0.len()))
     }
 

@@ -4,11 +4,12 @@
 //! that their authors are members. [`Ledger::settle`] then checks every one of those.
 
 use super::{Ledger, ReplayError};
-use crate::{Authorship, Both, Hash, LinkFault, Member, PublicKey, Refusal};
+use crate::{Authorship, Both, Counter, Hash, LinkFault, Member, PublicKey, Refusal};
 
 #[derive(Clone, Debug)]
 pub(super) struct Unsettled {
     both: Both,
+    pub counter: Counter,
     /// What the roster's root is said to be after so many edits.
     roots: Vec<(usize, Hash)>,
     /// Who must have been a member under their first key, before any of those edits.
@@ -30,9 +31,9 @@ pub struct Move {
 
 impl Ledger {
     /// Begins a long replay. The ledger takes nothing else, and vouches for nothing, until it is settled.
-    pub fn unsettle(&mut self, both: Both) {
+    pub fn unsettle(&mut self, both: Both, counter: Counter) {
         let (roots, authors, moves) = Default::default();
-        self.unsettled = Some(Box::new(Unsettled { both, roots, authors, moves }));
+        self.unsettled = Some(Box::new(Unsettled { both, counter, roots, authors, moves }));
         self.state.roster.defer();
     }
 
@@ -65,9 +66,10 @@ impl Ledger {
     pub(super) fn settle_so_far(&mut self) -> Result<(), ReplayError> {
         let Some(unsettled) = &mut self.unsettled else { return Ok(()) };
         let (both, mut moves) = (unsettled.both, std::mem::take(&mut unsettled.moves));
+        let counter = unsettled.counter;
         moves.extend(self.moves());
         self.settle()?;
-        self.unsettle(both);
+        self.unsettle(both, counter);
         self.unsettled.as_mut().expect("it has just been set").moves = moves;
         Ok(())
     }

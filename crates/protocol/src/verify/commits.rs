@@ -40,6 +40,8 @@ pub struct Commit {
     slot: Slot,
     /// The hash of the settings after it.
     pub(super) settings_root: Hash,
+    /// It is a purge that its page has skipped, together with changes of the settings around it.
+    pub(super) is_among_skipped_settings: bool,
 }
 
 impl Commit {
@@ -235,7 +237,15 @@ impl Verifier<'_> {
             let settings_root = tip.roots().settings;
             let position = tenure.position(header.position);
             let (id, purge_base) = (tip.previous(), tenure.position(0));
-            linked.commits.push(Commit { id, position, purge_base, header, slot, settings_root });
+            linked.commits.push(Commit {
+                id,
+                position,
+                purge_base,
+                header,
+                slot,
+                settings_root,
+                is_among_skipped_settings: false,
+            });
         }
         Ok(())
     }
@@ -332,7 +342,13 @@ impl Verifier<'_> {
         let mut recent = purges.iter().filter(|it| it.settings_root == head.roots().settings);
         recent.try_for_each(|purge| purge.check_expiry(settings))?;
         let within = page.span.opening.position..commits.last().map_or(0, Commit::index);
-        commits.extend(purges.extract_if(.., |purge| within.contains(&purge.index())));
+        let mut skipped = Vec::from_iter(purges.extract_if(.., |it| within.contains(&it.index())));
+        for purge in &mut skipped {
+            let before = &commits[..commits.partition_point(|it| it.index() < purge.index())];
+            purge.is_among_skipped_settings =
+                before.last().is_some_and(|it| it.settings_root != purge.settings_root);
+        }
+        commits.append(&mut skipped);
         commits.sort_by_key(Commit::index);
         commits.dedup_by_key(|commit| commit.index());
         Ok(purges)

@@ -80,7 +80,7 @@ impl PastSettings {
         let (start, end) = (edge(first.header().previous), edge(last.id()));
         let mut retention_s = Trace::new(start.retention_s, Lie::Entry);
         let (mut policy, mut root) = (Trace::new(start.policy, Lie::Membership), start.root);
-        for commit in page {
+        for commit in page.iter().filter(|commit| !commit.is_among_skipped_settings) {
             match commit.entry().map(|entry| &entry.content) {
                 Some(Content::Create { .. }) => {
                     retention_s.set(None);

@@ -145,10 +145,10 @@ fn an_audit_and_an_import_find_a_message_under_a_replaced_key() {
         for is_long in [false, true] {
             let mut ledger = ledger();
             if is_long {
-                ledger.unsettle(|one, other| (one(), other()).0);
+                ledger.unsettle(|one, other| (one(), other()).0, Counter::Copy);
             }
             let mut refold = ledger.refold(&group.chain);
-            let taken = match Slot::message_author(&encode(slot)) {
+            let taken = match Slot::bare_message_author(&encode(slot)) {
                 Some(author) => refold.message(author),
                 None => refold.slot(slot, None),
             };

@@ -45,3 +45,23 @@ fn slow_mode_outlasts_a_retraction_and_a_return_and_an_audit_checks_it() {
     group.force(group.main(), group.entry(&key("ada"), group.main(), message("third")), |_| {});
     assert_eq!(audit(&group, group.wide()), Err(Refusal::SlowMode(90).into()));
 }
+
+/// As 0.5.0 did, if the first slot was not read.
+#[test]
+fn an_audit_allows_for_a_day_that_was_begun_by_a_purge_of_what_is_recent() {
+    let mut group = early();
+    group.post("olga", Content::SetRole { user: id("ben"), role: Role::Moderator });
+    (0..600).for_each(|_| _ = group.post("ada", message("")));
+    group.time += RECENT_S;
+    let fresh = group.post("ada", message("spam")).position;
+    group.post("ben", purge(fresh..fresh + 1));
+    let mut audit_after = |hours: u32| {
+        group.time += hours * 3600;
+        group.force(group.main(), group.entry(&key("ben"), group.main(), purge(1..601)), |_| {});
+        audit(&group, group.wide()).err()
+    };
+    assert_eq!(
+        [20, 5, 0, 0].map(&mut audit_after),
+        [None, None, None, Some(Refusal::Guarded.into())]
+    );
+}

@@ -5,6 +5,7 @@ mod harness;
 mod one_history;
 mod private;
 mod reachable;
+mod replayed;
 mod saved;
 #[allow(dead_code)]
 #[path = "../known/stage.rs"]

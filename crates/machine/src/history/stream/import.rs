@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{
-    Chain, Due, Entry, Facts, JOB_ROWS, Move, Owed, Refusal, ReplayError, Slot, Slots, Time, Tip,
-    Warrants, decode,
+    Chain, Counter, Due, Entry, Facts, JOB_ROWS, Move, Owed, Refusal, ReplayError, Slot, Slots,
+    Time, Tip, Warrants, decode,
 };
 
 use super::{Stream, entry_hash, note_purge};
@@ -39,7 +39,7 @@ impl Stream {
         now: Time,
         each: impl FnMut(&Entry),
     ) -> Result<(), ImportError> {
-        self.begin_import(chain, slots, cited, now, each)?;
+        self.begin_import(chain, slots, cited, now, Counter::Copy, each)?;
         Ok(self.ledger.settle()?)
     }
 
@@ -65,9 +65,10 @@ impl Stream {
         (slots, links): (&Slots, &Links),
         cited: &BTreeMap<u64, Facts>,
         now: Time,
+        counter: Counter,
         mut each: impl FnMut(&Entry),
     ) -> Result<(), ImportError> {
-        self.ledger.unsettle(parallel::join);
+        self.ledger.unsettle(parallel::join, counter);
         for piece in by_block(self.size(), slots) {
             let mut read = |owed: &mut Owed, position, encoded: &[u8]| {
                 let slot: Slot = decode(encoded).or(Err(ImportError::Malformed))?;
@@ -116,7 +117,7 @@ impl Stream {
         refold.expect(&block.slots);
         let mut awaits_purge = self.owed.awaits(block.start()..end.size());
         for (position, encoded) in (block.start()..).zip(block.slots.encoded()) {
-            if let Some(author) = Slot::message_author(encoded)
+            if let Some(author) = Slot::bare_message_author(encoded)
                 .filter(|_| is_old && !awaits_purge && refold.lets_all_post())
             {
                 refold.message(author)?;

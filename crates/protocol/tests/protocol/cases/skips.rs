@@ -33,6 +33,31 @@ impl Exchange {
 pub(super) fn add(cases: &mut Cases) {
     pages(cases);
     authors(cases);
+    undone_settings(cases);
+}
+
+/// A skip may pass changes of the settings that undo each other, and a purge between them.
+fn undone_settings(cases: &mut Cases) {
+    let retention = |seconds| Content::Set(Setting::RetentionS(seconds));
+    let page = |is_set: bool, is_expiry: bool| {
+        let mut group = early();
+        let first = group.post("olga", message("old")).position;
+        group.post("olga", retention(is_set.then_some(9)));
+        let (author, content) = match is_expiry {
+            true => ("tenure 0", Content::Expire { before: first + 1, retention_s: 9 }),
+            false => ("olga", purge(first..first + 1)),
+        };
+        group.force(group.main(), group.entry(&key(author), group.main(), content), |_| {});
+        group.post("olga", retention(None));
+        let last = group.post("olga", Content::Set(Setting::History(Policy::Full))).position;
+        let mut exchange = group.window(Window::newest_messages(1));
+        *exchange.page() = group.wide().page_of(&[first, last]);
+        exchange.sign_pages();
+        exchange
+    };
+    cases.honest("skip: over an expiry and its retention", page(true, true));
+    cases.honest("skip: over a purge under other settings", page(true, false));
+    cases.signed("Entry", "skip: over an expiry with no retention", page(false, true));
 }
 
 fn authors(cases: &mut Cases) {

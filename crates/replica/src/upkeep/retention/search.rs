@@ -20,8 +20,9 @@ pub fn first_message(reader: &Reader<'_>, positions: Positions) -> Result<Oldest
     let mut position = positions.start;
     for piece in reader.pieces(position..positions.end.min(position + TURN_SLOTS)) {
         for slot in piece?.encoded() {
-            if Slot::message_author(slot).is_some() {
-                return Ok(Oldest { position, time: Slot::message_time(slot) });
+            let time = Slot::message_time(slot).filter(|_| Slot::purge_of(slot).is_none());
+            if time.is_some() {
+                return Ok(Oldest { position, time });
             }
             position += 1;
         }

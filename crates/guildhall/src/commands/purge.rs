@@ -1,0 +1,103 @@
+//! Purging by position, and saying what no purge can take.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use guildhall_client::{Direction, Error};
+use guildhall_protocol::limits::{PAGE_SLOTS_MAX, PURGE_RANGES_MAX, READS_MAX};
+use guildhall_protocol::{Entry, Positions, Refusal, Role};
+
+use super::saved;
+use crate::account::Account;
+use crate::failure::{Failure, Kind, Outcome};
+use crate::visit::{Place, Visit};
+
+const LASTING: &str =
+    "an application key, or a name or a topic from 0.4.0 or before, which no purge can take";
+
+pub async fn positions(account: &mut Account, place: &Place, named: Vec<Positions>) -> Outcome {
+    let visit = account.visit(place).await?;
+    let (purges, head) = (purges(named), visit.state().readable().end - 1);
+    if visit.state().member().role == Role::Member {
+        return Err(Error::Refused(Refusal::NotAllowed).into());
+    }
+    let (singles, ranges): (Vec<_>, Vec<_>) = purges.concat().into_iter().partition(is_single);
+    let has_first_name = visit.state().settings().namings[0].is_some_and(|it| it.position == 0);
+    if visit.stream == visit.group.id().stream() && has_first_name && singles.contains(&(0..1)) {
+        let cause = "nothing was purged: position 0 holds the group's name, beside its founder's";
+        return Err(Failure::new(Kind::Refused, cause).next("set the group's name again first"));
+    }
+    // A purge is also the remedy for history that cannot be read.
+    let mut lasting = first_lasting(&visit, &singles).await;
+    if let Ok(Some(position)) = lasting {
+        let cause = format!("nothing was purged: position {position} holds {LASTING}");
+        return Err(Failure::new(Kind::Refused, cause).next("leave that position out"));
+    }
+    for (done, ranges) in purges.into_iter().enumerate() {
+        let receipt = match visit.group.purge(visit.stream, ranges).await {
+            Err(error) if done > 0 => return Err(Failure::from(error).after_change()),
+            Err(error @ Error::PastHead { .. }) => {
+                return Err(Failure::from(error).next(format!("name positions up to {head}")));
+            }
+            purged => purged?,
+        };
+        saved(account.output, "Purged", receipt);
+    }
+    if lasting.is_ok() {
+        lasting = first_lasting(&visit, &ranges).await;
+    }
+    match lasting {
+        Ok(None) => {}
+        Ok(Some(position)) => {
+            account
+                .output
+                .warn(format_args!("text stays, first at position {position}: {LASTING}"));
+        }
+        Err(error) => {
+            account.output.warn(format_args!("cannot tell whether any text stays: {error}"))
+        }
+    }
+    Ok(())
+}
+
+async fn first_lasting(visit: &Visit, ranges: &[Positions]) -> Result<Option<u64>, Error> {
+    let search = async |range: Positions| {
+        let mut pages = visit.group.pages(visit.stream, range, Direction::Forwards, PAGE_SLOTS_MAX);
+        while let Some(page) = pages.next().await? {
+            if let Some(it) = page.iter().find(|it| it.entry().is_some_and(Entry::has_lasting_text))
+            {
+                return Ok(Some(it.position()));
+            }
+        }
+        Ok::<_, Error>(None)
+    };
+    let found = stream::iter(ranges.to_vec()).map(search).buffered(READS_MAX / 2);
+    Ok(found.try_collect::<Vec<_>>().await?.into_iter().flatten().min())
+}
+
+/// A position by itself also takes a name that is in use, so it is never merged with a range.
+fn is_single(range: &Positions) -> bool {
+    range.end - range.start == 1
+}
+
+/// The ascending, disjoint ranges of each entry. The last positions go first, so that one past the
+/// head is refused before anything is done.
+fn purges(mut named: Vec<Positions>) -> Vec<Vec<Positions>> {
+    named.sort_by_key(|range| (range.start, is_single(range)));
+    named.dedup();
+    let (mut apart, mut within) = (Vec::<Positions>::new(), Vec::new());
+    for range in named {
+        match apart.last_mut() {
+            Some(last) if is_single(&range) && range.start < last.end => within.push(range),
+            Some(last) if !is_single(&range) && !is_single(last) && range.start <= last.end => {
+                last.end = last.end.max(range.end);
+            }
+            _ => apart.push(range),
+        }
+    }
+    apart.rchunks(PURGE_RANGES_MAX).chain(within.rchunks(PURGE_RANGES_MAX)).map(Vec::from).collect()
+}
+
+#[test]
+fn ranges_are_sorted_and_joined_and_each_single_position_stays_one() {
+    let named = vec![9..10, 1..6, 2..3, 6..8, 8..9, 1..2, 9..10];
+    assert_eq!(purges(named), [vec![1..8, 8..9, 9..10], vec![1..2, 2..3]]);
+}

@@ -1,0 +1,56 @@
+//! Purges of names, in the log and in a refill.
+
+use guildhall_client::Error;
+use guildhall_protocol::{Content, Policy, Refusal, Role, Setting};
+
+use super::one;
+use crate::harness::*;
+use crate::stage::*;
+
+#[test]
+fn a_replica_that_was_refilled_while_a_topic_was_purged_can_catch_up_again() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, stream) = (&scene.first, scene.stream);
+        write_mb(&scene, stream, 5).await;
+        let topic = scene.owner.set(stream, Setting::Topic("TOPIC".into())).await;
+        let topic = topic.unwrap().position();
+        scene.trim().await;
+        site.crash(2);
+        site.node(2).disk().wipe();
+        let owner = scene.through(site, 0);
+        owner.snapshot().await.unwrap();
+        scene.world.set_uplink(&[site.node(2).address()], link_of(8_000_000));
+        site.start(2).await;
+        sleep(ms(1500)).await;
+        owner.purge(stream, one(topic..topic + 1)).await.unwrap();
+        assert!(!site.status(2).serving);
+        site.settle().await;
+
+        owner.set(stream, Setting::RetentionS(Some(200))).await.unwrap();
+        scene.trim().await;
+        site.crash(2);
+        sleep(seconds(300)).await;
+        site.start_all().await;
+    });
+}
+
+#[test]
+fn no_purge_takes_the_name_that_a_group_was_founded_with_while_it_is_in_use() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (moderator, stream) = (scene.member().await, scene.stream);
+        let promotion = Content::SetRole { user: moderator.id, role: Role::Moderator };
+        scene.owner.write(stream, promotion).await.unwrap();
+        for group in [&moderator.group, &scene.owner] {
+            let purged = group.purge(stream, vec![0..1, 2..3]).await;
+            assert_eq!(purged, Err(Error::Refused(Refusal::NotAllowed)));
+            group.purge(stream, one(0..3)).await.unwrap();
+        }
+        assert_eq!(scene.owner.snapshot().await.unwrap().streams()[0].settings().name, "Guild");
+
+        scene.owner.set(stream, Setting::Name("Renamed".into())).await.unwrap();
+        moderator.group.purge(stream, one(0..1)).await.unwrap();
+        assert!(history(&scene.owner, stream).await[0].entry().unwrap().is_stripped());
+    });
+}
