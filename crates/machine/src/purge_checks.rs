@@ -11,7 +11,7 @@ impl Group {
         let Content::Purge { .. } = entry.content else { return Ok(()) };
         let Some(held) = self.streams.get(stream) else { return Ok(()) };
         let state = held.state();
-        if state.roster.get(&entry.author).is_none_or(|member| member.role == Role::Member) {
+        if state.roster.get(&entry.author).is_none_or(|member| member.role != Role::Moderator) {
             return Ok(());
         }
         // That commit has the founder's name too, which is the one that a moderator would be after.

@@ -36,17 +36,15 @@ fn a_replica_that_was_refilled_while_a_topic_was_purged_can_catch_up_again() {
 }
 
 #[test]
-fn no_purge_takes_the_name_that_a_group_was_founded_with_while_it_is_in_use() {
+fn no_moderator_purges_the_name_that_a_group_was_founded_with_while_it_is_in_use() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let (moderator, stream) = (scene.member().await, scene.stream);
         let promotion = Content::SetRole { user: moderator.id, role: Role::Moderator };
         scene.owner.write(stream, promotion).await.unwrap();
-        for group in [&moderator.group, &scene.owner] {
-            let purged = group.purge(stream, vec![0..1, 2..3]).await;
-            assert_eq!(purged, Err(Error::Refused(Refusal::NotAllowed)));
-            group.purge(stream, one(0..3)).await.unwrap();
-        }
+        let purged = moderator.group.purge(stream, vec![0..1, 2..3]).await;
+        assert_eq!(purged, Err(Error::Refused(Refusal::NotAllowed)));
+        moderator.group.purge(stream, one(0..3)).await.unwrap();
         assert_eq!(scene.owner.snapshot().await.unwrap().streams()[0].settings().name, "Guild");
 
         scene.owner.set(stream, Setting::Name("Renamed".into())).await.unwrap();
