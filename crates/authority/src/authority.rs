@@ -16,6 +16,7 @@ use crate::declarations::Declarations;
 use crate::openings::Openings;
 use crate::promises::Promises;
 use crate::proposed::Proposed;
+use crate::under_way::UnderWay;
 use crate::vouches::Vouches;
 
 /// Bytes of the writes that one replica has in one log at once. A group may have half.
@@ -31,6 +32,7 @@ pub struct Authority {
     pub(crate) openings: Openings,
     pub(crate) assemblies: Assemblies,
     pub(crate) proposed: Proposed,
+    pub(crate) under_way: UnderWay,
     pub(crate) vouches: Vouches,
     /// Each witness's first answer since the start, until every inquiry has ended.
     pub(crate) first_vouches: Mutex<BTreeMap<Hint, Arc<FirstVouch>>>,
@@ -58,6 +60,7 @@ impl Authority {
             openings,
             assemblies,
             proposed,
+            under_way: UnderWay::default(),
             vouches: Vouches::default(),
             first_vouches: Mutex::default(),
             promises: Promises::default(),

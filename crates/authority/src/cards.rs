@@ -1,6 +1,6 @@
 //! Brings a home's contact into a group: with the entries that name the home, or from the home itself.
 
-use guildhall_machine::{Command, HomeStep, Outcome, Write};
+use guildhall_machine::{Caused, Command, HomeStep, Outcome, Write};
 use guildhall_protocol::{Card, Contact, Problem, PublicKey, Signed};
 use guildhall_replica::peer::PeerFrame;
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
@@ -28,6 +28,23 @@ impl LocalTenure {
         Ok(news)
     }
 
+    /// Lets in the rows that `writes` may have committed: with `news`, or because a home's last member
+    /// goes just before another names it.
+    pub(crate) fn book_contacts(
+        &self,
+        cut: &Cut,
+        writes: &[Write],
+        news: Option<&Contact>,
+    ) -> Result<Vec<impl Sized + use<'_>>, Problem> {
+        let may_commit =
+            news.is_some() || writes.iter().any(|it| it.addressed.entry.admits().is_none());
+        let book = |(user, _)| {
+            let caused = Caused::contact(self.id.group, user);
+            self.replica().book_caused((&cut.group, cut.time), caused, None)
+        };
+        cut.group.homes_named(writes).filter(|_| may_commit).map(book).collect()
+    }
+
     /// Takes `card` from its own server. `Yes` once the group has it, or has no member there.
     pub(crate) async fn take_card(
         &self,
@@ -46,6 +63,8 @@ impl LocalTenure {
         if !is_valid(&contact) {
             return Err(bad_request("the card is not valid"));
         }
+        let caused = Caused::card(self.id.group, caller);
+        let _allowed = replica.book_caused((&cut.group, cut.time), caused, None)?;
         let _memory = replica.memory.book_card(&cut.group).await?;
         let _booking = replica.space.book(Floor::Additions, COMMAND_BYTES).await?;
         drop(cut);

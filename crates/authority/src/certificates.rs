@@ -58,16 +58,27 @@ impl LocalTenure {
 
     async fn certify(&self, user: PublicKey, certificate: &Certificate) -> Answer<()> {
         let (space, salt) = (&self.replica().space, self.shard().state.salt());
-        let certificate = Box::new(certificate.clone());
-        let command = Command::Certify { tenure: self.id, user, certificate, salt };
+        let command = Command::Certify {
+            tenure: self.id,
+            user,
+            certificate: certificate.clone().into(),
+            salt,
+        };
         loop {
             let cut = self.writable().await?;
+            if !cut.group.takes_certificate(user, certificate) {
+                return Ok(());
+            }
+            let (caused, number) = (cut.group.caused_by(user, certificate), certificate.number);
+            let _allowed =
+                self.replica().book_caused((&cut.group, cut.time), caused, Some(number))?;
             // Like a removal, it shuts someone out, so a member's goes on when the disk is full.
             let booking = space.book(Floor::Additions, COMMAND_BYTES).await;
             if booking.is_err() || cut.group.member(&user).is_some() {
                 space.admit_member(&cut.group, user, COMMAND_BYTES)?;
             }
             drop(cut);
+            let _turn = self.replica().memory.book_authored(caused.charge.1).await?;
             if let Outcome::Done = self.shard().propose(&command).await? {
                 return Ok(());
             }

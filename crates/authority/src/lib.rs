@@ -33,6 +33,7 @@ mod snapshot;
 mod stapling;
 mod submit;
 mod trunks;
+mod under_way;
 #[cfg(test)]
 mod upgrade_tests;
 mod vouches;

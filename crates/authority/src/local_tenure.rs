@@ -224,7 +224,13 @@ impl LocalTenure {
                 continue;
             }
             let (tenure, contact) = (self.id, self.contact_for(&cut, &writes)?);
+            let _allowed = self.book_contacts(&cut, &writes, contact.as_ref())?;
+            let removal_bytes = cut.group.removal_bytes(&writes);
             drop(cut);
+            let _removals = match removal_bytes {
+                0 => None,
+                bytes => Some(self.replica().memory.book_authored(bytes).await?),
+            };
             let turn = self.turn_at_log(&writes).await?;
             let command = match contact {
                 Some(contact) => Command::WriteWithContact { tenure, writes, salt, contact },

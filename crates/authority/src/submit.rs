@@ -119,7 +119,7 @@ impl LocalTenure {
     /// The outcome of each entry, and a current cut that shows them all.
     pub async fn commit(
         &self,
-        recent: Cut,
+        mut recent: Cut,
         CheckedWrites(checked): CheckedWrites,
     ) -> Answer<(ConfirmedCut, Vec<Written>)> {
         for (Write { addressed: Addressed { entry, .. }, .. }, authentic) in &checked {
@@ -141,11 +141,26 @@ impl LocalTenure {
                 return Ok((cut, outcomes));
             }
         }
-        let (mut known, mut writes) = (Vec::new(), Vec::new());
+        // A join is small and counts against no quota.
+        let counted = checked.iter().filter(|(write, authentic)| {
+            *authentic && !matches!(write.addressed.entry.content, Content::Join { .. })
+        });
+        let counted = Vec::from_iter(counted.map(|(write, _)| write.hashes.entry));
+        let is_counted = !counted.is_empty();
+        let _first = self.authority.under_way.enter(counted).await;
+        if is_counted {
+            recent = self.recent().await?;
+        }
+        // Each entry's outcome, or else its place among `writes`.
+        let (mut known, mut writes) = (Vec::new(), Vec::<Write>::new());
         for (write, authentic) in checked {
-            let outcome = prejudge(&recent, &write, authentic);
-            writes.extend(outcome.is_none().then_some(write));
-            known.push(outcome);
+            known.push(prejudge(&recent, &write, authentic).ok_or_else(|| {
+                let name = |it: &Write| (it.hashes.entry, it.addressed.stream);
+                writes.iter().position(|it| name(it) == name(&write)).unwrap_or_else(|| {
+                    writes.push(write);
+                    writes.len() - 1
+                })
+            }));
         }
         let retractions = self.cite(&mut writes).await?;
         let _quotas =
@@ -167,8 +182,7 @@ impl LocalTenure {
                 break cut;
             }
         };
-        let mut written = written.into_iter();
-        Ok((cut, known.into_iter().filter_map(|known| known.or_else(|| written.next())).collect()))
+        Ok((cut, known.into_iter().map(|known| known.unwrap_or_else(|at| written[at])).collect()))
     }
 
     /// Reads the slots that retractions and purges cite, if their authors are in those streams.
@@ -237,6 +251,7 @@ fn prejudge(cut: &Cut, write: &Write, authentic: bool) -> Option<Written> {
         cut.group.streams.get(stream).and_then(|stream| stream.position_of(entry, &write.hashes));
     let refusal =
         entry.check_form(cut.time).err().filter(|refusal| *refusal != Refusal::DeadlineTooFar);
+    let refusal = refusal.or(cut.group.tenure.refusals.find(entry.deadline, write.hashes.entry));
     // Whether an expired entry is still remembered depends on how busy its stream has been since.
     refusal.map(Written::Refused).or(earlier.map(Written::Earlier)).or_else(|| {
         if entry.epoch().is_some_and(|epoch| epoch != cut.group.tenure.chain.epoch()) {

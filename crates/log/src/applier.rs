@@ -85,6 +85,7 @@ impl<M: Machine> Applier<M> {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let next_index = count_through(self.applied.position);
+            let may_apply = !self.awaits_checkpoint();
             tokio::select! {
                 biased;
                 Some(order) = orders.recv() => {
@@ -94,12 +95,17 @@ impl<M: Machine> Applier<M> {
                         return;
                     }
                 }
-                Some(result) = outcome(&mut self.saving) => self.end_checkpoint(result),
+                Some(result) = outcome(&mut self.saving) => {
+                    self.end_checkpoint(result);
+                    if self.awaits_checkpoint() {
+                        self.consider_checkpoint();
+                    }
+                }
                 _ = ticks.tick() => {
                     self.release_trims();
                     self.consider_checkpoint();
                 }
-                end_index = applicable(&replica, next_index) => {
+                end_index = applicable(&replica, next_index), if may_apply => {
                     match replica.wal.read(next_index..end_index, READ_WEIGHT).await {
                         Ok(entries) if !entries.is_empty() => self.apply(entries).await,
                         // The start rule replaces what could not be read.
@@ -150,6 +156,9 @@ impl<M: Machine> Applier<M> {
             if gave_way {
                 self.publish();
             }
+            if self.awaits_checkpoint() {
+                break;
+            }
         }
         if *self.replica.applied.borrow() != count_through(self.applied.position) {
             self.publish();
@@ -158,6 +167,14 @@ impl<M: Machine> Applier<M> {
         if *self.replica.committed.borrow() > count_through(self.applied.position) {
             tokio::task::yield_now().await;
         }
+    }
+
+    /// Nothing waits for a checkpoint that may itself need later entries: those that free a full disk,
+    /// or that record a loss.
+    fn awaits_checkpoint(&self) -> bool {
+        self.machine.awaits_checkpoint()
+            && self.retry_at.is_none()
+            && self.replica.losses.unrecorded().is_none()
     }
 
     async fn give_way(&mut self) -> bool {

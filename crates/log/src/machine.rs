@@ -41,6 +41,11 @@ pub trait Machine: Send + 'static {
     /// Whether a checkpoint is due. Asked after applying, and about once a second.
     fn wants_checkpoint(&self) -> bool;
 
+    /// Whether so much is unsaved that the next entries must wait until a checkpoint has begun.
+    fn awaits_checkpoint(&self) -> bool {
+        false
+    }
+
     /// Whether a command since the last saved checkpoint calls for text to leave the log's files.
     /// The trim after the next checkpoint then waits only briefly for a follower's refill.
     fn awaits_erasure(&self) -> bool {

@@ -51,6 +51,8 @@ pub(crate) enum Rule {
     PurgesAreChecked,
     /// A reopening takes any released copy, and passes over an unfinished one, which it erases.
     AnyWholeCopy,
+    /// Only an entry that is committed brings a home's addresses.
+    ContactsWithCommits,
 }
 
 impl Rule {
@@ -63,6 +65,7 @@ impl Rule {
             Ancestry | EarlySeals | HomesInStream | Turns | WholeCuts => 4,
             CopiesHaveNoRates | PurgesAreChecked => 5,
             AnyWholeCopy => 5,
+            ContactsWithCommits => 5,
         }
     }
 }

@@ -68,7 +68,9 @@ mod view;
 
 pub use ancestry::{Ancestry, Keeper, Process, Span, process_of};
 pub use backlog::Backlog;
-pub use charges::{Charge, ENTRY_BYTES, charge, content_bytes, removes};
+pub use charges::{
+    Cause, Caused, Charge, ENTRY_BYTES, FREE_PER_HOUR, charge, content_bytes, removes,
+};
 pub use checked::{Checked, Flaw, Hashed, Run};
 pub use checkpoint::{Saved, load, remove_unused, salvage, save, spaces_of_stream, unused};
 pub use command::{

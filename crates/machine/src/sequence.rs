@@ -96,7 +96,7 @@ impl View {
         if sequencer.rules.has(Rule::LinksSpentTogether) {
             joins.spend(sequencer.group, &written, sequencer.time);
         }
-        homes.commit(&mut sequencer);
+        homes.commit(&mut sequencer, &written);
         if sequencer.group.tenure.chain.records().len() > records {
             let chain = sequencer.group.tenure.chain.clone();
             if tells_homes {
@@ -160,10 +160,10 @@ impl Sequencer<'_> {
             Ok(header) => Written::New(header),
             Err(refusal) => Written::Refused(self.settle(sender, (deadline, entry), refusal)),
         };
-        // A refused entry has taken room in the log too. But unless its refusal is kept, whoever has
-        // relayed it could have it counted again and again.
+        // A refused entry has taken room in the log too. But if it is of a kind whose refusal is
+        // never kept, whoever has seen it could have it counted again and again.
         let counts = match written {
-            Written::Refused(refusal) => refusal.is_final(),
+            Written::Refused(_) => matches!(sender.finality(self.group), Finality::Kept(..)),
             // Only the replica that let it in has seen whether it took any text back.
             _ => !is_retraction,
         };
@@ -399,6 +399,7 @@ impl Sequencer<'_> {
         // Entries of one command must not show, by their salts, that they belong together.
         let salt = hash(Tag::Server, &("salt", self.salt, stream, size));
         let salt = std::array::from_fn(|index| salt.0[index]);
+        self.changes.authored_bytes += crate::charges::slot_bytes(&content);
         let entry =
             Entry::sign_in(format, &self.group.tenure.key, group, stream, salt, time, content);
         let hashes = entry.hashes(group, stream);

@@ -51,6 +51,9 @@ pub struct Changes {
     pub homes: BTreeSet<TenureId>,
     /// Each entry that was judged for the first time.
     pub charges: Vec<crate::Charge>,
+    pub caused: Vec<crate::Caused>,
+    /// The size of the tenures' own commits, which no command holds.
+    pub authored_bytes: u64,
     /// The whole view was replaced, so changes were missed.
     pub reset: bool,
 }

@@ -20,6 +20,7 @@
 
 #![allow(missing_docs, reason = "a part of guildhall-server, which may change in any release")]
 
+mod allowances;
 pub mod backup;
 mod bookings;
 mod checkpoints;

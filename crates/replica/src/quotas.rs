@@ -219,17 +219,38 @@ impl Authors {
             it.is_some_and(|it| it.takes_text && books.retracting.insert(it.slot))
         });
         let demands = demands(group, paid.iter().map(|(write, _)| *write));
-        for (author, demand) in &demands {
-            let all = books.under_way.entry(*author).or_default();
-            *all = (all.0 + demand.bytes, all.1 + demand.circles);
-        }
         drop(books);
         let retracting = free.into_iter().flat_map(|(_, it)| it).map(|it| it.slot).collect();
-        let booking = QuotaBooking { authors: self, demands, retracting };
-        booking.demands.iter().try_for_each(|(&author, &own)| self.check(terms, (author, own)))?;
+        let booking = self.take(terms, demands, retracting)?;
         let repeats = paid.iter().filter(|(_, retraction)| retraction.is_some());
         let charges = repeats.filter_map(|(write, _)| charge(group, &write.addressed.entry));
         self.count(&Vec::from_iter(charges), terms.now);
+        Ok(booking)
+    }
+
+    /// As [`Self::book`], for what the authority commits on an author's behalf.
+    pub(crate) fn book_charge(
+        &self,
+        terms: &Terms,
+        (author, bytes): Charge,
+    ) -> Result<QuotaBooking<'_>, Quota> {
+        let demand = Demand { bytes, adds: true, ..Demand::default() };
+        self.take(terms, [(author, demand)].into(), Vec::new())
+    }
+
+    fn take(
+        &self,
+        terms: &Terms,
+        demands: BTreeMap<Author, Demand>,
+        retracting: Vec<(StreamId, u64)>,
+    ) -> Result<QuotaBooking<'_>, Quota> {
+        for (author, demand) in &demands {
+            let mut books = self.0.lock();
+            let all = books.under_way.entry(*author).or_default();
+            *all = (all.0 + demand.bytes, all.1 + demand.circles);
+        }
+        let booking = QuotaBooking { authors: self, demands, retracting };
+        booking.demands.iter().try_for_each(|(&author, &own)| self.check(terms, (author, own)))?;
         Ok(booking)
     }
 

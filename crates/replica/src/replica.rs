@@ -6,13 +6,14 @@ use std::sync::Arc;
 use futures::future::{join_all, try_join_all};
 use guildhall_flow::UPKEEP_PERIOD;
 use guildhall_host::Host;
-use guildhall_machine::{Group, TenureId, Write};
+use guildhall_machine::{Cause, Caused, Group, TenureId, Write};
 use guildhall_protocol::{Card, GroupId, Problem, Quota, Signed, Time};
 use guildhall_serving::{Load, Notice, Serving};
 use guildhall_tail::Trunks;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::broadcast;
 
+use crate::allowances::Place;
 use crate::disk::Volumes;
 use crate::fitness::Finding;
 use crate::memory::Memory;
@@ -78,6 +79,28 @@ impl Replica {
             });
             Problem::OverQuota(quota)
         })
+    }
+
+    /// Lets in what the authority is to commit on someone's behalf: by their
+    /// [allowance](crate::allowances), or else by their quota. `number` is that of a new key.
+    pub fn book_caused(
+        &self,
+        at: (&Group, Time),
+        caused: Caused,
+        number: Option<u32>,
+    ) -> Result<(Place<'_>, Option<QuotaBooking<'_>>), Problem> {
+        let (group, user) = caused.charge.0;
+        let (shard, quotas) = (self.shard(group), self.policy.read().quotas);
+        let (view, now) = (&shard.view(), shard.log.now());
+        let place = shard.state.allowances.book(&caused, number, now);
+        let Some(retry_after_s) = place.wait_s else { return Ok((place, None)) };
+        let terms = Terms { quotas, memory_bytes: self.memory.least_bytes(), view, now, at };
+        let has_quota = caused.cause != Cause::Card && view.check_member(group, user).is_ok();
+        if has_quota && let Ok(booking) = shard.state.authors.book_charge(&terms, caused.charge) {
+            return Ok((place, Some(booking)));
+        }
+        self.admission.note_refusal(Load::MemberBytes);
+        Err(Problem::OverQuota(Quota::Bytes { retry_after_s }))
     }
 
     /// The latest settings, for whatever may change while it runs: who is allowed what.

@@ -60,6 +60,7 @@ pub struct ShardState {
     pub(crate) cuts: Cuts,
     pub usage: Usage,
     pub authors: crate::quotas::Authors,
+    pub(crate) allowances: crate::allowances::Allowances,
     pub disk_calls: Arc<Calls>,
     pub chores: Chores,
     /// `status` fails while any keeps failing.
@@ -100,6 +101,7 @@ impl ShardState {
             process: OnceLock::new(),
             usage: Usage::default(),
             authors: Default::default(),
+            allowances: Default::default(),
             disk_calls: Arc::default(),
             chores: Chores::new(duties.clone()),
             duties,
@@ -121,6 +123,12 @@ impl ShardState {
     /// About what the latest view keeps in memory.
     pub fn footprint(&self) -> Footprint {
         self.footprint.lock().clone()
+    }
+
+    /// How much the tenures may commit of their own between two checkpoints. The one that is being
+    /// written may hold as much again.
+    pub fn authored_bytes_max(&self) -> u64 {
+        unsaved_bytes_max(self.host.memory_bytes, self.config.logs) as u64 / 2
     }
 
     /// Whether a checkpoint must begin, so that copies can go on while it is written.
@@ -162,6 +170,7 @@ impl ShardState {
     /// Only the log's machine publishes.
     pub fn publish(&self, view: Arc<View>, changes: Changes) {
         self.authors.count(&changes.charges, view.time);
+        self.authors.count(&self.allowances.count(&changes.caused, view.time), view.time);
         // Under the lock, so that whoever sees the view has been told whose access it changes.
         let mut old = view;
         let footprint = self.footprint().after(&self.view(), &old);

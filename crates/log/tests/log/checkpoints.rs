@@ -173,3 +173,19 @@ fn a_refill_outlives_its_source() {
         cluster.check().await;
     });
 }
+
+#[test]
+fn a_backlog_waits_for_the_checkpoints_that_the_machine_needs() {
+    run(async {
+        let cluster = Cluster::running(1).await;
+        cluster.kill(2);
+        cluster.write(cluster.leader().await, 500).await;
+        cluster.try_start(2).await.unwrap();
+        let window = cluster.process(2).unwrap().window;
+        window.lock().checkpoint_every = Some(10);
+        window.lock().unsaved_max = Some(20);
+        within(seconds(10), "the backlog", || cluster.lines(2).len() >= 500).await;
+        assert_eq!(window.lock().most_unsaved, 20);
+        cluster.check().await;
+    });
+}

@@ -27,6 +27,9 @@ pub struct Window {
     /// A checkpoint is wanted after this many commands.
     pub checkpoint_every: Option<usize>,
     pub checkpoints: usize,
+    /// Commands wait while this many are unsaved.
+    pub unsaved_max: Option<usize>,
+    pub most_unsaved: usize,
     pub awaits_erasure: bool,
     pub fetch_time: Duration,
     pub fetches: usize,
@@ -53,6 +56,10 @@ impl Ledger {
         let (mark, lines) = saved.map_or((None, Vec::new()), |(mark, lines)| (Some(mark), lines));
         let window = Arc::new(Mutex::new(Window { published: lines.clone(), ..Window::default() }));
         Self { host: host.clone(), captured: lines.len(), lines, mark, is_saving: false, window }
+    }
+
+    fn unsaved(&self) -> usize {
+        self.lines.len().saturating_sub(self.captured)
     }
 }
 
@@ -82,6 +89,8 @@ impl Machine for Ledger {
 
     fn apply(&mut self, time: u32, command: Bytes) -> usize {
         self.lines.push((u64::from_le_bytes(*command.first_chunk().unwrap()), time));
+        let most = &mut self.window.lock().most_unsaved;
+        *most = self.unsaved().max(*most);
         self.lines.len() - 1
     }
 
@@ -95,8 +104,11 @@ impl Machine for Ledger {
     }
 
     fn wants_checkpoint(&self) -> bool {
-        let unsaved = self.lines.len().saturating_sub(self.captured);
-        self.window.lock().checkpoint_every.is_some_and(|count| unsaved >= count)
+        self.window.lock().checkpoint_every.is_some_and(|count| self.unsaved() >= count)
+    }
+
+    fn awaits_checkpoint(&self) -> bool {
+        self.window.lock().unsaved_max.is_some_and(|count| self.unsaved() >= count)
     }
 
     fn awaits_erasure(&self) -> bool {

@@ -3,15 +3,19 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use guildhall_protocol::{GroupId, Hash, Opening, Slots, StreamId};
+use guildhall_protocol::{GroupId, Hash, Opening, Slot, Slots, StreamId, Tip};
 
 use super::Block;
+use super::block::stored_slot;
 
 /// A piece grows up to this size. Every view has its own copy of the last piece, and shares the
 /// others, so that a new view costs neither a large copy nor a reference count for each slot.
 const PIECE_BYTES: usize = 4 << 10;
 /// A checkpoint moves more than this to the store, so that an idle stream holds little memory.
 const HELD_BYTES_MAX: usize = 32 << 10;
+/// The same of what the authority has committed in a circle. A renewal, a removal or a new key does
+/// that in thousands at once and is never refused for want of room, so it must not keep any.
+const AUTHORED_BYTES_MAX: usize = 512;
 
 /// What a copy of the last piece has to spare, so that the next join or short message fits.
 const ROOM_BYTES: usize = 512;
@@ -26,24 +30,33 @@ pub struct OpenBlock {
     /// The other slots, packed.
     pieces: Vec<Bytes>,
     last_piece: Vec<u8>,
-    pub ids: Vec<Hash>,
+    /// How much of those counts against [`AUTHORED_BYTES_MAX`].
+    authored_bytes: usize,
+    /// Versions that differ only in what they leave out share them.
+    pub ids: Arc<Vec<Hash>>,
+}
+
+fn with_room<T: Copy>(items: &[T], room: usize) -> Vec<T> {
+    let mut copy = Vec::with_capacity(items.len() + room);
+    copy.extend_from_slice(items);
+    copy
+}
+
+fn is_authored_in_circle(slot: &Slot, group: GroupId, stream: StreamId) -> bool {
+    stream != group.stream() && slot.entry().is_some_and(|entry| entry.content.is_by_authority())
 }
 
 /// A clone is made in order to append, so it has room for that.
 impl Clone for OpenBlock {
     fn clone(&self) -> Self {
-        fn with_room<T: Copy>(items: &[T], room: usize) -> Vec<T> {
-            let mut copy = Vec::with_capacity(items.len() + room);
-            copy.extend_from_slice(items);
-            copy
-        }
         Self {
             opening: self.opening.clone(),
             left_out: self.left_out,
             left_out_bytes: self.left_out_bytes,
             pieces: self.pieces.clone(),
             last_piece: with_room(&self.last_piece, ROOM_BYTES),
-            ids: with_room(&self.ids, 2),
+            authored_bytes: self.authored_bytes,
+            ids: self.ids.clone(),
         }
     }
 }
@@ -56,34 +69,44 @@ impl OpenBlock {
             left_out_bytes: 0,
             pieces: Vec::new(),
             last_piece: Vec::new(),
-            ids: Vec::new(),
+            authored_bytes: 0,
+            ids: Arc::default(),
         }
     }
 
     pub fn of((block, left_out_bytes): (&Block, usize), group: GroupId, stream: StreamId) -> Self {
         let (pieces, ids) = (vec![block.slots.0.clone()], block.ids(group, stream).to_vec());
+        let is_authored = |slot: &&[u8]| is_authored_in_circle(&stored_slot(slot), group, stream);
         Self {
             pieces,
-            ids,
+            authored_bytes: block.slots.encoded().filter(is_authored).map(<[u8]>::len).sum(),
+            ids: ids.into(),
             left_out: block.left_out,
             left_out_bytes,
             ..Self::new(block.opening.clone())
         }
     }
 
-    pub fn push(&mut self, packed: &[u8], id: Hash) {
+    /// Appends `slot`, with which `tip` ends.
+    pub fn push(&mut self, slot: &Slot, packed: &[u8], tip: &Tip) {
+        if is_authored_in_circle(slot, tip.group(), tip.stream()) {
+            self.authored_bytes += packed.len();
+        }
         self.last_piece.extend_from_slice(packed);
         if self.last_piece.len() >= PIECE_BYTES {
             self.pieces.push(std::mem::take(&mut self.last_piece).into_boxed_slice().into());
         }
-        self.ids.push(id);
+        if Arc::get_mut(&mut self.ids).is_none() {
+            self.ids = with_room(&self.ids, 2).into();
+        }
+        Arc::make_mut(&mut self.ids).push(tip.previous().into());
     }
 
     pub fn block(&self) -> Block {
         let pieces: Vec<&[u8]> =
             self.pieces.iter().map(|piece| &piece[..]).chain([&self.last_piece[..]]).collect();
         let slots = Slots(pieces.concat().into());
-        let mut block = Block::new((*self.opening).clone(), slots, self.ids.clone());
+        let mut block = Block::new((*self.opening).clone(), slots, self.ids.to_vec());
         block.left_out = self.left_out;
         block
     }
@@ -100,12 +123,13 @@ impl OpenBlock {
 
     /// With its ids, its room to grow, and the last checkpoint's copy of what views do not share.
     pub fn footprint(&self) -> usize {
-        self.bytes() + 2 * self.last_piece.len() + 3 * size_of_val(&self.ids[..])
+        let unshared = self.last_piece.len() + size_of_val(&self.ids[self.left_out as usize..]);
+        self.bytes() + size_of_val(&self.ids[..]) + 2 * unshared
     }
 
     /// Whether a checkpoint stores its slots as a block, and not with the stream's state.
     pub fn is_large(&self) -> bool {
-        self.bytes() > HELD_BYTES_MAX
+        self.bytes() > HELD_BYTES_MAX || self.authored_bytes > AUTHORED_BYTES_MAX
     }
 
     /// Lets go of the slots that a checkpoint of `saved`, an earlier version, has stored as a block.
@@ -114,6 +138,7 @@ impl OpenBlock {
             let stored = saved.ids.len() as u64;
             let rest = self.block().slots.slice(stored - self.left_out, u64::MAX);
             self.left_out_bytes += self.bytes() - rest.0.len();
+            self.authored_bytes = self.authored_bytes.saturating_sub(saved.authored_bytes);
             (self.left_out, self.last_piece) = (stored, Vec::new());
             self.pieces = vec![Bytes::copy_from_slice(&rest.0)];
         }

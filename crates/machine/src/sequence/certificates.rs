@@ -2,10 +2,10 @@
 //! stream alone says which key is theirs, so no answer about a key depends on a circle.
 
 use guildhall_protocol::{
-    Certificate, Content, Keys, Provision, PublicKey, Refusal, Salt, recovery_id,
+    Certificate, Content, Keys, Provision, PublicKey, Refusal, Salt, StreamId, recovery_id,
 };
 
-use crate::{Changes, Group, Outcome, TenureId, View};
+use crate::{Caused, Changes, Group, Outcome, TenureId, View};
 
 impl Group {
     /// Refuses a key of `user` that no longer signs for them here.
@@ -16,6 +16,17 @@ impl Group {
     /// Whether `certificate` is news that the group would commit.
     pub fn takes_certificate(&self, user: PublicKey, certificate: &Certificate) -> bool {
         self.group_wide().is_some_and(|it| it.state().takes_certificate(user, certificate))
+    }
+
+    fn streams_for(&self, user: PublicKey, certificate: &Certificate) -> Vec<StreamId> {
+        let circles = if certificate.number > 0 { self.circles_of(&user) } else { &[] };
+        [&[self.id().group.stream()], circles].concat()
+    }
+
+    /// What committing `certificate` counts for.
+    pub fn caused_by(&self, user: PublicKey, certificate: &Certificate) -> Caused {
+        let content = Content::Certify { user, certificate: certificate.clone().into() };
+        Caused::key(self.id().group, user, &content, self.streams_for(user, certificate).len())
     }
 
     /// Whether the tenure may witness `change`. A new owner's first key signs in the chain although
@@ -42,9 +53,8 @@ impl View {
         let mut sequencer =
             self.sequencer(id, salt, changes).filter(|it| it.group.tenure.takes_writes())?;
         if sequencer.group.takes_certificate(user, &certificate) {
-            let circles =
-                if certificate.number > 0 { sequencer.group.circles_of(&user) } else { &[] };
-            for stream in [&[id.group.stream()], circles].concat() {
+            sequencer.changes.caused.push(sequencer.group.caused_by(user, &certificate));
+            for stream in sequencer.group.streams_for(user, &certificate) {
                 let content = Content::Certify { user, certificate: certificate.clone() };
                 // Only a circle that has the certificate already refuses it.
                 let _ = sequencer

@@ -8,12 +8,12 @@ use guildhall_protocol::{Contact, FORMAT_3, PublicKey, Salt, StreamId};
 use super::Sequencer;
 use crate::format::Rule;
 use crate::homes::{HomeRows, Kept};
-use crate::{Changes, Group, HomeStep, Outcome, TenureId, View, Write};
+use crate::{Caused, Changes, Group, HomeStep, Outcome, TenureId, View, Write, Written};
 
 /// The homes that a command's entries name.
 pub(super) struct NamedHomes {
-    /// Each with the member who names it.
-    named: Vec<(PublicKey, PublicKey)>,
+    /// Each after the index of its write, and the member who names it.
+    named: Vec<(usize, (PublicKey, PublicKey))>,
     brought: Option<Contact>,
     /// As the command found them. A home's last member may leave just before another names it.
     before: HomeRows,
@@ -54,14 +54,20 @@ impl NamedHomes {
     ) -> Option<Self> {
         let group = &*sequencer.group;
         let writes = if sequencer.rules.has(Rule::HomesInStream) { writes } else { &[] };
-        let named = group.homes_named(writes).collect();
+        let named = |(index, write)| Some((index, group.homes_named(write).next()?));
+        let named = writes.chunks(1).enumerate().filter_map(named).collect();
         let homes = Self { named, brought, before: group.homes.rows.clone() };
         (!group.lacks_contact_for(writes, homes.brought.as_ref())).then_some(homes)
     }
 
     /// After the writes: commits the row of each home that they have brought in, or have news of.
-    pub fn commit(self, sequencer: &mut Sequencer<'_>) {
-        for (user, home) in self.named {
+    pub fn commit(self, sequencer: &mut Sequencer<'_>, written: &[Written]) {
+        for (index, (user, home)) in self.named {
+            if sequencer.rules.has(Rule::ContactsWithCommits)
+                && !matches!(written[index], Written::New(_))
+            {
+                continue;
+            }
             let homes = &sequencer.group.homes;
             let lost = self.before.get(&home).filter(|_| !homes.has_row(&home));
             let news =
@@ -69,6 +75,7 @@ impl NamedHomes {
             if (lost.is_some() || news.is_some()) && sequencer.group.names(&user, home) {
                 sequencer.group.homes.rows.extend(lost.map(|row| (home, row.clone())));
                 sequencer.keep_home(home, news.cloned());
+                sequencer.changes.caused.push(Caused::contact(sequencer.group.id().group, user));
             }
         }
     }
@@ -138,6 +145,7 @@ impl View {
                 let mut sequencer = sequencer.filter(|it| it.group.tenure.takes_writes())?;
                 if sequencer.group.homes.wants(&contact) {
                     sequencer.keep_home(home, Some(contact));
+                    changes.caused.push(Caused::card(id.group, home));
                 }
             }
         }

@@ -38,6 +38,8 @@ pub struct Machine {
     saving: Option<oneshot::Receiver<(View, Saved)>>,
     saved_at: Instant,
     bytes_since: usize,
+    /// What the tenures have committed since then of their own, up to the last publication.
+    authored_bytes: u64,
     /// A stream has reached [`PENDING_RANGES_MAX`] since the last checkpoint ended.
     has_many_ranges: bool,
     /// The streams that recent checkpoints wrote, each with that checkpoint's time.
@@ -57,6 +59,7 @@ impl Machine {
             saving: None,
             saved_at: Instant::now(),
             bytes_since: 0,
+            authored_bytes: 0,
             has_many_ranges: false,
             written: VecDeque::new(),
         }
@@ -80,6 +83,11 @@ impl Machine {
         let outcome = self.view.apply(time, command, &mut self.changes);
         self.deferred.prune(&self.view);
         Some(outcome)
+    }
+
+    /// A small command can commit in thousands of circles, so the log's size says nothing of this.
+    fn unsaved_authored_bytes(&self) -> u64 {
+        self.authored_bytes + self.changes.authored_bytes
     }
 
     fn unpublished_commits(&self) -> u64 {
@@ -156,6 +164,7 @@ impl guildhall_log::Machine for Machine {
             self.has_many_ranges |=
                 streams.any(|stream| stream.pending_ranges() >= PENDING_RANGES_MAX);
         }
+        self.authored_bytes = self.unsaved_authored_bytes();
         let old = self.state.view();
         self.state.publish(Arc::new(self.view.clone()), std::mem::take(&mut self.changes));
         if self.view.unsaved_copy_bytes() > old.unsaved_copy_bytes() {
@@ -171,12 +180,17 @@ impl guildhall_log::Machine for Machine {
         let due_bytes =
             (self.state.host.buffer_bytes(CHECKPOINT_BYTES as u64) as usize).max(4 * state_bytes);
         self.bytes_since >= due_bytes - due_bytes / 8 * self.state.config.replica
+            || 2 * self.unsaved_authored_bytes() >= self.state.authored_bytes_max()
             || self.has_many_ranges
             || self.state.copies_need_checkpoint(&self.view)
             || self.state.checkpoints.is_asked_for.load(Ordering::Relaxed)
             // Nothing more will come, and the log takes the room that it lacks until this is stored.
             || self.bytes_since > 0 && self.state.usage.sits_out()
             || (erasing || rewriting) && self.saved_at.elapsed() >= SWEEP_PERIOD
+    }
+
+    fn awaits_checkpoint(&self) -> bool {
+        self.unsaved_authored_bytes() >= self.state.authored_bytes_max()
     }
 
     fn awaits_erasure(&self) -> bool {
@@ -191,6 +205,7 @@ impl guildhall_log::Machine for Machine {
         let (done, result) = oneshot::channel();
         self.saving = Some(result);
         (self.saved_at, self.bytes_since) = (Instant::now(), 0);
+        (self.authored_bytes, self.changes.authored_bytes) = (0, 0);
         let (state, threads) = (self.state.clone(), self.state.host.threads.clone());
         let applied_bytes = state.usage.applied_bytes();
         let save = move || {

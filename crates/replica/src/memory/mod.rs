@@ -38,6 +38,7 @@ pub struct Memory {
     admission: Admission,
     copies: Bookings,
     groups: Bookings,
+    authored: Bookings,
     edges: Edges<Claim>,
     inherited_bytes: Mutex<Option<u64>>,
     /// By their length.
@@ -68,13 +69,15 @@ impl Memory {
     pub(crate) fn new(logs: Vec<Arc<ShardState>>, admission: Admission) -> Self {
         let (own, replicas) = (logs[0].host.memory_bytes, &logs[0].config.replicas);
         let replica_bytes = replicas.iter().map(|_| AtomicU64::new(own)).collect();
-        let (copies, groups, edges, inherited_bytes, chains, requests) = Default::default();
+        let (copies, groups, authored, edges, inherited_bytes, chains, requests) =
+            Default::default();
         Self {
             logs,
             replica_bytes,
             admission,
             copies,
             groups,
+            authored,
             edges,
             inherited_bytes,
             chains,
@@ -122,6 +125,12 @@ impl Memory {
     pub async fn book(&self, bytes: u64) -> Result<Booking<'_>, Problem> {
         // Three replicas let commands in at once.
         self.copies.book(bytes, async || Ok(self.room().ok_or(Problem::Full)? / 3)).await
+    }
+
+    /// Waits for the turn of a command that has the authority commit so many `bytes` in circles. No
+    /// checkpoint comes within an entry of the log, so one must not gather many such commands.
+    pub async fn book_authored(&self, bytes: u64) -> Result<Booking<'_>, Problem> {
+        self.authored.book(bytes, async || Ok(self.logs[0].authored_bytes_max())).await
     }
 
     /// Counts a request that carries a part of `copy`, unless too many bytes of those are here.

@@ -192,7 +192,7 @@ impl Stream {
 
     fn push(&mut self, slot: &Slot, packed: &[u8], header: Header, now: Time) {
         self.move_head(header);
-        self.open.push(packed, self.ledger.tip().previous().into());
+        self.open.push(slot, packed, self.ledger.tip());
         // A restore checks the same of what was stored.
         let held = self.open.ids.len() as u64;
         assert_eq!(held, header.position % BLOCK_SLOTS + 1, "the open block ends at the head");

@@ -2,6 +2,7 @@
 
 pub mod backlogs;
 pub mod bad_input;
+pub mod caused_commits;
 pub mod disk_shares;
 pub mod floods;
 pub mod greed;

@@ -62,7 +62,7 @@ impl Scene {
         .await
     }
 
-    async fn configured(seed: u64, config: Config, history: Policy) -> Self {
+    pub async fn configured(seed: u64, config: Config, history: Policy) -> Self {
         let world = World::new(seed);
         world.set_delay(ms(1), ms(2));
         let first = Site::new(&world, config, false).await;
