@@ -38,3 +38,9 @@ Newcomers' circles stop at a quarter of the memory, and that `Full` counts hidde
 On real processes that were told of 128 MiB, with default quotas, fresh keys made 3,240 circles beside none and 2,600 beside 600. Both times `status` exited 0, and only counted two refusals.
 
 A pool that counted only the asker's own circles would bound nothing, and a pool for each invite would still count the circles of others who came by it. So this leak closes no better than the first.
+
+## One circle's going can still show
+
+`a_member_who_keeps_the_group_at_its_limit_sees_no_hidden_circle_come_or_go` failed once, on an unfinished fix of K705 that only moved the random draws. Played for 100 rounds in place of its four,
+the member saw the hidden circle go in 2. The room that comes back from her own retries can end just short of the edge at which a refusal stops, and one circle then crosses it.
+No edge can prevent that, so it is part of this bug. The test is unchanged, and about one change in twelve to the order of draws will make it fail for this reason.

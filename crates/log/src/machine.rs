@@ -41,7 +41,7 @@ pub trait Machine: Send + 'static {
     /// Whether a checkpoint is due. Asked after applying, and about once a second.
     fn wants_checkpoint(&self) -> bool;
 
-    /// Whether so much is unsaved that the next entries must wait until a checkpoint has begun.
+    /// Whether so much is unsaved that the next entries must wait until a checkpoint has been saved.
     fn awaits_checkpoint(&self) -> bool {
         false
     }

@@ -4,6 +4,8 @@ use guildhall_protocol::{Slot, Slots, decode};
 
 /// A stream with no rows.
 pub const STREAM_BYTES: u64 = 7 << 10;
+/// A further version of a stream, which shares its rows with the others.
+pub const VERSION_BYTES: u64 = 4 << 10;
 /// A member, a ban, an invite, or a bucket of retries while they are few.
 pub const ROW_BYTES: u64 = 352;
 /// A member's name. Also a user's place in the index of circles, or a name's in that of names.

@@ -20,7 +20,9 @@ use super::group::RosterChange;
 use super::links::Joins;
 use super::refusals::Refused;
 use super::{Changes, Group, Known, Outcome, TenureId, View, Write, Written};
+use crate::charges::slot_bytes;
 use crate::history::Stream;
+use crate::row_bytes::VERSION_BYTES;
 
 /// So many of a command's writes are warmed at once. More would not stay in the cache.
 const WARM_WRITES: usize = 32;
@@ -399,7 +401,7 @@ impl Sequencer<'_> {
         // Entries of one command must not show, by their salts, that they belong together.
         let salt = hash(Tag::Server, &("salt", self.salt, stream, size));
         let salt = std::array::from_fn(|index| salt.0[index]);
-        self.changes.authored_bytes += crate::charges::slot_bytes(&content);
+        self.changes.authored_bytes += slot_bytes(&content) + VERSION_BYTES;
         let entry =
             Entry::sign_in(format, &self.group.tenure.key, group, stream, salt, time, content);
         let hashes = entry.hashes(group, stream);

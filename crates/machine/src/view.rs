@@ -52,7 +52,7 @@ pub struct Changes {
     /// Each entry that was judged for the first time.
     pub charges: Vec<crate::Charge>,
     pub caused: Vec<crate::Caused>,
-    /// The size of the tenures' own commits, which no command holds.
+    /// What the tenures' own commits take until they are stored. No command's size shows that.
     pub authored_bytes: u64,
     /// The whole view was replaced, so changes were missed.
     pub reset: bool,
@@ -89,10 +89,26 @@ impl View {
 
     /// Lets go of the blocks and purges that a checkpoint has stored of `saved`.
     pub fn forget(&mut self, saved: &[(TenureId, Arc<Stream>)]) {
+        self.forget_like(saved, &Self::default());
+    }
+
+    /// The same, sharing each stream that has not changed since with `stored`: the checkpoint's own
+    /// view, which has forgotten them already.
+    pub fn forget_like(&mut self, saved: &[(TenureId, Arc<Stream>)], stored: &Self) {
         for (id, stream) in saved.iter().filter(|(_, stream)| stream.has_unsaved()) {
-            let ours = self.stream_mut(*id, stream.tip().stream());
-            if let Some(ours) = ours.filter(|ours| ours.space == stream.space) {
-                ours.forget(stream);
+            let name = stream.tip().stream();
+            // A renewal may have passed it to the next tenure meanwhile.
+            let has_it = |group: &&Arc<Group>| {
+                group.streams.get(&name).is_some_and(|ours| ours.space == stream.space)
+            };
+            let holder = self.held(id.group).find(has_it).map(|group| group.id());
+            let Some(ours) = holder.and_then(|id| self.group_mut(id)?.streams.get_mut(&name))
+            else {
+                continue;
+            };
+            match stored.groups.get(id).and_then(|group| group.streams.get(&name)) {
+                Some(same) if Arc::ptr_eq(ours, stream) => *ours = same.clone(),
+                _ => Arc::make_mut(ours).forget(stream),
             }
         }
     }

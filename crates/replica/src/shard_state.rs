@@ -125,10 +125,9 @@ impl ShardState {
         self.footprint.lock().clone()
     }
 
-    /// How much the tenures may commit of their own between two checkpoints. The one that is being
-    /// written may hold as much again.
+    /// How much the tenures may commit of their own before the log waits for a checkpoint.
     pub fn authored_bytes_max(&self) -> u64 {
-        unsaved_bytes_max(self.host.memory_bytes, self.config.logs) as u64 / 2
+        unsaved_bytes_max(self.host.memory_bytes, self.config.logs) as u64
     }
 
     /// Whether a checkpoint must begin, so that copies can go on while it is written.

@@ -52,6 +52,10 @@ pub async fn order(local: LocalTenure, ask: Signed<Ask>, relay: Option<PublicKey
             Some(attempt) if attempt == number => attempt,
             _ => return Err(cut.verdict(claim.digest, Verdict::Attempt(number))),
         };
+        // A block lets the group go. A renewal only commits in each of its streams.
+        if target.server == local.replica().config.key.public() {
+            local.check_blocks(user)?;
+        }
         local.replica().space.admit_member(&cut.group, user, ATTEMPT_BYTES)?;
         let step = SourceStep::Begin { order: order.clone(), target: target.clone() };
         match local.shard().propose(&Command::Source { tenure: local.id, attempt, step }).await? {

@@ -38,8 +38,10 @@ pub struct Machine {
     saving: Option<oneshot::Receiver<(View, Saved)>>,
     saved_at: Instant,
     bytes_since: usize,
-    /// What the tenures have committed since then of their own, up to the last publication.
+    /// The same of the tenures' own commits, up to the last publication.
     authored_bytes: u64,
+    /// Of those that the running checkpoint holds.
+    saving_authored_bytes: u64,
     /// A stream has reached [`PENDING_RANGES_MAX`] since the last checkpoint ended.
     has_many_ranges: bool,
     /// The streams that recent checkpoints wrote, each with that checkpoint's time.
@@ -60,6 +62,7 @@ impl Machine {
             saved_at: Instant::now(),
             bytes_since: 0,
             authored_bytes: 0,
+            saving_authored_bytes: 0,
             has_many_ranges: false,
             written: VecDeque::new(),
         }
@@ -190,7 +193,8 @@ impl guildhall_log::Machine for Machine {
     }
 
     fn awaits_checkpoint(&self) -> bool {
-        self.unsaved_authored_bytes() >= self.state.authored_bytes_max()
+        self.saving_authored_bytes + self.unsaved_authored_bytes()
+            >= self.state.authored_bytes_max()
     }
 
     fn awaits_erasure(&self) -> bool {
@@ -205,6 +209,7 @@ impl guildhall_log::Machine for Machine {
         let (done, result) = oneshot::channel();
         self.saving = Some(result);
         (self.saved_at, self.bytes_since) = (Instant::now(), 0);
+        self.saving_authored_bytes = self.unsaved_authored_bytes();
         (self.authored_bytes, self.changes.authored_bytes) = (0, 0);
         let (state, threads) = (self.state.clone(), self.state.host.threads.clone());
         let applied_bytes = state.usage.applied_bytes();
@@ -225,10 +230,10 @@ impl guildhall_log::Machine for Machine {
         let Some(mut result) = self.saving.take() else { return };
         let (view, Saved { streams, to_erase, .. }) =
             result.try_recv().expect("the checkpoint succeeded");
-        self.view.forget(&streams);
+        self.view.forget_like(&streams, &view);
         self.written.extend(streams.iter().map(|(id, it)| (view.time, *id, it.tip().stream())));
         self.view.forget_copies(&view);
-        self.has_many_ranges = false;
+        (self.has_many_ranges, self.saving_authored_bytes) = (false, 0);
         self.publish();
         self.state.checkpoints.checkpointed(&self.state.archive, to_erase);
         let old = std::mem::replace(&mut self.saved, Arc::new(view));
