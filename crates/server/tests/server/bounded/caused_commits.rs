@@ -265,10 +265,11 @@ fn nobody_spends_anothers_quota_by_sending_their_entry_to_the_wrong_circle() {
 fn a_blocked_group_can_leave_but_not_be_renewed() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
-        let server = scene.first.server(0);
+        let (server, before) = (scene.first.server(0), head(&scene).await);
         server.admin().await.unwrap().block_group("Guild", Some(String::new())).await.unwrap();
         let renewal = scene.owner.hand_off(&scene.first.hint()).await.map(drop);
-        assert!(matches!(renewal, Err(Error::Blocked { .. })), "{renewal:?}");
+        assert!(format!("{renewal:?}").contains("Blocked"), "{renewal:?}");
+        assert_eq!(head(&scene).await, before);
         scene.hand_off("second").await;
     });
 }
