@@ -44,11 +44,11 @@ pub fn save(
 ) -> Result<Saved, StoreError> {
     let (blocks, tables, saved) = (archive.writer(), Batch::default(), Saved::default());
     let mut saver = Saver { archive, blocks, tables, saved };
-    for (_, old, _) in diff(&last.groups, &view.groups) {
+    for (_, old, new) in diff(&last.groups, &view.groups) {
         if let Some(old) = old {
             let is_heir = |it: &&Arc<Group>| it.tenure.stored_as == old.tenure.stored_as;
             let heir = view.held(old.id().group).find(is_heir);
-            saver.remove_lost(old, heir);
+            saver.remove_lost(old, heir, new.is_none_or(|new| !is_same_copy(old, new)));
             if !old.tenure.backlog.is_empty() {
                 // Its header holds text, which no later purge would reach there.
                 saver.saved.to_erase.insert(spaces_of_tenure(old.id(), old.tenure.arrival)[0]);
@@ -76,9 +76,10 @@ pub fn save(
     Ok(saved)
 }
 
-/// A later attempt's copy of a tenure has spaces of its own.
+/// Whether the table of `new` can build on that of `old`, which has its id. A later attempt's copy
+/// cannot, nor a stopped one that was reopened under the number and the attempt of another.
 fn is_same_copy(old: &Group, new: &Group) -> bool {
-    old.tenure.arrival == new.tenure.arrival
+    (old.tenure.arrival, old.tenure.stored_as) == (new.tenure.arrival, new.tenure.stored_as)
 }
 
 impl Saver<'_> {
@@ -86,12 +87,12 @@ impl Saver<'_> {
         (&*self.archive.store, &mut self.tables)
     }
 
-    /// Removes the spaces that `old` has and `new` lacks, which is the same copy or its renewal.
-    fn remove_lost(&mut self, old: &Group, new: Option<&Arc<Group>>) {
+    /// Removes the spaces that `old` has and `new` lacks, which is the same copy or its renewal. If its
+    /// tenure `is_over`, that goes too.
+    fn remove_lost(&mut self, old: &Group, new: Option<&Arc<Group>>, is_over: bool) {
         let empty = OrdMap::new();
         let streams = diff(&old.streams, new.map_or(&empty, |new| &new.streams));
         let lost = streams.filter_map(|(_, old, new)| old.filter(|_| new.is_none()));
-        let is_over = new.is_none_or(|new| new.id() != old.id() || !is_same_copy(old, new));
         let spaces = lost.flat_map(|stream| spaces_of_stream(stream.space));
         let own = spaces_of_tenure(old.id(), old.tenure.arrival).into_iter().filter(|_| is_over);
         for space in spaces.chain(own) {

@@ -147,3 +147,21 @@ fn what_a_failed_checkpoint_stored_of_a_copy_goes_with_that_copy() {
         assert!(!store.spaces().contains(&space) && store.size() < 1 << 10);
     });
 }
+
+#[test]
+fn a_copy_that_takes_the_names_of_another_is_stored_whole() {
+    run(async {
+        let (mut machine, id) = target(&World::new(1));
+        // As a stopped copy does when it is reopened under the number of an unfinished one.
+        let mut other = Group::clone(&machine.view.groups[&id]);
+        Arc::make_mut(&mut other.tenure).stored_as = (0, 0);
+        machine.state.checkpoints.rewrite.store(true, Ordering::Relaxed);
+        for _ in 0..2 {
+            machine.checkpoint(Vec::new()).await.unwrap();
+            machine.checkpoint_saved();
+            machine.view.groups.insert(id, Arc::new(other.clone()));
+        }
+        let (loaded, _) = guildhall_machine::load(&machine.state.archive).unwrap();
+        assert_eq!(loaded.groups[&id].tenure.stored_as, (0, 0));
+    });
+}
