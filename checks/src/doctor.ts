@@ -397,6 +397,12 @@ export const DOCTORS: Record<RuleName, Doctor> = {
     const { setting, messages } = some(only(facts, "circle").find(({ fate }) => fate === "emptied"));
     some(only(facts, "search").find((it) => it.setting === setting)).marks.push(...messages);
   },
+  everyHistoryReplays(facts) {
+    some(only(facts, "trial").at(-1)).outcome = "the entry should have been refused";
+  },
+  whatIsDueExpires(facts) {
+    some(only(facts, "search").at(-1)).marks.push(some(only(facts, "due").flatMap(({ marks }) => marks)[0]));
+  },
   noLiesOrCrashes(facts) {
     facts.push({ kind: "trouble", what: "planted" });
   },

@@ -61,9 +61,10 @@ export class Founder {
     this.carrier = this.seenBy(this.key);
   }
 
-  static async found(profile: string, server: string): Promise<Founder> {
+  static async found(profile: string, server: string, history?: "full"): Promise<Founder> {
     const command = async (...words: string[]) => JSON.parse(await must("--json", "--profile", profile, ...words));
-    const { group } = await command("group", "create", "Hall", "--server", server, "--as", "owner");
+    const policy = history ? ["--history", history] : [];
+    const { group } = await command("group", "create", "Hall", "--server", server, "--as", "owner", ...policy);
     return new Founder(profile, (await command("invite", "create", group)).link);
   }
 

@@ -71,6 +71,7 @@ const PARTS = [
   "losses",
   "rescues",
   "standbys",
+  "replays",
   "aftermaths",
   ...OF_APPS,
 ];
@@ -111,6 +112,7 @@ const PLANS: Record<string, (root: string, record: string) => Promise<void>> = {
   copies: (root, record) => start("copies.ts", { root, record, seed, seconds, fronts }).ended,
   rescues: (root, record) => start("losses.ts", { root, record, seed, seconds, fronts, byRescue: true }).ended,
   standbys: (root, record) => start("standbys.ts", { root, record }).ended,
+  replays: (root, record) => start("replays.ts", { root, record }).ended,
   aftermaths: (root, record) => start("aftermaths.ts", { root, record, seed, seconds }).ended,
   upgrade: (root, record) => upgrade(root, recorder(record), new Dice(seed), older ?? ""),
 };

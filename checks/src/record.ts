@@ -105,6 +105,7 @@ interface EdgeKinds {
       | "switch"
       | "copies"
       | "standbys"
+      | "habits"
       | "rebuilt"
       | "rival"
       | "restore"
@@ -204,7 +205,15 @@ interface StandbyKinds {
   reread: { stream: string; messages: string[] | null };
 }
 
-interface Kinds extends AppKinds, StandbyKinds, LossKinds, LargeKinds, EdgeKinds, DishonestKinds {
+/** A `setting` names one group, by its members' habit. */
+interface ReplayKinds {
+  /** The marks of its messages that have outlived its retention. */
+  due: { setting: string; marks: string[] };
+  /** Its history, as a newcomer is shown it afterwards. */
+  served: { setting: string; text: string };
+}
+
+interface Kinds extends AppKinds, ReplayKinds, StandbyKinds, LossKinds, LargeKinds, EdgeKinds, DishonestKinds {
   /** With neither receipt nor refusal, the outcome is unknown. */
   write: Asked & { stream: string; salt: string | null; deed: Deed; receipt?: Place; refusal?: string };
   snapshot: Asked & { group: string; streams: StreamValues[] };

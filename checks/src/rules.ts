@@ -20,6 +20,7 @@ import { COPY_RULES, EDGE_RULES, SWITCH_RULES, UPGRADE_RULES } from "./rules-edg
 import { LARGE_RULES } from "./rules-large.js";
 import { LIGHT_RULES } from "./rules-light.js";
 import { LOSS_RULES } from "./rules-losses.js";
+import { REPLAY_RULES } from "./rules-replays.js";
 import { OPENING_RULES, TAIL_RULES } from "./rules-sessions.js";
 import { STANDBY_RULES } from "./rules-standbys.js";
 import { TEXT_RULES } from "./rules-texts.js";
@@ -414,6 +415,7 @@ export const RULES = {
   ...LOSS_RULES,
   ...APP_RULES,
   ...STANDBY_RULES,
+  ...REPLAY_RULES,
   ...UPGRADE_RULES,
 };
 export type RuleName = keyof typeof RULES;
@@ -458,6 +460,7 @@ export const RULES_OF: Record<string, RuleName[]> = {
   "restored-apps": [...OF_APPS, "heldGroupsGiveNoReceipt"],
   "rescued-apps": [...OF_APPS, "heldGroupsGiveNoReceipt"],
   standbys: [...names(STANDBY_RULES), "noLiesOrCrashes"],
+  replays: [...names(REPLAY_RULES), "noLiesOrCrashes"],
   upgrade: [...names(UPGRADE_RULES), "noLiesOrCrashes"],
 };
 

@@ -8,6 +8,7 @@
 //! ```
 
 mod actions;
+mod aftermath;
 mod blame;
 mod cast;
 mod check;
@@ -27,6 +28,7 @@ mod plan;
 mod record;
 #[cfg(test)]
 mod regressions;
+mod replays;
 mod report;
 mod restores;
 mod run;

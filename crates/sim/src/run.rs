@@ -13,8 +13,8 @@ use crate::plan::Plan;
 use crate::story::story;
 use crate::tails::Progress;
 use crate::{
-    Cast, Report, Rule, Stage, Violation, actions, check, dishonest, faults, handoffs, settle,
-    slips, tails, tally, wire,
+    Cast, Report, Rule, Stage, Violation, actions, aftermath, check, dishonest, faults, handoffs,
+    settle, slips, tails, tally, wire,
 };
 
 // A runtime swallows the panics of its tasks, and a log even restarts a Raft that panicked.
@@ -59,6 +59,9 @@ async fn simulate(seed: u64, focus: Option<&str>) -> Report {
             0 => story(seed, crate::outboxes::play).await,
             kind => crate::restores::simulate(seed, kind == 2, true).await,
         };
+    }
+    if focus == Some("Replays") {
+        return story(seed, crate::replays::play).await;
     }
     if focus == Some("Thieves") {
         return story(seed, crate::thieves::play).await;
@@ -135,6 +138,7 @@ async fn play(cast: &Arc<Cast>) -> Result<(), (Rule, String)> {
         record.violate(rule, detail);
     }
 
+    let read_at = cast.stage.time();
     let (mut histories, mut chains) = settle::histories(cast).await?;
     let mut ended = settle::disks(cast, &histories, &chains).await;
     if ended.is_ok() && cast.stage.dice.one_in(3) {
@@ -144,7 +148,15 @@ async fn play(cast: &Arc<Cast>) -> Result<(), (Rule, String)> {
     check::conclude(record, &histories, &readers(cast));
     dishonest::judge(cast, &histories, &chains);
     tally::count(cast, &histories, &chains);
-    ended
+    ended?;
+    for chain in &chains {
+        for history in histories.values().filter(|it| it.group == chain.group()) {
+            aftermath::replays(chain, &history.commits)?;
+            aftermath::has_expired(&history.commits, read_at)?;
+        }
+    }
+    aftermath::no_duty_fails(cast).await?;
+    aftermath::replicas_are_alike(cast).await
 }
 
 /// Each user reads for themselves, and the home that governs nothing for its users. A dishonest

@@ -26,10 +26,10 @@ const CATCH_UP: Duration = seconds(30);
 /// How long text gets to leave the disks.
 const ERASURE: Duration = seconds(90);
 
-type Settled<T = ()> = Result<T, (Rule, String)>;
+pub type Settled<T = ()> = Result<T, (Rule, String)>;
 
 /// Waits until `trouble` finds none.
-async fn until(
+pub async fn until(
     rule: Rule,
     limit: Duration,
     pause: Duration,

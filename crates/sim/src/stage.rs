@@ -51,6 +51,11 @@ impl Stage {
         })
     }
 
+    /// The true time.
+    pub fn time(&self) -> guildhall_protocol::Time {
+        (guildhall_testhost::START_UNIX_SECONDS + self.record.elapsed().as_secs()) as u32
+    }
+
     /// Whether faults are striking and users are acting.
     pub fn is_stormy(&self) -> bool {
         self.stormy.load(Ordering::Relaxed)

@@ -7,6 +7,7 @@ mod outboxes;
 mod planted;
 mod quick;
 mod replay;
+mod replays;
 mod restores;
 mod stampede;
 mod takedowns;
