@@ -26,6 +26,10 @@ pub const LAST_WORDS: Duration = Duration::from_secs(2);
 pub fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        if guildhall_server::is_panic_contained() {
+            // The log has it, and never waits for its reader.
+            return tracing::error!("{panic}");
+        }
         end_soon(|| std::process::abort());
         report(panic);
         std::process::abort();

@@ -137,6 +137,8 @@ impl Circles {
 
     /// Forgets all the circles of a user who is about to be removed from each, in one step.
     pub fn take(&mut self, user: &PublicKey) -> Arc<[StreamId]> {
+        #[cfg(feature = "planted")]
+        assert!(!crate::planted::has(crate::planted::Fault::PanicInRemoval), "a planted fault");
         self.joined.remove(user).unwrap_or_default()
     }
 

@@ -162,7 +162,7 @@ impl Incoming {
     }
 }
 
-/// Why a tenure stopped without a handoff: this server has been restored from a backup.
+/// Why a tenure stopped without a handoff.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Halt {
     /// It was shown records of its own that it does not have.
@@ -173,6 +173,8 @@ pub enum Halt {
     Held(Box<Phase>),
     /// The same, of a backup that has all that was saved before `copied`.
     Restored { before: Box<Phase>, copied: Time },
+    /// One of its commands could not be applied. It keeps the phase that it was in.
+    Failed(Box<Phase>),
 }
 
 impl TenureState {
@@ -279,7 +281,7 @@ pub struct Group {
     pub homes: Homes,
     /// How many are in a circle of an incoming copy and not in its group, as some are while one
     /// stream is ahead of another. Kept as the copy comes, so that the pause needs no search.
-    outsiders: usize,
+    pub(super) outsiders: usize,
     /// How many streams of an incoming copy have their seals, so that a source which asks for
     /// activation too early, again and again, causes no search.
     pub(super) sealed: usize,
@@ -293,17 +295,23 @@ impl Group {
     pub fn with_streams(tenure: Arc<TenureState>, streams: OrdMap<StreamId, Arc<Stream>>) -> Self {
         let circles = streams.iter().filter(|(_, stream)| !stream.tip().is_group_wide());
         let circles = || Circles::new(circles.map(|(id, stream)| (*id, stream.state())));
-        let sealed = streams.values().filter(|it| it.tip().tenure() == tenure.id.number).count();
         let roster = streams.get(&tenure.id.group.stream()).map(|stream| &stream.state().roster);
         let homes = || roster.map(Homes::new).unwrap_or_default();
         let (circles, homes) =
             parallel::both(roster.map_or(0, |it| it.len() as usize), circles, homes);
-        let mut group = Self { tenure, streams, circles, homes, outsiders: 0, sealed };
-        if group.tenure.source().is_some() {
+        let mut group = Self { tenure, streams, circles, homes, outsiders: 0, sealed: 0 };
+        if group.tenure.is_copy() {
+            let number = group.id().number;
+            group.sealed = group.streams.values().filter(|it| it.tip().tenure() == number).count();
             let users = Vec::from_iter(group.circles.users());
             group.outsiders = parallel::runs(&users, |run| group.count_outsiders(run)).iter().sum();
         }
         group
+    }
+
+    /// Drops what only a copy counts, and a load would not count again.
+    pub(super) fn cease_to_be_copy(&mut self) {
+        (self.outsiders, self.sealed) = (0, 0);
     }
 
     /// The group with its homes' rows, as they were folded from these streams.

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::{Hint, Time};
+use guildhall_protocol::{GroupId, Hint, Time};
 
 use super::{Changes, Halt, Outcome, Phase, TenureState, View};
 
@@ -33,7 +33,9 @@ impl TenureState {
 
     fn unheld_phase(&self) -> &Phase {
         match &self.phase {
-            Phase::Halted(Halt::Held(before) | Halt::Restored { before, .. }) => before,
+            Phase::Halted(
+                Halt::Held(before) | Halt::Failed(before) | Halt::Restored { before, .. },
+            ) => before,
             phase => phase,
         }
     }
@@ -48,6 +50,15 @@ impl View {
     pub fn hold_backup(&mut self, changes: &mut Changes) {
         let copied = self.time;
         self.hold_as(|before| Halt::Restored { before, copied }, changes);
+    }
+
+    /// See [`crate::contain`].
+    pub(super) fn hold_failed(&mut self, group: GroupId, changes: &mut Changes) {
+        let tenures = self.held(group).map(|group| group.tenure.clone());
+        for tenure in Vec::from_iter(tenures.filter(|tenure| tenure.may_have_gone_on())) {
+            let held = Halt::Failed(Box::new(tenure.phase.clone()));
+            self.set_phase(tenure.id, Phase::Halted(held), changes);
+        }
     }
 
     fn hold_as(&mut self, halt: impl Fn(Box<Phase>) -> Halt, changes: &mut Changes) {

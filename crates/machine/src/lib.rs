@@ -17,6 +17,7 @@ mod checked;
 mod checkpoint;
 mod circles;
 mod command;
+mod contain;
 mod cuts;
 mod dating;
 mod demands;
@@ -24,6 +25,7 @@ mod diff;
 mod digest;
 mod directory;
 mod dormant;
+mod fields;
 mod finality;
 #[cfg(any(test, feature = "fixture"))]
 pub mod fixture;
@@ -76,6 +78,7 @@ pub use checkpoint::{Saved, load, remove_unused, salvage, save, spaces_of_stream
 pub use command::{
     Command, Foretold, HomeStep, NextStep, Outcome, SourceStep, TargetStep, Write, Written,
 };
+pub use contain::{Undo, is_panic_contained};
 pub use cuts::BACKLOG_BYTES_MAX;
 pub use dating::{Dating, MISDATED_MAX, Misdated};
 pub use diff::diff;

@@ -90,6 +90,8 @@ pub struct Manifest {
     /// For each stream in order. The slots that are fetched may show later purges, which this
     /// state must not wait for: whether a copy is ready is decided alike on every replica.
     pub owed: Vec<Owed>,
+    /// Likewise: see [`Names::awaited`].
+    pub awaited_names: Vec<OrdMap<(u64, u64), ()>>,
     /// Likewise. Slots that have been purged do not show whose posts they were.
     pub meters: Vec<Meters>,
     /// The streams that cannot be folded again, since no replica has one of their blocks.
@@ -98,13 +100,14 @@ pub struct Manifest {
 
 impl Manifest {
     pub fn of(view: &View) -> Self {
-        let streams = view.groups.values().flat_map(|group| group.streams.values());
+        let streams = || view.groups.values().flat_map(|group| group.streams.values());
         let (owed, meters) =
-            streams.map(|it| (it.owed.clone(), it.state().meters.clone())).collect();
+            streams().map(|it| (it.owed.clone(), it.state().meters.clone())).collect();
         Self {
             outline: Outline::of(view),
             accounts: view.accounts.clone(),
             owed,
+            awaited_names: streams().map(|it| it.state().names.awaited.clone()).collect(),
             meters,
             folded: BTreeMap::new(),
         }

@@ -6,6 +6,8 @@ use std::sync::LazyLock;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
+use crate::contain::{is_panic_contained, marked};
+
 /// Fewer rows are not worth a thread.
 const ROWS_MIN: usize = 1 << 12;
 /// A request's edits make about sixteen jobs.
@@ -19,7 +21,7 @@ static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
 
 /// See [`guildhall_protocol::Both`].
 pub fn join(one: &mut (dyn FnMut() + Send), other: &mut (dyn FnMut() + Send)) {
-    POOL.join(one, other);
+    both(ROWS_MIN, one, other);
 }
 
 /// The results of two jobs that go through so many `rows`.
@@ -28,14 +30,21 @@ pub fn both<A: Send, B: Send>(
     one: impl FnOnce() -> A + Send,
     other: impl FnOnce() -> B + Send,
 ) -> (A, B) {
-    if rows < ROWS_MIN { (one(), other()) } else { POOL.join(one, other) }
+    // A job's panic goes on in its caller.
+    let is_contained = is_panic_contained();
+    match rows < ROWS_MIN {
+        true => (one(), other()),
+        false => POOL.join(|| marked(is_contained, one), || marked(is_contained, other)),
+    }
 }
 
 /// What `work` makes of each of `items`, in order. Together they have so many `rows`.
 pub fn map<T: Sync, U: Send>(rows: usize, items: &[T], work: impl Fn(&T) -> U + Sync) -> Vec<U> {
+    let is_contained = is_panic_contained();
+    let work = |item: &T| marked(is_contained, || work(item));
     match rows < ROWS_MIN {
         true => items.iter().map(work).collect(),
-        false => POOL.install(|| items.par_iter().with_max_len(1).map(&work).collect()),
+        false => POOL.install(|| items.par_iter().with_max_len(1).map(work).collect()),
     }
 }
 
@@ -49,5 +58,14 @@ pub fn sort_by_key<T: Send + Sync, K: Ord + Send>(rows: &mut [T], key: impl Fn(&
     match rows.len() < ROWS_MIN {
         true => rows.sort_by_cached_key(key),
         false => POOL.install(|| rows.par_sort_by_cached_key(&key)),
+    }
+}
+
+#[test]
+fn a_job_is_contained_just_if_its_caller_is() {
+    for is_so in [true, false] {
+        let pair = marked(is_so, || both(ROWS_MIN, is_panic_contained, is_panic_contained));
+        let each = marked(is_so, || map(ROWS_MIN, &[(); 9], |()| is_panic_contained()));
+        assert_eq!((pair, each), ((is_so, is_so), vec![is_so; 9]));
     }
 }

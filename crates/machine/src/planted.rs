@@ -19,6 +19,8 @@ pub enum Fault {
     TenureByNumber,
     /// An authority signs a refusal of an ask whose signature is bad.
     RefuseSpoiltSignature,
+    /// A removal from the group panics between that commit and those in the circles.
+    PanicInRemoval,
 }
 
 thread_local!(static HERE: Cell<Option<Fault>> = const { Cell::new(None) });

@@ -132,6 +132,7 @@ impl View {
         changes: &mut Changes,
     ) {
         self.erase(group.id(), changes);
+        group.cease_to_be_copy();
         let tenure = Arc::make_mut(&mut group.tenure);
         (tenure.id, tenure.key, tenure.phase) = (id, key, Phase::Serving);
         (tenure.arrival, tenure.attempt) = (tenure.attempt, 0);

@@ -137,6 +137,11 @@ impl Ledger {
         self.state.meters = meters;
     }
 
+    /// The same for [`crate::Names::awaited`].
+    pub fn set_awaited_names(&mut self, awaited: imbl::OrdMap<(u64, u64), ()>) {
+        self.state.names.awaited = awaited;
+    }
+
     /// The tip.
     pub fn tip(&self) -> &Tip {
         &self.tip

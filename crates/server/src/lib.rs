@@ -32,6 +32,7 @@ pub use front::message::FrontStatus;
 pub use front::{Front, FrontConfig, FrontRefusal};
 pub use guildhall_authority::{Reopening, Retirement};
 pub use guildhall_log::Doubt;
+pub use guildhall_machine::is_panic_contained;
 #[cfg(feature = "planted")]
 pub use guildhall_machine::planted;
 #[cfg(feature = "fuzzing")]

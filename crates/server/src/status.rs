@@ -172,6 +172,9 @@ impl GroupStatus {
                 "held: fewer than two replicas had data of their own, as after a restore, so later \
                  commits, purges and bans may be missing"
             }
+            Phase::Halted(Halt::Failed(_)) => {
+                "held: one of its commands met a bug in this program, which the log names. Nothing is lost"
+            }
             Phase::Halted(Halt::LostCommits) => "stopped: shown a head that it signed and has lost",
         };
         let target = tenure.outgoing().map(|attempt| &attempt.target);
@@ -196,6 +199,12 @@ fn is_held(phase: &Phase) -> bool {
 }
 
 impl Server {
+    /// Each log's whole state, for tests that compare replicas.
+    #[doc(hidden)]
+    pub fn fields(&self) -> Vec<BTreeMap<String, String>> {
+        self.replica.shards.iter().map(|shard| shard.view().fields()).collect()
+    }
+
     /// The replica's status.
     pub fn status(&self) -> Status {
         let logs: Vec<_> = self.replica.shards.iter().map(|shard| shard.status()).collect();

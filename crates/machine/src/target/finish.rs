@@ -144,6 +144,7 @@ impl Group {
                     && self.streams.values().all(sealed) =>
             {
                 Arc::make_mut(&mut self.tenure).chain = Arc::new(chain);
+                self.cease_to_be_copy();
                 true
             }
             _ => false,

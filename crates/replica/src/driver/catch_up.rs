@@ -51,7 +51,7 @@ pub fn catch_up(
     });
     async move {
         let decoded = copier.threads.bulk(move || decode(&manifest)).await;
-        let Manifest { outline, accounts, owed, meters, folded } =
+        let Manifest { outline, accounts, owed, awaited_names, meters, folded } =
             decoded.map_err(io::Error::other)?;
         let streams = match streams(&copier, &outline, &folded).await {
             Err(CopyError::NoRoom) => {
@@ -63,6 +63,7 @@ pub fn catch_up(
         };
         let mut streams = streams.map_err(io::Error::other)?;
         streams.iter_mut().zip(owed).for_each(|(stream, owed)| stream.owed = owed);
+        streams.iter_mut().zip(awaited_names).for_each(|(stream, it)| stream.set_awaited_names(it));
         streams.iter_mut().zip(meters).for_each(|(stream, meters)| stream.set_meters(meters));
         let view = copier.threads.bulk(move || outline.filled(accounts, streams)).await;
         Ok((view, copier.sink.hold.clone()))

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use guildhall_machine::{Changes, Command, NextStep, TargetStep, TenureId, View};
+use guildhall_machine::{Changes, Command, NextStep, TargetStep, TenureId, Undo, View};
 use guildhall_protocol::{GroupId, StreamId, Time};
 use imbl::OrdMap;
 
@@ -102,11 +102,11 @@ impl Deferred {
     ) -> usize {
         let (now, mut bytes) = ((view.time, view.older_format), 0);
         let is_due = |it: &mut Import| only.is_none_or(|group| group == it.copy.0.group);
-        for Import { time, command, .. } in self.0.extract_if(.., is_due) {
-            bytes += command.len();
-            let (format, command) = Command::decode(&command).expect("it was decoded before");
+        for Import { time, command: logged, .. } in self.0.extract_if(.., is_due) {
+            bytes += logged.len();
+            let (format, command) = Command::decode(&logged).expect("it was decoded before");
             view.replay_as(format);
-            view.apply(time, command, changes);
+            Undo::default().apply(view, time, command, logged, changes);
         }
         (view.time, view.older_format) = now;
         bytes

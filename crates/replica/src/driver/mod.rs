@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use guildhall_flow::SWEEP_PERIOD;
-use guildhall_machine::{Changes, Command, Outcome, Saved, TenureId, View, period};
+use guildhall_machine::{Changes, Command, Outcome, Saved, TenureId, Undo, View, period};
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{StreamId, Time, encode};
 use tokio::sync::oneshot;
@@ -31,6 +31,7 @@ pub struct Machine {
     view: View,
     changes: Changes,
     deferred: Deferred,
+    undo: Undo,
     state: Arc<ShardState>,
     opened_mark: Option<Vec<u8>>,
     /// What the last checkpoint holds, and what the running one does.
@@ -55,6 +56,7 @@ impl Machine {
             view: (*saved).clone(),
             changes: Changes::default(),
             deferred: Deferred::default(),
+            undo: Undo::default(),
             state,
             opened_mark,
             saved,
@@ -74,7 +76,11 @@ impl Machine {
         let (format, command) = Command::decode(&logged).expect("a replica proposed the command");
         if may_defer && self.deferred.keep(&self.view, time, &command, &logged) {
             self.view.time = time;
+            self.undo.reset();
             return None;
+        }
+        if !self.deferred.is_empty() {
+            self.undo.reset();
         }
         self.bytes_since += self.deferred.apply_before(&command, &mut self.view, &mut self.changes);
         self.bytes_since += logged.len();
@@ -83,7 +89,7 @@ impl Machine {
             let sample = (period(time), Arc::new(self.view.clone()));
             *self.state.comparison.sample.lock() = Some(sample);
         }
-        let outcome = self.view.apply(time, command, &mut self.changes);
+        let outcome = self.undo.apply(&mut self.view, time, command, logged, &mut self.changes);
         self.deferred.prune(&self.view);
         Some(outcome)
     }
@@ -153,11 +159,13 @@ impl guildhall_log::Machine for Machine {
 
     fn apply_loss(&mut self, revision: u64) {
         self.state.checkpoints.refill.applied.fetch_add(1, Ordering::SeqCst);
+        self.undo.reset();
         apply_loss(&mut self.view, revision, &mut self.changes);
         self.deferred.prune(&self.view);
     }
 
     fn publish(&mut self) {
+        self.undo.reset();
         metrics::counter!("guildhall_commits_total").increment(self.unpublished_commits());
         self.view.unfolded_commits = self.deferred.commits(&self.view);
         if self.view.erasures != self.state.view().erasures {
@@ -202,6 +210,7 @@ impl guildhall_log::Machine for Machine {
     }
 
     fn checkpoint(&mut self, mark: Vec<u8>) -> BoxFuture<'static, io::Result<()>> {
+        self.undo.reset();
         self.deferred.apply(None, &mut self.view, &mut self.changes);
         self.forget_retries();
         self.state.checkpoints.is_asked_for.store(false, Ordering::Relaxed);

@@ -150,6 +150,11 @@ impl Stream {
         self.ledger.set_meters(meters);
     }
 
+    /// See [`Ledger::set_awaited_names`].
+    pub fn set_awaited_names(&mut self, awaited: OrdMap<(u64, u64), ()>) {
+        self.ledger.set_awaited_names(awaited);
+    }
+
     pub fn expired(&self) -> u64 {
         self.expired
     }

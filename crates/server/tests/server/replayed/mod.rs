@@ -1,6 +1,7 @@
 //! Whatever the authority commits is taken by every replay and reader, and by its own upkeep.
 
 mod duties;
+mod failed_commands;
 mod names;
 mod rates;
 mod retention;
