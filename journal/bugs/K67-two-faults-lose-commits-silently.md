@@ -101,3 +101,16 @@ Six tests had to change: three that count round trips, and three that rest on ch
 By a model that did not write the argument.
 **The three rows stand, and each has its test.** No rule tells two fast clocks from one slow one. Invites could wait for a witness as purges do, but would then outlive their time after every real outage of a lone server.
 A wrong replica is a price, a round trip for each write, and the manual says so.
+
+## One boot with a wrong clock
+
+**Fixed if the clock is right within two minutes, or a witness answers. Open otherwise.** Found by the tester of the stated limits, a model, on real processes: the case `limits/13`.
+
+**How it showed.** Three replicas on one machine ran for 3 s with its clock six days ahead. A link with five days left was refused, and so were handoffs in both directions, by the manual's rule for 96 days.
+
+**Cause.** After a stop, a leap of up to 7 days was followed at once, and the time never falls.
+
+**Fix.** [The leap is on trial first](../decisions/a-leap-after-a-stop-is-on-trial.md). That file has the options and the price.
+
+**Tests.** In `wrong_boots`, `a_wrong_boot_leaves_no_harm_if_it_is_short_or_a_witness_answers`, seen to fail, and `after_a_real_outage_the_time_is_right_in_two_minutes_or_once_a_witness_answers`.
+The rest is the expected failure in `known/wrong_clocks.rs`. It replaces the test in `unheard.rs` that asked for the early end of an invite.

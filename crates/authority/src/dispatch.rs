@@ -216,6 +216,9 @@ impl Authority {
             PeerRequest::Spent { tenure, attempt, circles } => {
                 handoff::spent(&self.tenure(tenure), caller, attempt, circles).await?
             }
+            PeerRequest::Time { tenure, attempt } => {
+                handoff::time(&self.tenure(tenure), caller, attempt).await?
+            }
             PeerRequest::Settled { tenure } => handoff::settled(&self.tenure(tenure)).await?,
             PeerRequest::Fate { tenure, attempt } => {
                 handoff::fate(&self, caller, tenure, attempt).await?

@@ -186,13 +186,15 @@ impl Authority {
         let servers = [own].into_iter().chain(others).take(VOUCHED_SERVERS_MAX).collect();
         let request = Request::Vouch { servers, root: held.root(), tick };
         let answer = timeout(limit, self.call_home(link, Lane::Live, &request)).await.ok()??;
-        let Frame::Vouch { vouch, leaves, ticks } = answer else { return None };
+        let Frame::Vouch { vouch, leaves, ticks, is_time_in_doubt } = answer else { return None };
         hold_if_lost(&self.replica, ticks).await?;
         // Readers check theirs in one batch, which one witness's false signature would spoil.
         if vouch.value.witness != link.server() || !vouch.claim(link.server()).holds() {
             return None;
         }
-        self.replica.shards.iter().for_each(|shard| shard.log.hear_witness(vouch.value.time));
+        if !is_time_in_doubt {
+            self.replica.shards.iter().for_each(|shard| shard.log.hear_witness(vouch.value.time));
+        }
         let vouch = (hint.clone(), vouch);
         let tree = self.vouches.keep(vouch.clone(), leaves.clone())?;
         let (replica, shared) = (self.replica.clone(), tree.clone());

@@ -75,6 +75,6 @@ pub use machine::Machine;
 pub use proposals::COMMAND_BYTES_MAX;
 pub use status::{FollowerStatus, Phase, Role, Status};
 pub use strangers::Difference;
-pub use time::FOREIGN_LEAD_S_MAX;
+pub use time::{FOREIGN_LEAD_S_MAX, SavedTime};
 pub use verdict::{Doubt, may_refill};
 pub use wal::{inspect, lay_out, seed, set_aside};

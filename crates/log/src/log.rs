@@ -155,6 +155,21 @@ impl<M: Machine> Log<M> {
         self.0.replica.time.lock().unconfirmed(self.0.replica.host.clock.wall())
     }
 
+    /// The latest that the real time may be.
+    pub fn latest_time(&self) -> u32 {
+        self.unconfirmed_time().unwrap_or(0).max(self.now())
+    }
+
+    /// In how long the time will follow the clocks' leap after a stop, if that needs nobody's word.
+    pub fn leap_wait_s(&self) -> Option<u32> {
+        self.0.replica.time.lock().leap_wait_s(self.0.replica.host.clock.wall())
+    }
+
+    /// The time and all doubts about it, for a log that is [laid out](crate::lay_out) from a backup.
+    pub fn time_to_save(&self) -> time::SavedTime {
+        self.0.replica.time.lock().to_save(self.0.replica.host.clock.wall())
+    }
+
     /// Takes the operator's word that it is about `time`. Returns whether the clocks say so too, in
     /// which case they are believed from here on. That is durable once a later proposal commits.
     pub fn confirm_time(&self, time: u32) -> bool {
@@ -174,6 +189,7 @@ impl<M: Machine> Log<M> {
     }
 
     /// Takes another server's word that it is `time`, which confirms those if the clocks say so too.
+    /// If they are far ahead of it after a stop, they are not followed.
     pub fn hear_witness(&self, time: u32) {
         self.0.replica.time.lock().hear_witness(self.0.replica.host.clock.wall(), time);
     }

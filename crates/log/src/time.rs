@@ -2,7 +2,7 @@
 //!
 //! It moves up to the second that two clocks have reached, unless that is a leap far beyond the
 //! time that has really passed. Then it runs on as it was, until the clocks come back or the
-//! operator confirms them. After all replicas were stopped, nothing ages by their leap
+//! operator confirms them. After all replicas were stopped, a leap is first on [trial](Trial), and nothing ages by it
 //! until a witness or the operator [agrees](crate::outages). It never falls: when it is a little ahead of the clocks, it runs slower.
 //!
 //! A monotonic clock can leap too. The time is read every second, so a long step between two readings
@@ -23,13 +23,16 @@ use crate::pace::Paces;
 const LEAP_MAX: Duration = Duration::from_secs(600);
 /// The longest after all were stopped, when an outage and a wrong clock look alike.
 const OUTAGE_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
+/// How long the clocks must keep to that. One that is wrong at a boot is mostly set right by then.
+const TRIAL: Duration = Duration::from_secs(120);
 /// How far the time that an operator confirms may be from the clocks'.
 const CONFIRMATION_ERROR_MAX: Duration = Duration::from_secs(3600);
 /// How far another server's time may be ahead of this one's.
 pub const FOREIGN_LEAD_S_MAX: u32 = 2 * 3600;
 /// While it is ahead of the clocks, time loses one part in this many.
 const SLEW: u32 = 16;
-const SAVE_PAUSE_S: u32 = 3600;
+/// Well below [`LEAP_MAX`], or the restart of an idle log would look like an outage.
+const SAVE_PAUSE_S: u32 = 300;
 const LEAPS_KEPT: usize = 16;
 /// What the time rests on, which decides how long a leap is believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -40,6 +43,15 @@ enum Basis {
     Saved,
     /// It has met the clocks, and some replica has been running ever since.
     Running,
+}
+
+/// A leap after a stop, while it is not followed. It could never be taken back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Trial {
+    /// It is followed if the clocks still claim it at this time.
+    Until(Duration),
+    /// A witness's time is far short of it, so it needs another's word, or the operator's.
+    Contradicted,
 }
 
 /// When commands were given too early a time.
@@ -53,14 +65,29 @@ struct Doubts {
     leaps: BTreeSet<(u32, u32)>,
 }
 
+impl Doubts {
+    /// As they are on disk.
+    fn with_outages(mut self, outages: &[Range<u32>]) -> Self {
+        self.leaps.extend(outages.iter().map(|span| (span.end, span.start)));
+        self
+    }
+}
+
 /// What a start knows of the time before it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SavedTime {
+    /// The time that was reached.
     pub time: u32,
     doubts: Doubts,
 }
 
 impl SavedTime {
+    /// For a source that has kept only the time, and the spans that have ended.
+    pub fn new(time: u32, leaps: &[Range<u32>], outages: &[Range<u32>]) -> Self {
+        let leaps = leaps.iter().map(|span| (span.start, span.end)).collect();
+        Self { time, doubts: Doubts { since: None, leaps }.with_outages(outages) }
+    }
+
     /// Takes in the time of an entry, which may be later than the last save.
     pub fn reach(&mut self, time: u32) {
         self.time = self.time.max(time);
@@ -80,6 +107,7 @@ pub struct Reading {
     basis: Basis,
     doubts: Doubts,
     outages: Outages,
+    is_contradicted: bool,
 }
 
 pub struct AgreedTime {
@@ -95,6 +123,7 @@ pub struct AgreedTime {
     /// How much it has yet to lose to the clocks.
     excess: Duration,
     basis: Basis,
+    trial: Option<Trial>,
     /// Until both peers were heard, one of them may have a better basis.
     has_heard_both: bool,
     doubts: Doubts,
@@ -127,6 +156,7 @@ impl AgreedTime {
             at: Instant::now(),
             excess: Duration::ZERO,
             basis: if saved.is_some() { Basis::Saved } else { Basis::Nothing },
+            trial: None,
             has_heard_both: alone,
             saved_doubts,
             outages,
@@ -140,8 +170,11 @@ impl AgreedTime {
     }
 
     pub fn hear(&mut self, peer: usize, reading: Reading) {
-        let Reading { wall_ms, median_ms, time_ms, run, uptime_ms, basis, doubts, outages } =
+        let Reading { wall_ms, median_ms, time_ms, run, uptime_ms, basis, doubts, outages, .. } =
             reading;
+        if reading.is_contradicted {
+            self.contradict();
+        }
         self.outages.merge(outages);
         self.paces.hear(peer, run, Duration::from_millis(uptime_ms.into()));
         self.clocks.hear(
@@ -190,6 +223,7 @@ impl AgreedTime {
             basis: self.basis,
             doubts: self.doubts.clone(),
             outages: self.outages.clone(),
+            is_contradicted: self.trial == Some(Trial::Contradicted),
         }
     }
 
@@ -200,7 +234,7 @@ impl AgreedTime {
             // No peer has been heard yet, but a command that is proposed now may still commit.
             let is_leap = match self.basis {
                 Basis::Nothing => false,
-                Basis::Saved => wall > self.time + OUTAGE_MAX,
+                Basis::Saved => wall > self.time + LEAP_MAX,
                 Basis::Running => self.has_skipped && wall > self.time + LEAP_MAX,
             };
             return is_leap.then(|| seconds(wall));
@@ -209,6 +243,13 @@ impl AgreedTime {
         let claimed = if self.basis == Basis::Running { earliest } else { latest };
         let certain = self.dissent(wall).unwrap_or(self.time);
         (claimed > certain + LEAP_MAX).then(|| seconds(claimed))
+    }
+
+    /// In how long that leap will be followed with nobody's word, if it will.
+    pub fn leap_wait_s(&mut self, wall: Duration) -> Option<u32> {
+        self.now(wall);
+        let Trial::Until(end) = self.trial? else { return None };
+        Some(seconds(end.saturating_sub(self.time)))
     }
 
     pub fn confirm(&mut self, wall: Duration, time: u32) -> bool {
@@ -225,6 +266,7 @@ impl AgreedTime {
     }
 
     /// Another server's `time` confirms the leap after a stop, if it is as near as a leap that is believed.
+    /// It contradicts the leap if it is far short of that, and could be right.
     pub fn hear_witness(&mut self, wall: Duration, time: u32) {
         self.now(wall);
         let is_near = |own: Duration| own.abs_diff(Duration::from_secs(time.into())) <= LEAP_MAX;
@@ -232,9 +274,18 @@ impl AgreedTime {
             Basis::Running => !self.outages.spans().is_empty() && is_near(self.time),
             _ => true,
         };
-        if is_in_doubt && self.bounds(wall).is_some_and(|bounds| is_near(bounds.earliest)) {
+        let Some(Bounds { earliest, .. }) = self.bounds(wall).filter(|_| is_in_doubt) else {
+            return;
+        };
+        if is_near(earliest) {
             self.confirm(wall, time);
+        } else if (seconds(self.time.saturating_sub(LEAP_MAX))..seconds(earliest)).contains(&time) {
+            self.contradict();
         }
+    }
+
+    fn contradict(&mut self) {
+        self.trial = self.trial.and(Some(Trial::Contradicted));
     }
 
     pub fn leaps(&self) -> Vec<Range<u32>> {
@@ -278,13 +329,22 @@ impl AgreedTime {
         self.time = self.time.max(floor);
     }
 
+    /// Whether the time now follows clocks that are `lead` ahead of it.
+    fn judge(&mut self, lead: Duration) -> bool {
+        let trial = self.trial.take().unwrap_or(Trial::Until(self.time + TRIAL));
+        match self.basis {
+            Basis::Nothing => true,
+            Basis::Saved if LEAP_MAX < lead && lead <= OUTAGE_MAX => {
+                let has_passed = matches!(trial, Trial::Until(end) if end <= self.time);
+                self.trial = Some(trial).filter(|_| !has_passed);
+                has_passed
+            }
+            _ => lead <= LEAP_MAX,
+        }
+    }
+
     fn correct(&mut self, wall: Duration, Bounds { earliest, latest }: Bounds) {
-        let leap_max = match self.basis {
-            Basis::Nothing => Duration::MAX,
-            Basis::Saved => OUTAGE_MAX,
-            Basis::Running => LEAP_MAX,
-        };
-        if earliest.saturating_sub(self.time) <= leap_max {
+        if self.judge(earliest.saturating_sub(self.time)) {
             let (start, is_long) = (seconds(self.time), earliest > self.time + LEAP_MAX);
             self.leap(earliest);
             if is_long && self.basis == Basis::Saved {
@@ -305,8 +365,12 @@ impl AgreedTime {
         let is_settled = self.basis == Basis::Running || agree && self.dissent(wall).is_none();
         if earliest <= self.time && excess <= LEAP_MAX && is_settled {
             (self.basis, self.doubts.since) = (Basis::Running, None);
-        } else {
-            self.doubts.since.get_or_insert(seconds(self.time));
+        } else if self.doubts.since.is_none() {
+            // The doubt begins in a second of its own, or it would cover the last commands before a stop.
+            if self.basis == Basis::Saved && earliest > self.time + LEAP_MAX {
+                self.time = Duration::from_secs(self.time.as_secs() + 1);
+            }
+            self.doubts.since = Some(seconds(self.time));
         }
     }
 
@@ -330,9 +394,12 @@ impl AgreedTime {
     }
 
     fn doubts_to_save(&self) -> Doubts {
-        let mut doubts = self.doubts.clone();
-        doubts.leaps.extend(self.outages.spans().iter().map(|span| (span.end, span.start)));
-        doubts
+        self.doubts.clone().with_outages(self.outages.spans())
+    }
+
+    /// What a start would know if all replicas stopped now.
+    pub fn to_save(&mut self, wall: Duration) -> SavedTime {
+        SavedTime { time: self.now(wall), doubts: self.doubts_to_save() }
     }
 
     /// What is worth saving, if anything is. It counts as saved from here on.
@@ -367,6 +434,7 @@ mod tests {
             basis,
             doubts,
             outages: Outages::default(),
+            is_contradicted: false,
         }
     }
 

@@ -268,10 +268,17 @@ pub enum NextStep {
     Activate(Handoff),
     /// It is whole at the heads with this digest, will be kept, and takes more.
     Promise(Hash),
+    /// A [`Self::Cut`] as format 4 logged it.
+    UntimedCut {
+        heads: Hash,
+        time: Time,
+    },
     /// The heads with this digest are a whole cut, with all that was saved before `time`.
     Cut {
         heads: Hash,
         time: Time,
+        /// Only for a standby, and only if no circle has caused the cut.
+        taken: Option<crate::Taken>,
     },
 }
 

@@ -82,7 +82,7 @@ impl Group {
     pub(crate) fn has_received_cut(&self, then: &NextStep) -> bool {
         let backlog = &self.tenure.backlog;
         match then {
-            NextStep::Wait => false,
+            NextStep::Wait | NextStep::UntimedCut { .. } => false,
             NextStep::Activate(_) => self.sealed + backlog.streams() == self.streams.len(),
             NextStep::Cut { heads, .. } | NextStep::Promise(heads) | NextStep::Ready(heads) => {
                 !backlog.lacks_purge() && self.received_digest() == *heads

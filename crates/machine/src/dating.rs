@@ -6,8 +6,11 @@
 use guildhall_protocol::Time;
 use serde::{Deserialize, Serialize};
 
-/// While a group is ahead of its log, its time loses one part in this many.
-const SLEW: u32 = 16;
+use crate::Taken;
+
+/// While a group is ahead of its log, its time loses one part in this many. So does a log that is
+/// ahead of its clocks.
+pub(super) const SLEW: u32 = 16;
 /// The most of [`Misdated`] that a handoff carries.
 pub const MISDATED_MAX: usize = 64;
 
@@ -31,7 +34,7 @@ impl Misdated {
 /// How a tenure's dates relate to its log's time. In a group's first tenure they are the same.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Dating {
-    /// The log's time at the activation.
+    /// The log's time at the activation, or at the last cut of a standby's copy.
     began: Time,
     /// How far the group's time was ahead of that.
     lead_s: u32,
@@ -55,6 +58,14 @@ impl Dating {
         self.inherited.retain(|it| it.by_s > 0);
         // A source has no say in the age of what comes after it.
         self.inherited.iter_mut().for_each(|it| it.end = it.end.min(now.max(sealed)));
+    }
+
+    /// The tenure begins on a standby's copy, whose group's time was `date` when it was `taken`. From
+    /// there on the group is dated as if it had been handed here, so later leaps of the log count.
+    pub(super) fn begin_at_cut(&mut self, date: Time, Taken { earliest, latest }: Taken) {
+        self.inherited.push(Misdated::everything(latest.saturating_sub(date)));
+        self.begin(latest, date);
+        self.began = earliest;
     }
 
     /// How far the group's time is ahead when the log's is `time`.

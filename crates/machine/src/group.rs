@@ -16,6 +16,7 @@ use super::circles::Circles;
 use super::dating::Dating;
 use super::goings::Goings;
 use super::homes::{HomeRows, Homes};
+use super::lag::LastCut;
 use super::mandates::Awaited;
 use super::refusals::Refusals;
 use crate::history::Stream;
@@ -106,8 +107,7 @@ pub enum Phase {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Following {
     pub source: Hint,
-    /// The time of the last cut that it has taken whole.
-    pub cut: Option<Time>,
+    pub cut: LastCut,
     /// This server's data has gone back since, so it may have confirmed the ends of circles that it has here.
     pub went_back: bool,
     /// That of the log's history, which takes a new one whenever it goes on from data that may be old.
@@ -260,9 +260,9 @@ impl TenureState {
         }
     }
 
-    /// See [`Following::cut`]. A copy that has one can be rescued, and no source can take that away.
+    /// The date of [`Following::cut`]. A copy that has one can be rescued, and no source can take that away.
     pub fn last_cut(&self) -> Option<Time> {
-        self.following.as_ref()?.cut
+        self.following.as_ref()?.cut.date()
     }
 
     pub fn incoming(&self) -> Option<&Incoming> {

@@ -156,7 +156,7 @@ impl View {
         let latest = group.group_wide().map_or(self.time, |stream| stream.tip().time());
         let tenure = Arc::make_mut(&mut group.tenure);
         if let Some(hint) = tenure.counterpart().filter(|_| tenure.is_copy()).cloned() {
-            tenure.dating.begin(self.time, latest);
+            tenure.begin_dating(self.time, latest);
             tenure.ancestry.add_keeper(Keeper { tenure: tenure.chain.current().number, hint });
         }
         if tenure.following.is_none() {

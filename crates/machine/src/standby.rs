@@ -13,13 +13,10 @@ use guildhall_protocol::{
 };
 
 use super::{
-    Awaited, Changes, Following, Group, Keeper, Known, NextStep, Outcome, Phase, TenureId,
+    Awaited, Changes, Following, Group, Keeper, Known, LastCut, NextStep, Outcome, Phase, TenureId,
     TenureState, View,
 };
 use crate::history::Stream;
-
-/// A group in which nothing happens sends its standby a cut this often.
-const BEAT_S: Time = 10;
 
 impl Group {
     /// The servers that a link names beside the `authority`. The standby is the first to know of a rescue.
@@ -27,20 +24,6 @@ impl Group {
         let (standby, homes) = (self.tenure.standby(), self.homes.for_link(authority));
         let homes = homes.iter().filter(|home| standby.is_none_or(|it| it.server != home.server));
         standby.into_iter().chain(homes).take(LINK_HOMES_MAX).cloned().collect()
-    }
-
-    /// The latest time up to `time` at which a cut was due whatever the circles did. Groups differ
-    /// in their phase, so that a server's do not all send at once.
-    pub fn last_beat(&self, time: Time) -> Time {
-        time.saturating_sub(time.wrapping_add(self.id().group.0[0].into()) % BEAT_S)
-    }
-
-    /// Of a standby's copy, for the owner: a time before which it lacks nothing. A hidden circle may
-    /// have caused the last cut, so this is the last that the timer or the group-wide stream caused.
-    pub fn shown_cut(&self) -> Option<Time> {
-        let cut = self.tenure.last_cut()?;
-        let written = self.group_wide().map_or(0, |stream| stream.tip().time());
-        Some(self.last_beat(cut).max(if written <= cut { written } else { 0 }))
     }
 
     /// Whether this standby's copy has itself seen the end of `circle`, by the log's time `now`.
@@ -137,7 +120,7 @@ impl View {
         let tenure = Arc::make_mut(&mut self.group_mut(id)?.tenure);
         tenure.following.get_or_insert(Following {
             source: source.clone(),
-            cut: None,
+            cut: LastCut::None,
             went_back: false,
             branch,
         });
@@ -209,13 +192,14 @@ impl View {
     ) -> Option<Outcome> {
         match then {
             NextStep::Wait => {}
-            NextStep::Cut { heads, time }
+            NextStep::Cut { heads, time, taken }
                 if copy.is_whole(&heads, false) && !self.has_more_in_spare(&copy) =>
             {
+                let cut = copy.next_cut(copy.tenure.following.as_ref()?.cut, time, taken);
                 let tenure = Arc::make_mut(&mut copy.tenure);
                 tenure.refusals.forget_before(time);
                 let following = tenure.following.as_mut()?;
-                (following.cut, following.went_back) = (following.cut.max(Some(time)), false);
+                (following.cut, following.went_back) = (cut, false);
                 self.replace_spare(&mut copy, changes);
             }
             // It is from before the chain's last record, or a first copy still lacks a purge.

@@ -10,7 +10,8 @@ use guildhall_protocol::{Chain, Order, PublicKey, SecretKey, Time};
 
 use super::format::Rule;
 use super::{
-    Changes, Group, Incoming, Known, Outcome, Phase, TargetStep, TenureId, TenureState, View,
+    Changes, Group, Incoming, Known, NextStep, Outcome, Phase, TargetStep, TenureId, TenureState,
+    View,
 };
 
 /// Incoming copies in one log. A ready one is kept for as long as its source says nothing.
@@ -190,7 +191,10 @@ impl View {
             // Nothing may come to be owed that a release would not bring.
             TargetStep::Foretold(rows) if held.is_unfinished_copy() => self.foretell(id, &rows),
             // Only this clone is changed, so a command that fails leaves nothing.
-            TargetStep::Import { runs, then } => {
+            TargetStep::Import { runs, mut then } => {
+                if let NextStep::UntimedCut { heads, time } = then {
+                    then = NextStep::Cut { heads, time, taken: None };
+                }
                 self.take_runs((**held).clone(), runs, then, changes)
             }
             _ => None,

@@ -8,7 +8,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::history::Stream;
-use crate::{Group, Manifest, Misdated, TenureId, View, diff};
+use crate::{Group, Manifest, TenureId, View, diff};
 
 #[derive(Serialize, Deserialize)]
 pub struct Update {
@@ -136,16 +136,5 @@ impl View {
             }
         }
         self
-    }
-
-    /// Has each tenure keep the `leaps` of this view's log, as it goes to a log that knows none of them.
-    pub fn keep_leaps(&mut self, leaps: &[Misdated]) {
-        let begun = self.groups.values().filter(|it| !it.tenure.is_copy() && !leaps.is_empty());
-        for id in Vec::from_iter(begun.map(|group| group.id())) {
-            if let Some(group) = self.group_mut(id) {
-                let dating = &mut Arc::make_mut(&mut group.tenure).dating;
-                dating.inherit(dating.misdated(leaps));
-            }
-        }
     }
 }

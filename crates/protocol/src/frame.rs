@@ -67,6 +67,8 @@ pub enum Frame {
         /// Those that the witness keeps of the first of the servers.
         #[serde(deserialize_with = "bounded::list::<WITNESSED_RUNS_MAX, _, _>")]
         ticks: Vec<Signed<Tick>>,
+        /// The witness's own clocks are far ahead of the vouch's time, so that says nothing of the caller's.
+        is_time_in_doubt: bool,
     },
     /// The answer to [`crate::Request::Declare`]: the whole chain that is filed, and the highest
     /// loss number that has been seen on any other branch.

@@ -4,9 +4,8 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
-use guildhall_log::History;
-use guildhall_machine::{Misdated, View};
-use guildhall_protocol::Time;
+use guildhall_log::{History, SavedTime};
+use guildhall_machine::View;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -16,8 +15,7 @@ pub struct Cut {
     pub id: u64,
     pub history: History,
     /// The view has all that was saved by this time. It says nothing of when that was written.
-    pub time: Time,
-    pub leaps: Vec<Misdated>,
+    pub time: SavedTime,
     pub update_bytes: u64,
 }
 

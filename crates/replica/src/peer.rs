@@ -72,6 +72,8 @@ pub enum PeerRequest {
     Erased { tenure: TenureId, attempt: u64, circles: Vec<StreamId> },
     /// By a source, before it erases these circles: has the standby seen them all spent?
     Spent { tenure: TenureId, attempt: u64, circles: Vec<StreamId> },
+    /// By a source, before it takes a cut: what is the standby's time?
+    Time { tenure: TenureId, attempt: u64 },
 }
 
 #[doc(hidden)]
@@ -187,6 +189,7 @@ pub enum PeerFrame {
         sizes: Vec<(StreamId, u64)>,
         is_whole: bool,
     },
+    Time(Time),
 }
 
 /// Where an import goes in a copy, and the room that it needs.

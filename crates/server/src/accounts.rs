@@ -34,7 +34,11 @@ impl Server {
         }
         let book = async {
             match token {
-                Some(token) if log.view().is_live_token(token, log.log.now()) => {}
+                Some(token) if log.view().is_live_token(token, log.log.latest_time()) => {}
+                // Nobody can say whether it has expired, so it is neither admitted nor refused.
+                Some(token) if log.view().is_live_token(token, log.log.now()) => {
+                    return Err(Problem::Unavailable);
+                }
                 Some(_) => return Err(Problem::BadToken),
                 None if self.replica.policy().registrations.admits(&user) => {}
                 None => return Err(Problem::NotAllowed),

@@ -25,6 +25,7 @@ impl Server {
     ) -> Answer<Frame> {
         let replica = self.replica.clone();
         let _ticket = replica.admission.admit(vec![Load::Errands])?;
+        let is_time_in_doubt = replica.shards[0].log.unconfirmed_time().is_some();
         // The time comes first, so every chain that was filed by then is in the views. It is in
         // whole seconds, so one round serves all who ask in that second.
         let time = replica.shards[0].log.now();
@@ -45,7 +46,7 @@ impl Server {
             let key = &replica.config.key;
             let vouch = key.sign(Vouch { witness: key.public(), time, root: tree.root() });
             let leaves = (tree.root() != root).then(|| tree.leaves().to_vec());
-            Frame::Vouch { vouch, leaves, ticks: ticks.unwrap_or_default() }
+            Frame::Vouch { vouch, leaves, ticks: ticks.unwrap_or_default(), is_time_in_doubt }
         };
         Ok(self.replica.host.threads.read(sign).await)
     }

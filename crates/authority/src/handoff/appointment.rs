@@ -161,7 +161,8 @@ impl Authority {
         self.endorse(word.clone()).await?;
         let known = replica.known(group).ok_or(Problem::UnknownGroup)?;
         let (shard, claim) = (replica.shard(group), word.claim(known.chain.owner()));
-        let copy = shard.view().copy_for(&known.chain).ok().cloned();
+        // A replica that has just started has not heard the others' clocks.
+        let copy = shard.confirmed_view().await?.copy_for(&known.chain).ok().cloned();
         if known.chain.provisions().standby != Some(word.value.server)
             || !replica.signatures.holds(group, claim).await
             || copy
@@ -170,7 +171,6 @@ impl Authority {
         {
             return Err(Problem::NotAllowed.into());
         }
-        let cut = copy.and_then(|it| it.shown_cut());
-        Ok(Frame::Lag(cut.map(|cut| shard.log.now().saturating_sub(cut))))
+        Ok(Frame::Lag(copy.and_then(|it| it.lag_s(shard.log.latest_time()))))
     }
 }

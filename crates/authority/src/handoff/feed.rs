@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use guildhall_flow::{CALL_LIMIT, WAIT_LIMIT, backoff};
 use guildhall_host::{Duty, Lane};
-use guildhall_machine::{Command, Group, NextStep};
+use guildhall_machine::{Command, Group, Misdated, NextStep, Taken};
 use guildhall_protocol::{Chain, Hint, StreamId, Time};
 use guildhall_replica::peer::{PeerFrame, PeerRequest};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -30,6 +30,8 @@ struct Feed {
     failures: u32,
     /// Halved whenever it says that it is busy.
     requests_max: usize,
+    /// What it was last told of the commits' ages.
+    misdated: Vec<Misdated>,
     duty: Duty,
 }
 
@@ -37,7 +39,15 @@ struct Feed {
 pub async fn feed(local: LocalTenure, chain: Arc<Chain>, standby: Hint) {
     let name = format!("feed the standby {:.12} of group {}", standby.server, chain.group());
     let duty = local.shard().state.duties.take_on(name);
-    let mut feed = Feed { local, chain, standby, failures: 0, requests_max: REQUESTS_MAX, duty };
+    let mut feed = Feed {
+        local,
+        chain,
+        standby,
+        failures: 0,
+        requests_max: REQUESTS_MAX,
+        misdated: Vec::new(),
+        duty,
+    };
     loop {
         let Err(failure) = feed.run().await;
         let cause = match failure {
@@ -74,7 +84,7 @@ impl Feed {
         let mut sender = Sender::new((local, attempt), courier.clone(), held, self.requests_max);
         sender.is_kept_whole = is_whole;
         let send = async {
-            self.send_dates(&courier, attempt).await?;
+            self.send_dates(&courier, attempt, &self.cut().await?.0).await?;
             if !is_whole {
                 self.send_bulk(&mut sender, attempt).await?;
             }
@@ -97,9 +107,27 @@ impl Feed {
         Ok((group, time))
     }
 
-    async fn send_dates(&self, courier: &Courier, attempt: u64) -> Result<(), Failure> {
-        let (group, tenure) = (self.cut().await?.0, self.local.id.next());
-        let misdated = group.tenure.dating.misdated(&self.local.shard().misdated());
+    /// The standby's time, which is no later than it is at any cut that follows.
+    async fn ask_time(&self, courier: &Courier, attempt: u64) -> Result<Taken, Failure> {
+        let request = PeerRequest::Time { tenure: self.local.id.next(), attempt };
+        match courier.send(&request, Pace::Urgent).await? {
+            PeerFrame::Time(earliest) => Ok(Taken { earliest, latest: Time::MAX }),
+            _ => Err(again("it no longer has the copy")),
+        }
+    }
+
+    fn misdated(&self, group: &Group) -> Vec<Misdated> {
+        group.tenure.dating.misdated(&self.local.shard().misdated())
+    }
+
+    async fn send_dates(
+        &mut self,
+        courier: &Courier,
+        attempt: u64,
+        group: &Group,
+    ) -> Result<(), Failure> {
+        self.misdated = self.misdated(group);
+        let (tenure, misdated) = (self.local.id.next(), self.misdated.clone());
         let request =
             PeerRequest::Misdated { tenure, attempt, misdated, ancestry: group.final_ancestry() };
         courier.send(&request, Pace::Urgent).await.map(drop)
@@ -142,17 +170,24 @@ impl Feed {
         courier: &Courier,
         attempt: u64,
     ) -> Result<Infallible, Failure> {
-        let mut last = None;
+        let (mut sent, mut timed) = (None, None);
         loop {
             let began = Instant::now();
-            let is_sent =
-                last.as_ref().zip(self.local.glance()).is_some_and(|((sent, beat), now)| {
-                    Arc::ptr_eq(sent, &now.group) && now.group.last_beat(now.time) == *beat
-                });
-            if !is_sent {
+            let now = self.local.glance().ok_or_else(|| again("the group has gone"))?;
+            let shown = now.group.shown_date(now.time);
+            let is_shown = timed.replace(shown) != Some(shown);
+            let is_sent = sent.as_ref().is_some_and(|sent| Arc::ptr_eq(sent, &now.group));
+            drop(now);
+            if is_shown || !is_sent {
+                // The lag goes by the cuts that are timed, so none that a circle has caused is.
+                let taken =
+                    if is_shown { Some(self.ask_time(courier, attempt).await?) } else { None };
                 let (group, time) = self.cut().await?;
-                let then = NextStep::Cut { heads: group.heads_digest(), time };
-                last = Some((group.clone(), group.last_beat(time)));
+                if self.misdated(&group) != self.misdated {
+                    self.send_dates(courier, attempt, &group).await?;
+                }
+                let then = NextStep::Cut { heads: group.heads_digest(), time, taken };
+                sent = Some(group.clone());
                 let spent = group.spent_circles(self.local.shard().log.now()).into_iter().next();
                 sender.pass(group, then, true).await?;
                 sender.finish().await?;

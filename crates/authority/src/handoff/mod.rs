@@ -39,7 +39,7 @@ pub use order::{fate, order};
 pub use shares::send as send_share;
 pub use stand_in::{reaches, stand_in};
 pub use target::{
-    copy, erased, fits, is_from, misdated, offer, ping, settled, spent, take_checked,
+    copy, erased, fits, is_from, misdated, offer, ping, settled, spent, take_checked, time,
 };
 pub use witnesses::inquire;
 

@@ -186,7 +186,7 @@ impl Sender {
         }
         let then = match then {
             NextStep::Wait if self.is_kept_whole => {
-                NextStep::Cut { heads: group.heads_digest(), time: 0 }
+                NextStep::Cut { heads: group.heads_digest(), time: 0, taken: None }
             }
             then => then,
         };

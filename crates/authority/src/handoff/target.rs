@@ -5,7 +5,7 @@ use std::sync::Arc;
 use guildhall_copy::{CHUNK_BYTES, Part, weight};
 use guildhall_machine::{
     Ancestry, Command, Flaw, Group, Hashed, Incoming, Known, MISDATED_MAX, Misdated, NextStep,
-    Outcome, Refused, TargetStep, TenureId, View, footprint,
+    Outcome, Refused, Taken, TargetStep, TenureId, View, footprint,
 };
 use guildhall_protocol::{
     Chain, ChainError, ClockFault, Hint, Order, Problem, PublicKey, Record, SecretKey, Signed,
@@ -40,6 +40,26 @@ pub fn is_from(group: &Group, source: PublicKey, attempt: u64) -> bool {
 pub fn ping(local: &LocalTenure, caller: PublicKey, attempt: u64) -> PeerFrame {
     let is_source = receiving(&local.shard().view(), local.id, attempt, caller).is_some();
     if is_source && *local.shard().log.leads().borrow() { PeerFrame::Yes } else { PeerFrame::No }
+}
+
+/// This log's time, for the copy's source.
+pub async fn time(local: &LocalTenure, caller: PublicKey, attempt: u64) -> Answer<PeerFrame> {
+    let _ticket = admit_piece(local, caller, attempt, 0).await?;
+    Ok(PeerFrame::Time(local.shard().log.now()))
+}
+
+/// Notes when a cut has arrived. Its date will set the group's time at a rescue, so it ends the request
+/// if that is further ahead than a commit's may be.
+fn time_cut(local: &LocalTenure, then: &mut NextStep) -> Answer<()> {
+    let NextStep::Cut { time, taken: Some(taken), .. } = then else { return Ok(()) };
+    let log = &local.shard().log;
+    if *time > log.time_limit() {
+        return Err(
+            PeerFrame::Clocks(ClockFault::TargetBehind(time.saturating_sub(log.now()))).into()
+        );
+    }
+    *taken = Taken { earliest: taken.earliest.min(log.now()), latest: log.latest_time() };
+    Ok(())
 }
 
 pub async fn offer(
@@ -159,11 +179,12 @@ pub async fn copy(
     caller: PublicKey,
     attempt: u64,
     (parts, refusals): (Vec<Part>, Vec<Refused>),
-    then: NextStep,
+    mut then: NextStep,
 ) -> Answer<PeerFrame> {
     let (shard, id) = (local.shard(), local.id);
     let bytes = weight(&parts);
     let _ticket = admit_piece(local, caller, attempt, bytes + size_of_val(&refusals[..])).await?;
+    time_cut(local, &mut then)?;
     let propose = async |step| shard.propose(&Command::Target { tenure: id, attempt, step }).await;
     if matches!(then, NextStep::Promise(_)) {
         check_time(local, caller)?;

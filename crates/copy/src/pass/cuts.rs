@@ -70,6 +70,6 @@ impl Pass {
             .map(|&(count, id, end)| ((id, end - count..sizes[&id]), (id, sizes[&id]..end)))
             .unzip();
         let [first, rest] = [first, rest].map(|left| Self::of(self.group.clone(), left));
-        Ok(Some((first, NextStep::Cut { heads, time }, rest)))
+        Ok(Some((first, NextStep::Cut { heads, time, taken: None }, rest)))
     }
 }

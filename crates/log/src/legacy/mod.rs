@@ -187,6 +187,14 @@ impl Replayed {
         self.mark.loss_term
     }
 
+    /// Takes in a time that the server had reached. Format 1 saved none, and a log with none believes
+    /// any clocks.
+    pub fn reach(&mut self, time: u32) {
+        if time > 0 {
+            self.time.get_or_insert_default().reach(time);
+        }
+    }
+
     /// The mark with which to checkpoint the machine, as a part of `history`.
     pub fn mark(&self, history: History) -> Vec<u8> {
         self.mark.encode(Some(history))

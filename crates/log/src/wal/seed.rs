@@ -9,6 +9,7 @@ use super::format::{self, INDEX_NAME, Index, Original, Owner};
 use crate::Config;
 use crate::entry::{Ballot, Mark, Position};
 use crate::history::{History, Lineage};
+use crate::time::SavedTime;
 use crate::watermarks::Watermarks;
 
 /// Writes a new log, the same for each of 1 or 3 `replicas`, and returns the mark with which to
@@ -19,9 +20,15 @@ pub fn seed(disk: &dyn Disk, directory: &Path, replicas: usize, time: u32) -> io
 }
 
 /// As [`seed`], for the state of a backup that `origin` names. The log is no replica's own, so the
-/// first start of three finds a loss.
-pub fn lay_out(disk: &dyn Disk, config: &Config, time: u32, origin: u64) -> io::Result<Vec<u8>> {
-    write(disk, &config.directory, config.addresses.len(), time, |index| {
+/// first start of three finds a loss. It weighs the clocks as if it had stopped at the backup's `time`.
+pub fn lay_out(
+    disk: &dyn Disk,
+    config: &Config,
+    time: SavedTime,
+    origin: u64,
+) -> io::Result<Vec<u8>> {
+    write(disk, &config.directory, config.addresses.len(), time.time, |index| {
+        index.time = Some(time);
         index.owner.log = Some((config.server, config.number));
         index.lineage = Lineage::of(History::provisional(origin));
     })

@@ -10,6 +10,8 @@ use crate::cluster::{Cluster, ms, seconds};
 const HOUR: i64 = 3600;
 const DAY: i64 = 24 * HOUR;
 const YEAR: i64 = 365 * DAY;
+/// How long the clocks must keep to a leap after a stop.
+const TRIAL_S: u64 = 120;
 
 #[test]
 fn one_wrong_clock_neither_advances_nor_stops_time() {
@@ -162,7 +164,7 @@ fn two_clocks_that_start_ahead_of_the_third_are_disputed() {
                     log.cluster.node(replica).set_clock_offset(offset);
                 }
                 log.cluster.start_all().await;
-                sleep(seconds(5)).await;
+                sleep(seconds(TRIAL_S + 5)).await;
                 assert_disputed(Some(6 * DAY)).await;
             }
             // Its word stands while it is down.
@@ -198,7 +200,7 @@ fn after_an_outage_one_clock_that_is_behind_needs_a_word_only_if_it_could_be_rig
                 });
             }
             log.cluster.start_all().await;
-            sleep(seconds(5)).await;
+            sleep(seconds(TRIAL_S + 5)).await;
             let told = log.cluster.log(1);
             assert_eq!(told.unconfirmed_time().is_some(), offset == 0);
             if let Some(claimed) = told.unconfirmed_time() {
@@ -262,11 +264,13 @@ fn ordinary_outages_and_corrections_need_no_operator_even_on_an_idle_log() {
         let log = Timed::new(1).await;
         for outages in 1..=3 {
             log.switch_off(outages * 6 * DAY).await;
+            sleep(seconds(TRIAL_S)).await;
         }
         // This and the last outage together are longer than is believed.
         sleep(seconds(3 * HOUR as u64)).await;
         let offset = 25 * DAY - 2 * HOUR;
         log.switch_off(offset).await;
+        sleep(seconds(TRIAL_S)).await;
         log.set_clocks(&[0], offset + 300).await;
         log.assert_time(offset + 299..=offset + 300, None).await;
         let (now, leaps) = (log.cluster.log(0).now(), log.cluster.log(0).leaps());

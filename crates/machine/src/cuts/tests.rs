@@ -51,7 +51,12 @@ impl Pair {
         let mut pair = Self::new();
         let tenure = Arc::make_mut(&mut pair.target.group_mut(id()).unwrap().tenure);
         let source = tenure.source().unwrap().clone();
-        tenure.following = Some(Following { source, cut: Some(NOW), went_back: false, branch: 0 });
+        tenure.following = Some(Following {
+            source,
+            cut: crate::LastCut::Untimed(NOW),
+            went_back: false,
+            branch: 0,
+        });
         if !is_in_handoff {
             tenure.phase = Phase::Standby;
         }
@@ -89,7 +94,7 @@ impl Pair {
     }
 
     fn cut(&self) -> NextStep {
-        NextStep::Cut { heads: self.heads(), time: self.now }
+        NextStep::Cut { heads: self.heads(), time: self.now, taken: None }
     }
 
     fn step(&mut self, step: TargetStep) -> bool {
@@ -112,7 +117,7 @@ impl Pair {
         let (whole, changes) = (self.target.groups[&id()].clone(), &mut Changes::default());
         self.target.set_aside(&whole, changes);
         let mut tenure = TenureState::clone(&whole.tenure);
-        tenure.following.as_mut().unwrap().cut = None;
+        tenure.following.as_mut().unwrap().cut = crate::LastCut::None;
         self.target.begin_copy(tenure, changes);
     }
 

@@ -27,7 +27,7 @@ impl View {
         // Release 0.3.0 could send them first, and had released the group by then.
         let allows_seals = incoming.is_promised() && self.rules().has(Rule::EarlySeals);
         let fits = match &then {
-            NextStep::Wait | NextStep::Cut { .. } => true,
+            NextStep::Wait | NextStep::UntimedCut { .. } | NextStep::Cut { .. } => true,
             NextStep::Ready(heads) => incoming
                 .final_heads()
                 .map_or_else(|| group.is_whole(heads, allows_seals), |ready| ready == *heads),
@@ -75,7 +75,9 @@ impl View {
         let chain = group.tenure.chain.clone();
         self.groups.insert(id, Arc::new(group));
         match then {
-            NextStep::Wait | NextStep::Cut { .. } => Some(Outcome::Done),
+            NextStep::Wait | NextStep::UntimedCut { .. } | NextStep::Cut { .. } => {
+                Some(Outcome::Done)
+            }
             NextStep::Ready(heads) => self.set_phase(
                 id,
                 Phase::Incoming(Incoming { ready: Some(heads), ..incoming }),

@@ -235,8 +235,7 @@ impl Follower {
             log: self.log,
             history: cut.history,
             name: u64::from_le_bytes(self.host.random.bytes()),
-            time: cut.time,
-            leaps: cut.leaps.clone(),
+            time: cut.time.clone(),
             holes,
             to_erase,
         };

@@ -78,13 +78,13 @@ fn lay_out(
             .map_err(failed)?;
     }
     let mut view = part.view.clone();
-    view.time = label.time;
-    view.keep_leaps(&label.leaps);
+    view.time = label.time.time;
     view.hold_backup(&mut Changes::default());
     // A replica that lacks a group must not join one that has it from a sound copy of this backup.
     let name = hash(Tag::Server, &("restored", label.name, &part.lost_groups));
     let name = u64::from_le_bytes(std::array::from_fn(|index| name.0[index]));
-    let mark = guildhall_log::lay_out(&*disk, &settings, view.time, name).map_err(failed)?;
+    let mark =
+        guildhall_log::lay_out(&*disk, &settings, label.time.clone(), name).map_err(failed)?;
     let (known_lost, write) = (part.archive.damaged(), || {
         let archive = Archive::new(Arc::new(PackStore::open(disk, &current, &sealed)?));
         let mut writer = archive.writer();

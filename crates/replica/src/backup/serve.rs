@@ -19,7 +19,7 @@ const FRAME_BYTES: usize = 1 << 20;
 pub async fn answer_cut(replica: &Replica, (log, logs): (u8, u8), since: Option<u64>) -> Answer {
     let shard = replica.shards.get(usize::from(log)).filter(|_| logs == replica.config.logs);
     let shard = shard.ok_or_else(|| bad_request("the server runs another number of logs"))?;
-    let (state, time) = (shard.state.clone(), shard.log.now());
+    let (state, asked) = (shard.state.clone(), shard.log.now());
     // A copy of its own, so that nothing else keeps the cut open.
     let view = Arc::new(View::clone(&*shard.confirmed_view().await?));
     let history = shard.log.history().ok_or(Problem::Unavailable)?;
@@ -29,8 +29,10 @@ pub async fn answer_cut(replica: &Replica, (log, logs): (u8, u8), since: Option<
     let describe =
         async move { encode(&Update::new(old.as_deref(), &new, |part| state.manifest_of(part))) };
     let update = Bytes::from(replica.host.threads.history(describe).await);
-    let (time, leaps, update_bytes) = (time.max(view.time), shard.misdated(), update.len() as u64);
-    let cut = PeerFrame::Cut(Cut { id, history, time, leaps, update_bytes });
+    // The doubts are read after the view, so they cover all of its commits.
+    let mut time = shard.log.time_to_save();
+    time.time = asked.max(view.time);
+    let cut = PeerFrame::Cut(Cut { id, history, time, update_bytes: update.len() as u64 });
     let parts = (0..update.len()).step_by(FRAME_BYTES).map(move |start| {
         PeerFrame::Update(update.slice(start..update.len().min(start + FRAME_BYTES)))
     });

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use guildhall_host::{Disk, Host};
-use guildhall_log::History;
+use guildhall_log::{History, SavedTime};
 use guildhall_machine::history::{Archive, BLOCK_SLOTS, Block, Stream, block_positions};
 use guildhall_machine::{Misdated, TenureId, View};
 use guildhall_protocol::{GroupId, PublicKey, StreamId, Time, decode, encode};
@@ -26,8 +26,7 @@ pub struct Label {
     pub history: History,
     /// Drawn for each checkpoint, so that replicas which are restored from two never join.
     pub name: u64,
-    pub time: Time,
-    pub leaps: Vec<Misdated>,
+    pub time: SavedTime,
     /// The blocks that the server had lost. Any other that cannot be read is damage.
     pub holes: BTreeSet<(Space, u64)>,
     /// The spaces whose replaced values hold purged text or a spent key, or `None` if any may. They are
@@ -37,7 +36,9 @@ pub struct Label {
 
 impl Label {
     /// No mark of a log begins with this.
-    const VERSION: u8 = 0x81;
+    const VERSION: u8 = 0x82;
+    /// That of 0.5.0. See [`saved_time`].
+    const FIRST_VERSION: u8 = 0x81;
 
     pub fn encode(&self) -> Vec<u8> {
         encode(&(Self::VERSION, self))
@@ -47,6 +48,19 @@ impl Label {
         let damaged = || BackupError::Damaged { path: path.into(), damage: "no label".into() };
         match mark.split_first() {
             Some((&Self::VERSION, label)) => decode(label).map_err(|_| damaged()),
+            Some((&Self::FIRST_VERSION, label)) => {
+                let (server, log, history, name, time, misdated, holes, to_erase) =
+                    decode(label).map_err(|_| damaged())?;
+                Ok(Self {
+                    server,
+                    log,
+                    history,
+                    name,
+                    time: saved_time(time, misdated),
+                    holes,
+                    to_erase,
+                })
+            }
             Some((&version, _)) if version > Self::VERSION => Err(BackupError::Newer(path.into())),
             _ => Err(damaged()),
         }
@@ -70,6 +84,15 @@ impl Label {
     pub fn has_hole(&self, key: Key) -> bool {
         self.holes.contains(&(key.space, key.index))
     }
+}
+
+/// A label of the first version has the time, and its log's leaps and outages as a tenure reads them.
+fn saved_time(time: Time, misdated: Vec<Misdated>) -> SavedTime {
+    let (leaps, outages): (Vec<_>, Vec<_>) =
+        misdated.into_iter().partition(|it| it.by_s == u32::MAX);
+    let leaps = Vec::from_iter(leaps.iter().map(|it| it.start..it.end));
+    let outages = Vec::from_iter(outages.iter().map(|it| it.end.saturating_sub(it.by_s)..it.end));
+    SavedTime::new(time, &leaps, &outages)
 }
 
 /// One log's store, and the checkpoint that it holds.
@@ -216,7 +239,7 @@ pub fn summarize<'a>(parts: impl IntoIterator<Item = &'a Part>) -> Result<Summar
     };
     for part in parts {
         let label = part.label()?;
-        (all.server, all.time) = (label.server, all.time.min(label.time));
+        (all.server, all.time) = (label.server, all.time.min(label.time.time));
         all.groups += part.view.groups.len();
         all.commits += part.commits();
         all.accounts += part.view.accounts.len();
@@ -276,4 +299,19 @@ pub async fn check(
     let parts = open_whole(host, directory, owner).await?;
     check_history(host, &parts, progress).await?;
     summarize(parts.iter().map(Arc::as_ref))
+}
+
+#[test]
+fn a_label_of_the_first_version_keeps_its_time_leaps_and_outages() {
+    let (leap, outage) = (100..5000, 6000..9000);
+    let misdated = vec![
+        Misdated { start: 100, end: 5000, by_s: u32::MAX },
+        Misdated { start: 0, end: 9000, by_s: 3000 },
+    ];
+    let (holes, to_erase) = (BTreeSet::from([(Space::default(), 7_u64)]), None::<BTreeSet<Space>>);
+    let names = (PublicKey([1; 32]), 2_u8, History::default(), 3_u64);
+    let mark = encode(&(0x81_u8, names, 9500_u32, misdated, &holes, to_erase));
+    let label = Label::decode(&mark, Path::new("")).unwrap();
+    assert_eq!(encode(&label.time), encode(&SavedTime::new(9500, &[leap], &[outage])));
+    assert_eq!((label.log, label.name, label.holes), (2, 3, holes));
 }

@@ -167,6 +167,9 @@ fn finish(
     let (own, is_backup) = (staging.config.replica, reports.iter().any(|it| it.is_backup));
     let is_held = is_backup && staging.config.can_govern();
     let mut done = Upgraded { time: 0, is_held, damaged: Vec::new(), kept: Vec::new() };
+    // A log with no entries has only the others' times to go by.
+    let holdings = reports.iter().flat_map(|it| &it.logs).filter_map(|(disk, _)| disk.holding());
+    let reached = holdings.map(|it| it.time).max().unwrap_or(0);
     for (log, replay) in (0..).zip(replays) {
         let disks = Vec::from_iter(reports.iter().map(|it| it.logs[usize::from(log)].0.clone()));
         let winner = best(&disks);
@@ -191,7 +194,7 @@ fn finish(
             true => replay,
             false => Replay::through(staging, log, kept[own])?,
         };
-        replay.write(staging, log, name, holding.is_own && !is_backup)?;
+        replay.write(staging, log, name, holding.is_own && !is_backup, reached)?;
     }
     done.kept = staging.swap()?;
     Ok(Some(done))

@@ -7,7 +7,7 @@ use guildhall_log::History;
 use guildhall_log::legacy::{Logged, OldLog, Position, Replayed};
 use guildhall_machine::history::{Archive, BLOCK_SLOTS};
 use guildhall_machine::{Changes, Command, Digest, View, diff};
-use guildhall_protocol::{Tag, hash};
+use guildhall_protocol::{Tag, Time, hash};
 use guildhall_store::{Key, PackStore, StoreError};
 
 use super::choice::{Holding, Lack};
@@ -89,14 +89,16 @@ impl Replay {
         facts.first_lack(&self.view, &self.archive)
     }
 
-    /// Names the checkpoint, and writes the log that goes on from it.
+    /// Names the checkpoint, and writes the log that goes on from it. The server had `reached` that time.
     pub fn write(
-        self,
+        mut self,
         staging: &Staging,
         log: u8,
         name: History,
         is_own: bool,
+        reached: Time,
     ) -> Result<(), OpenError> {
+        self.log.reach(reached);
         guildhall_machine::save(&self.archive, &self.view, &self.view, self.log.mark(name), false)?;
         let stamp = Stamp { server: staging.config.key.public(), history: name };
         for directory in staging.staged.store_directories(log) {

@@ -202,3 +202,13 @@ fn a_swap_that_is_cut_short_anywhere_stops_a_start_and_is_finished_by_the_next_r
         assert!(files(root) == whole, "{undone}");
     }
 }
+
+#[test]
+fn an_upgraded_log_does_not_believe_clocks_that_are_far_ahead() {
+    let disks = Disks::new(["ab"; 3]);
+    assert_eq!(disks.upgrade(), Ok(true));
+    run(async {
+        let replica = crate::Replica::open(host(), disks.config(0), drop).await.unwrap();
+        assert!(replica.shards[0].log.unconfirmed_time().is_some());
+    });
+}

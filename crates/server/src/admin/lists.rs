@@ -192,7 +192,7 @@ impl Census {
     }
 
     pub fn tokens(&self, paging: Paging) -> Page<TokenRow> {
-        let (first, now) = (&self.views[0], self.replica.shards[0].log.now());
+        let (first, now) = (&self.views[0], self.replica.shards[0].log.latest_time());
         let row = |id| {
             let ruling = first.rulings.get(&Subject::Token(id))?;
             Some(TokenRow::new(id, ruling, ruling.token?, first.is_live_token(id, now)))

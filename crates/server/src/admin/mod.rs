@@ -37,6 +37,10 @@ pub enum AdminError {
     NotBlocked,
     #[error("the group is in a handoff; repeat this once that has ended, or add --anyway")]
     InHandoff,
+    #[error(
+        "the server's time is not confirmed, so a token's end cannot be set; see `guildhall status`"
+    )]
+    TimeUnconfirmed,
     #[error("a part of the history cannot be read; ask another replica, or add --recent")]
     Unreadable,
     #[error(
@@ -202,6 +206,9 @@ impl Admin<'_> {
         (uses, life_s): (u32, u32),
         note: String,
     ) -> Done<TokenRow> {
+        if self.shards()[0].log.unconfirmed_time().is_some() {
+            return Err(AdminError::TimeUnconfirmed);
+        }
         let mut ruling = self.ruling(note)?;
         let terms = TokenTerms { expires: ruling.since.saturating_add(life_s), uses, used: 0 };
         ruling.token = Some(terms);

@@ -13,3 +13,4 @@ mod leaving;
 mod slow_phones;
 #[allow(dead_code)]
 mod stage;
+mod wrong_clocks;

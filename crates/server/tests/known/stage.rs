@@ -126,7 +126,16 @@ pub async fn is_taken_late(scene: &Scene, target: &Site, disks: &[Image]) -> boo
     scene.first.each(|node| scene.world.cut("owner:0", node.address()));
     scene.first.each(|node| scene.world.cut("home:0", node.address()));
     part(scene, &scene.first, &second);
-    scene.first.restore(disks).await;
+    let go_on = async |replica| {
+        scene.first.node(replica).disk().restore(&disks[replica]);
+        scene.first.start(replica).await;
+        // With its time in doubt it would end the attempt itself.
+        let now = scene.wire(None).now();
+        while scene.first.server(replica).confirm_time(now).await.is_err() {
+            sleep(ms(1)).await;
+        }
+    };
+    futures::future::join_all(scene.first.replicas().map(go_on)).await;
     comes_true(seconds(60), || target.status(target.leader()).groups == 1).await
 }
 
@@ -142,4 +151,21 @@ pub fn delay_flushes(site: &Site, delay: Duration) {
         }
         _ => response,
     });
+}
+
+pub const DAY_S: i64 = 24 * 3600;
+/// By then a server with no witness has followed its clocks over a stop.
+pub const LEAP_WAIT: Duration = seconds(122);
+
+/// Cuts the power of all replicas, and starts them with their clocks this far ahead.
+pub async fn boot_with_clocks(site: &Site, offset_s: i64) {
+    site.crash_all();
+    site.each(|node| node.set_clock_offset(offset_s));
+    site.start_all().await;
+}
+
+/// How far a new commit's date is from the true time.
+pub async fn dating_error_s(scene: &Scene) -> u32 {
+    let receipt = scene.owner.send_text(scene.stream, "dated").await.unwrap();
+    receipt.header().time.abs_diff(scene.wire(None).now())
 }

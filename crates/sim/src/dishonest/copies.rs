@@ -69,6 +69,7 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         PeerRequest::Copy { tenure, .. }
         | PeerRequest::Erased { tenure, .. }
         | PeerRequest::Spent { tenure, .. }
+        | PeerRequest::Time { tenure, .. }
         | PeerRequest::Card { tenure, .. }
         | PeerRequest::Fragment { tenure, .. }
         | PeerRequest::Ping { tenure, .. }
@@ -199,7 +200,10 @@ impl Liar {
         let held = self.memory().copies.streams.get(&(tenure, attempt)).cloned();
         let (held, dice) = (held.unwrap_or_default(), &self.stage().dice);
         match then {
-            NextStep::Wait | NextStep::Promise(_) | NextStep::Cut { .. } => {}
+            NextStep::Wait
+            | NextStep::Promise(_)
+            | NextStep::UntimedCut { .. }
+            | NextStep::Cut { .. } => {}
             NextStep::Ready(_) => {
                 let Some((made, run)) = self.false_run(tenure, &held) else {
                     return self.keep_runs((tenure, attempt), runs.iter().map(|(run, _)| run));

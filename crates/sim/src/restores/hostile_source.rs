@@ -78,7 +78,11 @@ impl Source<'_> {
             end += JUNK_SLOTS;
         }
         let (second, _) = self.follow().await.filter(|(attempt, _)| *attempt != first)?;
-        let cut = NextStep::Cut { heads: hash(Tag::Server, &("heads", group, vec![last])), time };
+        let cut = NextStep::Cut {
+            heads: hash(Tag::Server, &("heads", group, vec![last])),
+            time,
+            taken: None,
+        };
         self.send(second, 0, history.iter().map(Commit::slot).collect(), cut).await.then_some(())
     }
 }

@@ -173,9 +173,11 @@ fn look(
 ) -> Result<Option<Command>, ReadError> {
     let reader = Reader::new(stream, &state.archive, Reach::Bulk);
     *oldest = first_message(&reader, oldest.position..stream.size())?;
-    let is_overdue = |retention_s| {
-        let cutoff = cutoff(retention_s)?;
-        (oldest.time? <= cutoff.checked_sub(grace_s(retention_s))?).then_some(cutoff)
+    let is_overdue = |retention_s: u32| {
+        // A cutoff stands still while it is among misdated commits, so the grace is part of the age.
+        let overdue = cutoff(retention_s.saturating_add(grace_s(retention_s)))?;
+        cutoff(retention_s)
+            .filter(|cutoff| oldest.time.is_some_and(|it| it <= overdue.min(*cutoff)))
     };
     let Some(cutoff) = stream.state().settings.retention_s.and_then(is_overdue) else {
         return Ok(None);

@@ -73,7 +73,10 @@ fn a_target_that_is_never_ready_pauses_writes_once() {
 fn a_target_that_was_ready_is_sent_nothing_but_the_seals() {
     run(async {
         let (scene, hint, bytes) = false_target(|_, then| match then {
-            NextStep::Wait | NextStep::Promise(_) | NextStep::Cut { .. } => Some(PeerFrame::Yes),
+            NextStep::Wait
+            | NextStep::Promise(_)
+            | NextStep::UntimedCut { .. }
+            | NextStep::Cut { .. } => Some(PeerFrame::Yes),
             NextStep::Ready(heads) => {
                 Some(PeerFrame::Ready { heads, signature: key_of("tenure").sign_digest(&heads) })
             }
@@ -95,7 +98,10 @@ fn the_seals_are_sent_again_until_all_of_the_target_has_them_whatever_it_said_be
     static SEALS: AtomicUsize = AtomicUsize::new(0);
     run(async {
         let (scene, hint, _) = false_target(|_, then| match then {
-            NextStep::Wait | NextStep::Promise(_) | NextStep::Cut { .. } => Some(PeerFrame::Yes),
+            NextStep::Wait
+            | NextStep::Promise(_)
+            | NextStep::UntimedCut { .. }
+            | NextStep::Cut { .. } => Some(PeerFrame::Yes),
             NextStep::Ready(heads) => {
                 Some(PeerFrame::Ready { heads, signature: key_of("tenure").sign_digest(&heads) })
             }
@@ -116,7 +122,10 @@ fn the_seals_are_sent_again_until_all_of_the_target_has_them_whatever_it_said_be
 fn only_a_yes_to_the_seals_counts_as_an_activation() {
     run(async {
         let (scene, hint, _) = false_target(|_, then| match then {
-            NextStep::Wait | NextStep::Promise(_) | NextStep::Cut { .. } => Some(PeerFrame::Yes),
+            NextStep::Wait
+            | NextStep::Promise(_)
+            | NextStep::UntimedCut { .. }
+            | NextStep::Cut { .. } => Some(PeerFrame::Yes),
             NextStep::Ready(heads) => {
                 Some(PeerFrame::Ready { heads, signature: key_of("tenure").sign_digest(&heads) })
             }

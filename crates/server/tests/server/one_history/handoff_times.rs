@@ -35,6 +35,12 @@ async fn boot(site: &Site, offset_s: i64) {
     site.start_all().await;
 }
 
+/// The same, and waits until its time has followed them.
+async fn boot_and_leap(site: &Site, offset_s: i64) {
+    boot(site, offset_s).await;
+    sleep(crate::stage::LEAP_WAIT).await;
+}
+
 /// A new server whose clocks have always been this far ahead of the world's.
 async fn site_at(scene: &Scene, name: &str, offset_s: i64) -> Site {
     let config = config(name, 3);
@@ -129,7 +135,7 @@ fn a_targets_own_leap_keeps_nothing_that_another_server_dated() {
 fn time_goes_on_in_a_group_that_comes_from_a_server_that_is_ahead() {
     run(async {
         let scene = retaining(30).await;
-        boot(&scene.first, HOUR_S).await;
+        boot_and_leap(&scene.first, HOUR_S).await;
         // The owner's client learns the time from a read.
         said(&scene).await;
         scene.say("from the source").await;
@@ -183,7 +189,7 @@ fn a_target_that_is_far_ahead_or_behind_is_not_given_the_group() {
         let scene = Scene::new(Policy::Full).await;
         let (ahead, behind) = (site_at(&scene, "ahead", 300).await, scene.site("behind").await);
         assert!(matches!(fault(&scene, &ahead).await, ClockFault::TargetAhead(299..=301)));
-        boot(&scene.first, 5 * HOUR_S).await;
+        boot_and_leap(&scene.first, 5 * HOUR_S).await;
         // At first only the seals would be too late, and then a commit is too.
         for _ in 0..2 {
             let fault = fault(&scene, &behind).await;
@@ -210,7 +216,8 @@ fn a_source_whose_time_passes_the_targets_limit_during_the_freeze_does_not_relea
                 sleep(ms(1)).await;
             }
             scene.first.crash_all();
-            scene.first.each(|node| node.set_clock_offset(5 * HOUR_S));
+            // A longer leap would not be followed at once, and the doubt would end the attempt.
+            scene.first.each(|node| node.set_clock_offset(540));
             scene.first.start_all().await;
         };
         // The promise does not cover so many seals, so the release waits for the far target.

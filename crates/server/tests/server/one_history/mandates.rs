@@ -459,6 +459,8 @@ fn a_target_takes_no_copy_without_a_circle_that_the_owner_has_just_seen() {
                 other.snapshot().await.unwrap();
             }
             scene.first.restore(&before).await;
+            scene.first.server(0).confirm_time(scene.wire(None).now()).await.unwrap();
+            sleep(seconds(1)).await;
 
             let owner = if is_hers { &scene.owner } else { &other };
             assert_eq!(owner.move_to(&second.hint()).await, Err(COPY_FAILED));

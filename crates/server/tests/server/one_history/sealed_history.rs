@@ -78,6 +78,7 @@ pub async fn pretend(scene: &Scene, second: &Site) {
     scene.owner.hand_off(&second.hint()).await.unwrap();
     sleep(seconds(600)).await;
     scene.first.restore(&before).await;
+    scene.first.server(0).confirm_time(scene.wire(None).now()).await.unwrap();
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The stated limits of a client or a server that hears from nobody who knows better.
 
 use futures::{StreamExt, stream};
-use guildhall_protocol::{Frame, Handoff, Policy, Record, Refusal};
+use guildhall_protocol::{Frame, Handoff, Policy, Record};
 use guildhall_server::peers::PeerFrame;
 use guildhall_testhost::Image;
 
@@ -98,8 +98,6 @@ fn so_do_a_lost_disk_and_one_that_is_rolled_back_to_when_the_third_went_down() {
     assert!(run(hides_a_commit(disks)));
 }
 
-const DAY_S: u32 = 24 * 3600;
-
 #[test]
 fn and_the_server_says_that_all_is_well() {
     run(async {
@@ -120,21 +118,5 @@ fn and_the_server_says_that_all_is_well() {
         sleep(seconds(60)).await;
         assert!(site.statuses().iter().all(|it| it.serving && it.unsettled.is_empty()));
         assert_eq!(texts(&history(&reader.group, scene.stream).await), ["old"]);
-    });
-}
-
-#[test]
-fn two_clocks_that_start_days_ahead_end_an_invite() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let (site, lifetime) = (&scene.first, seconds((3 * DAY_S).into()));
-        let link = scene.owner.invite(&[scene.stream], lifetime, None).await.unwrap();
-        site.crash_all();
-        (0..2).for_each(|it| site.node(it).set_clock_offset((6 * DAY_S).into()));
-        site.start_all().await;
-        (0..2).for_each(|it| site.node(it).set_clock_offset(0));
-        sleep(seconds(10)).await;
-        let joined = scene.user().group.join(&link, &Default::default()).await.map(drop);
-        assert_eq!(joined, Err(Refusal::InviteInvalid.into()));
     });
 }

@@ -17,6 +17,7 @@ pub mod refills;
 pub mod rollbacks;
 pub mod rot;
 pub mod sick_disks;
+pub mod standby_clocks;
 pub mod standbys;
 pub mod superseded;
 pub mod swept_history;

@@ -121,9 +121,13 @@ fn a_witness_cannot_hold_a_server_with_a_tick_that_it_makes_up() {
             let forged = forged.clone();
             let change =
                 move |bytes: bytes::Bytes| match guildhall_protocol::decode_message(&bytes[4..]) {
-                    Ok(Frame::Vouch { vouch, leaves, .. }) => {
-                        Frame::Vouch { vouch, leaves, ticks: vec![forged.clone()] }.to_bytes()
+                    Ok(Frame::Vouch { vouch, leaves, is_time_in_doubt, .. }) => Frame::Vouch {
+                        vouch,
+                        leaves,
+                        ticks: vec![forged.clone()],
+                        is_time_in_doubt,
                     }
+                    .to_bytes(),
                     _ => bytes,
                 };
             Box::pin(futures::StreamExt::map(response, change))
@@ -177,12 +181,12 @@ fn three_clocks_that_start_days_ahead_purge_nothing_until_a_witness_agrees() {
         let (scene, home) = with_witness(1).await;
         restart_six_days_on(&scene).await;
         assert_eq!(said(&scene).await, ["kept"]);
-        assert!(scene.first.status(0).logs[0].unconfirmed_outage_s >= 6 * DAY_S);
+        assert!(scene.first.status(0).logs[0].unconfirmed_time.is_some());
 
         home.crash_all();
         home.each(|node| node.set_clock_offset((6 * DAY_S).into()));
         home.start_all().await;
-        sleep(seconds(60)).await;
+        sleep(crate::stage::LEAP_WAIT + seconds(60)).await;
         assert_eq!(said(&scene).await, [""; 0]);
         assert!(scene.first.statuses().iter().all(|it| it.logs[0].unconfirmed_outage_s == 0));
     });
@@ -193,7 +197,9 @@ fn or_until_the_operator_does() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         restart_six_days_on(&scene).await;
+        sleep(crate::stage::LEAP_WAIT).await;
         assert_eq!(said(&scene).await, ["kept"]);
+        assert!(scene.first.status(0).logs[0].unconfirmed_outage_s >= 6 * DAY_S);
         // Nothing else waits for that.
         scene.owner.invite(&[scene.stream], HOUR, None).await.unwrap();
         let now = scene.wire(None).now() + 6 * DAY_S;

@@ -5,6 +5,7 @@ use guildhall_protocol::{InviteLink, Policy, Refusal, Setting};
 use guildhall_server::ConfirmTimeError;
 
 use crate::harness::*;
+use crate::stage::LEAP_WAIT;
 
 const DAY_S: i64 = 24 * 3600;
 
@@ -114,7 +115,7 @@ fn two_clocks_that_start_days_ahead_of_the_third_purge_nothing() {
         site.crash_all();
         (0..2).for_each(|replica| site.node(replica).set_clock_offset(6 * DAY_S));
         site.start_all().await;
-        sleep(seconds(60)).await;
+        sleep(LEAP_WAIT + seconds(60)).await;
         assert_eq!(said(&scene).await, ["fresh"]);
         assert!(site.statuses().iter().all(|it| it.logs[0].unconfirmed_time.is_some()));
     });
@@ -130,6 +131,7 @@ fn after_an_outage_one_slow_clock_expires_no_invite() {
         // Two days pass, and the third clock resumes where it stopped.
         (0..2).for_each(|replica| site.node(replica).set_clock_offset(2 * DAY_S));
         site.start_all().await;
+        sleep(LEAP_WAIT).await;
         let link = invite(&scene, seconds(DAY_S as u64)).await;
         join(&scene, &link).await.unwrap();
         site.node(2).set_clock_offset(2 * DAY_S);
@@ -169,11 +171,11 @@ fn a_disputed_leap_ages_nothing_until_the_dispute_ends_in_its_favour() {
             let (site, others) = (&scene.first, [(third + 1) % 3, (third + 2) % 3]);
             scene.owner.set(scene.stream, Setting::RetentionS(Some(300))).await.unwrap();
             scene.say("old").await;
-            for _ in 0..2 {
+            for wait in [LEAP_WAIT, seconds(5)] {
                 site.crash_all();
                 others.iter().for_each(|it| site.node(*it).set_clock_offset(2 * DAY_S));
                 site.start_all().await;
-                sleep(seconds(5)).await;
+                sleep(wait).await;
             }
             assert_eq!(said(&scene).await, ["old"]);
             scene.say("new").await;

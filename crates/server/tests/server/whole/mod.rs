@@ -22,3 +22,4 @@ pub mod spot_checks;
 pub mod stated_limits;
 pub mod thin_answers;
 pub mod warrants;
+pub mod wrong_boots;

@@ -1,0 +1,142 @@
+//! A standby whose clocks differ from its source's.
+
+use guildhall_client::View;
+use guildhall_protocol::{Refusal, Setting};
+
+use super::standbys::Guarded;
+use crate::harness::*;
+use crate::stage::*;
+
+/// Time never falls, so whichever server is to be ahead has its clocks put forward.
+async fn with_standby_ahead(lead_s: i64) -> Guarded {
+    let it = Guarded::new().await;
+    let site = if lead_s > 0 { &it.standby } else { &it.scene.first };
+    site.each(|node| node.set_clock_offset(lead_s.abs()));
+    sleep(seconds(15)).await;
+    it.scene.owner.snapshot().await.unwrap();
+    it
+}
+
+async fn has_fresh(scene: &Scene) -> bool {
+    texts(&history(&scene.owner, scene.stream).await).iter().any(|it| it == "fresh")
+}
+
+#[test]
+fn the_lag_is_the_true_one_whichever_clocks_are_ahead() {
+    for lead_s in [-540, 0, 540] {
+        run(async {
+            let it = with_standby_ahead(lead_s).await;
+            it.scene.say("seen").await;
+            sleep(ms(500)).await;
+            let lag_s = it.lag_s().await.unwrap();
+            assert!(lag_s <= 2, "{lag_s} s, at a lead of {lead_s}");
+            part(&it.scene, &it.scene.first, &it.standby);
+            it.scene.say("unseen").await;
+            sleep(seconds(45)).await;
+            it.standby.crash_all();
+            it.standby.start_all().await;
+            let lag_s = it.lag_s().await.unwrap();
+            assert!((45..55).contains(&lag_s), "{lag_s} s, at a lead of {lead_s}");
+        });
+    }
+}
+
+#[test]
+fn the_lag_counts_the_time_that_a_cut_was_on_its_way() {
+    run(async {
+        let it = with_standby_ahead(-540).await;
+        let scene = &it.scene;
+        part(scene, &scene.first, &it.standby);
+        write_mb(scene, scene.stream, 3).await;
+        scene.world.set_uplink(&scene.first.config.replicas, link_of(1_000_000));
+        scene.world.heal();
+        let copied = || it.standby.status(0).unsettled[0].copied;
+        let (before, mut saved) = (copied(), Vec::new());
+        let write = async {
+            loop {
+                sleep(seconds(1)).await;
+                scene.say("meanwhile").await;
+                saved.push(Instant::now());
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = within(seconds(120), "a cut arrives", || copied() != before) => {}
+            () = write => {}
+        }
+        scene.first.crash_all();
+        let (lag_s, asked) = (it.lag_s().await.unwrap(), Instant::now());
+        it.rescue().await;
+        let kept = texts(&history(&scene.owner, scene.stream).await);
+        let true_lag = asked - saved[kept.iter().filter(|it| *it == "meanwhile").count()];
+        assert!(
+            seconds(3) < true_lag && true_lag < seconds(lag_s + 1),
+            "{lag_s} s for {true_lag:?}"
+        );
+    });
+}
+
+#[test]
+fn the_lag_counts_a_stop_of_the_standby_that_its_time_has_not_followed() {
+    run(async {
+        let it = Guarded::new().await;
+        it.scene.first.crash_all();
+        boot_with_clocks(&it.standby, 30 * DAY_S).await;
+        assert!(it.lag_s().await >= Some(30 * DAY_S as u64));
+    });
+}
+
+#[test]
+fn a_rescue_purges_on_time_whichever_clocks_are_ahead() {
+    for lead_s in [540, 0, -540] {
+        run(async {
+            let it = with_standby_ahead(lead_s).await;
+            let scene = &it.scene;
+            scene.owner.set(scene.stream, Setting::RetentionS(Some(300))).await.unwrap();
+            scene.say("fresh").await;
+            let sent = Instant::now();
+            sleep(seconds(1)).await;
+            scene.first.crash_all();
+            sleep(seconds(200)).await;
+            it.rescue().await;
+            sleep(seconds(295) - sent.elapsed()).await;
+            assert!(has_fresh(scene).await, "purged early at a lead of {lead_s}");
+            sleep(seconds(70)).await;
+            assert!(!has_fresh(scene).await, "purged late at a lead of {lead_s}");
+        });
+    }
+}
+
+#[test]
+fn a_rescue_purges_nothing_by_a_leap_of_the_standby_after_its_last_cut() {
+    for wait_s in [0, 200] {
+        run(async {
+            let it = Guarded::new().await;
+            let scene = &it.scene;
+            scene.owner.set(scene.stream, Setting::RetentionS(Some(DAY_S as u32))).await.unwrap();
+            scene.say("fresh").await;
+            sleep(seconds(15)).await;
+            scene.first.crash_all();
+            boot_with_clocks(&it.standby, 6 * DAY_S).await;
+            sleep(seconds(wait_s)).await;
+            it.rescue().await;
+            sleep(seconds(300)).await;
+            assert!(has_fresh(scene).await, "{wait_s}");
+        });
+    }
+}
+
+#[test]
+fn a_rescue_at_a_slow_standby_revives_no_invite() {
+    run(async {
+        let it = with_standby_ahead(-540).await;
+        let scene = &it.scene;
+        let link = scene.owner.invite(&[scene.stream], seconds(60), None).await.unwrap();
+        sleep(seconds(30)).await;
+        scene.first.crash_all();
+        sleep(seconds(40)).await;
+        it.rescue().await;
+        let joined = scene.user().group.join(&link, &View::default()).await.map(drop);
+        assert_eq!(joined, Err(Refusal::InviteInvalid.into()));
+    });
+}

@@ -1,0 +1,18 @@
+# K735: `restore` drops the saved time
+
+**Fixed.** Found by the tester of the operator's tools, a model, on real processes: the cases `restore/02` and `restore/06`.
+
+**How it showed.** Restored with two clocks 60 days ahead, a server purged a message that was seconds old, and its time stayed ahead. With right clocks, a message that was written while the time was in doubt was purged after the restore.
+
+**Cause.** `restore` laid the log out with no saved time, which is how a new server believes any clocks. A backup carried the leaps that had ended, as rows for each tenure, and not a doubt that was still open.
+
+**Fix.** A backup's label holds the log's whole `SavedTime`, and the restored log starts from it, as if it had stopped then. The second path, which copied leaps into each tenure, is deleted.
+The label has a new version. One of 0.5.0 is read, and its rows become the same leaps and outages again.
+
+Saving only the time would have mended the first case. That was not built, since the second needs the open doubt.
+
+**Cost.** A backup that is over 10 minutes old is treated as an outage of that length, and one over 7 days old needs a witness or `confirm-time`.
+
+**What remains.** A backup that 0.5.0 took during a doubt does not say so.
+
+**Tests.** In `wrong_boots`, both seen to lose the message: `a_restored_server_does_not_believe_clocks_that_are_far_ahead` and `what_a_backup_has_from_a_time_in_doubt_does_not_age_by_the_confirmation`. `backup/stored.rs` reads the old label.
