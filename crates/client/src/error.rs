@@ -11,7 +11,7 @@ use guildhall_protocol::{
 };
 
 use crate::CallError;
-use crate::outgoing::{OUTBOX_ITEMS_MAX, Status};
+use crate::record::{OUTBOX_ITEMS_MAX, Status};
 use crate::router::Failure;
 
 /// Why an operation ended without its result. Each message ends with the next step.
@@ -115,7 +115,9 @@ pub enum Error {
     #[error("{0}")]
     Storage(String),
     /// Nothing was added.
-    #[error("{OUTBOX_ITEMS_MAX} entries are waiting in the outbox already; wait, or discard some")]
+    #[error(
+        "{OUTBOX_ITEMS_MAX} items of the outbox are waiting, or have failed; wait, or discard some"
+    )]
     OutboxFull,
     /// The outbox takes nothing that takes a turn or tightens history.
     #[error("that content is signed for the stream as it is now; write it directly")]
@@ -179,6 +181,11 @@ impl Error {
             Some(error) if saved.is_empty() => Err(error),
             Some(error) => Err(error.after_change()),
         }
+    }
+
+    /// What kept the outcome from being known, or else the error itself.
+    pub(crate) fn cause(self) -> Self {
+        if let Self::OutcomeUnknown { cause, .. } = self { *cause } else { self }
     }
 
     /// Whether the same operation may succeed later with nothing changed.

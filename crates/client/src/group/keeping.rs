@@ -31,34 +31,39 @@ impl Client {
     /// [Restores](Self::restore) a `state` that was just read from `store`, and keeps it there.
     pub fn restore_from(&self, store: impl Store, state: GroupState) -> Group {
         let group = self.restore(state);
-        group.keep(store, Some(group.state()));
+        group.keep(Arc::new(store), Some(group.state()));
         group
     }
 }
 
 impl Group {
-    /// Has [`Self::persist`], the outbox and [`Texts`](crate::Texts) keep the state in `store`.
+    /// Has [`Self::persist`], each write, the outbox and [`Texts`](crate::Texts) keep the state in `store`.
     pub fn keep_in(&self, store: impl Store) {
-        self.keep(store, None);
+        self.keep(Arc::new(store), None);
     }
 
-    fn keep(&self, store: impl Store, base: Option<GroupState>) {
-        let (store, (served, calls)) = (Box::new(store), Default::default());
+    fn keep(&self, store: Arc<dyn Store>, base: Option<GroupState>) {
+        let (served, calls) = Default::default();
         *self.0.kept.lock() = Some(Arc::new(Kept { store, base: base.into(), served, calls }));
     }
 
     /// Adds what this process has learnt to what others may have stored meanwhile. It blocks. A
     /// failure changes nothing here, so the next call does the same work.
     pub fn persist(&self) -> Result<(), Error> {
+        self.persist_as(|_| self.state())
+    }
+
+    /// `cut` gives the state to store, from the one that was stored last.
+    fn persist_as(&self, cut: impl Fn(&GroupState) -> GroupState) -> Result<(), Error> {
         let Some(kept) = self.0.kept.lock().clone() else { return Ok(()) };
         let (mut base, mut own) = (kept.base.lock(), None);
         let blank = GroupState::new(self.id(), 0, &[]);
         let mut merge = |stored: Option<GroupState>| {
-            let Some(stored) = stored else { return own.insert(self.state()).clone() };
+            let base = base.as_ref().unwrap_or(&blank);
+            let Some(stored) = stored else { return own.insert(cut(base)).clone() };
             if stored.id != self.id() {
                 return stored;
             }
-            let base = base.as_ref().unwrap_or(&blank);
             // The stored items name its tenures.
             if let Some(chain) = &stored.chain
                 && self.chain().is_some_and(|ours| ours.contest(chain).is_better())
@@ -66,18 +71,16 @@ impl Group {
                 let _ = self.learn(&chain.part(0, stored.card.clone()), None);
             }
             let has_news = {
-                let knowledge = &mut *self.knowledge();
-                let before = knowledge.writes.outbox.clone();
-                knowledge.writes.outbox.merge(&stored.outbox, &base.outbox);
-                // The outbox sends these again after a loss, whichever process sent them first.
-                knowledge.reader.losses.merge_own(stored.losses.own.clone(), &base.losses);
-                knowledge.writes.outbox.all() != before.all()
+                let record = &mut self.writes().record;
+                let before = record.clone();
+                record.merge(&stored.record, &base.record);
+                record.all() != before.all()
             };
             // The process that added an item may have ended.
             if has_news {
                 self.hasten_outbox();
             }
-            let mut state = own.insert(self.state()).clone();
+            let mut state = own.insert(cut(base)).clone();
             state.merge_since(base, stored);
             state
         };
@@ -86,7 +89,42 @@ impl Group {
         Ok(())
     }
 
-    /// The same on a thread for blocking work.
+    /// Whether its store has it, or is being given it.
+    pub(crate) fn is_stored(&self) -> bool {
+        let kept = self.0.kept.lock().clone();
+        kept.is_some_and(|it| it.base.try_lock().is_none_or(|base| base.is_some()))
+    }
+
+    /// Stores all but how far events were delivered, since the application may still be handling one.
+    pub(crate) async fn persist_record(&self) -> Result<(), Error> {
+        let Some(kept) = self.0.kept.lock().clone() else { return Ok(()) };
+        let group = self.clone();
+        let persist = move || {
+            group.persist_as(|base| {
+                let mut state = GroupState { cursors: base.cursors.clone(), ..group.state() };
+                for &(stream, position) in state.rewinds.iter().skip(base.rewinds.len()) {
+                    state.cursors.rewind(stream, position);
+                }
+                state
+            })
+        };
+        match kept.store.blocks() {
+            true => tokio::task::spawn_blocking(persist).await.map_err(storage)?,
+            false => persist(),
+        }
+    }
+
+    /// Has `heir`, a copy under another key, take this group's place in its store. The outbox is
+    /// then the heir's to send.
+    pub(crate) fn hand_on(&self, heir: &Self) {
+        self.writes().sending = None;
+        if let Some(kept) = self.0.kept.lock().clone() {
+            let base = kept.base.lock().clone().map(|it| GroupState { rewinds: Vec::new(), ..it });
+            heir.keep(kept.store.clone(), base);
+        }
+    }
+
+    /// [`Self::persist`] on a thread for blocking work.
     pub(crate) async fn persist_aside(&self) -> Result<(), Error> {
         let Some(kept) = self.0.kept.lock().clone() else { return Ok(()) };
         if !kept.store.blocks() {

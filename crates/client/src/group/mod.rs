@@ -13,6 +13,7 @@ mod writes;
 
 use std::sync::{Arc, Weak};
 
+use guildhall_protocol::verify::Commit;
 use guildhall_protocol::{GroupId, Hint, InviteLink};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
@@ -22,6 +23,7 @@ pub(crate) use self::reader::Reader;
 pub(crate) use self::writes::{Sending, Writes};
 use crate::group::directory::Directory;
 use crate::group::turns::Turns;
+use crate::record::{Record, Sight};
 use crate::router::{Event, Id};
 use crate::state::store::Kept;
 use crate::{Client, GroupState};
@@ -37,6 +39,7 @@ struct Shared {
     kept: Mutex<Option<Arc<Kept>>>,
     probes: Arc<Turns>,
     receipt_checks: Arc<Turns>,
+    repeats: Arc<Turns>,
     /// Its name with the router.
     route: Id,
 }
@@ -70,11 +73,20 @@ impl Group {
         let knowledge = Mutex::new(Knowledge {
             finder: Finder::new(&client, directory, state.silences),
             reader: Reader::new(state.heads.into(), state.cursors, state.losses, state.markers),
-            writes: Writes { outbox: state.outbox, ..Writes::default() },
+            writes: Writes { record: state.record, ..Writes::default() },
         });
         let (id, route) = (state.id, client.dispatcher().new_id());
-        let (kept, probes, receipt_checks) = Default::default();
-        Self(Arc::new(Shared { client, id, knowledge, kept, probes, receipt_checks, route }))
+        let (kept, probes, receipt_checks, repeats) = Default::default();
+        Self(Arc::new(Shared {
+            client,
+            id,
+            knowledge,
+            kept,
+            probes,
+            receipt_checks,
+            repeats,
+            route,
+        }))
     }
 
     /// The group's id.
@@ -102,7 +114,7 @@ impl Group {
             heads: heads.store(),
             cursors: cursors.clone(),
             losses: losses.clone(),
-            outbox: writes.outbox.clone(),
+            record: writes.record.clone(),
             markers: markers.clone(),
             silences: sources.silences.clone(),
             rewinds: rewinds.clone(),
@@ -123,6 +135,24 @@ impl Group {
 
     pub(crate) fn writes(&self) -> MappedMutexGuard<'_, Writes> {
         MutexGuard::map(self.knowledge(), |it| &mut it.writes)
+    }
+
+    /// Gives `job` the record, with what is known of losses at the same moment.
+    pub(crate) fn with_record<T>(&self, job: impl FnOnce(&mut Record, Sight<'_>) -> T) -> T {
+        let Knowledge { finder, reader, writes } = &mut *self.knowledge();
+        let (chain, numberings) = (finder.directory.chain.as_deref(), &reader.losses.numberings);
+        job(&mut writes.record, Sight { chain, numberings })
+    }
+
+    /// Shows the record `commits`, which were read after so many `breaks`.
+    pub(crate) fn note_commits(&self, breaks: u64, commits: &[Commit]) {
+        let Knowledge { finder, reader, writes } = &mut *self.knowledge();
+        let chain = finder.directory.chain.as_deref().filter(|_| reader.breaks == breaks);
+        writes.record.note_commits(self.client().user(), chain, commits);
+    }
+
+    pub(crate) fn repeats(&self) -> &Arc<Turns> {
+        &self.0.repeats
     }
 
     pub(crate) fn probes(&self) -> &Arc<Turns> {

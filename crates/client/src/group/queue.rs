@@ -159,6 +159,7 @@ impl Queue {
         let room = (self.window - self.bytes_under_way)
             .min(Route::Client.request_bytes_max() - 16 * OVERHEAD_BYTES);
         let (mut places, mut bytes) = (Vec::new(), 0);
+        let mut epoch = None;
         let overtaken = self.sent.range(first..).next().filter(|_| is_ordered);
         let fresh = self.unsent.range(..overtaken.map_or(u64::MAX, |(place, _)| *place));
         for (&place, queued) in repeated.chain(fresh).take(ENTRIES_MAX) {
@@ -166,6 +167,11 @@ impl Queue {
             let waits = places.first().is_some_and(|first| goes_alone(first) || goes_alone(&place));
             let entry = queued.entry.as_ref().filter(|_| !waits);
             let Some(entry) = entry.filter(|it| bytes + size_bytes(it) <= room) else { break };
+            // It could land while one that names an ended epoch is signed anew.
+            if epoch.is_some() && epoch != entry.entry.epoch() {
+                break;
+            }
+            epoch = entry.entry.epoch();
             bytes += size_bytes(entry);
             places.push(place);
         }
@@ -191,14 +197,28 @@ impl Queue {
         Some((Batch { name, places, bytes, began, abandoned }, entries))
     }
 
+    /// `renewed` gives the entry for the present epoch, if it names another.
     pub fn answered<'a>(
         &mut self,
         batch: &Batch,
         verdicts: impl Iterator<Item = (Result<Receipt, Refusal>, &'a Addressed)>,
+        renewed: impl Fn(&Addressed) -> Option<Addressed>,
     ) {
         for (place, (result, entry)) in batch.places.iter().zip(verdicts) {
-            if let Some(queued) = self.remove(*place) {
-                let _ = queued.verdict.send(result.map_err(|refusal| refused(entry, refusal)));
+            // An earlier request may have carried an earlier signing.
+            let queued = self.sent.get(place).or(self.unsent.get(place));
+            let is_its = queued.is_some_and(|it| {
+                it.entry.as_ref().is_some_and(|it| it.entry.epoch() == entry.entry.epoch())
+            });
+            let Some(queued) = is_its.then(|| self.remove(*place)).flatten() else { continue };
+            let may_renew = queued.signer == Signer::Library && result == Err(Refusal::StaleChain);
+            match may_renew.then(|| renewed(entry)).flatten() {
+                entry @ Some(_) => {
+                    drop(self.unsent.insert(*place, Queued { entry, is_repeated: false, ..queued }))
+                }
+                None => {
+                    drop(queued.verdict.send(result.map_err(|refusal| refused(entry, refusal))))
+                }
             }
         }
         self.own_places(batch).into_iter().for_each(|place| self.take_back(place, false));

@@ -1,20 +1,24 @@
-//! The user's writes that are on their way.
+//! The user's writes that are on their way, and the record of all.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use futures::future::RemoteHandle;
+use guildhall_protocol::{Hash, StreamId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use crate::Error;
 use crate::group::queue::Queue;
-use crate::outgoing::Items;
+use crate::record::Record;
 
 #[derive(Default)]
 pub(crate) struct Writes {
     /// Those whose callers wait for a verdict.
     pub ordered: Weak<Mutex<Queue>>,
-    pub outbox: Items,
+    pub record: Record,
+    /// How far each lost write has been searched for: after how many breaks, where, and up to which position.
+    pub searched: BTreeMap<Hash, (u64, StreamId, u64)>,
     /// With the outbox's task, once it is in use.
     pub sending: Option<(Arc<Sending>, RemoteHandle<()>)>,
 }

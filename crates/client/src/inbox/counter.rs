@@ -110,20 +110,13 @@ impl Counter {
             },
         };
         tally.base = (start <= end).then_some((start, before));
-        let mut own = self.group.reader().losses.own.clone();
-        own.retain(|it| it.is_message() && it.addressed.stream == stream);
-        let positions = own.iter().map(|it| it.place.position);
+        let own = self.group.writes().record.messages_in(stream);
+        let positions = own.keys().copied();
         let count = of_others(total.saturating_sub(before), positions, start..end, numbering);
         // The user's other devices cannot tell whose these are.
         if count == 0 && total > before {
-            for it in
-                own.iter().filter(|it| it.place.position < end && numbering.has(it.place.position))
-            {
-                self.group.reader().markers.merge(&Markers::after(
-                    stream,
-                    it.place.position,
-                    it.time,
-                ));
+            for (&position, &time) in own.range(..end).filter(|it| numbering.has(*it.0)) {
+                self.group.reader().markers.merge(&Markers::after(stream, position, time));
             }
             self.shared.board.lock().is_synced = false;
         }

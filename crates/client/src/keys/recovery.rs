@@ -62,7 +62,7 @@ impl Client {
 
     /// A client with the next signing key, with `groups` and any others that the home lists. It takes
     /// the [phrase](Keyring::unlocked). Nothing changes until that client makes a request: store its
-    /// keyring, and then [announce](Self::announce_keys) it.
+    /// keyring, and then [announce](Self::announce_keys) it. Its groups take over the stores and outboxes.
     pub async fn replacement(&self, groups: &[Group]) -> Result<Recovered, Error> {
         let (keyring, limit) = (self.keyring(), self.options().outage_limit);
         let phrase = keyring.phrase().ok_or(KeyError::NeedsPhrase)?;
@@ -70,17 +70,19 @@ impl Client {
         let vault = self.recall(phrase).await.ok().flatten();
         let at_home = Keyring::restore(phrase, vault.as_ref()).map_or(0, |it| it.keys().number);
         let notes = vault.map(|vault| keyring.open(&vault)).unwrap_or_default();
-        let Recovered { groups, .. } = self.clone().with_groups(groups, notes.clone());
+        let Recovered { groups: all, .. } = self.clone().with_groups(groups, notes.clone());
         // The stolen device may have a key of which neither this one nor the home has heard.
         let number = async |group: &Group| match timeout(limit, group.present_key()).await {
             Ok(Err(Error::Refused(Refusal::WrongKey(number)))) => number,
             _ => 0,
         };
         let known = at_home.max(keyring.keys().number);
-        let told = each(&groups, number).await.into_iter();
+        let told = each(&all, number).await.into_iter();
         let highest =
             told.filter(|it| it.saturating_sub(known) <= NUMBERS_BELIEVED).fold(known, u32::max);
-        Ok(self.with_keys(keyring.replacement(highest)?).with_groups(&groups, notes))
+        let next = self.with_keys(keyring.replacement(highest)?).with_groups(&all, notes);
+        groups.iter().zip(&next.groups).for_each(|(old, new)| old.hand_on(new));
+        Ok(next)
     }
 
     /// Has the home and each of `groups` [take](Group::announce_keys) a recovery key that was added, or

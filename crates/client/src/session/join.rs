@@ -71,6 +71,7 @@ impl Group {
             return Err(Error::InviteInvalid);
         }
         self.follow_link(link).await?;
+        Box::pin(self.end_late_leaves(link)).await?;
         self.start(view, selection, link.invites.clone()).await
     }
 

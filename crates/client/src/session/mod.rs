@@ -389,7 +389,7 @@ impl Session {
 
     /// The cursor moves as in `mode`. In a full one, nothing is left to a later session.
     fn deliver_as(&mut self, mode: TailMode, mut head: Head, commits: Vec<Commit>, origin: Origin) {
-        self.group.reader().losses.note_purges(&commits);
+        self.group.note_commits(self.breaks, &commits);
         // Finding a stream costs a search, which a group with no loss is spared.
         if self.snapshot.streams().first().is_some_and(|it| !it.numbering().is_plain())
             && let Some(stream) = self.snapshot.stream(head.stream)

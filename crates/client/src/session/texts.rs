@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{CommitId, Content, PublicKey, StreamId};
+use guildhall_protocol::{Content, Hash, PublicKey, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Event, Session};
@@ -12,8 +12,9 @@ use crate::{Error, Event, Session};
 #[allow(missing_docs)]
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Text {
-    /// The commit's, which suits as the start of the outbox ids of its answers.
-    pub id: CommitId,
+    /// Its header's author hash. A message keeps that if it is sent again after a loss, so it suits as
+    /// the start of the outbox ids of its answers.
+    pub id: Hash,
     pub stream: StreamId,
     pub position: u64,
     pub author: PublicKey,
@@ -27,7 +28,7 @@ impl Text {
         let entry = commit.entry()?;
         let Content::Message { content_type, body } = &entry.content else { return None };
         (content_type == "text/plain").then(|| Self {
-            id: commit.id(),
+            id: commit.header().author,
             stream: commit.header().stream,
             position: commit.position(),
             author: entry.author,

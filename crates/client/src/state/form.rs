@@ -1,17 +1,29 @@
-//! Lets a [`GroupState`] that was stored without its last four fields load in any serde format.
+//! Lets a [`GroupState`] of any release load in any serde format.
 //!
-//! A format with names leaves them out. A positional one cannot say where a value ends, so there
-//! the top bit of `least_tenure` says that they follow.
+//! A format with names leaves out the fields that its release lacked. A positional one cannot say
+//! where a value ends, so there the top bits of `least_tenure` say which fields follow.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
+use guildhall_protocol::{
+    Card, Chain, GroupId, Hint, Markers, Numbering, PublicKey, Signed, StreamId,
+};
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{Error, MapAccess, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serializer};
 
 use super::GroupState;
+use super::cursor::Cursors;
+use super::heads::StoredHeads;
+use super::losses::{Aside, Losses};
+use crate::Silence;
+use crate::record::{Record, released};
 
+/// From release 0.5.0 on.
 const HAS_LOSSES: u32 = 1 << 31;
+/// From release 0.6.0 on.
+const HAS_RECORD: u32 = 1 << 30;
 const FIELDS: &[&str] = &[
     "id",
     "least_tenure",
@@ -21,31 +33,73 @@ const FIELDS: &[&str] = &[
     "heads",
     "cursors",
     "losses",
-    "outbox",
+    "record",
     "markers",
     "silences",
 ];
 
 pub fn serialize<S: Serializer>(least_tenure: &u32, serializer: S) -> Result<S::Ok, S::Error> {
     // No chain comes near it, so a link that names such a tenure is as false with one less.
-    let tenure = (*least_tenure).min(HAS_LOSSES - 1);
-    let flag = if serializer.is_human_readable() { 0 } else { HAS_LOSSES };
-    serializer.serialize_u32(tenure | flag)
-}
-
-pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u32, D::Error> {
-    Ok(u32::deserialize(deserializer)? & !HAS_LOSSES)
-}
-
-impl Serialize for GroupState {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Self::serialize(self, serializer)
-    }
+    let tenure = (*least_tenure).min(HAS_RECORD - 1);
+    let flags = if serializer.is_human_readable() { 0 } else { HAS_LOSSES | HAS_RECORD };
+    serializer.serialize_u32(tenure | flags)
 }
 
 impl<'de> Deserialize<'de> for GroupState {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_struct("GroupState", FIELDS, Fields)
+        deserializer.deserialize_struct("GroupState", FIELDS, Fields).map(Self::from)
+    }
+}
+
+/// Every field that a release has stored.
+#[derive(Deserialize)]
+struct Stored {
+    id: GroupId,
+    least_tenure: u32,
+    chain: Option<Chain>,
+    card: Option<Signed<Card>>,
+    hints: Vec<Hint>,
+    heads: StoredHeads,
+    cursors: Cursors,
+    #[serde(default)]
+    losses: StoredLosses,
+    #[serde(default)]
+    outbox: Vec<released::Item>,
+    #[serde(default)]
+    record: Record,
+    #[serde(default)]
+    markers: Markers,
+    #[serde(default)]
+    silences: BTreeMap<PublicKey, Silence>,
+}
+
+#[derive(Default, Deserialize)]
+struct StoredLosses {
+    numberings: BTreeMap<StreamId, Numbering>,
+    aside: Vec<Aside>,
+    #[serde(default)]
+    own: Vec<released::Own>,
+}
+
+impl From<Stored> for GroupState {
+    fn from(stored: Stored) -> Self {
+        let Stored { id, chain, card, hints, heads, cursors, markers, silences, .. } = stored;
+        let StoredLosses { numberings, aside, own } = stored.losses;
+        let is_released = !(own.is_empty() && stored.outbox.is_empty());
+        Self {
+            id,
+            least_tenure: stored.least_tenure,
+            chain,
+            card,
+            hints,
+            heads,
+            cursors,
+            losses: Losses { numberings, aside },
+            record: if is_released { released::record(&own, stored.outbox) } else { stored.record },
+            markers,
+            silences,
+            rewinds: Vec::new(),
+        }
     }
 }
 
@@ -55,41 +109,47 @@ fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(fields: &mut A) -> Result<T
     fields.next_element()?.ok_or_else(|| A::Error::custom("a group's state is cut short"))
 }
 
-fn added<'de, T: Default + Deserialize<'de>, A: SeqAccess<'de>>(
+fn next_if<'de, T: Default + Deserialize<'de>, A: SeqAccess<'de>>(
     fields: &mut A,
-    is_old: bool,
+    is_there: bool,
 ) -> Result<T, A::Error> {
-    if is_old { Ok(T::default()) } else { next(fields) }
+    if is_there { next(fields) } else { Ok(T::default()) }
 }
 
 impl<'de> Visitor<'de> for Fields {
-    type Value = GroupState;
+    type Value = Stored;
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("a group's state")
     }
 
-    fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<GroupState, A::Error> {
-        GroupState::deserialize(MapAccessDeserializer::new(map))
+    fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Stored, A::Error> {
+        Stored::deserialize(MapAccessDeserializer::new(map))
     }
 
-    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<GroupState, A::Error> {
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Stored, A::Error> {
         let (id, tenure): (_, u32) = (next(&mut fields)?, next(&mut fields)?);
-        let is_old = tenure & HAS_LOSSES == 0;
-        Ok(GroupState {
+        let has_losses = tenure & HAS_LOSSES != 0;
+        let has_record = has_losses && tenure & HAS_RECORD != 0;
+        let has_lists = has_losses && !has_record;
+        Ok(Stored {
             id,
-            least_tenure: tenure & !HAS_LOSSES,
+            least_tenure: if has_losses { tenure & (HAS_RECORD - 1) } else { tenure },
             chain: next(&mut fields)?,
             card: next(&mut fields)?,
             hints: next(&mut fields)?,
             heads: next(&mut fields)?,
             cursors: next(&mut fields)?,
-            losses: added(&mut fields, is_old)?,
-            outbox: added(&mut fields, is_old)?,
-            markers: added(&mut fields, is_old)?,
-            silences: added(&mut fields, is_old)?,
-
-            rewinds: Vec::new(),
+            losses: if has_record {
+                let Losses { numberings, aside } = next(&mut fields)?;
+                StoredLosses { numberings, aside, own: Vec::new() }
+            } else {
+                next_if(&mut fields, has_lists)?
+            },
+            outbox: next_if(&mut fields, has_lists)?,
+            record: next_if(&mut fields, has_record)?,
+            markers: next_if(&mut fields, has_losses)?,
+            silences: next_if(&mut fields, has_losses)?,
         })
     }
 }

@@ -16,9 +16,9 @@ use guildhall_protocol::verify::check_statement;
 use guildhall_protocol::{
     Card, Chain, Contest, GroupId, Head, Hint, Markers, PublicKey, Signed, Statement, StreamId,
 };
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
-use crate::outgoing::Items;
+use crate::record::Record;
 use crate::state::cursor::Cursors;
 use crate::state::heads::{Heads, SignedHead, StoredHeads};
 use crate::state::losses::Losses;
@@ -27,24 +27,19 @@ use crate::{Error, Silence};
 
 /// What to store of a group between runs: its chain, addresses, signed heads, read positions and outbox.
 /// It holds no key, but does hold the user's own [last entries](crate::Group::lost). The chain is verified again when it is loaded.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(remote = "Self")]
+#[derive(Clone, Debug, Serialize)]
 pub struct GroupState {
     pub(crate) id: GroupId,
-    #[serde(with = "form")]
+    #[serde(serialize_with = "form::serialize")]
     pub(crate) least_tenure: u32,
     pub(crate) chain: Option<Chain>,
     pub(crate) card: Option<Signed<Card>>,
     pub(crate) hints: Vec<Hint>,
     pub(crate) heads: StoredHeads,
     pub(crate) cursors: Cursors,
-    #[serde(default)]
     pub(crate) losses: Losses,
-    #[serde(default)]
-    pub(crate) outbox: Items,
-    #[serde(default)]
+    pub(crate) record: Record,
     pub(crate) markers: Markers,
-    #[serde(default)]
     pub(crate) silences: BTreeMap<PublicKey, Silence>,
     /// Those of the [`crate::Group`] that this came from, which a merge must not undo.
     #[serde(skip)]
@@ -63,7 +58,7 @@ impl GroupState {
             heads,
             cursors,
             losses: Losses::default(),
-            outbox: Items::default(),
+            record: Record::default(),
             markers: Markers::default(),
             silences: BTreeMap::new(),
             rewinds: Vec::new(),
@@ -123,7 +118,7 @@ impl GroupState {
         if other.id != self.id {
             return;
         }
-        self.outbox.merge(&other.outbox, &base.outbox);
+        self.record.merge(&other.record, &base.record);
         self.markers.merge(&other.markers);
         if self.silences == base.silences {
             self.silences.clone_from(&other.silences);
@@ -137,9 +132,9 @@ impl GroupState {
             let has_changed = forks(base, &other) && !forks(base, self);
             if contest == Some(Contest::Wins) || has_changed && contest != Some(Contest::Loses) {
                 std::mem::swap(self, &mut other);
-                (self.outbox, self.markers) = (other.outbox, other.markers);
+                (self.record, self.markers) = (other.record, other.markers);
             }
-            return self.losses.merge_own(other.losses.own, &base.losses);
+            return;
         }
         let rank = |state: &Self| {
             let records = state.chain.as_ref().map(|chain| chain.records().len());

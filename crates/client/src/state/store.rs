@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use guildhall_protocol::{decode, encode};
 use parking_lot::Mutex;
@@ -25,7 +26,7 @@ pub trait Store: Send + Sync + 'static {
 }
 
 pub(crate) struct Kept {
-    pub store: Box<dyn Store>,
+    pub store: Arc<dyn Store>,
     /// This process's own state when it last loaded or stored it. Locked for the length of an update.
     pub base: Mutex<Option<GroupState>>,
     /// The number of the last call that an update has served. Those that waited together share one.
@@ -42,12 +43,27 @@ impl FileStore {
         Self(Path::new(".").join(path))
     }
 
-    fn create_beside(&self, extension: &str) -> io::Result<File> {
-        let mut options = File::options();
-        #[cfg(unix)]
-        std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
-        options.create(true).write(true).truncate(true).open(self.0.with_added_extension(extension))
+    /// The file behind any links, which a rename would otherwise replace. It need not exist.
+    fn target(&self) -> io::Result<PathBuf> {
+        let mut path = self.0.clone();
+        loop {
+            match (fs::canonicalize(&path), fs::read_link(&path)) {
+                (Err(error), Ok(next)) if error.kind() == ErrorKind::NotFound => {
+                    path.pop();
+                    path.push(next);
+                }
+                (Err(error), _) if error.kind() == ErrorKind::NotFound => return Ok(path),
+                (resolved, _) => return resolved,
+            }
+        }
     }
+}
+
+fn create_beside(path: &Path, extension: &str) -> io::Result<File> {
+    let mut options = File::options();
+    #[cfg(unix)]
+    std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
+    options.create(true).write(true).truncate(true).open(path.with_added_extension(extension))
 }
 
 impl Store for FileStore {
@@ -61,12 +77,13 @@ impl Store for FileStore {
     }
 
     fn update(&self, change: &mut dyn FnMut(Option<GroupState>) -> GroupState) -> io::Result<()> {
-        let lock = self.create_beside("lock")?;
+        let path = self.target()?;
+        let lock = create_beside(&path, "lock")?;
         lock.lock()?;
-        let (state, mut staged) = (change(self.read()?), self.create_beside("new")?);
+        let (state, mut staged) = (change(self.read()?), create_beside(&path, "new")?);
         staged.write_all(&encode(&state))?;
         staged.sync_all()?;
-        fs::rename(self.0.with_added_extension("new"), &self.0)?;
-        self.0.parent().filter(|_| cfg!(unix)).map_or(Ok(()), |it| File::open(it)?.sync_all())
+        fs::rename(path.with_added_extension("new"), &path)?;
+        path.parent().filter(|_| cfg!(unix)).map_or(Ok(()), |it| File::open(it)?.sync_all())
     }
 }

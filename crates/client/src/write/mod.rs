@@ -1,23 +1,26 @@
 //! Signing entries and getting their receipts.
 
 mod invite;
+mod leaves;
 pub mod moderation;
 mod offers;
+mod purges;
 pub mod repeat;
 mod retractions;
 mod submit;
 pub mod writer;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use guildhall_protocol::verify::Receipt;
 use guildhall_protocol::{
-    Addressed, Annex, Class, Content, Entry, NO_TURN, Policy, Positions, Profile, PublicKey,
-    Refusal, Role, Setting, StreamId, Time, Window,
+    Addressed, Annex, Class, Content, Entry, NO_TURN, Policy, Profile, PublicKey, Refusal, Role,
+    Setting, StreamId, Time, Window,
 };
 
 use crate::ask::{CORRECTIONS_MAX, LIFETIME_S};
-use crate::group::queue::Signer;
+use crate::group::queue::{Order, Signer};
+use crate::record::decisions::{may_name_epoch, stamped};
+use crate::record::item::UNSIGNED;
 use crate::router::Event;
 use crate::{Error, Group, Unretractable, Writer};
 
@@ -26,6 +29,22 @@ impl Group {
     /// [takes a turn](Content::takes_turn), the authority is first asked for the user's. If it
     /// [tightens history](Content::tightens_history), it is asked for the stream's head.
     pub async fn sign(&self, stream: StreamId, content: Content) -> Result<Addressed, Error> {
+        self.sign_naming(stream, content, false).await
+    }
+
+    /// For an entry that the library sends itself. If the user has removals to lose, it names the
+    /// epoch, so that it cannot land ahead of them after a loss that this client has yet to hear of.
+    async fn sign_own(&self, stream: StreamId, content: Content) -> Result<Addressed, Error> {
+        let names_epoch = may_name_epoch(&content) && self.writes().record.has_removals();
+        self.sign_naming(stream, content, names_epoch).await
+    }
+
+    async fn sign_naming(
+        &self,
+        stream: StreamId,
+        content: Content,
+        names_epoch: bool,
+    ) -> Result<Addressed, Error> {
         content.check_size()?;
         let deadline = self.time().await?.saturating_add(LIFETIME_S);
         if content.tightens_history() {
@@ -35,19 +54,29 @@ impl Group {
             return Ok(Addressed { stream, entry });
         }
         if !content.takes_turn() {
-            return Ok(self.sign_until(stream, content, deadline, None));
+            let epoch = names_epoch.then(|| self.chain()).flatten().map(|it| it.epoch());
+            return Ok(self.sign_until(stream, content, deadline, epoch));
         }
-        // A guess could come true later, and the entry then land after its call had failed.
-        let question = self.sign_until(stream, content.clone(), deadline, Some(NO_TURN));
-        match self.submit(vec![question.clone()]).await.as_ref().map(|it| it.results()[0]) {
-            Ok(Err(Refusal::WrongTurn(turn))) => {
-                Ok(self.sign_until(stream, content, deadline, Some(turn)))
-            }
-            // It is refused at any turn.
-            Ok(_) => Ok(question),
-            Err(Error::OutcomeUnknown { cause, .. }) => Err((**cause).clone()),
-            Err(error) => Err(error.clone()),
-        }
+        // One that is refused at any turn is signed for none.
+        let turn = self.ask_turn(stream, content.clone(), deadline).await?.unwrap_or(NO_TURN);
+        Ok(self.sign_until(stream, content, deadline, Some(turn)))
+    }
+
+    /// The user's turn, or the refusal that `content` meets at any. A guess could come true later,
+    /// and the entry then land after its call had failed.
+    pub(crate) async fn ask_turn(
+        &self,
+        stream: StreamId,
+        content: Content,
+        deadline: Time,
+    ) -> Result<Result<u32, Refusal>, Error> {
+        let question = self.sign_until(stream, content, deadline, Some(NO_TURN));
+        let (verdicts, _) =
+            self.send_entries(vec![question], Order::Any).await.map_err(Error::cause)?;
+        Ok(match verdicts.results()[0] {
+            Err(Refusal::WrongTurn(turn)) => Ok(turn),
+            verdict => verdict.map(|_| NO_TURN),
+        })
     }
 
     pub(crate) fn sign_until(
@@ -58,6 +87,7 @@ impl Group {
         turn: Option<u32>,
     ) -> Addressed {
         let (key, salt) = (self.client().key(), self.client().random().bytes());
+        let salt = if deadline == UNSIGNED { salt } else { stamped(salt, &content, deadline) };
         let entry = Entry {
             annex: Annex { turn, ..Annex::default() },
             ..Entry::unsigned(key, salt, deadline, content)
@@ -71,6 +101,20 @@ impl Group {
             let entry = Entry { deadline: now.saturating_add(LIFETIME_S), ..unsent.entry.clone() };
             unsent.entry = entry.signed(self.client().key(), self.id(), unsent.stream);
         }
+    }
+
+    /// The same entry for `epoch`, if it names another.
+    fn for_epoch(
+        &self,
+        Addressed { stream, entry }: &Addressed,
+        epoch: Option<u32>,
+    ) -> Option<Addressed> {
+        entry.epoch().filter(|own| Some(*own) != epoch)?;
+        let entry = Entry { annex: Annex { turn: epoch, ..entry.annex.clone() }, ..entry.clone() };
+        Some(Addressed {
+            stream: *stream,
+            entry: entry.signed(self.client().key(), self.id(), *stream),
+        })
     }
 
     /// Submits one signed entry. The user's own take their place in the order of [`Group::write`].
@@ -87,16 +131,21 @@ impl Group {
         if !content.takes_turn() {
             return self.write_once_known(stream, async { Ok(content) }).await;
         }
-        let mut corrections = 0..CORRECTIONS_MAX;
-        loop {
+        let writer = Writer::ordered(self);
+        let earlier = writer.earlier();
+        let writing = writer.hold(CORRECTIONS_MAX + 1, |mut place| async move {
             // An earlier write may end the turn.
-            let (earlier, content) = (Writer::ordered(self).earlier(), content.clone());
-            match self.write_once_known(stream, earlier.map(|()| Ok(content))).await {
-                // So may another device.
-                Err(Error::Refused(Refusal::WrongTurn(_))) if corrections.next().is_some() => {}
-                outcome => return outcome,
+            earlier.await;
+            let mut corrections = 0..CORRECTIONS_MAX;
+            loop {
+                match place.write(stream, content.clone()).await {
+                    // So may another device.
+                    Err(Error::Refused(Refusal::WrongTurn(_))) if corrections.next().is_some() => {}
+                    outcome => return outcome,
+                }
             }
-        }
+        });
+        writing.await
     }
 
     /// As [`Group::write`], for content that takes a request to make. It has its place at once.
@@ -106,7 +155,7 @@ impl Group {
         content: impl Future<Output = Result<Content, Error>> + Send + 'static,
     ) -> Result<Receipt, Error> {
         let group = self.clone();
-        let signing = async move { group.sign(stream, content.await?).await };
+        let signing = async move { group.sign_own(stream, content.await?).await };
         Writer::ordered(self).commit_once_signed(signing, Signer::Library).await
     }
 
@@ -209,7 +258,14 @@ impl Group {
     }
 
     async fn retraction(self, stream: StreamId, position: u64) -> Result<Content, Error> {
-        let read = self.read(stream, Window::From { start: position, count: 1 }).await?;
+        // If a loss has taken it, it must not come back.
+        self.writes().record.withdraw_where(stream, |_, at| at == position);
+        let (mut position, one) = (position, |start| Window::From { start, count: 1 });
+        let mut read = self.read(stream, one(position)).await?;
+        let repeat = self.writes().record.moved(stream, position, read.stream.numbering());
+        if let Some(repeat) = repeat {
+            (position, read) = (repeat, self.read(stream, one(repeat)).await?);
+        }
         let commit = read.page.first().filter(|commit| commit.position() == position);
         let reason = match commit.map(|commit| commit.entry()) {
             None if position < read.stream.readable().start => {
@@ -234,28 +290,5 @@ impl Group {
             }
         };
         Err(Error::NotRetracted { position, reason })
-    }
-
-    /// Purges the messages in ascending, disjoint `ranges`, which may span lost positions, and the names
-    /// and topics there that are no longer in use. A range of one position also takes one that is.
-    pub async fn purge(&self, stream: StreamId, ranges: Vec<Positions>) -> Result<Receipt, Error> {
-        let position = ranges.last().map_or(0, |range| range.end.saturating_sub(1));
-        let mut outcome = self.write(stream, Content::Purge { ranges: ranges.clone() }).await;
-        let has_loss = || self.chain().is_some_and(|chain| chain.current().loss > 0);
-        // The fold takes no range that names a lost position.
-        if outcome == Err(Refusal::NoSuchTarget.into()) && has_loss() {
-            self.read(stream, Window::NONE).await?;
-            let survivors = self.survivors(stream, &ranges);
-            if survivors.is_empty() {
-                return outcome;
-            } else if survivors != ranges {
-                outcome = self.write(stream, Content::Purge { ranges: survivors }).await;
-            }
-        }
-        outcome.map_err(|error| match error {
-            // The fold has no other reason to refuse a purge that way.
-            Error::Refused(Refusal::NoSuchTarget) => Error::PastHead { position },
-            error => error,
-        })
     }
 }

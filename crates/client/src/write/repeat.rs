@@ -1,20 +1,22 @@
-//! Which of the user's own commits a declared loss has taken, and committing them again.
+//! Which of the user's plain writes a declared loss has taken, and committing them again.
 
 use std::sync::Arc;
 
-use guildhall_protocol::limits::PAGE_SLOTS_MAX;
+use futures::future::BoxFuture;
 use guildhall_protocol::verify::Receipt;
-use guildhall_protocol::{
-    Addressed, Chain, Content, Hash, NO_TURN, Positions, Refusal, StreamId, Time,
-};
+use guildhall_protocol::{Addressed, Content, Refusal, Time};
 
-use crate::state::losses::{Losses, Own, Place, author_hash};
-use crate::{Direction, Error, Group};
+use crate::ask::CORRECTIONS_MAX;
+use crate::courier::{Courier, Scope};
+use crate::record::decisions::{Kind, follows_removals, overrules};
+use crate::record::rules::Fate;
+use crate::record::{Outgoing, Sight, Status};
+use crate::{Error, Group};
 
 /// One of the user's own commits that a declared loss has taken.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Lost {
-    /// Where it was. No other commit will have this position.
+    /// Where it was last. No other commit will have this position.
     pub position: u64,
     /// When it was committed.
     pub time: Time,
@@ -25,149 +27,136 @@ pub struct Lost {
 }
 
 impl Lost {
-    pub(crate) fn author_hash(&self) -> Hash {
-        author_hash(&self.addressed)
-    }
-}
-
-impl Losses {
-    fn lost(&self, chain: &Chain, own: &Own) -> Option<Lost> {
-        let Own { place, time, addressed, .. } = own;
-        if chain.continues(place.record) {
-            return None;
-        }
-        let numbering = self.numbering(addressed.stream);
-        let is_certain = !chain.has(place.record) || numbering.is_under(chain.current());
-        let since = chain.tenures().iter().skip_while(|it| it.record != place.record).skip(1);
-        let is_lost = match is_certain {
-            true => !place.is_in(chain, &numbering),
-            false => since.filter_map(|it| it.copied).any(|copied| copied <= *time),
-        };
-        let (position, time, addressed) = (place.position, *time, addressed.clone());
-        is_lost.then_some(Lost { position, time, addressed, is_certain })
+    fn of(item: &Outgoing, sight: Sight<'_>) -> Option<Self> {
+        let (last, addressed) = (item.landings.last()?, item.addressed.as_ref()?);
+        // The chain outlives the stream's commit.
+        let is_kept = matches!(&addressed.entry.content, Content::PassOwnership { user, record: Some(_) }
+            if sight.chain.is_some_and(|it| it.owner() == *user));
+        // A later copy may give it something to do again. A removal is then taken up unasked.
+        let is_told =
+            item.is_told && (item.is_moot || item.kind == Kind::Removal || sight.is_judged(item));
+        (item.is_plain && !is_told && !is_kept && sight.may_be_lost(item)).then(|| Self {
+            position: last.position,
+            time: last.time,
+            addressed: addressed.clone().into(),
+            is_certain: sight.fate(item).is_some_and(|it| it.0 == Fate::Lost),
+        })
     }
 }
 
 impl Group {
-    /// Those of the user's last 256 commits, within 64 KiB, that are lost as far as this client has
-    /// heard. They come in the order to [repeat](Self::repeat) them in: messages last, so that bans
-    /// and purges close their doors first. All else keeps its order, since one may undo another.
+    /// Those of the user's last commits that are lost as far as this client has heard, in the order
+    /// to [repeat](Self::repeat) them in. Bans, kicks, purges, retractions and revocations come first,
+    /// and any other write repeats those before it leaves. All else keeps its order.
     /// The outbox repeats its own, so those are left out.
     pub fn lost(&self) -> Vec<Lost> {
-        let (mut lost, knowledge) = (self.all_lost(), self.knowledge());
-        lost.retain(|lost| {
-            let hash = lost.author_hash();
-            knowledge.writes.outbox.all().iter().all(|it| it.author_hash != hash)
+        let mut lost = self.with_record(|record, sight| {
+            Vec::from_iter(record.all().iter().filter_map(|it| Lost::of(it, sight)))
         });
+        lost.sort_by_key(|it| Kind::of(&it.addressed.entry.content) != Kind::Removal);
         lost
     }
 
-    pub(crate) fn all_lost(&self) -> Vec<Lost> {
-        let knowledge = self.knowledge();
-        let (losses, Some(chain)) = (&knowledge.reader.losses, &knowledge.finder.directory.chain)
-        else {
-            return Vec::new();
-        };
-        let mut lost = Vec::from_iter(losses.own.iter().filter_map(|own| losses.lost(chain, own)));
-        lost.sort_by_key(|it| matches!(it.addressed.entry.content, Content::Message { .. }));
-        lost
+    fn listed(&self, lost: &Lost) -> Option<Arc<Outgoing>> {
+        self.with_record(|record, sight| {
+            let item = record.at(lost.addressed.stream, lost.position)?;
+            Lost::of(item, sight).map(|_| item.clone())
+        })
     }
 
-    /// Has [`Self::lost`] no longer list `lost`.
+    /// Has `lost` be neither listed nor repeated.
     pub fn dismiss(&self, lost: &Lost) {
-        self.reader().losses.own.retain(|own| !own.is(lost));
+        self.listed(lost).inspect(|it| self.writes().record.change(it, Outgoing::discard));
     }
 
-    /// Commits a lost entry again, at most once however often this is called. Returns `None` if it
-    /// has landed and its receipt has expired, or if all that it purged is lost too. After a failure it stays
-    /// listed.
+    /// Commits a lost entry again, at most once however often and wherever this is called. Returns
+    /// `None` if it is there already, has nothing left to do, or would undo a later decision or
+    /// bring back purged text. After a failure it stays listed.
     pub async fn repeat(&self, lost: &Lost) -> Result<Option<Receipt>, Error> {
-        self.hide_streams_left().await?;
-        let place = |it: &Lost| (it.addressed.stream, it.position);
-        let Some(lost) = self.lost().into_iter().find(|it| place(it) == place(lost)) else {
-            return Ok(None);
-        };
-        // Until its deadline anyone can land the same bytes, so only their refusal frees the way.
-        let receipt = match self.submit(vec![Addressed::clone(&lost.addressed)]).await?.results()[0]
-        {
-            Ok(receipt) => Some(receipt),
-            Err(refusal @ (Refusal::NotMember | Refusal::Unsettled)) => Err(refusal)?,
-            Err(Refusal::DeadlinePassed) if let Some(own) = self.landing(&lost).await? => {
-                self.reader().losses.note_own(own);
-                None
-            }
-            // A circle is named after its creation, so this would be another, beside one that may be there.
-            Err(refusal) if matches!(lost.addressed.entry.content, Content::Create { .. }) => {
-                Err(refusal)?
-            }
-            Err(_) => self.sign_anew(&lost).await?,
-        };
-        // A receipt has taken its place, even at the same position if a later backup has brought it back.
-        if receipt.is_none() {
-            self.dismiss(&lost);
-        }
-        Ok(receipt)
+        let (group, lost) = (self.clone(), lost.clone());
+        let job = async move { group.repeat_now(&lost).await };
+        self.repeats().take(self.client().options().time_limit, job).await
     }
 
-    /// Where the entry's own bytes are in the stream after the loss, if they are.
-    async fn landing(&self, Lost { position, addressed, .. }: &Lost) -> Result<Option<Own>, Error> {
-        let Addressed { stream, entry } = &**addressed;
-        let hash = entry.hashes(self.id(), *stream).entry;
-        let mut pages =
-            self.pages(*stream, *position..u64::MAX, Direction::Forwards, PAGE_SLOTS_MAX);
-        loop {
-            let page = match pages.next().await {
-                Ok(Some(page)) => page,
-                Ok(None) | Err(Error::Refused(Refusal::NoAccess)) => return Ok(None),
-                Err(error) => return Err(error),
-            };
-            let mut headers = page.iter().map(|commit| commit.header());
-            if let Some(end) = headers.find(|it| it.entry == hash || it.time > entry.deadline) {
-                let place = self.chain().and_then(|it| Place::of(&it, end.tenure, end.position));
-                let own = |place| Own::new(place, end.time, Addressed::clone(addressed));
-                return Ok(place.filter(|_| end.entry == hash).map(own));
+    async fn repeat_now(&self, lost: &Lost) -> Result<Option<Receipt>, Error> {
+        // Another process may have repeated it.
+        self.persist_record().await?;
+        let Some(item) = self.listed(lost) else { return Ok(None) };
+        let judged = self.chain().map(|it| it.current().record);
+        self.writes().record.change(&item, |it| {
+            (it.status, it.judged, it.is_told) = (Status::Waiting, judged, false)
+        });
+        let receipt = self.run_rounds(Some(&item)).await?;
+        let Some(item) = self.writes().record.latest(&item) else { return Ok(receipt) };
+        match item.status {
+            Status::Sent { .. } | Status::Discarded => Ok(receipt),
+            _ if self.is_needless(&item) => {
+                self.writes().record.change(&item, |it| it.is_told = true);
+                Ok(None)
             }
+            Status::Refused(refusal) => Err(refusal.into()),
+            Status::Unknown if !self.reader().heads.has(self.id().stream()) => {
+                Err(Error::NotMember)
+            }
+            Status::Unknown if !self.reader().heads.has(item.stream) => {
+                Err(Refusal::NoAccess.into())
+            }
+            status => Err(Error::NotSent(status)),
         }
     }
 
-    async fn sign_anew(&self, lost: &Lost) -> Result<Option<Receipt>, Error> {
-        let Addressed { stream, entry } = &*lost.addressed;
-        let content = match &entry.content {
-            Content::Purge { ranges } => Content::Purge { ranges: self.survivors(*stream, ranges) },
-            content => content.clone(),
-        };
-        let is_moot = match &content {
-            Content::Purge { ranges } => ranges.is_empty(),
-            Content::Retract { position, .. } => {
-                !self.reader().losses.numbering(*stream).has(*position)
+    /// Whether a repeat that did not land leaves the stream as the user wanted it.
+    fn is_needless(&self, item: &Outgoing) -> bool {
+        let user = self.client().user();
+        match (item.status, item.meant()) {
+            (Status::Lost | Status::Refused(Refusal::AlreadyMember), _)
+            | (Status::Refused(Refusal::NoSuchTarget), Some(Content::Kick { .. })) => true,
+            // If the ban or the invite was another's, they may yet repeat it.
+            (
+                Status::Refused(Refusal::NoSuchTarget),
+                Some(later @ (Content::Unban { .. } | Content::Revoke { .. })),
+            ) => {
+                let writes = self.writes();
+                let earlier =
+                    writes.record.all().iter().filter(|it| it.is_moot && it.stream == item.stream);
+                earlier.filter_map(|it| it.meant()).any(|it| overrules((user, later), (user, it)))
             }
             _ => false,
-        };
-        if is_moot {
-            return Ok(None);
         }
-        let anew = self.sign(*stream, content).await?;
-        // Whoever is out of a stream cannot read whether their join is there, but its turn is over.
-        if !lost.is_certain && anew.entry.annex.turn.filter(|it| *it != NO_TURN) > entry.annex.turn
-        {
-            return Ok(None);
-        }
-        if let Some(own) = self.reader().losses.own.iter_mut().find(|own| own.is(lost)) {
-            // If the outcome stays unknown, the next call goes on with these bytes.
-            own.addressed = Arc::new(anew.clone());
-        }
-        self.commit(anew).await.map(Some)
     }
 
-    /// The parts of `ranges` that the last snapshot of `stream` did not show to be lost.
-    pub(crate) fn survivors(&self, stream: StreamId, ranges: &[Positions]) -> Vec<Positions> {
-        let numbering = self.reader().losses.numbering(stream);
-        ranges.iter().flat_map(|range| numbering.survivors(range.clone())).collect()
+    /// Repeats the user's lost removals, if there are any. Boxed, since few calls find any.
+    pub(crate) fn restore_removals(&self) -> BoxFuture<'_, Result<(), Error>> {
+        Box::pin(async {
+            if (Courier { group: self, scope: Scope::Removals }).work() == 0 {
+                return Ok(());
+            }
+            let group = self.clone();
+            let job = async move { Box::pin(group.run_rounds(None)).await.map(drop) };
+            let outcome = self.repeats().take(self.client().options().time_limit, job).await;
+            // The caller's own write has not left.
+            outcome.map_err(Error::cause)
+        })
     }
-}
 
-impl Own {
-    fn is(&self, lost: &Lost) -> bool {
-        (self.addressed.stream, self.place.position) == (lost.addressed.stream, lost.position)
+    /// Runs rounds until `one` no longer waits, or with none, until no removal does.
+    async fn run_rounds(&self, one: Option<&Outgoing>) -> Result<Option<Receipt>, Error> {
+        let removals = Courier { group: self, scope: Scope::Removals };
+        let own = Courier { group: self, scope: one.map_or(Scope::Removals, Scope::One) };
+        let is_behind = one.and_then(Outgoing::meant).is_some_and(follows_removals);
+        let (mut receipt, mut idle_rounds) = (None, 0);
+        while own.work() > 0 {
+            let is_own = !is_behind || removals.work() == 0;
+            let courier = if is_own { &own } else { &removals };
+            let before = courier.work();
+            receipt = courier.round().await?.pop().filter(|_| is_own);
+            idle_rounds = if courier.work() < before { 0 } else { idle_rounds + 1 };
+            if idle_rounds > CORRECTIONS_MAX {
+                let server = self.chain().ok_or(Error::NotMember)?.current().server;
+                return Err(Error::Busy { server });
+            }
+        }
+        self.hasten_outbox();
+        Ok(receipt)
     }
 }

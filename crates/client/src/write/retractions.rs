@@ -13,6 +13,8 @@ impl Group {
     /// Retracts all the user's messages and names in one stream, also those of earlier stays, and
     /// says how many. The authority finds them. After an error it can be repeated.
     pub async fn retract_all(&self, stream: StreamId) -> Result<usize, Error> {
+        // Also those that a loss has taken.
+        self.writes().record.withdraw_texts(|it| it == stream);
         let shown = self.read(stream, Window::NONE).await?.stream;
         let starts = stream::iter((0..shown.indexes().end).step_by(OWN_SLOTS));
         let found = starts.map(|from| self.retractions(&shown, from)).buffered(READS_MAX / 2);
@@ -27,6 +29,7 @@ impl Group {
         if is_group && snapshot.streams()[0].member().role == Role::Owner {
             return Err(Refusal::OwnerMustStay.into());
         }
+        self.writes().record.withdraw_texts(|it| is_group || it == stream);
         let mut count = 0;
         for left in snapshot.streams().iter().filter(|it| is_group || it.id() == stream) {
             count += self.retract_all(left.id()).await.map_err(|it| it.after_changes(count))?;

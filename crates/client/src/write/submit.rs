@@ -4,13 +4,16 @@ use std::sync::Arc;
 
 use guildhall_protocol::limits::ENTRIES_MAX;
 use guildhall_protocol::verify::{Lie, VerifiedVerdicts, Verifier};
-use guildhall_protocol::{Addressed, Frame, Header, PublicKey, Refusal, Relayed, Request, Submit};
+use guildhall_protocol::{
+    Addressed, Frame, Header, PublicKey, Refusal, Relayed, Request, StreamId, Submit,
+};
 
 use crate::ask::unexpected;
 use crate::exchange::Exchange;
 use crate::group::queue::Order;
 use crate::question::{Question, Routing, Setback};
-use crate::state::losses::{Own, Place};
+use crate::record::decisions::follows_removals;
+use crate::record::item::Landing;
 use crate::{Error, Group};
 
 /// Every copy that is sent holds the same entries.
@@ -57,19 +60,25 @@ impl Question for Submission {
         let verdicts = verifier.verdicts(&submit, &signed)?;
         let (statement, knowledge) = (Arc::new(signed), &mut *group.knowledge());
         knowledge.finder.set_time(verdicts.time());
-        for (addressed, result) in self.0.entries.iter().zip(verdicts.results()) {
-            if let (Ok(receipt), true) = (result, addressed.entry.author == group.client().user()) {
-                let Header { tenure, position, time, .. } = *receipt.header();
-                knowledge.reader.heads.receive(
-                    verifier.chain,
-                    receipt.header(),
-                    statement.clone(),
-                )?;
-                let place = Place::of(verifier.chain, tenure, position).ok_or(Lie::Receipt)?;
-                knowledge.reader.losses.note_own(Own::new(place, time, addressed.clone()));
-                knowledge.reader.tell_inboxes();
+        let (results, record) =
+            (self.0.entries.iter().zip(verdicts.results()), &mut knowledge.writes.record);
+        for (own, result) in results.filter(|it| it.0.entry.author == group.client().user()) {
+            match result {
+                Ok(receipt) => {
+                    let (chain, header) = (verifier.chain, receipt.header());
+                    knowledge.reader.heads.receive(chain, header, statement.clone())?;
+                    let (position, Header { time, stream, .. }) = (receipt.position(), *header);
+                    // A later tenure that answers a retry has the commit too.
+                    for tenure in [header.tenure, statement.value.tenure] {
+                        let began = chain.tenure(tenure).ok_or(Lie::Receipt)?.record;
+                        record.note_receipt(own, Landing { position, time, stream, record: began });
+                    }
+                    knowledge.reader.tell_inboxes();
+                }
+                Err(refusal) => record.note_refusal(own, *refusal),
             }
         }
+        record.trim();
         Ok(verdicts)
     }
 }
@@ -102,6 +111,38 @@ impl Group {
         if entries.len() > ENTRIES_MAX {
             return Err(Refusal::TooLarge.into());
         }
+        let own = || entries.iter().filter(|it| it.entry.author == self.client().user());
+        if own().any(|it| follows_removals(&it.entry.content)) {
+            self.restore_removals().await?;
+        }
+        let mut is_news = false;
+        for entry in own() {
+            let head = self.head_position(entry.stream);
+            is_news |= self.writes().record.note_leaving(entry, head);
+        }
+        self.writes().record.trim();
+        if is_news && self.is_stored() {
+            // Nothing sends it again until it is stored, so a store that fails need not stop it.
+            let _ = self.persist_record().await;
+        }
+        self.send_entries(entries, order).await
+    }
+
+    /// A position that `stream` has reached.
+    pub(crate) fn head_position(&self, stream: StreamId) -> u64 {
+        let (chain, reader) = (self.chain(), self.reader());
+        let positions = reader.heads.of(stream).filter_map(|it| {
+            Some(chain.as_ref()?.tenure(it.statement.value.tenure)?.position(it.head.position))
+        });
+        positions.max().unwrap_or(0)
+    }
+
+    /// The request itself, whose verdicts the record takes.
+    pub(crate) async fn send_entries(
+        &self,
+        entries: Vec<Addressed>,
+        order: Order,
+    ) -> Result<(VerifiedVerdicts, Vec<Addressed>), Error> {
         for own in entries.iter().filter(|sent| sent.entry.author == self.client().user()) {
             self.make_room_for_receipt(own.stream).await?;
         }

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use guildhall_protocol::Addressed;
 use guildhall_protocol::verify::Receipt;
+use guildhall_protocol::{Addressed, Content, StreamId};
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use crate::group::queue::{Order, Queue, Signer};
+use crate::group::queue::{Order, Queue, Signer, Verdict};
 use crate::parallel::spawn;
 use crate::{Error, Group};
 
@@ -21,11 +22,25 @@ pub struct Writer {
 }
 
 /// A place in the queue, which is given up with the call.
-struct Place<'a>(&'a Writer, u64);
+struct Place(Writer, u64);
 
-impl Drop for Place<'_> {
+type Reserved = (Place, oneshot::Receiver<Verdict>);
+
+impl Drop for Place {
     fn drop(&mut self) {
         self.0.change(|queue| queue.withdraw(self.1));
+    }
+}
+
+/// A place that a call keeps through several tries. Nothing behind it leaves until it is dropped.
+pub(crate) struct Held(std::vec::IntoIter<Reserved>);
+
+impl Held {
+    pub async fn write(&mut self, stream: StreamId, content: Content) -> Result<Receipt, Error> {
+        let reserved = self.0.next().expect("it was held for as many tries");
+        let writer = reserved.0.0.clone();
+        let group = writer.group.clone();
+        writer.commit_at(reserved, async move { group.sign_own(stream, content).await }).await
     }
 }
 
@@ -62,8 +77,35 @@ impl Writer {
         signing: impl Future<Output = Result<Addressed, Error>> + Send + 'static,
         signer: Signer,
     ) -> Result<Receipt, Error> {
-        let (place, mut verdict) = self.queue.lock().reserve(signer);
-        let place = Place(self, place);
+        self.commit_at(self.reserve(signer), signing).await
+    }
+
+    /// Runs a call that may have to correct its entry, up to `tries` in all. As others wait for it,
+    /// it goes on whether or not the caller is polled.
+    pub(crate) async fn hold<F: Future<Output = Verdict> + Send + 'static>(
+        self,
+        tries: u32,
+        call: impl FnOnce(Held) -> F,
+    ) -> Verdict {
+        let places = {
+            let queue = &mut *self.queue.lock();
+            Vec::from_iter((0..tries).map(|_| queue.reserve(Signer::Library)))
+        };
+        let owned =
+            places.into_iter().map(|(place, verdict)| (Place(self.clone(), place), verdict));
+        spawn(call(Held(Vec::from_iter(owned).into_iter()))).await
+    }
+
+    fn reserve(&self, signer: Signer) -> Reserved {
+        let (place, verdict) = self.queue.lock().reserve(signer);
+        (Place(self.clone(), place), verdict)
+    }
+
+    async fn commit_at(
+        &self,
+        (place, mut verdict): Reserved,
+        signing: impl Future<Output = Result<Addressed, Error>> + Send + 'static,
+    ) -> Result<Receipt, Error> {
         let (writer, number) = (self.clone(), place.1);
         let mut filling = Box::pin(signing.map(move |signed| match signed {
             Ok(entry) => {
@@ -123,12 +165,13 @@ impl Writer {
             _ = &mut batch.abandoned => None,
             result = self.group.submit_keeping(entries, order) => Some(result),
         };
+        let epoch = self.group.chain().map(|it| it.epoch());
         self.change(|queue| {
             match result {
                 Some(Ok((verdicts, entries))) => {
                     let results = verdicts.results().iter().zip(&entries);
                     let verdicts = results.map(|(result, entry)| (*result, entry));
-                    queue.answered(&batch, verdicts);
+                    queue.answered(&batch, verdicts, |it| self.group.for_epoch(it, epoch));
                 }
                 Some(Err(error)) => queue.failed(&batch, error),
                 None => {}

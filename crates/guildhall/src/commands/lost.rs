@@ -1,7 +1,7 @@
 //! `lost`: the user's own commits that a declared loss has taken. Also the owner's `group reopen`
 //! and `rescue`.
 
-use guildhall_client::{Error, Group, Lost};
+use guildhall_client::{Error, Group, Lost, Status};
 use guildhall_protocol::{Hint, Problem, Refusal, Tenure};
 use serde_json::json;
 
@@ -13,11 +13,13 @@ use crate::failure::{Failure, Kind, Outcome};
 use crate::names::short;
 use crate::output::timestamp;
 
+const NEEDLESS: &str = "it is there, has nothing left to do, or a later decision stands";
+
 #[derive(clap::Args)]
 pub struct LostCommand {
     /// The group
     group: String,
-    /// Commit them again, messages last. None lands twice
+    /// Commit them again, removals first. None lands twice, or undoes a later decision
     #[arg(long)]
     repeat: bool,
     /// Stop listing them
@@ -42,6 +44,14 @@ impl LostCommand {
             Err(error) => return Err(error.into()),
         }
         let mut all = group.lost();
+        if let Some(position) =
+            self.only.iter().find(|it| all.iter().all(|lost| lost.position != **it))
+        {
+            return Err(Failure::usage(format_args!(
+                "no lost commit of yours is listed at position {position}"
+            ))
+            .next(format_args!("guildhall lost {:.8}", group.id())));
+        }
         all.retain(|lost| self.only.is_empty() || self.only.contains(&lost.position));
         let mut refused = 0;
         for lost in &all {
@@ -51,21 +61,33 @@ impl LostCommand {
                 output.emit(value, line)?;
                 continue;
             }
-            let outcome = group.repeat(lost).await;
-            // What was signed anew must outlast this process, or a second run would sign it again.
-            account.save()?;
-            match outcome {
+            match group.repeat(lost).await {
                 Ok(receipt) => {
                     value["repeated"] = json!(receipt.as_ref().map(receipt_json));
                     let done = receipt.map(|it| receipt_line(&format!("Repeated {line}"), &it));
-                    output.done(value, done.unwrap_or(format!("No need to repeat {line}")));
+                    output.done(
+                        value,
+                        done.unwrap_or(format!("No need to repeat {line}: {NEEDLESS}")),
+                    );
                 }
                 Err(error @ (Error::Refused(_) | Error::NotMember | Error::InviteInvalid)) => {
                     output.warn(format_args!("{line}: {}", Failure::from(error).cause));
                     refused += 1;
                 }
+                Err(Error::NotSent(status)) => {
+                    match status {
+                        Status::OverQuota(quota) => output.warn(format_args!("{line}: {quota}")),
+                        _ => output.warn(format_args!(
+                            "{line}: it may have landed again where you can no longer read"
+                        )),
+                    }
+                    refused += 1;
+                }
                 Err(error) => return Err(error.into()),
             }
+        }
+        if self.dismiss {
+            account.save()?;
         }
         if all.is_empty() {
             output.note("None of the commits that this profile remembers making is lost.");

@@ -14,7 +14,7 @@ use crate::harness::*;
 const ONE: u64 = 1 << 40;
 
 /// A group with a member whose home is its witness.
-async fn witnessed() -> (Scene, Site, User) {
+pub async fn witnessed() -> (Scene, Site, User) {
     let scene = Scene::new(Policy::Full).await;
     let home = scene.home("home").await;
     let member = scene.resident(&home).await;
@@ -22,7 +22,7 @@ async fn witnessed() -> (Scene, Site, User) {
     (scene, home, member)
 }
 
-async fn back_up(site: &Site) -> Vec<Image> {
+pub async fn back_up(site: &Site) -> Vec<Image> {
     site.settle().await;
     vec![site.back_up().remove(2); 3]
 }
@@ -81,10 +81,12 @@ fn one_backup_restored_twice_uses_no_position_twice_and_each_client_repeats_what
         let backup = back_up(site).await;
         let mut tail = member.group.resume(&View::default()).await.unwrap();
         let unsaved = member.group.state();
+        // A device that writes anything repeats its removals first.
+        let phone = &owner.client().restore(owner.state());
         let said = scene.say("after the backup").await;
-        let ban = owner.ban(stream, rude.id).await.unwrap().position();
+        let ban = phone.ban(stream, rude.id).await.unwrap().position();
         let purge =
-            owner.purge(stream, Vec::from([secret..secret + 1; 1])).await.unwrap().position();
+            phone.purge(stream, Vec::from([secret..secret + 1; 1])).await.unwrap().position();
         read_to(&mut tail, stream, purge).await;
 
         site.restore(&backup).await;
@@ -97,18 +99,20 @@ fn one_backup_restored_twice_uses_no_position_twice_and_each_client_repeats_what
         let light = View { tail: Some(guildhall_protocol::TailMode::Messages), ..View::default() };
         let mut crashed = member.group.client().restore(unsaved).resume(&light).await.unwrap();
         assert_eq!(read_to(&mut crashed, stream, first).await.1, lost);
-        owner.snapshot().await.unwrap();
-        assert_eq!(lost_positions(owner), [ban, purge, said]);
+        tokio::try_join!(phone.snapshot(), owner.snapshot()).unwrap();
+        assert_eq!([phone, owner].map(lost_positions).concat(), [ban, purge, said]);
 
         site.restore(&backup).await;
         reopen_by(site, 2).await;
-        owner.snapshot().await.unwrap();
-        assert_eq!(lost_positions(owner), [ban, purge, said, first]);
+        tokio::try_join!(phone.snapshot(), owner.snapshot()).unwrap();
+        assert_eq!([phone, owner].map(lost_positions).concat(), [ban, purge, said, first]);
         rude.group.snapshot().await.unwrap();
         let mut last = 0;
-        for lost in owner.lost() {
-            last = owner.repeat(&lost).await.unwrap().unwrap().position();
-            assert_eq!(owner.repeat(&lost).await, Ok(None));
+        for device in [phone, owner] {
+            for lost in device.lost() {
+                last = device.repeat(&lost).await.unwrap().unwrap().position();
+                assert_eq!(device.repeat(&lost).await, Ok(None));
+            }
         }
         assert_eq!((last, owner.lost()), (2 * ONE + said + 4, vec![]));
         assert_eq!(rude.group.snapshot().await.err(), Some(Error::NotMember));

@@ -1,16 +1,15 @@
 //! Writes that the library sees through by itself, each under an id of the application's.
 
-mod courier;
-
 use std::sync::Arc;
 
 use bytes::Bytes;
 use guildhall_protocol::{Content, Policy, Profile, Refusal, StreamId};
 
+use crate::courier::{Courier, Scope};
 use crate::group::{Sending, WeakGroup};
-use crate::outbox::courier::Courier;
-use crate::outgoing::{Outgoing, Status, UNSIGNED};
 use crate::parallel::spawn;
+use crate::record::item::UNSIGNED;
+use crate::record::{Outgoing, Status};
 use crate::{Error, Group};
 
 const ID_BYTES_MAX: usize = 256;
@@ -46,11 +45,13 @@ impl Outbox {
             return Err(Error::CannotWait);
         }
         let draft = self.0.sign_until(stream, content, UNSIGNED, None);
-        let author_hash = draft.entry.hashes(self.0.id(), stream).author;
         {
-            let items = &mut self.0.writes().outbox;
-            if items.get(id).is_none() && !items.add(id, draft, author_hash) {
-                return Err(Error::OutboxFull);
+            let record = &mut self.0.writes().record;
+            if record.get(id).is_none() {
+                record.note_retraction(stream, &draft.entry.content);
+                if !record.add(id, draft) {
+                    return Err(Error::OutboxFull);
+                }
             }
         }
         self.changed().await
@@ -87,13 +88,18 @@ impl Outbox {
 
     /// The item with this id.
     pub fn get(&self, id: &str) -> Option<Arc<Outgoing>> {
-        self.0.writes().outbox.get(id).cloned()
+        self.0.writes().record.get(id).cloned()
     }
 
     /// All but the discarded ones, oldest first.
     pub fn items(&self) -> Vec<Arc<Outgoing>> {
-        let items = &self.0.writes().outbox;
-        items.all().iter().filter(|it| it.status != Status::Discarded).cloned().collect()
+        let items = &self.0.writes().record;
+        items
+            .all()
+            .iter()
+            .filter(|it| !it.is_plain && it.status != Status::Discarded)
+            .cloned()
+            .collect()
     }
 
     /// What the last try met, if it failed. It is also marked as changed whenever the items may have.
@@ -101,19 +107,32 @@ impl Outbox {
         self.sending().problem.subscribe()
     }
 
-    /// Has an item that was refused or is unknown wait again. The latter may then be there twice.
+    /// Has a failed item wait again. One that was unknown may then be there twice. Fails with
+    /// [`Error::NotSent`] if there is nothing to send.
     pub async fn retry(&self, id: &str) -> Result<(), Error> {
-        let item = self.get(id).filter(|it| it.content().is_some() && it.status != Status::Waiting);
-        item.inspect(|it| self.0.writes().outbox.change(it, |it| it.status = Status::Waiting));
+        {
+            let record = &mut self.0.writes().record;
+            let item = record.get(id).cloned().ok_or(Error::NotSent(Status::Discarded))?;
+            match item.status {
+                Status::Waiting | Status::Sent { .. } => {}
+                status if item.content().is_none() => return Err(Error::NotSent(status)),
+                status => record.change(&item, |it| {
+                    it.status = Status::Waiting;
+                    if status == Status::Unknown {
+                        it.unsign();
+                    }
+                }),
+            }
+        }
         self.changed().await
     }
 
     /// Stops sending an item. Its id stays used. If it has left already, it may land for two minutes more.
     pub async fn discard(&self, id: &str) -> Result<(), Error> {
         {
-            let items = &mut self.0.writes().outbox;
+            let items = &mut self.0.writes().record;
             if let Some(item) = items.get(id).cloned() {
-                items.change(&item, |it| (it.status, it.addressed) = (Status::Discarded, None));
+                items.change(&item, Outgoing::discard);
             }
         }
         self.changed().await
@@ -137,11 +156,16 @@ impl Outbox {
 async fn run(group: WeakGroup, sending: Arc<Sending>) {
     let mut failures = 0;
     while let Some(group) = group.upgrade() {
-        let courier = Courier(&group);
-        let before = courier.work();
+        let [removals, own] =
+            [Scope::Removals, Scope::Outbox].map(|scope| Courier { group: &group, scope });
+        let before = removals.work() + own.work();
+        let round = async {
+            group.restore_removals().await?;
+            if own.work() > 0 { own.round().await.map(drop) } else { Ok(()) }
+        };
         // Also with no work, since another process may have done it.
-        sending.problem.send_replace(if before > 0 { courier.round().await.err() } else { None });
-        let left = courier.work();
+        sending.problem.send_replace(round.await.err());
+        let left = removals.work() + own.work();
         failures = if left < before.max(1) { 0 } else { failures + 1 };
         let pause = group.client().pause(failures);
         drop(group);

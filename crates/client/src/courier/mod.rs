@@ -1,0 +1,79 @@
+//! The one way in which a write is sent again. A round finds out what became of the entries that
+//! have left, signs the next, stores them, and sends them.
+//!
+//! The store always has the only signing of an item that can still land. So a crash at any moment,
+//! or a second process, doubles nothing.
+
+mod review;
+mod round;
+mod signing;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use guildhall_protocol::StreamId;
+
+use crate::Group;
+use crate::record::decisions::Kind;
+use crate::record::{Outgoing, Status};
+
+/// The writes that a courier sees to.
+#[derive(Clone, Copy)]
+pub(crate) enum Scope<'a> {
+    Outbox,
+    /// Those that a loss has taken, whichever way they were first sent.
+    Removals,
+    /// One that the user has asked to repeat.
+    One(&'a Outgoing),
+}
+
+pub(crate) struct Courier<'a> {
+    pub group: &'a Group,
+    pub scope: Scope<'a>,
+}
+
+impl Courier<'_> {
+    /// How many items wait, or may have to.
+    pub fn work(&self) -> usize {
+        self.group.with_record(|record, sight| {
+            record.settle(sight);
+            let own = record.all().iter().filter(|it| self.covers(it));
+            own.filter(|it| it.status == Status::Waiting || sight.is_due(it)).count()
+        })
+    }
+
+    fn covers(&self, item: &Outgoing) -> bool {
+        match self.scope {
+            Scope::Outbox => !item.is_plain,
+            Scope::Removals => item.kind == Kind::Removal && !item.landings.is_empty(),
+            Scope::One(one) => one.key() == item.key(),
+        }
+    }
+
+    fn change(&self, from: &Arc<Outgoing>, change: impl FnOnce(&mut Outgoing)) {
+        self.group.writes().record.change(from, change);
+    }
+
+    /// Those that a loss may have taken, and that have not been taken up since.
+    fn due(&self) -> Vec<Arc<Outgoing>> {
+        self.group.with_record(|record, sight| {
+            record.all().iter().filter(|it| self.covers(it) && sight.is_due(it)).cloned().collect()
+        })
+    }
+
+    /// Each stream's waiting items, unless its circle has yet to be made again.
+    fn queues(&self) -> BTreeMap<StreamId, Vec<Arc<Outgoing>>> {
+        let (record, mut queues) = (&self.group.writes().record, BTreeMap::<_, Vec<_>>::new());
+        let lost = record.lost_circles();
+        for item in record.all().iter().filter(|it| it.status == Status::Waiting && self.covers(it))
+        {
+            if item.is_creation()
+                || !matches!(self.scope, Scope::Outbox)
+                || !lost.contains_key(&item.stream)
+            {
+                queues.entry(item.stream).or_default().push(item.clone());
+            }
+        }
+        queues
+    }
+}

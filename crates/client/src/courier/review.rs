@@ -1,0 +1,179 @@
+//! Finding out what became of the writes that have left, before any leaves again.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use guildhall_protocol::limits::PAGE_SLOTS_MAX;
+use guildhall_protocol::verify::{VerifiedSnapshot, VerifiedStream};
+use guildhall_protocol::{Content, Hash, StreamId, Window};
+
+use super::Courier;
+use crate::read::open::Opener;
+use crate::record::decisions::Kind;
+use crate::record::rules::{Fate, Step};
+use crate::record::{Outgoing, Status};
+use crate::{Direction, Error};
+
+/// What a round may rely on.
+#[derive(Default)]
+pub(super) struct Review {
+    /// The reader's. It all holds only until the next.
+    pub breaks: u64,
+    pub has_snapshot: bool,
+    /// The author hashes of the writes that were searched for.
+    searched: BTreeSet<Hash>,
+    pub failure: Option<Error>,
+}
+
+impl Review {
+    pub fn allows(&self, item: &Outgoing) -> bool {
+        !item.is_moot && (item.landings.is_empty() || self.searched.contains(&item.author_hash))
+    }
+}
+
+fn has_left(item: &Outgoing) -> bool {
+    item.is_signed() || !item.landings.is_empty()
+}
+
+/// Whether the user may read all from `position` on.
+fn shows(stream: &VerifiedStream, position: u64) -> bool {
+    stream.indexes().start <= stream.numbering().index(position)
+}
+
+impl Courier<'_> {
+    pub(super) async fn review(&self) -> Result<Review, Error> {
+        let group = self.group;
+        let mut review = Review { breaks: group.reader().breaks, ..Review::default() };
+        if self.due().is_empty() && !self.queues().values().flatten().any(|it| has_left(it)) {
+            return Ok(review);
+        }
+        self.persist().await?;
+        // A snapshot from before a loss says nothing of what is there now.
+        let snapshot = loop {
+            review.breaks = group.reader().breaks;
+            let (snapshot, _) = Opener::bare().snapshot(group).await?;
+            if review.breaks == group.reader().breaks {
+                break snapshot;
+            }
+        };
+        review.has_snapshot = true;
+        self.due().iter().for_each(|it| self.take_up(it, &snapshot));
+        group.with_record(|record, sight| record.settle(sight));
+        for (stream, mut queue) in self.queues() {
+            queue.retain(|it| has_left(it));
+            match self.search(stream, &queue, &snapshot, review.breaks).await {
+                Ok(()) => review.searched.extend(queue.iter().map(|it| it.author_hash)),
+                Err(error) if error.is_passing() => return Err(error),
+                Err(error) => review.failure = Some(error),
+            }
+        }
+        Ok(review)
+    }
+
+    /// Has a lost write wait again, unless only the user can say whether it should.
+    fn take_up(&self, item: &Arc<Outgoing>, snapshot: &VerifiedSnapshot) {
+        let is_in_doubt = match (item.kind, item.meant()) {
+            (_, None) => true,
+            (Kind::Message, _) => self.group.client().options().asks_before_repeating,
+            (_, Some(Content::Purge { .. } | Content::Retract { .. })) => false,
+            // What was decided meanwhile may lie below the user's floor.
+            _ => snapshot.stream(item.stream).is_some_and(|it| !shows(it, item.since)),
+        };
+        let judged = self.group.chain().map(|it| it.current().record);
+        let status = if is_in_doubt { Status::Lost } else { Status::Waiting };
+        self.change(item, |it| {
+            (it.status, it.judged, it.is_told) = (status, judged, it.is_told && it.is_plain)
+        });
+    }
+
+    async fn search(
+        &self,
+        stream: StreamId,
+        queue: &[Arc<Outgoing>],
+        snapshot: &VerifiedSnapshot,
+        breaks: u64,
+    ) -> Result<(), Error> {
+        let (group, mut shown) = (self.group, None);
+        if snapshot.stream(stream).is_some() && !queue.is_empty() {
+            self.read_for(stream, queue, breaks).await?;
+            // Leaving and coming back meanwhile would have hidden pages without a word.
+            shown = Some(group.read(stream, Window::NONE).await?.stream);
+        }
+        if breaks != group.reader().breaks {
+            return Ok(());
+        }
+        group.with_record(|record, sight| {
+            record.settle(sight);
+            for sought in queue {
+                let latest = record.latest(sought).filter(|it| it.status == Status::Waiting);
+                let Some(item) = latest.filter(|it| it.signings == sought.signings) else {
+                    continue;
+                };
+                if item.is_moot || item.meant().is_none() || record.may_be_overruled(&item) {
+                    record.change(&item, |it| (it.status, it.is_moot) = (Status::Lost, true));
+                    continue;
+                }
+                let is_whole = match (&shown, item.meant()) {
+                    (Some(shown), _) => item.unanswered.is_none_or(|head| shows(shown, head)),
+                    // Their turns keep these from landing twice.
+                    (None, Some(Content::Join { .. } | Content::Accept)) => true,
+                    // Signed anew it is another circle, which only the outbox can put in its place.
+                    (None, Some(Content::Create { .. })) => !item.is_plain,
+                    (None, _) => {
+                        item.unanswered.is_none()
+                            && sight.fate(&item).is_some_and(|it| it.0 == Fate::Lost)
+                    }
+                };
+                // Its salt names a size that the stream may no longer have, and landing twice does no harm.
+                let is_outdated = item.meant().is_some_and(Content::tightens_history);
+                let deadline = if is_outdated { 0 } else { item.deadline() };
+                match Step::after_search(deadline, snapshot.time(), is_whole) {
+                    Step::Sign => record.change(&item, Outgoing::unsign),
+                    Step::Fail => record.change(&item, |it| it.status = Status::Unknown),
+                    _ => {}
+                }
+            }
+        });
+        Ok(())
+    }
+
+    /// Shows the record each commit that may be one of `queue`, or may overrule one.
+    async fn read_for(
+        &self,
+        stream: StreamId,
+        queue: &[Arc<Outgoing>],
+        breaks: u64,
+    ) -> Result<(), Error> {
+        let group = self.group;
+        // One reading serves all that the user may go on to repeat.
+        let mut sought = group.with_record(|record, sight| {
+            let lost = record.all().iter().filter(|it| it.stream == stream && sight.is_due(it));
+            Vec::from_iter(lost.filter(|_| queue.iter().any(|it| it.is_plain)).cloned())
+        });
+        sought.extend_from_slice(queue);
+        let start = |it: &Arc<Outgoing>| match group.writes().searched.get(&it.author_hash) {
+            Some(&(at, of, next)) if (at, of) == (breaks, stream) => next,
+            _ => it.since,
+        };
+        let mut next = sought.iter().map(start).min().unwrap_or(0);
+        let has_landed = sought.iter().any(|it| !it.landings.is_empty());
+        let latest = sought.iter().map(|it| it.deadline()).max().filter(|_| !has_landed);
+        let mut pages = group.pages(stream, next..u64::MAX, Direction::Forwards, PAGE_SLOTS_MAX);
+        if sought.iter().all(|it| it.kind == Kind::Message) {
+            pages = pages.of_messages();
+        }
+        while let Some(page) = pages.next().await? {
+            group.note_commits(breaks, &page);
+            let Some(last) = page.last() else { continue };
+            next = last.position() + 1;
+            if latest.is_some_and(|it| last.header().time > it) {
+                break;
+            }
+        }
+        let writes = &mut *group.writes();
+        writes.searched.retain(|hash, _| writes.record.find(*hash).is_some());
+        let repeats = sought.iter().filter(|it| !it.landings.is_empty());
+        writes.searched.extend(repeats.map(|it| (it.author_hash, (breaks, stream, next))));
+        Ok(())
+    }
+}

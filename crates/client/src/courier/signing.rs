@@ -1,0 +1,114 @@
+//! Signing a write for its stream as that is now.
+
+use std::sync::Arc;
+
+use guildhall_protocol::{Addressed, Content, Entry, Refusal, StreamId, Time, Window};
+
+use super::Courier;
+use crate::Error;
+use crate::record::decisions::{author_hash, may_name_epoch};
+use crate::record::{Outgoing, Status};
+
+impl Courier<'_> {
+    pub(super) async fn sign(
+        &self,
+        item: &Arc<Outgoing>,
+        deadline: Time,
+        breaks: u64,
+    ) -> Result<(), Error> {
+        let (Some(old), Some(content)) = (&item.addressed, item.meant()) else { return Ok(()) };
+        let (group, mut stream) = (self.group, item.stream);
+        let draft = Entry { deadline, content: content.clone(), ..old.entry.clone() };
+        let (fitted, head) = (self.fit(stream, draft).await?, group.head_position(stream));
+        // A loss has just set the heads aside. With none, no search could show that it has not landed.
+        if group.reader().breaks != breaks {
+            return Ok(());
+        }
+        let entry = match fitted {
+            Ok(entry) => group.client().keyring().sign_entry(entry, group.id(), stream),
+            Err(status) => {
+                let is_told = status == Status::Lost && (item.is_told || !item.is_plain);
+                self.change(item, |it| (it.status, it.is_told) = (status, is_told));
+                return Ok(());
+            }
+        };
+        let head = if item.is_creation() { 0 } else { head };
+        if item.is_creation() {
+            stream = entry.circle(group.id());
+        }
+        self.change(item, |it| {
+            it.since = if it.signings > 0 || it.is_plain { it.since.min(head) } else { head };
+            (it.signings, it.last_deadline, it.unanswered) =
+                (it.signings + 1, deadline, Some(head));
+            it.intent = (entry.content != *content).then(|| content.clone());
+            (it.stream, it.author_hash) = (stream, author_hash(&entry));
+            it.addressed = Some(Addressed { stream, entry });
+        });
+        Ok(())
+    }
+
+    /// The entry to sign, or what has become of a write that has none.
+    async fn fit(
+        &self,
+        stream: StreamId,
+        mut entry: Entry,
+    ) -> Result<Result<Entry, Status>, Error> {
+        let (group, chain) = (self.group, self.group.chain());
+        let numbering = group.reader().losses.numbering(stream);
+        // An older numbering knows nothing of the latest positions.
+        let is_shown = chain.as_ref().is_some_and(|it| numbering.is_under(it.current()));
+        match &mut entry.content {
+            Content::Purge { ranges } if is_shown && !numbering.is_plain() => {
+                *ranges = group.survivors(stream, ranges).await?;
+                if ranges.is_empty() {
+                    return Ok(Err(Status::Lost));
+                }
+            }
+            Content::Retract { position, .. } if is_shown && !numbering.has(*position) => {
+                let moved = group.writes().record.moved(stream, *position, &numbering);
+                let Some(moved) = moved else { return Ok(Err(Status::Lost)) };
+                *position = moved;
+            }
+            content if content.takes_turn() => {
+                let is_entrance = matches!(content, Content::Join { .. } | Content::Accept);
+                return Ok(match group.ask_turn(stream, content.clone(), entry.deadline).await? {
+                    // Whoever is out of a stream cannot read whether their join is there, but its turn is over.
+                    Ok(turn) if is_entrance && Some(turn) > entry.annex.turn => Err(Status::Lost),
+                    Ok(turn) => {
+                        entry.annex.turn = Some(turn);
+                        Ok(entry)
+                    }
+                    Err(refusal) => Err(Status::Refused(refusal)),
+                });
+            }
+            content if content.tightens_history() => {
+                let size = group.read(stream, Window::NONE).await?.stream.tip().size();
+                entry = entry.not_before(size);
+            }
+            _ => {}
+        }
+        entry.annex.turn = may_name_epoch(&entry.content).then(|| chain.map_or(0, |it| it.epoch()));
+        Ok(Ok(entry))
+    }
+
+    /// Whether what `refusal` is about has changed since the item was signed.
+    pub(super) fn is_stale(&self, item: &Outgoing, refusal: Refusal) -> bool {
+        let (group, Some(Addressed { stream, entry })) = (self.group, &item.addressed) else {
+            return false;
+        };
+        let numbering = group.reader().losses.numbering(*stream);
+        match (refusal, &entry.content) {
+            (Refusal::NoSuchTarget, Content::Retract { position, .. }) => !numbering.has(*position),
+            (Refusal::NoSuchTarget, Content::Purge { ranges }) if !numbering.is_plain() => {
+                ranges.iter().any(|it| numbering.survivors(it.clone()).ne([it.clone()]))
+            }
+            (Refusal::WrongKey(_), _) if !item.landings.is_empty() => {
+                group.client().keyring().sign_entry(entry.clone(), group.id(), *stream) != *entry
+            }
+            (Refusal::StaleChain, _) => {
+                item.epoch().zip(group.chain()).is_some_and(|(own, it)| own != it.epoch())
+            }
+            _ => false,
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Purging ranges of positions, some of which a declared loss may have taken.
+
+use guildhall_protocol::verify::Receipt;
+use guildhall_protocol::{Content, Naming, Positions, Refusal, StreamId, Window};
+
+use crate::{Error, Group, Writer};
+
+impl Group {
+    /// Purges the messages in ascending, disjoint `ranges`, which may span lost positions, and the names
+    /// and topics there that are no longer in use. A range of one position also takes one that is.
+    pub async fn purge(&self, stream: StreamId, ranges: Vec<Positions>) -> Result<Receipt, Error> {
+        let position = ranges.last().map_or(0, |range| range.end.saturating_sub(1));
+        let group = self.clone();
+        let purging = Writer::ordered(self).hold(2, |mut place| async move {
+            let whole = Content::Purge { ranges: ranges.clone() };
+            let mut outcome = place.write(stream, whole.clone()).await;
+            let has_loss = group.chain().is_some_and(|chain| chain.current().loss > 0);
+            // The fold takes no range that names a lost position.
+            if outcome == Err(Refusal::NoSuchTarget.into()) && has_loss {
+                group.read(stream, Window::NONE).await?;
+                let survivors = group.survivors(stream, &ranges).await?;
+                if survivors != ranges {
+                    group.writes().record.note_purge(stream, &whole);
+                    if survivors.is_empty() {
+                        return outcome;
+                    }
+                    outcome = place.write(stream, Content::Purge { ranges: survivors }).await;
+                }
+            }
+            outcome.map_err(|error| match error {
+                // The fold has no other reason to refuse a purge that way.
+                Error::Refused(Refusal::NoSuchTarget) => Error::PastHead { position },
+                error => error,
+            })
+        });
+        purging.await
+    }
+
+    /// What takes the parts of `ranges` that the last snapshot of `stream` did not show to be lost,
+    /// and no more. A range that is cut down to one position would also take a name that is in use.
+    pub(crate) async fn survivors(
+        &self,
+        stream: StreamId,
+        ranges: &[Positions],
+    ) -> Result<Vec<Positions>, Error> {
+        let numbering = self.reader().losses.numbering(stream);
+        let mut parts = Vec::new();
+        for range in ranges {
+            for part in Vec::from_iter(numbering.survivors(range.clone())) {
+                let is_narrowed = part.end - part.start == 1 && part != *range;
+                if !(is_narrowed && self.may_be_in_use(stream, part.start).await?) {
+                    parts.push(part);
+                }
+            }
+        }
+        Ok(parts)
+    }
+
+    async fn may_be_in_use(&self, stream: StreamId, position: u64) -> Result<bool, Error> {
+        let read = self.read(stream, Window::From { start: position, count: 1 }).await?;
+        let Some(commit) = read.page.first().filter(|it| it.position() == position) else {
+            return Ok(position < read.stream.readable().start);
+        };
+        let is_its =
+            |naming: &Option<Naming>| naming.is_some_and(|it| it.position == commit.index());
+        let author = match commit.entry().filter(|it| it.content.names_author()) {
+            Some(entry) => self.member(stream, entry.author).await?,
+            None => None,
+        };
+        Ok(read.stream.settings().namings.iter().any(is_its)
+            || author.is_some_and(|it| is_its(&it.naming)))
+    }
+}

@@ -1,0 +1,280 @@
+//! A repeat lands once, keeps its order, and undoes nothing that came later.
+
+use std::io;
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use guildhall_client::{Error, Group, GroupState, Options, Status, Store, Text, View};
+use guildhall_protocol::{Content, Policy, PublicKey, Setting, StreamId, Window, decode, encode};
+use guildhall_server::Reopening;
+use guildhall_testhost::Image;
+use parking_lot::Mutex;
+
+use super::losses::{back_up, witnessed};
+use crate::harness::*;
+
+/// One device's file, which its processes share.
+#[derive(Clone)]
+pub struct Memory(Arc<Mutex<Vec<u8>>>);
+
+impl Memory {
+    pub fn of(group: &Group) -> Self {
+        Self(Mutex::new(encode(&group.state())).into())
+    }
+
+    pub async fn start(&self, like: &Group) -> Group {
+        like.client().open(self.clone(), async { panic!("it is stored") }).await.unwrap()
+    }
+}
+
+impl Store for Memory {
+    fn read(&self) -> io::Result<Option<GroupState>> {
+        Ok(Some(decode(&self.0.lock()).unwrap()))
+    }
+
+    fn update(&self, change: &mut dyn FnMut(Option<GroupState>) -> GroupState) -> io::Result<()> {
+        *self.0.lock() = encode(&change(self.read()?));
+        Ok(())
+    }
+
+    fn blocks(&self) -> bool {
+        false
+    }
+}
+
+pub async fn lose(scene: &Scene, backup: &[Image]) {
+    scene.first.restore(backup).await;
+    let outcomes = scene.first.server(1).reopen(false).await.unwrap();
+    assert!(matches!(outcomes[..], [(_, Reopening::Reopened { .. })]), "{outcomes:?}");
+}
+
+pub async fn repeat_all(group: &Group) -> Result<(), Error> {
+    drop(group.snapshot().await);
+    for lost in group.lost() {
+        group.repeat(&lost).await?;
+    }
+    Ok(())
+}
+
+async fn said(scene: &Scene, stream: StreamId) -> Vec<String> {
+    texts(&history(&scene.owner, stream).await)
+}
+
+async fn contents(scene: &Scene) -> Vec<Content> {
+    let all = history(&scene.owner, scene.stream).await;
+    all.iter().filter_map(|it| Some(it.entry()?.content.clone())).collect()
+}
+
+#[test]
+fn lost_removals_land_ahead_of_writes_that_were_signed_with_no_word_of_the_loss() {
+    for wait_s in [0, 150] {
+        run(async {
+            let (scene, _home, rude) = witnessed().await;
+            let (stream, owner) = (scene.stream, &scene.owner);
+            let secret = scene.say("secret").await;
+            let backup = back_up(&scene.first).await;
+            owner.ban(stream, rude.id).await.unwrap();
+            owner.retract(stream, secret).await.unwrap();
+            sleep(seconds(wait_s)).await;
+            owner.snapshot().await.unwrap();
+            lose(&scene, &backup).await;
+            try_join_all(["a", "b"].map(|it| owner.send_text(stream, it))).await.unwrap();
+            let all = contents(&scene).await;
+            assert!(
+                matches!(&all[..], [.., Content::Ban { .. }, Content::Retract { .. }, _, _]),
+                "{all:?}"
+            );
+            assert_eq!(said(&scene, stream).await, ["a", "b"]);
+        });
+    }
+}
+
+#[test]
+fn a_repeat_undoes_no_later_decision_whoever_made_it() {
+    run(async {
+        let (scene, _home, member) = witnessed().await;
+        let (stream, owner) = (scene.stream, &scene.owner);
+        let phone = owner.client().restore(owner.state());
+        let backup = back_up(&scene.first).await;
+        owner.ban(stream, member.id).await.unwrap();
+        owner.set_name("old").await.unwrap();
+        owner.set(stream, Setting::Topic("first".into())).await.unwrap();
+        sleep(seconds(5)).await;
+        phone.set(stream, Setting::Topic("second".into())).await.unwrap();
+        sleep(seconds(150)).await;
+        lose(&scene, &backup).await;
+        phone.ban(stream, member.id).await.unwrap();
+        phone.unban(stream, member.id).await.unwrap();
+        phone.set_name("new").await.unwrap();
+        scene.join(&member).await;
+        for device in [owner, &phone] {
+            repeat_all(device).await.unwrap();
+            assert_eq!(device.lost(), []);
+        }
+        let shown = member.group.read(stream, Window::NONE).await.unwrap().stream;
+        assert_eq!(shown.settings().topic, "second");
+        assert_eq!(owner.snapshot().await.unwrap().streams()[0].member().profile.name, "new");
+    });
+}
+
+#[test]
+fn a_lost_message_that_is_then_retracted_or_purged_stays_away() {
+    run(async {
+        let (scene, _home, member) = witnessed().await;
+        let (stream, owner) = (scene.stream, &scene.owner);
+        let backup = back_up(&scene.first).await;
+        member.group.send_text(stream, "all").await.unwrap();
+        let [one, purged, moved] =
+            [scene.say("one").await, scene.say("purged").await, scene.say("moved").await];
+        lose(&scene, &backup).await;
+        member.group.retract_all(stream).await.unwrap();
+        owner.retract(stream, one).await.unwrap_err();
+        owner.purge(stream, Vec::from([purged..purged + 1; 1])).await.unwrap_err();
+        tokio::try_join!(repeat_all(owner), repeat_all(&member.group)).unwrap();
+        assert_eq!(said(&scene, stream).await, ["moved"]);
+        owner.retract(stream, moved).await.unwrap();
+        assert_eq!(said(&scene, stream).await.len(), 0);
+    });
+}
+
+#[test]
+fn a_lost_retraction_finds_the_message_that_another_device_has_repeated() {
+    run(async {
+        let (scene, _home, _) = witnessed().await;
+        let (stream, owner) = (scene.stream, &scene.owner);
+        let (phone, backup) = (owner.client().restore(owner.state()), back_up(&scene.first).await);
+        phone.retract(stream, scene.say("regretted").await).await.unwrap();
+        lose(&scene, &backup).await;
+        repeat_all(owner).await.unwrap();
+        repeat_all(&phone).await.unwrap();
+        assert_eq!(said(&scene, stream).await.len(), 0);
+    });
+}
+
+#[test]
+fn bans_crowd_no_message_out_and_a_leave_keeps_its_place_behind_it() {
+    run(async {
+        let (scene, _home, member) = witnessed().await;
+        let (stream, owner) = (scene.stream, &scene.owner);
+        try_join_all((0..=255).map(|it| owner.ban(stream, PublicKey([it; 32])))).await.unwrap();
+        let backup = back_up(&scene.first).await;
+        scene.say("busy").await;
+        member.group.send_text(stream, "farewell").await.unwrap();
+        member.group.leave(stream).await.unwrap();
+        lose(&scene, &backup).await;
+        repeat_all(owner).await.unwrap();
+        assert_eq!(said(&scene, stream).await, ["busy"]);
+        repeat_all(&member.group).await.unwrap();
+        assert_eq!(said(&scene, stream).await, ["busy", "farewell"]);
+        assert_eq!(member.group.snapshot().await.err(), Some(Error::NotMember));
+    });
+}
+
+#[test]
+fn repeats_that_are_cut_short_or_overlap_double_nothing_nor_does_a_later_backup() {
+    run(async {
+        let (scene, _home, _) = witnessed().await;
+        let (early, all) = (back_up(&scene.first).await, ["a", "b", "c", "d", "e", "f"]);
+        try_join_all(all.map(|it| scene.owner.send_text(scene.stream, it))).await.unwrap();
+        let (late, store) = (back_up(&scene.first).await, Memory::of(&scene.owner));
+        for (number, backup) in [(1, early), (2, late)] {
+            sleep(seconds(150)).await;
+            lose(&scene, &backup).await;
+            let process = async || repeat_all(&store.start(&scene.owner).await).await.unwrap();
+            for life_ms in 1..30 {
+                drop(tokio::time::timeout(ms(life_ms), process()).await);
+            }
+            tokio::join!(process(), process());
+            assert_eq!(said(&scene, scene.stream).await, all, "loss {number}");
+        }
+    });
+}
+
+#[test]
+fn an_item_in_a_circle_whose_place_is_lost_does_not_stay_sent() {
+    run(async {
+        let (scene, _home, member) = witnessed().await;
+        let (circle, outbox) = (scene.circle(&[]).await, member.group.outbox());
+        let backup = back_up(&scene.first).await;
+        scene.admit(circle, &member).await;
+        outbox.add_text("item", circle, "result").await.unwrap();
+        outbox.landed("item").await.unwrap();
+        for _ in 0..6 {
+            member.group.send_text(scene.stream, &"x".repeat(50_000)).await.unwrap();
+        }
+        lose(&scene, &backup).await;
+        member.group.snapshot().await.unwrap();
+        sleep(seconds(5)).await;
+        assert_eq!(outbox.get("item").unwrap().status, Status::Lost);
+    });
+}
+
+#[test]
+fn a_purge_that_a_loss_cuts_short_is_repeated_and_takes_no_topic_in_use() {
+    run(async {
+        let (scene, _home, _) = witnessed().await;
+        let (stream, owner, outbox) = (scene.stream, &scene.owner, scene.owner.outbox());
+        let spam = scene.say("spam").await;
+        let topic = owner.set(stream, Setting::Topic("finals".into())).await.unwrap().position();
+        let backup = back_up(&scene.first).await;
+        let ranges = vec![spam..topic, topic..scene.say("more").await + 1];
+        outbox.add("purge", stream, Content::Purge { ranges }).await.unwrap();
+        outbox.landed("purge").await.unwrap();
+        lose(&scene, &backup).await;
+        let end = scene.say("again").await + 1;
+        owner.purge(stream, Vec::from([topic..end; 1])).await.unwrap();
+        assert_eq!(owner.snapshot().await.unwrap().streams()[0].settings().topic, "finals");
+        sleep(seconds(5)).await;
+        assert_eq!(said(&scene, stream).await.len(), 0);
+    });
+}
+
+#[test]
+fn a_repeated_message_keeps_its_id_and_a_lost_circles_items_go_to_the_new_one() {
+    for wait_s in [0, 150] {
+        run(async {
+            let (scene, _home, _) = witnessed().await;
+            let (backup, outbox) = (back_up(&scene.first).await, scene.owner.outbox());
+            scene.say("!match").await;
+            let answer = async || {
+                let command = history(&scene.owner, scene.stream).await.iter().find_map(Text::of);
+                let id = command.unwrap().id.to_string();
+                let circle = outbox.create_circle(&id, "Match", Policy::Full).await.unwrap();
+                outbox.add_text(&format!("{id} rules"), circle, "rules").await.unwrap();
+                sleep(seconds(5)).await;
+            };
+            answer().await;
+            for _ in 0..2 {
+                sleep(seconds(wait_s)).await;
+                lose(&scene, &backup).await;
+                repeat_all(&scene.owner).await.unwrap();
+                answer().await;
+                let snapshot = scene.owner.snapshot().await.unwrap();
+                assert_eq!(snapshot.streams().len(), 2);
+                assert_eq!(said(&scene, snapshot.streams()[1].id()).await, ["rules"]);
+            }
+        });
+    }
+}
+
+#[test]
+fn an_outbox_that_asks_names_a_lost_message_and_sends_it_only_when_told() {
+    run(async {
+        let (scene, _home, member) = witnessed().await;
+        let options = Options { asks_before_repeating: true, ..Options::default() };
+        let group = scene.device(&member.key, options).group;
+        group.resume(&View::default()).await.unwrap();
+        let (backup, outbox) = (back_up(&scene.first).await, group.outbox());
+        outbox.add_text("item", scene.stream, "doubtful").await.unwrap();
+        outbox.landed("item").await.unwrap();
+        lose(&scene, &backup).await;
+        group.snapshot().await.unwrap();
+        sleep(seconds(200)).await;
+        let item = outbox.get("item").unwrap();
+        assert_eq!((item.status, item.content()), (Status::Lost, Some(&text("doubtful"))));
+        assert_eq!(said(&scene, scene.stream).await.len(), 0);
+        outbox.retry("item").await.unwrap();
+        outbox.landed("item").await.unwrap();
+        assert_eq!(said(&scene, scene.stream).await, ["doubtful"]);
+    });
+}
