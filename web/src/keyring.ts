@@ -72,10 +72,14 @@ const REGISTRATION_MS = 3000;
 
 /** The user's account at the home that this page names. */
 export class Account {
-  private readonly options: { readonly home: Server; readonly transport: WebTransport };
+  private readonly options: {
+    readonly home: Server;
+    readonly transport: WebTransport;
+    readonly asksBeforeRepeating: true;
+  };
 
   constructor(readonly home: Home) {
-    this.options = { home, transport: new WebTransport() };
+    this.options = { home, transport: new WebTransport(), asksBeforeRepeating: true };
   }
 
   client(name = ""): Client {

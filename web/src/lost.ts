@@ -19,7 +19,7 @@ export class LostCommits {
 
   constructor(
     private readonly group: Group,
-    /** Stores the group. What was signed anew must outlast the page, or it would be signed again. */
+    /** Stores the group, so that what is settled is not offered again. */
     private readonly keep: () => void,
   ) {}
 

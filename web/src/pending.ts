@@ -83,7 +83,8 @@ export class Pending {
 
   private isListed(item: Outgoing): boolean {
     const { id, stream, position } = item;
-    if (position === null) return !this.seen.has(id);
+    if (item.failure) this.seen.delete(id);
+    if (position === null) return !this.seen.has(id) && !item.isNeedless;
     this.seen.delete(id);
     return (
       this.rows.has(id) && (!this.isReadable(item) || position >= (this.screen.stream(stream)?.timeline.end ?? 0n))
@@ -127,7 +128,7 @@ export class Pending {
   /** Its state, and the words before and after its stream's name. */
   private describe(item: Outgoing): readonly [string, string, string] {
     const [{ status, failure }, { problem }] = [item, this.outbox];
-    if (failure) return ["failed", "To ", `: ${explainFailure(failure)}`];
+    if (failure) return ["failed", "To ", `: ${explainFailure(failure, item.content !== null)}`];
     if (status === "Waiting")
       return problem ? ["held", "To ", `: ${explainWait(problem)}`] : ["waiting", "Sending to ", ""];
     return this.isReadable(item)
@@ -136,8 +137,11 @@ export class Pending {
   }
 }
 
-function explainFailure(failure: NonNullable<Outgoing["failure"]>): string {
+function explainFailure(failure: NonNullable<Outgoing["failure"]>, isKept: boolean): string {
   if (failure === "Unknown") return "It may have been saved before you were removed.";
+  if (failure === "OverQuota") return "It is longer than you may write in this group for now.";
+  if (failure === "Lost" && isKept)
+    return "The server has lost this. Send it again, unless it was retracted or removed since.";
   if (failure === "Lost") return "The server has lost a message of yours, which this browser no longer has.";
   return explain(failure === "NotMember" ? new NotMember() : new Refused(failure));
 }

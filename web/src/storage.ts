@@ -44,16 +44,29 @@ export function loadGroups(): StoredGroup[] {
 
 let database: Promise<IDBPDatabase> | undefined;
 
+/** A browser may close the connection at any time. It then refuses each transaction before that has begun. */
+async function withDatabase<T>(job: (opened: IDBPDatabase) => Promise<T>): Promise<T> {
+  const held = database;
+  const opened = await held?.catch(() => null);
+  try {
+    if (opened) return await job(opened);
+  } catch (error) {
+    if (!(error instanceof DOMException && error.name === "InvalidStateError")) throw error;
+  }
+  if (!database || database === held)
+    database = openDB("guildhall", 1, { upgrade: (empty) => empty.createObjectStore("groups") });
+  return job(await database);
+}
+
 /** A transaction keeps tabs apart, which `localStorage` does not, so two of them never both send one message. */
-async function storeOf(id: string): Promise<Store> {
-  database ??= openDB("guildhall", 1, { upgrade: (empty) => empty.createObjectStore("groups") });
-  const opened = await database;
+function storeOf(id: string): Store {
   return {
-    read: async () => (await opened.get("groups", id)) ?? null,
-    async update(change) {
-      const { store, done } = opened.transaction("groups", "readwrite", { durability: "strict" });
-      await Promise.all([store.get(id).then((stored) => store.put(change(stored ?? null), id)), done]);
-    },
+    read: () => withDatabase(async (opened) => (await opened.get("groups", id)) ?? null),
+    update: (change) =>
+      withDatabase(async (opened) => {
+        const { store, done } = opened.transaction("groups", "readwrite", { durability: "strict" });
+        await Promise.all([store.get(id).then((stored) => store.put(change(stored ?? null), id)), done]);
+      }),
   };
 }
 
@@ -81,7 +94,7 @@ export class KeptGroup {
   }
 
   static async open(client: Client, id: string, link: InviteLink | null = null): Promise<KeptGroup> {
-    const [listed, store] = [loadGroup(id), await storeOf(id)];
+    const [listed, store] = [loadGroup(id), storeOf(id)];
     const stored = await store.read();
     const saved = stored ?? listed?.saved;
     const group = saved ? client.restore(saved) : link ? client.invited(link) : client.group(id);

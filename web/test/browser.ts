@@ -1,6 +1,6 @@
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
-import { type Browser, chromium } from "playwright-core";
+import { type Browser, type BrowserContext, chromium } from "playwright-core";
 
 const NAMES = { CHROMIUM: ["chromium", "chromium-browser", "google-chrome"], FIREFOX: ["firefox-esr", "firefox"] };
 
@@ -15,6 +15,13 @@ export function findBrowser(variable: keyof typeof NAMES): string {
   return found;
 }
 
+const options = () => ({ executablePath: findBrowser("CHROMIUM"), args: ["--disable-gpu", "--disable-quic"] });
+
 export function launch(): Promise<Browser> {
-  return chromium.launch({ executablePath: findBrowser("CHROMIUM"), args: ["--disable-gpu", "--disable-quic"] });
+  return chromium.launch(options());
+}
+
+/** A browser that keeps its storage in `directory`, and ends when it is closed. */
+export function launchIn(directory: string): Promise<BrowserContext> {
+  return chromium.launchPersistentContext(directory, options());
 }

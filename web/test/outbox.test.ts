@@ -60,3 +60,12 @@ test("a message that is over a quota says so, and goes once there is room", asyn
   isOver = false;
   await sees(page, ".text", "too much");
 });
+
+test("the page goes on sending after the browser has closed its database", async (context) => {
+  const page = await member(context, "Reopened");
+  await say(page, "before");
+  const control = await page.context().newCDPSession(page);
+  await control.send("Storage.clearDataForOrigin", { origin: new URL(page.url()).origin, storageTypes: "indexeddb" });
+  await say(page, "after");
+  assert.deepEqual(await messages("Reopened"), ["before", "after"]);
+});

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readdirSync, rmSync, statSync } from "node:fs";
+import { mkdtempSync, readdirSync, rmSync, statSync, symlinkSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { type TestContext, test } from "node:test";
@@ -47,4 +47,13 @@ test("a process that hangs in an update holds nobody up, and leaves nothing behi
   await once(start(`await store.update(() => { ${hang} })`).stdout, "data");
   await store.update(() => "later");
   assert.deepEqual([await store.read(), readdirSync(`${path}.staged`)], ["later", []]);
+});
+
+test("a store whose path is a link keeps its state in the file that the link names", async (context) => {
+  const { path, store } = scene(context);
+  symlinkSync("state", `${path}.link`);
+  for (const text of ["made", "replaced"]) {
+    await new FileStore(`${path}.link`).update(() => text);
+    assert.equal(await store.read(), text);
+  }
 });

@@ -131,7 +131,7 @@ test("one backup is restored twice, and each device is told what it lost", { tim
   // A device that slept through both finds that its commit has been repeated.
   const woken = direct.restore(asleep);
   assert.deepEqual(await readTo(await woken.resume({ signal }), slot + 2n), { delivered, lost: [[said, slot]] });
-  assert.equal((await woken.repeat(woken.lost()[0] ?? assert.fail()))?.position, slot + 1n);
+  assert.deepEqual(woken.lost(), []);
   const texts = (await cluster.lines("owner", "history", "Twice")).flatMap(({ text }) => text ?? []);
   assert.deepEqual(texts, ["after the backup", "after the first loss"]);
 });

@@ -3,39 +3,10 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { type Item, Items } from "../src/client/outbox/items.js";
-import { afterRefusal, afterSearch, batchLength, outranks } from "../src/client/outbox/rules.js";
 import { Requester } from "../src/client/requester.js";
 import { Client, type Group, NotSent, parseHint, SecretKey, type Store, type Transport } from "../src/index.js";
 import { pinned } from "./resident.js";
 import { cluster } from "./running.js";
-import { vectors } from "./vectors.js";
-
-test("the rules are those of the vectors", () => {
-  const { refusals, searches, batches, merges, lists } = vectors("outbox");
-  for (const { refusal, stale, step } of refusals) assert.equal(afterRefusal(refusal, stale), step, refusal);
-  for (const { name, deadline, time, whole, step } of searches)
-    assert.equal(afterSearch(deadline, time, whole), step, name);
-  for (const { name, terms, length } of batches) assert.equal(batchLength(terms), length, name);
-  const version = ([isDiscarded, signings, changes]: [boolean, number, number]) => ({ isDiscarded, signings, changes });
-  for (const it of merges) assert.equal(outranks(version(it.ours), version(it.stored)), it.outranks, it.name);
-  const item = ([id, number, waits]: [string, number, boolean]) =>
-    ({ id, number: BigInt(number), authorHash: id, status: { kind: waits ? "Waiting" : "Lost" } }) as Item;
-  for (const it of lists) {
-    const [items, filler] = [
-      new Items(() => {}),
-      Array.from({ length: it.filler }, (_, at) => [`#${at}`, 10 + at, false]),
-    ];
-    items.merge(it.ours.map(item));
-    items.noteStored(items.all().filter(({ id }) => it.base.includes(id)));
-    items.merge([...it.stored, ...filler].sort((one, other) => one[1] - other[1]).map(item));
-    assert.deepEqual(
-      items.all().flatMap(({ id }) => (id.startsWith("#") ? [] : id)),
-      it.ids,
-      it.name,
-    );
-  }
-});
 
 const limit = { timeout: 180_000 };
 let groups = 0;

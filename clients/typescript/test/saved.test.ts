@@ -39,7 +39,7 @@ function withoutStatements(group: Group): string {
 /** Without the user's last commits, which have a bound of their own. */
 function withoutOwn(group: Group): string {
   const saved = readSaved(group.save());
-  return writeSaved({ ...saved, losses: { ...saved.losses, own: [] } });
+  return writeSaved({ ...saved, record: { items: [], madeWay: 0n } });
 }
 
 test("a lost receipt is caught after others write past it", limit, async (context) => {

@@ -86,17 +86,22 @@ export abstract class MemberCalls {
     if (streams.length < 1 || streams.length > LIMITS.entries)
       throw new RangeError(`a link invites to 1 to ${LIMITS.entries} streams`);
     if (!(validForS > 0 && (uses ?? 1) > 0)) throw new RangeError("validForS and uses must be more than 0");
-    const found = await latest(this.parts);
-    const terms = { expires: Math.min((await this.time()) + Math.ceil(validForS), 2 ** 32 - 1), uses };
+    const found = latest(this.parts);
+    const expiry = found.then(async () => Math.min((await this.time()) + Math.ceil(validForS), 2 ** 32 - 1));
     // A key for each stream, so that the group-wide stream shows no trace of a circle's.
     const wideFirst = [...new Set(streams)].sort((a, b) => Number(b === this.id) - Number(a === this.id));
     const keys = wideFirst.map((stream) => [stream, new SecretKey()] as const);
-    const writes = keys.map(([stream, key]) => this.write(stream, { kind: "Invite", key: key.public, terms }));
+    const writes = keys.map(([stream, key]) =>
+      this.writer.writeOnceKnown(
+        stream,
+        expiry.then((expires) => ({ kind: "Invite", key: key.public, terms: { expires, uses } })),
+      ),
+    );
     const failed = (await Promise.allSettled(writes)).filter((write) => write.status === "rejected");
     if (failed[0]) throw failed.length < writes.length ? new PartlyDone(failed[0].reason) : failed[0].reason;
     return linkWith(
       this.parts,
-      found,
+      await found,
       keys.map(([stream, key]) => [stream, key.exportSeed()]),
     );
   }
@@ -146,7 +151,7 @@ export abstract class MemberCalls {
 
   /** Purges the user's own message, name or topic. Throws `NotRetracted` if `position` holds none. */
   async retract(this: Group, stream: Hash, position: bigint): Promise<Receipt> {
-    return this.write(stream, await retraction(this, this.parts.user.key.public, stream, position));
+    return this.writer.writeOnceKnown(stream, retraction(this, this.parts.requester, stream, position));
   }
 
   /** Purges the messages in ascending, disjoint `ranges`. A range of one position also takes a name or topic in use. */

@@ -46,6 +46,11 @@ export interface Options {
    * off only while they have not saved their phrase, since they could then do nothing as its owner without it.
    */
   readonly protectsOwnership?: boolean;
+  /**
+   * Has the outbox fail a message that a loss took as `Lost`, for its user to retry. The same loss may have taken a
+   * retraction or a purge that this device never saw.
+   */
+  readonly asksBeforeRepeating?: boolean;
 }
 
 /** A client, whose `keyring` is to be stored, with the groups that its user is in or has been in. */
@@ -81,6 +86,7 @@ export class Client {
       spotCheckAfterMs = 60_000,
       vouches = true,
       protectsOwnership = true,
+      asksBeforeRepeating = false,
     } = options;
     if (!fits(name, LIMITS.labelBytes)) throw new RangeError(`a name has at most ${LIMITS.labelBytes} bytes`);
     if (!(spotCheckAfterMs > 0)) throw new RangeError("spotCheckAfterMs must be more than 0");
@@ -100,6 +106,7 @@ export class Client {
       spotCheckAfterMs,
       vouches,
       protectsOwnership,
+      asksBeforeRepeating,
     };
   }
 
@@ -166,7 +173,9 @@ export class Client {
     // The stolen device may have a key of which neither this one nor the home has heard.
     const told = await each(all, (group) => group.laterKey(SPARE_STEP_MS).catch(() => null));
     const believed = told.map((number) => (number !== null && number - known <= NUMBERS_BELIEVED ? number : 0));
-    return this.withKeys(keyring.replacement(Math.max(known, ...believed))).withGroups(all, notes);
+    const next = this.withKeys(keyring.replacement(Math.max(known, ...believed))).withGroups(all, notes);
+    for (const [at, heir] of next.groups.entries()) groups[at]?.handOn(heir);
+    return next;
   }
 
   /** Has the home and each of `groups` take a recovery key that was added, or a signing key that replaces the earlier ones. */

@@ -33,6 +33,7 @@ export interface User {
   readonly spotCheckAfterMs: number;
   readonly vouches: boolean;
   readonly protectsOwnership: boolean;
+  readonly asksBeforeRepeating: boolean;
 }
 
 export const SOURCE_LIMIT_MS = 5000;

@@ -1,12 +1,8 @@
-import { authorHash, NO_TURN, saltNotBefore, signEntry, takesTurn, tightensHistory } from "../rules/entry.js";
 import { hash } from "../rules/hashes.js";
 import { SecretKey } from "../rules/keys.js";
-import { contentFits, LIMITS } from "../rules/limits.js";
 import type { InviteLink } from "../rules/link.js";
 import type { Row } from "../rules/map.js";
 import { type Marker, mergeMarkers, prefixOf } from "../rules/markers.js";
-import { indexOf } from "../rules/positions.js";
-import { newest } from "../rules/window.js";
 import type { Chain } from "../verify/chain.js";
 import type { MapValues } from "../verify/listing.js";
 import { verifyOwn } from "../verify/own.js";
@@ -15,59 +11,43 @@ import type { Snapshot, StreamView } from "../verify/snapshot.js";
 import type { Receipt } from "../verify/statement.js";
 import type { Verified } from "../verify/verified.js";
 import { encode, utf8 } from "../wire/bcs.js";
-import { Addressed, Content, NO_ANNEX } from "../wire/entries.js";
+import type { Addressed, Content } from "../wire/entries.js";
 import { type Offer, type Refusal, toldTurn } from "../wire/frames.js";
 import { type Card, Hint } from "../wire/records.js";
 import type { MapName, Window } from "../wire/requests.js";
 import { Hash, Key, type Member, type Signed } from "../wire/state.js";
 import { servedAfter, takeChain } from "./branches.js";
+import { Courier } from "./courier/courier.js";
 import { GroupCursors } from "./cursors.js";
 import { Directory, type User } from "./directory.js";
-import {
-  Behind,
-  Blocked,
-  errorForEntry,
-  Full,
-  Incompatible,
-  OtherBranch,
-  OutcomeUnknown,
-  OverQuota,
-  Refused,
-  Stopped,
-  Unreachable,
-} from "./errors.js";
+import { Behind, errorForEntry, OtherBranch, Refused } from "./errors.js";
 import { keepKeys, supplyKeys } from "./keys.js";
-import type { Losses, Lost } from "./losses.js";
-import { Outbox } from "./outbox/outbox.js";
+import { Outbox } from "./outbox.js";
 import { OwnerCalls } from "./owner-calls.js";
 import { GroupReader } from "./reader.js";
-import { repeat, surviving } from "./repeat.js";
+import type { Fates, Lost } from "./record/fates.js";
+import { noteJoins, withdrawTexts } from "./record/notes.js";
+import { Repeats } from "./repeat.js";
 import { isAboutTime, Requester } from "./requester.js";
 import { GroupRouter } from "./router.js";
 import { readSaved, writeSaved } from "./saved.js";
 import { Follower, type GroupParts, type Session, type View } from "./session.js";
 import { Keeper, type Store } from "./store.js";
 import { never } from "./timing.js";
-import { Turns } from "./turns.js";
-import { type Leaving, Writes } from "./writes.js";
-
-/** Corrections that one call takes. A returning member with a fast clock needs those of the time and of each turn. */
-const CORRECTIONS_MAX = 5;
+import { CORRECTIONS_MAX, Writer } from "./writer.js";
 
 /** One user's way into one group. The group-wide stream's id is `id`. */
 export class Group extends OwnerCalls {
   protected readonly parts: GroupParts;
   /** Writes that outlast outages and restarts. */
   readonly outbox: Outbox;
-  private readonly writes: Writes;
+  /** @internal */
+  readonly writer: Writer;
+  private readonly repeats: Repeats;
   /** @internal How far the user has read, on this device or another. See `Client.inbox`. */
   markers: readonly Marker[] = [];
   /** @internal Each is called when the user has made a commit in `stream`, or opened a session. */
   readonly onActed = new Set<(stream?: Hash) => void>();
-  /** Writes that are made together share the snapshot that sets the clock. */
-  private readonly timing: Turns;
-  /** Ends with the last write that takes a turn. */
-  private lastTurn: Promise<unknown> = Promise.resolve();
 
   /** Use `Client.group` or `Client.restore`. */
   constructor(
@@ -84,30 +64,34 @@ export class Group extends OwnerCalls {
     directory.want(link);
     const router = new GroupRouter(user, directory, (via, timeLeftMs) => requester.askTime(via, timeLeftMs));
     const requester: Requester = new Requester(user, directory, router);
-    this.timing = new Turns(user.timeLimitMs);
-    this.writes = new Writes(
-      {
-        makeRoom: (stream, signal, since) => this.parts.reader.makeRoomForReceipt(stream, signal, since),
-        send: (entries, signal, limitMs) => requester.submit(entries, { signal, limitMs }, true),
-      },
-      user.timeLimitMs,
-    );
     const cursors = new GroupCursors();
     const write = () => {
-      const items = this.outbox.saved.all();
-      return { text: this.saveHandled(), done: () => this.outbox.saved.noteStored(items) };
+      const items = requester.record.all();
+      return { text: this.saveHandled(), done: () => requester.record.noteStored(items) };
     };
     const keeper = new Keeper({ merge: (stored) => this.merge(stored), write });
     const acted = (stream?: Hash) => {
       for (const listener of this.onActed) listener(stream);
     };
-    requester.losses.notedOwn = acted;
+    requester.receipted = acted;
     const reached = () => {
       this.outbox.hasten();
       acted();
     };
-    this.parts = { user, directory, requester, reader: new GroupReader(requester, cursors), cursors, keeper, reached };
-    this.outbox = new Outbox(this, this.parts);
+    this.parts = {
+      user,
+      directory,
+      requester,
+      reader: new GroupReader(requester, cursors),
+      cursors,
+      keeper,
+      reached,
+      hastenOutbox: () => this.outbox.hasten(),
+    };
+    const courier = new Courier(this.parts);
+    this.repeats = new Repeats(this.parts, courier);
+    this.writer = new Writer(this.parts, this.repeats);
+    this.outbox = new Outbox(this.parts, courier, this.repeats);
     directory.crossed = (old, next) => {
       this.parts.reader.crossLoss(old, next);
       this.outbox.hasten();
@@ -123,7 +107,7 @@ export class Group extends OwnerCalls {
     reader.restore(saved);
     group.parts.requester.losses.merge(saved.losses);
     cursors.merge(saved);
-    group.outbox.saved.merge(saved.outbox);
+    group.parts.requester.record.merge(saved.record);
     group.markers = saved.markers;
     return group;
   }
@@ -134,10 +118,22 @@ export class Group extends OwnerCalls {
     return this.saveHandled();
   }
 
-  /** Has `persist`, the outbox and a session's `texts` keep the state in `store`. Whatever waits in the outbox is sent. */
+  /** Has `persist`, each write, the outbox and a session's `texts` keep the state in `store`. Whatever waits in the outbox is sent. */
   keepIn(store: Store): void {
     this.parts.keeper.store = store;
     this.outbox.wake();
+  }
+
+  /** @internal Has `heir`, a copy under another key, take this group's place in its store. The outbox is then the heir's to send. */
+  handOn(heir: Group): void {
+    this.outbox.handOn();
+    heir.parts.requester.record.merge(this.parts.requester.record.saved());
+    heir.parts.keeper.store = this.parts.keeper.store;
+  }
+
+  /** @internal Has none of the user's lost messages and names in `stream` be sent again. */
+  withdrawTexts(stream: Hash): void {
+    withdrawTexts(this.parts.requester.record, stream);
   }
 
   /** Merges what is in the store, and puts `save()` in its place. Calls that overlap share a write. */
@@ -147,10 +143,10 @@ export class Group extends OwnerCalls {
   }
 
   /** @internal What an inbox needs. None counts an event as handled. */
-  aside(): { copy(): Group; persist(): Promise<void>; losses: Losses } {
+  aside(): { copy(): Group; persist(): Promise<void>; fates: Fates } {
     const { user, keeper, requester } = this.parts;
     const copy = () => Group.restore(user, this.saveHandled());
-    return { copy, persist: () => keeper.persist(), losses: requester.losses };
+    return { copy, persist: () => keeper.persist(), fates: requester.fates };
   }
 
   /** An event that the application may still be handling does not count as delivered in this. */
@@ -164,7 +160,7 @@ export class Group extends OwnerCalls {
       ...reader.saved(),
       ...cursors.saved(),
       losses: this.parts.requester.losses.saved(),
-      outbox: this.outbox.saved.all(),
+      record: this.parts.requester.record.saved(),
       markers: this.markers,
     });
   }
@@ -177,7 +173,7 @@ export class Group extends OwnerCalls {
   merge(text: string): void {
     const saved = readSaved(text);
     if (saved.group !== this.id) throw new RangeError("that is another group's saved state");
-    this.outbox.saved.merge(saved.outbox);
+    this.parts.requester.record.merge(saved.record);
     this.outbox.start();
     this.markers = mergeMarkers(this.markers, saved.markers);
     try {
@@ -219,13 +215,14 @@ export class Group extends OwnerCalls {
   /** Joins the link's streams, unless the user is in them, and follows all of the user's streams. */
   async join(link: InviteLink, view: View = {}): Promise<Session> {
     await this.reachTenureOf(link, (copy) => copy.parts.reader.probe(view.signal ?? never()), true);
+    await this.writer.endLateLeaves(link);
     const { user } = this.parts;
     const joins = link.invites.map(([stream, seed]) => {
       const invite = new SecretKey(seed);
       const proof = invite.sign(hash.admission({ group: this.id, stream, user: user.key.public }));
       const profile =
         stream === this.id ? { name: user.name, home: user.home?.server ?? null } : { name: "", home: null };
-      return this.signNow(stream, { kind: "Join", invite: invite.public, proof, profile }, 0);
+      return this.parts.requester.signEntry(stream, { kind: "Join", invite: invite.public, proof, profile }, 0);
     });
     return this.follow(view, joins);
   }
@@ -299,27 +296,25 @@ export class Group extends OwnerCalls {
   }
 
   /**
-   * Those of the user's last 256 commits, within 64 KiB, that a declared loss has taken as far as this client has heard.
-   * They come in the order to `repeat` them in: messages last, so that bans and purges close their doors first.
-   * The outbox repeats its own, so those are left out.
+   * Those of the user's last commits that a declared loss has taken as far as this client has heard, in the order to
+   * `repeat` them in. Bans, kicks, purges, retractions and revocations come first, and any other write repeats those before
+   * it leaves. All else keeps its order. The outbox repeats its own, so those are left out.
    */
   lost(): Lost[] {
-    const repeated = new Set(this.outbox.saved.all().map((item) => item.authorHash));
-    const lost = this.chain ? this.parts.requester.losses.lost(this.chain) : [];
-    return lost.filter(({ addressed }) => !repeated.has(authorHash(addressed.entry)));
+    return this.parts.requester.fates.lost();
   }
 
   /**
-   * Commits a lost entry again, at most once however often this is called. Gives null if it is in the stream already, or
-   * if all that it purged is lost too. After a failure it stays listed.
+   * Commits a lost entry again, at most once however often and wherever this is called. Gives null if it is there
+   * already, has nothing left to do, or would undo a later decision or bring back purged text. After a failure it stays listed.
    */
   repeat(lost: Lost): Promise<Receipt | null> {
-    return repeat(this, this.parts.requester.losses, lost);
+    return this.repeats.repeat(lost);
   }
 
-  /** Has `lost()` no longer list it. */
+  /** Has it be neither listed nor repeated. */
   dismiss(lost: Lost): void {
-    this.parts.requester.losses.dismiss(lost);
+    this.repeats.dismiss(lost);
   }
 
   /**
@@ -349,103 +344,17 @@ export class Group extends OwnerCalls {
 
   /** Signs and commits any content. Throws `Refused`, `NotMember` or `OutcomeUnknown`. */
   async write(stream: Hash, content: Content): Promise<Receipt> {
-    if (content.kind === "Purge") return this.writePurge(stream, content);
-    if (!takesTurn(content)) return this.writeSigned(this.sign(stream, content));
-    for (let corrections = 0; ; corrections++) {
-      // An earlier write may end the turn.
-      const written = this.writeSigned(this.lastTurn.then(() => this.sign(stream, content)));
-      this.lastTurn = written.catch(() => {});
-      try {
-        return await written;
-      } catch (error) {
-        // So may another device.
-        if (!(error instanceof Refused && error.refusal === "WrongTurn" && corrections < CORRECTIONS_MAX)) throw error;
-      }
-    }
-  }
-
-  /** The fold takes no range that names a lost position. */
-  private async writePurge(stream: Hash, content: Content): Promise<Receipt> {
-    try {
-      return await this.writeSigned(this.sign(stream, content));
-    } catch (error) {
-      if (!(error instanceof Refused && error.refusal === "NoSuchTarget" && this.chain?.current.loss)) throw error;
-      await this.read(stream, newest(0));
-      const rest = surviving(this.parts.requester.losses, stream, content);
-      if (!rest || String(encode(Content, rest)) === String(encode(Content, content))) throw error;
-      return this.writePurge(stream, rest);
-    }
-  }
-
-  private async writeSigned(signing: Promise<Addressed>): Promise<Receipt> {
-    const { requester } = this.parts;
-    const sent: Addressed[] = [];
-    const leaving = (unsent: Addressed) => {
-      const { content, annex, salt } = unsent.entry;
-      // Nobody has seen it yet, so it can be replaced.
-      sent[0] = requester.isStale(unsent) ? this.signNow(unsent.stream, content, annex.turn, salt) : unsent;
-      return sent[0];
-    };
-    const signed = signing.then((entry) => [entry]);
-    const [result = "Misplaced"] = await this.commit(signed, leaving, sent);
-    if (typeof result === "string") throw errorForEntry(sent[0] as Addressed, result);
-    return result;
+    return this.writer.write(stream, content);
   }
 
   /** An entry that can be submitted for two minutes, by the authority's clock. If it takes a turn, that is asked for. */
-  async sign(stream: Hash, content: Content): Promise<Addressed> {
-    checkSize(content);
-    // A circle's `Create` is signed without its stream.
-    encode(Hash, stream);
-    const { requester, reader } = this.parts;
-    if (tightensHistory(content)) {
-      const { state } = await this.read(stream, newest(0));
-      return this.signNow(stream, content, null, saltNotBefore(state.tip.tree.size));
-    }
-    // A new home gets no snapshot until the profile names it.
-    const probe = (signal: AbortSignal) => (takesTurn(content) ? requester.learnTime(signal) : reader.probe(signal));
-    if (!requester.time.isKnown) await this.timing.untilDone(() => (requester.time.isKnown ? null : probe), never());
-    if (!takesTurn(content)) return this.signNow(stream, content, null);
-    // A guess could come true later, and the entry then land after its call had failed.
-    const question = this.signNow(stream, content, NO_TURN);
-    const turn = await requester.turnFor(question, { signal: never() });
-    return turn === null ? question : this.signNow(stream, content, turn);
-  }
-
-  private signNow(stream: Hash, content: Content, turn: number | null, salt?: string): Addressed {
-    const { user, requester } = this.parts;
-    const signer = user.key.signerOf(content, stream === this.id);
-    return signEntry(user.key, this.id, stream, content, requester.deadline(), { ...NO_ANNEX, turn, signer }, salt);
+  sign(stream: Hash, content: Content): Promise<Addressed> {
+    return this.writer.sign(stream, content);
   }
 
   /** A receipt or a refusal for each entry. Entries that were saved before get their first receipt. */
-  async submit(entries: readonly Addressed[]): Promise<(Receipt | Refusal)[]> {
-    if (entries.length < 1 || entries.length > LIMITS.entries)
-      throw new RangeError(`submit 1 to ${LIMITS.entries} entries`);
-    // A bad one must not get as far as a request that others share.
-    for (const sent of entries) {
-      checkSize(sent.entry.content);
-      encode(Addressed, sent);
-    }
-    return this.commit(Promise.resolve(entries), (entry) => entry, entries);
-  }
-
-  /** Takes its place in the order of the user's writes at once. When it fails, `sent` has the entries that may land. */
-  private async commit(
-    signed: Promise<readonly Addressed[]>,
-    leaving: Leaving,
-    sent: readonly Addressed[],
-  ): Promise<(Receipt | Refusal)[]> {
-    const results = await this.writes.submit(signed, leaving).catch((error: unknown) => {
-      const isUnsigned = [Unreachable, Stopped, Incompatible, Full, Blocked, OverQuota].some(
-        (kind) => error instanceof kind,
-      );
-      throw sent.length > 0 && isUnsigned && error instanceof Error ? new OutcomeUnknown(sent, error) : error;
-    });
-    for (const result of results)
-      if (typeof result !== "string")
-        this.parts.spotChecks?.noteReceipt({ ...result, position: indexOf(result.position) });
-    return results;
+  submit(entries: readonly Addressed[]): Promise<(Receipt | Refusal)[]> {
+    return this.writer.submit(entries);
   }
 
   /**
@@ -475,7 +384,7 @@ export class Group extends OwnerCalls {
     const follower = new Follower(this.parts, view);
     const open = async (sent: readonly Addressed[]) => {
       const opened = await follower.open(sent);
-      this.parts.requester.losses.noteJoins(opened.value.chain, sent, opened.value.answer);
+      noteJoins(this.parts.requester.record, opened.value.chain, sent, opened.value.answer);
       return opened;
     };
     try {
@@ -488,7 +397,7 @@ export class Group extends OwnerCalls {
           const turn = isAboutTime(refusals[index] ?? null)
             ? join.entry.annex.turn
             : toldTurn(statement.value.verdicts[index]);
-          return turn === null ? join : this.signNow(join.stream, join.entry.content, turn);
+          return turn === null ? join : this.parts.requester.signEntry(join.stream, join.entry.content, turn);
         });
         if (mended.every((join, index) => join === sent[index])) break;
         sent = mended;
@@ -504,8 +413,4 @@ export class Group extends OwnerCalls {
       throw error;
     }
   }
-}
-
-function checkSize(content: Content): void {
-  if (!contentFits(content)) throw new RangeError("the content is beyond the protocol's limits");
 }

@@ -76,6 +76,7 @@ export async function purgeAuthors(group: Group, stream: Hash, authors: Readonly
 
 /** Retracts all the user's messages and names in one stream, also those of earlier stays, and says how many. */
 export async function retractAll(group: Group, stream: Hash): Promise<number> {
+  group.withdrawTexts(stream);
   const [{ state, numbering }, retractions] = [await group.read(stream, NO_SLOTS), [] as Content[]];
   for (let from = 0n; from <= state.head.position; from += BigInt(LIMITS.ownSlots))
     for (const [index, salt_hash] of await group.own(stream, from))

@@ -1,17 +1,20 @@
 // Writes that the library sees through by itself, each under an id of the application's.
 
-import { authorHash, signEntry, takesTurn, tightensHistory } from "../../rules/entry.js";
-import { contentFits, fits } from "../../rules/limits.js";
-import { decode, encode, utf8 } from "../../wire/bcs.js";
-import { Addressed, type Content } from "../../wire/entries.js";
-import type { Refusal } from "../../wire/frames.js";
-import { type Hash, type Policy, ZERO } from "../../wire/state.js";
-import type { Group } from "../group.js";
-import type { GroupParts } from "../session.js";
-import { pause } from "../timing.js";
-import { Courier } from "./courier.js";
-import { type Item, Items } from "./items.js";
-import { UNSIGNED } from "./rules.js";
+import { signEntry, takesTurn, tightensHistory } from "../rules/entry.js";
+import { contentFits, fits } from "../rules/limits.js";
+import { decode, encode, utf8 } from "../wire/bcs.js";
+import { Addressed, type Content } from "../wire/entries.js";
+import type { Refusal } from "../wire/frames.js";
+import { type Hash, type Policy, ZERO } from "../wire/state.js";
+import type { Courier } from "./courier/courier.js";
+import { Scope } from "./courier/scope.js";
+import { DISCARDED, hasFailed, type Item, isWaiting, meant, unsigned } from "./record/item.js";
+import { noteRetraction } from "./record/notes.js";
+import type { WriteRecord } from "./record/record.js";
+import { UNSIGNED } from "./record/rules.js";
+import type { Repeats } from "./repeat.js";
+import type { GroupParts } from "./session.js";
+import { pause } from "./timing.js";
 
 const ID_BYTES_MAX = 256;
 
@@ -20,14 +23,16 @@ export interface Outgoing {
   /** A new circle's is final once it is `Sent`. */
   readonly stream: Hash;
   readonly status: "Waiting" | "Sent" | "Failed";
-  /** Null once it is `Sent` or `Lost`. */
+  /** Null unless it waits or can be retried. */
   readonly content: Content | null;
   readonly position: bigint | null;
   /**
-   * `Unknown` if it may have landed where the user can no longer read. `Lost` if a declared loss took it after its
-   * content had been purged or forgotten.
+   * `Unknown` if it may have landed where the user can no longer read. `Lost` if a declared loss took it: with `content` the
+   * user may send it again, and with none it was purged, overruled or forgotten. `OverQuota` if no wait would help.
    */
-  readonly failure: Refusal | "Unknown" | "Lost" | null;
+  readonly failure: Refusal | "Unknown" | "Lost" | "OverQuota" | null;
+  /** It is `Lost`, and nothing is amiss: it was purged or overruled, or has nothing left to do. */
+  readonly isNeedless: boolean;
   /** The `header.author` of its commit, and of no other. */
   readonly authorHash: Hash;
 }
@@ -41,9 +46,14 @@ export class NotSent extends Error {
   }
 }
 
-function shown({ id, stream, authorHash, status, addressed }: Item): Outgoing[] {
-  const common = { id, stream, authorHash, content: addressed?.entry.content ?? null, position: null, failure: null };
-  if (status.kind === "Discarded") return [];
+function shown(item: Item): Outgoing[] {
+  const { id, stream, authorHash, status } = item;
+  const [content, isNeedless] = [
+    isWaiting(item) || hasFailed(item) ? meant(item) : null,
+    status.kind === "Lost" && !hasFailed(item),
+  ];
+  const common = { id, stream, authorHash, content, position: null, failure: null, isNeedless };
+  if (item.isPlain || status.kind === "Discarded") return [];
   if (status.kind === "Waiting") return [{ ...common, status: "Waiting" }];
   if (status.kind === "Sent") return [{ ...common, status: "Sent", position: status.position }];
   return [{ ...common, status: "Failed", failure: status.kind === "Refused" ? status.refusal : status.kind }];
@@ -53,9 +63,8 @@ function shown({ id, stream, authorHash, status, addressed }: Item): Outgoing[] 
 export class Outbox {
   /** What the last try met, if it failed. The outbox tries again by itself. */
   problem: unknown = null;
-  /** @internal */
-  readonly saved = new Items(() => this.changed());
-  private readonly courier: Courier;
+  private readonly saved: WriteRecord;
+  private readonly scope: Scope;
   private readonly listeners = new Set<() => void>();
   private isTelling = false;
   private isClosed = false;
@@ -66,23 +75,28 @@ export class Outbox {
 
   /** Use `Group.outbox`. */
   constructor(
-    private readonly group: Group,
     private readonly parts: GroupParts,
+    private readonly courier: Courier,
+    private readonly repeats: Repeats,
   ) {
-    this.courier = new Courier(group, parts, this.saved);
+    [this.saved, this.scope] = [parts.requester.record, new Scope(parts.requester, "Outbox")];
+    this.saved.changed = () => this.changed();
   }
 
   /** Returns once it is stored, which needs no server. If `id` is one of the last 1,024, nothing is added. */
   async add(id: string, stream: Hash, content: Content): Promise<void> {
     if (!fits(id, ID_BYTES_MAX)) throw new RangeError(`an id has at most ${ID_BYTES_MAX} bytes`);
+    // The store would give back another.
+    if (/\p{Cs}/u.test(id)) throw new RangeError("an id must not hold half of a surrogate pair");
     if (!contentFits(content)) throw new RangeError("the content is beyond the protocol's limits");
     if (takesTurn(content) || tightensHistory(content))
       throw new RangeError("that content is signed for the stream as it is now, so `write` it");
     if (!this.saved.get(id)) {
-      const draft = signEntry(this.parts.user.key, this.group.id, stream, content, UNSIGNED);
+      const draft = signEntry(this.parts.user.key, this.parts.directory.group, stream, content, UNSIGNED);
       // A copy, which the caller cannot change and which is sure to load again.
       const addressed = decode(Addressed, encode(Addressed, draft));
-      this.saved.add({ id, stream, addressed, authorHash: authorHash(addressed.entry) });
+      noteRetraction(this.saved, stream, content);
+      this.saved.add(id, addressed);
     }
     this.wake();
     await this.parts.keeper.persist();
@@ -131,10 +145,12 @@ export class Outbox {
     return () => this.listeners.delete(listener);
   }
 
-  /** Has a `Failed` item that has its content wait again. One that was `Unknown` may then be there twice. */
-  retry(id: string): Promise<void> {
-    const item = this.saved.get(id);
-    if (item?.addressed && item.status.kind !== "Waiting") this.saved.change(item, { status: { kind: "Waiting" } });
+  /** Has a `Failed` item wait again. One that was `Unknown` may then be there twice. Throws `NotSent` if there is nothing to send. */
+  async retry(id: string): Promise<void> {
+    const [item, listed] = [this.saved.get(id), this.get(id)];
+    if (!item || !listed || (listed.failure && !listed.content)) throw new NotSent(listed);
+    if (listed.failure)
+      this.saved.change(item, { ...(listed.failure === "Unknown" ? unsigned(item) : {}), status: { kind: "Waiting" } });
     this.wake();
     return this.parts.keeper.persist();
   }
@@ -142,7 +158,7 @@ export class Outbox {
   /** Stops sending and listing an item. Its id stays used. If it has left already, it may land for two minutes more. */
   discard(id: string): Promise<void> {
     const item = this.saved.get(id);
-    if (item) this.saved.change(item, { status: { kind: "Discarded" }, addressed: null });
+    if (item) this.saved.change(item, DISCARDED);
     return this.parts.keeper.persist();
   }
 
@@ -164,6 +180,12 @@ export class Outbox {
     this.pause?.abort();
   }
 
+  /** @internal Sends no more until it is used again, since another group has its items. */
+  handOn(): void {
+    this.isInUse = false;
+    this.pause?.abort();
+  }
+
   /** @internal */
   start(): void {
     if (this.pause || !this.isInUse) return;
@@ -173,19 +195,25 @@ export class Outbox {
   }
 
   private async run(): Promise<void> {
-    for (let failures = 0; this.courier.hasWork && !this.isClosed; ) {
+    const work = () => this.scope.work() + this.repeats.removals.work();
+    for (let failures = 0; work() > 0 && this.isInUse && !this.isClosed; ) {
       this.pause = new AbortController();
-      const waiting = this.saved.all().filter(({ status }) => status.kind === "Waiting");
-      this.problem = await this.courier.round().then(
+      const waiting = this.saved.all().filter(isWaiting);
+      this.problem = await this.round().then(
         () => null,
         (error: unknown) => error,
       );
       this.changed();
-      const hasMoved = waiting.some(({ id }) => this.saved.get(id)?.status.kind !== "Waiting");
-      if (hasMoved || !this.courier.hasWork) failures = 0;
+      const hasMoved = waiting.some((item) => this.saved.latest(item)?.status.kind !== "Waiting");
+      if (hasMoved || work() === 0) failures = 0;
       else await pause(++failures, this.pause.signal);
     }
     this.pause = null;
+  }
+
+  private async round(): Promise<void> {
+    await this.repeats.restoreRemovals();
+    if (this.scope.work() > 0) await this.courier.round(this.scope);
   }
 
   private changed(): void {

@@ -3,6 +3,7 @@
 import { hash } from "../rules/hashes.js";
 import type { Tenure } from "../verify/chain.js";
 import type { Receipt } from "../verify/statement.js";
+import type { Content } from "../wire/entries.js";
 import type { Hash, Key } from "../wire/state.js";
 import { MemberCalls } from "./calls.js";
 import type { Group } from "./group.js";
@@ -39,10 +40,13 @@ export abstract class OwnerCalls extends MemberCalls {
 
   /** Steps down to moderator in `stream`, and makes `user` its owner. */
   async passOwnership(this: Group, stream: Hash, user: Key): Promise<Receipt> {
-    const chain = stream === this.id ? (await latest(this.parts)).chain : null;
-    const record =
-      chain && ownerKey(this.parts.user, chain).signed(hash.ownerChange, { ...nextRecord(chain), owner: user });
-    return this.write(stream, { kind: "PassOwnership", user, record });
+    const passing = async (): Promise<Content> => {
+      const chain = stream === this.id ? (await latest(this.parts)).chain : null;
+      const record =
+        chain && ownerKey(this.parts.user, chain).signed(hash.ownerChange, { ...nextRecord(chain), owner: user });
+      return { kind: "PassOwnership", user, record };
+    };
+    return this.writer.writeOnceKnown(stream, passing());
   }
 
   /** Makes the user's recovery key the one that signs in the chain. `found` and each new session do so by themselves. */

@@ -1,72 +1,106 @@
-// Committing a lost entry again, at most once.
+// Committing lost writes again: one that the user names, and their removals ahead of anything else.
 
-import { entryHash, NO_TURN } from "../rules/entry.js";
-import { positionIn } from "../rules/positions.js";
 import type { Receipt } from "../verify/statement.js";
-import type { Content } from "../wire/entries.js";
-import { errorForEntry, Refused } from "./errors.js";
-import type { Group } from "./group.js";
-import type { Losses, Lost } from "./losses.js";
+import type { Courier } from "./courier/courier.js";
+import { Scope } from "./courier/scope.js";
+import { errorForEntry, NotMember, OutcomeUnknown, OverQuota, Refused, Unreachable } from "./errors.js";
+import { followsRemovals, overrules } from "./record/decisions.js";
+import type { Lost } from "./record/fates.js";
+import { DISCARDED, type Item } from "./record/item.js";
+import type { GroupParts } from "./session.js";
+import { never } from "./timing.js";
 
-type Calls = Pick<Group, "id" | "chain" | "snapshot" | "submit" | "sign" | "pages">;
+/** Rounds in a row that settle no item. One may bring the time, one an epoch, one a turn and one a numbering. */
+const IDLE_ROUNDS_MAX = 5;
 
-export async function repeat(group: Calls, losses: Losses, listed: Lost): Promise<Receipt | null> {
-  await group.snapshot();
-  const lost = group.chain && losses.find(group.chain, listed);
-  if (!lost) return null;
-  // Until its deadline anyone can land the same bytes, so only their refusal frees the way.
-  const [result = "Misplaced"] = await group.submit([lost.addressed]);
-  if (result === "NotMember" || result === "Unsettled") throw errorForEntry(lost.addressed, result);
-  let receipt = typeof result === "string" ? null : result;
-  if (typeof result === "string" && !(result === "DeadlinePassed" && (await hasLanded(group, losses, lost)))) {
-    // A circle is named after its creation, so this would be another, beside one that may be there.
-    if (lost.addressed.entry.content.kind === "Create") throw errorForEntry(lost.addressed, result);
-    receipt = await signAnew(group, losses, lost);
+export class Repeats {
+  readonly removals: Scope;
+  /** All who need the removals back at once share this. */
+  private restoring: Promise<unknown> | null = null;
+  private last: Promise<unknown> = Promise.resolve();
+
+  constructor(
+    private readonly parts: GroupParts,
+    private readonly courier: Courier,
+  ) {
+    this.removals = new Scope(parts.requester, "Removals");
   }
-  // A receipt has taken its place, even at the same position if a later backup has brought it back.
-  if (!receipt) losses.dismiss(lost);
-  return receipt;
-}
 
-/** Whether the entry's own bytes are in the stream, after the loss. That commit is then kept in its place. */
-async function hasLanded(group: Calls, losses: Losses, { position, addressed }: Lost): Promise<boolean> {
-  const own = entryHash(group.id, addressed);
-  try {
-    for await (const page of group.pages(addressed.stream, position)) {
-      const end = page.find(({ header }) => header.entry === own || header.time > addressed.entry.deadline);
-      if (!end) continue;
-      const { header } = end;
-      const tenure = group.chain?.tenures[header.tenure];
-      if (!tenure || header.entry !== own) return false;
-      losses.noteOwn(tenure.record, positionIn(tenure, header.position), header.time, addressed);
-      return true;
+  /** Repeats the user's lost removals. Null if there are none. */
+  restoreRemovals(): Promise<unknown> | null {
+    if (this.removals.work() === 0) return null;
+    this.restoring ??= this.runRounds(this.removals, false).finally(() => {
+      this.restoring = null;
+    });
+    return this.restoring;
+  }
+
+  dismiss(lost: Lost): void {
+    const item = this.listed(lost);
+    if (item) this.parts.requester.record.change(item, DISCARDED);
+  }
+
+  /** In the order of the calls. */
+  repeat(lost: Lost): Promise<Receipt | null> {
+    const repeated = this.last.then(() => this.repeatNow(lost));
+    this.last = repeated.catch(() => {});
+    return repeated;
+  }
+
+  private listed({ addressed, position }: Lost): Item | undefined {
+    const { fates } = this.parts.requester;
+    const item = fates.at(addressed.stream, position);
+    return item && fates.listed(item) ? item : undefined;
+  }
+
+  private async repeatNow(lost: Lost): Promise<Receipt | null> {
+    const { keeper, requester, reader, directory } = this.parts;
+    // Another process may have repeated it.
+    await keeper.persist();
+    const [{ record }, listed] = [requester, this.listed(lost)];
+    if (!listed) return null;
+    record.change(listed, {
+      status: { kind: "Waiting" },
+      judged: requester.chain?.current.record ?? null,
+      isTold: false,
+    });
+    const receipt = await this.runRounds(new Scope(requester, listed), followsRemovals(lost.addressed.entry.content));
+    const item = record.latest(listed);
+    if (!item || item.status.kind === "Sent" || item.status.kind === "Discarded") return receipt;
+    if (this.isNeedless(item)) {
+      record.change(item, { isTold: true });
+      return null;
     }
-  } catch (error) {
-    if (!(error instanceof Refused && error.refusal === "NoAccess")) throw error;
+    if (item.status.kind === "Refused") throw errorForEntry(lost.addressed, item.status.refusal);
+    if (item.status.kind === "OverQuota") throw new OverQuota(item.status.quota);
+    const shown = (await reader.probe(never())).streams.map(({ state }) => state.head.stream);
+    if (!shown.includes(item.stream)) throw shown.includes(directory.group) ? new Refused("NoAccess") : new NotMember();
+    throw new OutcomeUnknown([item.addressed ?? lost.addressed], new Refused("DeadlinePassed"));
   }
-  return false;
-}
 
-async function signAnew(group: Calls, losses: Losses, lost: Lost): Promise<Receipt | null> {
-  const { stream, entry } = lost.addressed;
-  const content = surviving(losses, stream, entry.content);
-  if (!content) return null;
-  const anew = await group.sign(stream, content);
-  const { turn } = anew.entry.annex;
-  // Whoever is out of a stream cannot read whether their join is there, but its turn is over.
-  if (!lost.isCertain && turn !== null && turn !== NO_TURN && turn > (entry.annex.turn ?? -1)) return null;
-  // If the outcome stays unknown, the next call goes on with these bytes.
-  losses.replace(lost, anew);
-  const [result = "Misplaced"] = await group.submit([anew]);
-  if (typeof result === "string") throw errorForEntry(anew, result);
-  return result;
-}
+  /** Whether a repeat that did not land leaves the stream as the user wanted it. */
+  private isNeedless({ status, addressed, stream }: Item): boolean {
+    if (status.kind !== "Refused" || !addressed) return status.kind === "Lost";
+    if (status.refusal !== "NoSuchTarget") return status.refusal === "AlreadyMember";
+    const { kind } = addressed.entry.content;
+    const isUndone = (it: Item) =>
+      it.isMoot && it.stream === stream && it.addressed !== null && overrules(addressed.entry, it.addressed.entry);
+    // If the ban or the invite was another's, they may yet repeat it.
+    return (
+      kind === "Kick" || ((kind === "Unban" || kind === "Revoke") && this.parts.requester.record.all().some(isUndone))
+    );
+  }
 
-/** `content` without the lost positions that it names, or null if it names no others. */
-export function surviving(losses: Losses, stream: string, content: Content): Content | null {
-  const numbering = losses.numbering(stream);
-  if (content.kind === "Retract") return numbering.has(content.position) ? content : null;
-  if (content.kind !== "Purge") return content;
-  const ranges = content.ranges.flatMap((range) => numbering.survivors(range));
-  return ranges.length > 0 ? { kind: "Purge", ranges } : null;
+  /** Until none of `scope` waits. Gives the last round's last receipt. */
+  private async runRounds(scope: Scope, isBehindRemovals: boolean): Promise<Receipt | null> {
+    let receipt: Receipt | undefined;
+    for (let [before, idleRounds] = [scope.work(), 0]; before > 0; before = scope.work()) {
+      if (isBehindRemovals) await this.restoreRemovals();
+      receipt = (await this.courier.round(scope)).at(-1);
+      idleRounds = scope.work() < before ? 0 : idleRounds + 1;
+      if (idleRounds > IDLE_ROUNDS_MAX) throw new Unreachable([new Error("the authority gives no final verdict")]);
+    }
+    this.parts.hastenOutbox();
+    return receipt ?? null;
+  }
 }

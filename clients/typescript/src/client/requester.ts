@@ -2,7 +2,7 @@
 
 import { check } from "../lie.js";
 import type { Lane } from "../net/transport.js";
-import { namedHome } from "../rules/entry.js";
+import { NO_TURN, namedHome, signEntry } from "../rules/entry.js";
 import { hash } from "../rules/hashes.js";
 import { randomHex } from "../rules/keys.js";
 import { LIMITS } from "../rules/limits.js";
@@ -10,22 +10,25 @@ import { firstAlone, Sealer } from "../rules/ordered.js";
 import { positionIn } from "../rules/positions.js";
 import type { Chain } from "../verify/chain.js";
 import { type Answer, verifyHeads, verifyReceipts, verifyVerdict } from "../verify/statement.js";
-import type { Addressed } from "../wire/entries.js";
+import { type Addressed, type Content, NO_ANNEX } from "../wire/entries.js";
 import { type Frame, type Refusal, refusalOf, toldNumber, toldTurn } from "../wire/frames.js";
 import type { Hint } from "../wire/records.js";
 import type { Ask, Operation, Relayed, Submit } from "../wire/requests.js";
-import type { Key } from "../wire/state.js";
+import type { Hash, Key } from "../wire/state.js";
 import type { Directory, User } from "./directory.js";
 import { Behind, Refused } from "./errors.js";
 import type { Attempt, Terms, Won } from "./exchange.js";
 import { Ledger } from "./ledger.js";
 import { unlessProblem } from "./link.js";
 import { Losses } from "./losses.js";
+import { LIFETIME_S, stamped } from "./record/decisions.js";
+import { Fates } from "./record/fates.js";
+import { noteReceipt, noteRefusal } from "./record/notes.js";
+import { WriteRecord } from "./record/record.js";
 import type { GroupRouter } from "./router.js";
 import { AuthorityTime } from "./time.js";
+import { never } from "./timing.js";
 
-/** How far ahead deadlines lie: well inside the authority's 300 s, whichever way the estimate of its time errs. */
-const LIFETIME_S = 120;
 /** The clock is set by the first refusal, so more of them are the authority's own fault. */
 const CLOCK_RETRIES = 2;
 
@@ -51,7 +54,11 @@ export class Requester {
   private sealer: Sealer | undefined;
   readonly ledger = new Ledger();
   readonly losses = new Losses();
+  readonly record = new WriteRecord();
+  readonly fates: Fates = new Fates(this.record, this);
   readonly time = new AuthorityTime();
+  /** Is told of each receipt for an entry of the user's. */
+  receipted: (stream: Hash) => void = () => {};
 
   constructor(
     private readonly user: User,
@@ -138,9 +145,21 @@ export class Requester {
     return (await this.verdictsOn(all, terms, inOrder)).results;
   }
 
-  /** The user's turn, as the refusal of `question` tells it. Null if that is refused at any turn. */
-  async turnFor(question: Addressed, terms: Terms): Promise<number | null> {
-    return toldTurn((await this.verdictsOn([question], terms, false)).statement.value.verdicts[0]);
+  /** The user's entry, with a deadline from now. */
+  signEntry(stream: Hash, content: Content, turn: number | null, salt?: string): Addressed {
+    const [{ key }, { group }, deadline] = [this.user, this.directory, this.deadline()];
+    const annex = { ...NO_ANNEX, turn, signer: key.signerOf(content, stream === group) };
+    return signEntry(key, group, stream, content, deadline, annex, salt ?? stamped(randomHex(16), content, deadline));
+  }
+
+  /**
+   * The user's turn, or the refusal that `content` meets at any. A guess could come true later, and the entry then land
+   * after its call had failed.
+   */
+  async turnFor(stream: Hash, content: Content): Promise<number | Refusal> {
+    const { statement } = await this.verdictsOn([this.signEntry(stream, content, NO_TURN)], { signal: never() }, false);
+    const [verdict] = statement.value.verdicts;
+    return toldTurn(verdict) ?? (verdict?.kind === "Refused" ? refusalOf(verdict.value) : NO_TURN);
   }
 
   private seal(submit: Submit): Submit {
@@ -165,11 +184,22 @@ export class Requester {
     const { answer, chain, breaks } = value;
     if (breaks === this.breaks) this.ledger.receive(answer.statement);
     for (const [at, verdict] of answer.statement.value.verdicts.entries()) {
-      const [sent, header] = [all[at], verdict.kind === "Committed" ? verdict.value : null];
-      const tenure = header && chain.tenures[header.tenure];
-      if (tenure && sent?.entry.author === this.userKey)
-        this.losses.noteOwn(tenure.record, positionIn(tenure, header.position), header.time, sent);
+      const own = all[at];
+      if (own?.entry.author !== this.userKey) continue;
+      if (verdict.kind === "Refused") noteRefusal(this.record, own, refusalOf(verdict.value));
+      const tenure = verdict.kind === "Committed" && chain.tenures[verdict.value.tenure];
+      if (!tenure) continue;
+      const place = {
+        position: positionIn(tenure, verdict.value.position),
+        time: verdict.value.time,
+        stream: own.stream,
+      };
+      // A later tenure that answers a retry has the commit too.
+      for (const { record } of new Set([tenure, chain.tenures[answer.statement.value.tenure] ?? tenure]))
+        noteReceipt(this.record, own, { ...place, record });
+      this.receipted(own.stream);
     }
+    this.record.trim();
     return answer;
   }
 

@@ -3,8 +3,10 @@
 import { hash } from "../rules/hashes.js";
 import { isStripped } from "../rules/text.js";
 import type { Content } from "../wire/entries.js";
-import type { Hash, Key } from "../wire/state.js";
+import type { Hash } from "../wire/state.js";
 import type { Group } from "./group.js";
+import { withdrawWhere } from "./record/notes.js";
+import type { Requester } from "./requester.js";
 
 const REASONS = {
   BelowFloor: "is from before you last joined, and holds no message or name of yours",
@@ -29,11 +31,15 @@ export class NotRetracted extends Error {
 
 export async function retraction(
   group: Pick<Group, "read" | "own">,
-  user: Key,
+  requester: Requester,
   stream: Hash,
   position: bigint,
 ): Promise<Content> {
+  // If a loss has taken it, it must not come back.
+  withdrawWhere(requester.record, stream, (at) => at === position);
   const { page, member, state, numbering } = await group.read(stream, { kind: "From", start: position, count: 1 });
+  const repeat = requester.fates.moved(stream, position, numbering);
+  if (repeat !== undefined) return retraction(group, requester, stream, repeat);
   const refusal = (reason: NotRetracted["reason"]) => new NotRetracted(position, reason);
   if (position < numbering.position(member.floor)) {
     const [first] = await group.own(stream, numbering.index(position));
@@ -45,6 +51,6 @@ export async function retraction(
   const { entry } = page[0];
   if (!entry || isStripped(entry)) throw refusal("Withheld");
   if (entry.content.kind !== "Message" && !entry.annex.covers.some(Boolean)) throw refusal("NoMessage");
-  if (entry.author !== user) throw refusal("NotOwn");
+  if (entry.author !== requester.userKey) throw refusal("NotOwn");
   return { kind: "Retract", position, salt_hash: hash.salt(entry.salt) };
 }

@@ -10,11 +10,12 @@ import { ChainPart, Hint } from "../wire/records.js";
 import { Hash, Key, signed } from "../wire/state.js";
 import { Silence } from "./corroboration.js";
 import { SavedLosses } from "./losses.js";
-import { SavedItems } from "./outbox/items.js";
 import { Cursor, cursorAt } from "./progress.js";
 import { Held } from "./receipts.js";
+import { SavedRecord } from "./record/record.js";
+import { ReleasedLists, recordOf } from "./record/released.js";
 
-const VERSION = 5;
+const VERSION = 6;
 const common = { group: Hash, chain: ChainPart, hints: list(Hint) };
 const held = { ...common, heads: list(Held), receipts: list(Held), cursors: list(pair(Hash, Cursor)) };
 const resumed = { ...held, isResumed: bool, left: list(pair(Hash, u64)) };
@@ -27,16 +28,13 @@ const proven = {
   unused: u32,
   silences: list(pair(Key, Silence)),
 };
-const Saved = struct({
-  ...proven,
-  left: list(pair(Hash, Cursor)),
-  losses: SavedLosses,
-  outbox: SavedItems,
-  markers: list(Marker),
-});
+const numbered = { ...proven, left: list(pair(Hash, Cursor)), losses: SavedLosses };
+const Saved = struct({ ...numbered, record: SavedRecord, markers: list(Marker) });
+/** Written by release 0.5.0. */
+const Version5 = struct({ ...numbered, lists: ReleasedLists, markers: list(Marker) });
 /** Written by release 0.4.0. */
 export const Version4 = struct(proven);
-const NO_LOSSES: SavedLosses = { numberings: [], aside: [], own: [] };
+const NO_LOSSES: SavedLosses = { numberings: [], aside: [] };
 type Saved = Omit<Infer<typeof Saved>, "unused">;
 export type SavedHeads = Pick<Saved, "heads" | "receipts" | "own" | "statements">;
 const Version3 = struct(resumed);
@@ -61,6 +59,10 @@ export function readSaved(text: string): Saved {
   try {
     const bytes = base64urlnopad.decode(text.trim());
     if (bytes[0] === VERSION) return decode(Saved, bytes.subarray(1));
+    if (bytes[0] === 5) {
+      const { lists, ...old } = decode(Version5, bytes.subarray(1));
+      return { ...old, record: recordOf(lists) };
+    }
     if (bytes[0] === 4) return fromVersion4(decode(Version4, bytes.subarray(1)));
     if (bytes[0] === 3) return withoutStatements(decode(Version3, bytes.subarray(1)));
     if (bytes[0] === 2) {
@@ -86,7 +88,7 @@ function withoutStatements(old: Infer<typeof Version3>): Saved {
 }
 
 function fromVersion4(old: Infer<typeof Version4>): Saved {
-  return { ...old, left: cursorsAt(old.left), losses: NO_LOSSES, outbox: [], markers: [] };
+  return { ...old, left: cursorsAt(old.left), losses: NO_LOSSES, record: { items: [], madeWay: 0n }, markers: [] };
 }
 
 function cursorsAt(positions: readonly (readonly [Hash, bigint])[]): [Hash, Cursor][] {

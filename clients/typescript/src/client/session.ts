@@ -20,6 +20,7 @@ import type { Terms, Won } from "./exchange.js";
 import { newestOf } from "./newest.js";
 import { type Cursor, cursorAfter, cursorAt, isDue, left, pageMode, renumbered, smaller } from "./progress.js";
 import type { GroupReader } from "./reader.js";
+import { noteCommits } from "./record/notes.js";
 import type { Reply, Requester } from "./requester.js";
 import { SpotChecks } from "./spot-check.js";
 import { type Start, startOf } from "./start.js";
@@ -92,6 +93,8 @@ export interface GroupParts {
   readonly keeper: Keeper;
   /** Is told that a session has reached the authority. */
   reached(): void;
+  /** Has an outbox that is in use try at once. */
+  hastenOutbox(): void;
   /** Those of the open session. */
   spotChecks?: SpotChecks;
 }
@@ -269,7 +272,7 @@ export class Follower {
   /** What `snapshot` shows to be lost of all that may have been delivered, and each stream that has newly lost a commit of the user's. */
   private async *tellLost(snapshot: Snapshot, chain: Chain, breaks: number): AsyncGenerator<Event> {
     const isFirst = breaks !== this.breaks;
-    const own = isFirst ? this.parts.requester.losses.lost(chain) : [];
+    const own = isFirst ? this.parts.requester.fates.lost() : [];
     const untold = new Set(own.map(({ addressed }) => addressed.stream));
     // A branch that wins may have fewer tenures.
     if (isFirst) this.announcedTenure = Math.min(this.announcedTenure ?? 0, chain.current.number);
@@ -477,7 +480,8 @@ export class Follower {
     const after = cursorAfter(before, mode, start, position + 1n, commits);
     this.cursors.move(stream, after);
     this.delivered.set(stream, after.messages);
-    this.parts.requester.losses.notePurges(commits);
+    const { record, chain, breaks } = this.parts.requester;
+    noteCommits(record, user, this.breaks === breaks ? chain : null, commits);
     const isCounted = ({ header }: Commit) => header.class === "Message" || header.class === "Purge";
     const due = new Set(commits.filter((commit) => isDue(before, after, commit.position, isCounted(commit))));
     const isTold = ({ isSkippable, entry }: Commit) => !isSkippable || (entry && shutOutBy(entry));

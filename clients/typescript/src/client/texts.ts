@@ -7,7 +7,7 @@ import type { Event } from "./session.js";
 import type { Keeper } from "./store.js";
 
 export interface Text {
-  /** The commit's id, which suits as the start of the outbox ids of its answers. */
+  /** Its `header.author`. A message keeps that if it is sent again after a loss, so it suits as the start of the outbox ids of its answers. */
   readonly id: Hash;
   readonly stream: Hash;
   readonly position: bigint;
@@ -18,9 +18,9 @@ export interface Text {
 const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
 
 /** Null unless it is a message of type `text/plain` that is not withheld. Bytes that are no UTF-8 become U+FFFD. */
-export function textOf({ id, stream, position, entry }: Commit): Text | null {
+export function textOf({ header, stream, position, entry }: Commit): Text | null {
   if (entry?.content.kind !== "Message" || entry.content.content_type !== "text/plain") return null;
-  return { id, stream, position, author: entry.author, text: decoder.decode(entry.content.body) };
+  return { id: header.author, stream, position, author: entry.author, text: decoder.decode(entry.content.body) };
 }
 
 export async function* textsOf(

@@ -12,6 +12,7 @@ import { Addressed } from "../wire/entries.js";
 import type { Refusal } from "../wire/frames.js";
 import type { Hash } from "../wire/state.js";
 import { Full, OverQuota, Unreachable } from "./errors.js";
+import { epochOf } from "./record/decisions.js";
 
 /** Requests under way, which is also how often the authority may have to check one entry. */
 const REQUESTS_MAX = 16;
@@ -28,14 +29,24 @@ export interface Carrier {
   send(entries: readonly Addressed[], signal: AbortSignal, limitMs: number): Promise<Result[]>;
 }
 
-/** Sees an entry just before it first leaves, and gives what is to leave in its place. */
-export type Leaving = (entry: Addressed) => Addressed;
+/** What may be done with a call's entries. */
+export interface Signing {
+  /** Sees an entry just before it first leaves, and gives what is to leave in its place. */
+  leaving(entry: Addressed): Addressed;
+  /** The entry for the present epoch, in place of one that was refused for naming another. */
+  renewed(entry: Addressed): Addressed | null;
+}
+
+/** A call's place in the order. Nothing behind it leaves until it can `enter`. */
+export interface Place {
+  enter: ((now: number) => void) | null;
+}
 
 interface Write {
   readonly name: string;
   entry: Addressed;
-  /** Null once it has left. */
-  leaving: Leaving | null;
+  readonly signing: Signing;
+  hasLeft: boolean;
   readonly bytes: number;
   readonly callers: { call: object; resolve(result: Result): void; reject(error: unknown): void }[];
   /** Its time limit runs from here: its latest call, or the last answer to a write ahead of it. */
@@ -52,7 +63,7 @@ interface Request {
 
 export class Writes {
   /** Calls in their order, until they and all before them have their entries. */
-  private readonly calls: { enter: ((now: number) => void) | null }[] = [];
+  private readonly calls: Place[] = [];
   /** By the hash of their bytes, so an entry that is submitted again keeps its place. */
   private readonly unanswered = new Map<string, Write>();
   private readonly requests = new Set<Request>();
@@ -63,10 +74,20 @@ export class Writes {
     private readonly timeLimitMs: number,
   ) {}
 
-  /** Takes its place in the order now, although the entries may have yet to be signed. */
-  submit(prepared: Promise<readonly Addressed[]>, leaving: Leaving): Promise<Result[]> {
-    const call: Writes["calls"][number] = { enter: null };
-    this.calls.push(call);
+  /** Runs a call that may have to correct its entry, and keeps its place until it has ended. */
+  hold<T>(call: (place: Place) => Promise<T>): Promise<T> {
+    const place: Place = { enter: null };
+    this.calls.push(place);
+    return call(place).finally(() => {
+      place.enter = () => {};
+      this.flush();
+    });
+  }
+
+  /** Takes its place in the order now, or the one that is `held`, although the entries may have yet to be signed. */
+  submit(prepared: Promise<readonly Addressed[]>, signing: Signing, held?: Place): Promise<Result[]> {
+    const call: Place = { enter: null };
+    this.calls.splice(held ? this.calls.indexOf(held) : this.calls.length, 0, call);
     return new Promise((resolve, reject) => {
       const ready = (enter: (now: number) => void) => {
         call.enter = enter;
@@ -74,20 +95,21 @@ export class Writes {
         queueMicrotask(() => this.calls[0]?.enter && this.flush());
       };
       prepared.then(
-        (entries) => ready((now) => resolve(Promise.all(entries.map((entry) => this.add(entry, call, leaving, now))))),
+        (entries) => ready((now) => resolve(Promise.all(entries.map((entry) => this.add(entry, call, signing, now))))),
         (error) => ready(() => reject(error)),
       );
     });
   }
 
-  private add(entry: Addressed, call: object, leaving: Leaving, now: number): Promise<Result> {
+  private add(entry: Addressed, call: object, signing: Signing, now: number): Promise<Result> {
     return new Promise((resolve, reject) => {
       const encoded = encode(Addressed, entry);
       const name = bytesToHex(sha256(encoded));
       const write = this.unanswered.get(name) ?? {
         name,
         entry,
-        leaving,
+        signing,
+        hasLeft: false,
         bytes: encoded.length,
         callers: [],
         since: now,
@@ -108,9 +130,13 @@ export class Writes {
     const roomBytes = [...this.requests].reduce((room, { bytes }) => room - bytes, this.windowBytes);
     const writes: Write[] = [];
     let bytes = 0;
+    let epoch: number | null = null;
     for (const write of this.unanswered.values()) {
       const isAlone = writes.length === 0 && this.requests.size === 0;
       if (writes[0]?.metFull) break;
+      // It could land while one that names an ended epoch is signed anew.
+      if (epoch !== null && epoch !== epochOf(write.entry.entry)) break;
+      epoch = epochOf(write.entry.entry);
       if (writes.length === LIMITS.entries || (bytes + write.bytes > roomBytes && !isAlone)) break;
       writes.push(write);
       bytes += write.bytes;
@@ -124,12 +150,12 @@ export class Writes {
     const { signal } = request.cancel;
     this.requests.add(request);
     let ready = since;
-    for (const stream of new Set(request.writes.flatMap(({ entry, leaving }) => (leaving ? [entry.stream] : [])))) {
+    for (const stream of new Set(request.writes.flatMap(({ entry, hasLeft }) => (hasLeft ? [] : [entry.stream])))) {
       try {
         if (await this.carrier.makeRoom(stream, signal, ready)) ready = this.restartLimits();
       } catch (error) {
         if (signal.aborted) return;
-        const unsent = request.writes.filter(({ entry, leaving }) => leaving && entry.stream === stream);
+        const unsent = request.writes.filter(({ entry, hasLeft }) => !hasLeft && entry.stream === stream);
         this.fail((error instanceof Unreachable && this.overdue(ready)) || unsent, error);
         return this.end(request);
       }
@@ -142,16 +168,15 @@ export class Writes {
     // A write that has ended meanwhile may have been reported as never sent.
     const [writes, began] = [chosen.filter(({ callers }) => callers.length > 0), performance.now()];
     if (writes.length === 0) return;
-    for (const write of writes) [write.entry, write.leaving] = [write.leaving?.(write.entry) ?? write.entry, null];
+    for (const write of writes)
+      if (!write.hasLeft) [write.entry, write.hasLeft] = [write.signing.leaving(write.entry), true];
+    const entries = writes.map(({ entry }) => entry);
     try {
       // The router's clock is rounded down, and its limit must not pass before this one.
-      const results = await this.carrier.send(
-        writes.map(({ entry }) => entry),
-        cancel.signal,
-        since + this.timeLimitMs - began + 1,
-      );
+      const results = await this.carrier.send(entries, cancel.signal, since + this.timeLimitMs - began + 1);
+      // An earlier request may have carried an earlier signing.
       for (const [index, write] of writes.slice(0, results.length).entries())
-        for (const { resolve } of this.take(write)) resolve(results[index] as Result);
+        if (write.entry === entries[index]) this.answer(write, results[index] as Result);
       const carriedBytes = (bytes * WINDOW.ms) / Math.max(this.restartLimits() - began, 1);
       this.windowBytes = Math.min(Math.max(carriedBytes, WINDOW.leastBytes), WINDOW.mostBytes);
     } catch (error) {
@@ -161,6 +186,12 @@ export class Writes {
       // A full server still takes removals, but not beside a message.
       else for (const write of writes) write.metFull = true;
     }
+  }
+
+  private answer(write: Write, result: Result): void {
+    const renewed = result === "StaleChain" && write.signing.renewed(write.entry);
+    if (renewed) [write.entry, write.hasLeft] = [renewed, false];
+    else for (const { resolve } of this.take(write)) resolve(result);
   }
 
   /** The server has answered, so those who wait are only waiting for their turn. Gives the time. */

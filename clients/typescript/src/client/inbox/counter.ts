@@ -120,7 +120,7 @@ export class Counter {
     const known = start >= end ? total : tally.base?.[0] === start ? tally.base[1] : null;
     const before = known ?? (await this.messagesBefore(stream, start)) ?? total;
     tally.base = start <= end ? [start, before] : undefined;
-    const kept = group.aside().losses.ownMessages(stream, start, end);
+    const kept = group.aside().fates.messagesIn(stream, start, end);
     const written = kept.filter(({ position }) => numbering.has(position));
     const count = ofOthers(
       total - before,

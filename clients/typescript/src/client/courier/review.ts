@@ -1,0 +1,142 @@
+// Finding out what became of the writes that have left, before any leaves again.
+
+import { tightensHistory } from "../../rules/entry.js";
+import type { Snapshot, StreamView } from "../../verify/snapshot.js";
+import type { Hash } from "../../wire/state.js";
+import { Unreachable } from "../errors.js";
+import { smaller } from "../progress.js";
+import { deadlineOf, type Item, isSigned, isWaiting, meant, unsigned } from "../record/item.js";
+import { mayBeOverruled, noteCommits } from "../record/notes.js";
+import { afterSearch } from "../record/rules.js";
+import type { GroupParts } from "../session.js";
+import { never } from "../timing.js";
+import type { Scope } from "./scope.js";
+
+/** What a round may rely on, until the directory has more `breaks`. */
+export interface Review {
+  readonly breaks: number;
+  readonly hasSnapshot: boolean;
+  /** The author hashes of the writes that were searched for. */
+  readonly searched: Set<Hash>;
+  readonly failures: unknown[];
+}
+
+const hasLeft = (item: Item) => isSigned(item) || item.landings.length > 0;
+
+function viewOf({ streams }: Snapshot, stream: Hash): StreamView | undefined {
+  return streams.find(({ state }) => state.head.stream === stream);
+}
+
+/** Whether the user may read all from `position` on. */
+function shows({ member, numbering }: StreamView, position: bigint): boolean {
+  return member.floor <= numbering.index(position);
+}
+
+export class Reviewer {
+  /** How far each lost write has been searched for. */
+  private readonly searched = new Map<Hash, { breaks: number; stream: Hash; next: bigint }>();
+
+  constructor(private readonly parts: GroupParts) {}
+
+  async review(scope: Scope): Promise<Review> {
+    const { keeper, reader, directory } = this.parts;
+    const hasSnapshot = scope.due().length > 0 || [...scope.queues().values()].flat().some(hasLeft);
+    if (hasSnapshot) await keeper.persist();
+    const review: Review = { breaks: directory.breaks, hasSnapshot, searched: new Set(), failures: [] };
+    if (!hasSnapshot) return review;
+    const snapshot = await reader.probe(never());
+    // A snapshot from before a loss says nothing of what is there now.
+    if (review.breaks !== directory.breaks) return this.review(scope);
+    for (const item of scope.due()) this.takeUp(item, snapshot);
+    for (const [stream, waiting] of scope.queues()) {
+      const queue = waiting.filter(hasLeft);
+      try {
+        if (queue.length > 0) await this.search(stream, queue, snapshot, review.breaks);
+        for (const { authorHash } of queue) review.searched.add(authorHash);
+      } catch (error) {
+        if (error instanceof Unreachable) throw error;
+        review.failures.push(error);
+      }
+    }
+    return review;
+  }
+
+  /** Has a lost write wait again, unless only the user can say whether it should. */
+  private takeUp(item: Item, snapshot: Snapshot): void {
+    const { record, chain } = this.parts.requester;
+    const kind = this.isInDoubt(item, viewOf(snapshot, item.stream)) ? "Lost" : "Waiting";
+    record.change(item, {
+      status: { kind },
+      judged: chain?.current.record ?? null,
+      isTold: item.isTold && item.isPlain,
+    });
+  }
+
+  private isInDoubt(item: Item, view: StreamView | undefined): boolean {
+    const kind = meant(item)?.kind;
+    if (kind === "Message") return this.parts.user.asksBeforeRepeating;
+    if (kind === "Purge" || kind === "Retract") return false;
+    // What was decided meanwhile may lie below the user's floor.
+    return !kind || (view !== undefined && !shows(view, item.since));
+  }
+
+  private async search(stream: Hash, queue: readonly Item[], snapshot: Snapshot, breaks: number): Promise<void> {
+    const { reader, requester } = this.parts;
+    let view = viewOf(snapshot, stream);
+    if (view) {
+      await this.readFor(stream, queue, breaks);
+      // Leaving and coming back meanwhile would have hidden pages without a word.
+      view = await reader.read(stream, { kind: "From", start: 0n, count: 0 }, never());
+    }
+    if (breaks !== requester.breaks) return;
+    const { record, fates } = requester;
+    fates.settle();
+    for (const sought of queue) {
+      const item = record.latest(sought);
+      if (!item || !isWaiting(item) || item.signings !== sought.signings) continue;
+      const content = meant(item);
+      if (item.isMoot || !content || mayBeOverruled(record, item)) {
+        record.change(item, { status: { kind: "Lost" }, isMoot: true });
+        continue;
+      }
+      // Its salt names a size that the stream may no longer have, and landing twice does no harm.
+      const deadline = tightensHistory(content) ? 0 : deadlineOf(item);
+      const step = afterSearch(deadline, snapshot.statement.value.time, this.isWhole(item, view));
+      if (step !== "Keep") record.change(item, step === "Sign" ? unsigned(item) : { status: { kind: "Unknown" } });
+    }
+  }
+
+  private isWhole(item: Item, view: StreamView | undefined): boolean {
+    const kind = meant(item)?.kind;
+    if (view) return item.unanswered === null || shows(view, item.unanswered);
+    // Their turns keep these from landing twice.
+    if (kind === "Join" || kind === "Accept") return true;
+    // Signed anew it is another circle, which only the outbox can put in its place.
+    if (kind === "Create") return !item.isPlain;
+    return item.unanswered === null && this.parts.requester.fates.of(item) === "Lost";
+  }
+
+  /** Shows the record each commit that may be one of `queue`, or may overrule one. */
+  private async readFor(stream: Hash, queue: readonly Item[], breaks: number): Promise<void> {
+    const { reader, requester } = this.parts;
+    const { record, fates } = requester;
+    // One reading serves all that the user may go on to repeat.
+    const others = queue.some(({ isPlain }) => isPlain) ? record.all() : [];
+    const sought = [...queue, ...others.filter((item) => item.stream === stream && fates.isDue(item))];
+    const startOf = ({ authorHash, since }: Item) => {
+      const done = this.searched.get(authorHash);
+      return done?.breaks === breaks && done.stream === stream ? done.next : since;
+    };
+    let next = sought.map(startOf).reduce(smaller);
+    const repeats = sought.filter(({ landings }) => landings.length > 0);
+    const latest = repeats.length > 0 ? Infinity : Math.max(...sought.map(deadlineOf));
+    const ofMessages = sought.every(({ kind }) => kind === "Message");
+    for await (const page of reader.pages(stream, next, 2n ** 64n - 1n, never(), { ofMessages })) {
+      noteCommits(record, requester.userKey, breaks === requester.breaks ? requester.chain : null, page);
+      next = (page.at(-1)?.position ?? next - 1n) + 1n;
+      if (page.some(({ header }) => header.time > latest)) break;
+    }
+    for (const authorHash of this.searched.keys()) if (!record.find(authorHash)) this.searched.delete(authorHash);
+    for (const { authorHash } of repeats) this.searched.set(authorHash, { breaks, stream, next });
+  }
+}

@@ -1,0 +1,92 @@
+// Signing a write for its stream as that is now.
+
+import { authorHash, circleOf, entryDigest, saltNotBefore, takesTurn, tightensHistory } from "../../rules/entry.js";
+import { positionIn } from "../../rules/positions.js";
+import { newest } from "../../rules/window.js";
+import type { Addressed, Entry } from "../../wire/entries.js";
+import type { Refusal } from "../../wire/frames.js";
+import type { Hash } from "../../wire/state.js";
+import { smaller } from "../progress.js";
+import { survivors } from "../purges.js";
+import { epochOf, mayNameEpoch } from "../record/decisions.js";
+import { type Item, isCreation, meant, type Status } from "../record/item.js";
+import { isSameContent } from "../record/rules.js";
+import type { GroupParts } from "../session.js";
+import { never } from "../timing.js";
+
+/** A position that `stream` has reached. */
+export function headPosition({ reader, requester }: GroupParts, stream: Hash): bigint {
+  const head = reader.heads.get(stream);
+  const tenure = head && requester.chain?.tenures[head.tenure];
+  return tenure ? positionIn(tenure, head.position) : 0n;
+}
+
+export async function sign(parts: GroupParts, item: Item, deadline: number, breaks: number): Promise<void> {
+  const [{ record }, content] = [parts.requester, meant(item)];
+  if (!item.addressed || !content) return;
+  const fitted = await fit(parts, item.stream, { ...item.addressed.entry, deadline, content });
+  // A loss has just set the heads aside. With none, no search could show that it has not landed.
+  if (breaks !== parts.requester.breaks) return;
+  if ("kind" in fitted)
+    return record.change(item, { status: fitted, isTold: fitted.kind === "Lost" && (item.isTold || !item.isPlain) });
+  const [addressed, head] = [
+    signed(parts, item.stream, fitted),
+    isCreation(item) ? 0n : headPosition(parts, item.stream),
+  ];
+  record.change(item, {
+    addressed,
+    stream: addressed.stream,
+    authorHash: authorHash(addressed.entry),
+    intent: fitted.content === content || isSameContent(fitted.content, content) ? null : content,
+    since: item.signings > 0 || item.isPlain ? smaller(item.since, head) : head,
+    unanswered: head,
+    lastDeadline: deadline,
+    signings: item.signings + 1,
+  });
+}
+
+function signed({ user: { key }, directory: { group } }: GroupParts, to: Hash, draft: Entry): Addressed {
+  const entry = { ...draft, annex: { ...draft.annex, signer: key.signerOf(draft.content, to === group) } };
+  const stream = entry.content.kind === "Create" ? circleOf(group, entry) : to;
+  return { stream, entry: { ...entry, signature: key.sign(entryDigest(group, stream, entry)) } };
+}
+
+/** The entry to sign, or what has become of a write that has none. */
+async function fit(parts: GroupParts, stream: Hash, entry: Entry): Promise<Entry | Status> {
+  const { requester, reader } = parts;
+  const [{ chain, fates }, numbering] = [requester, requester.losses.numbering(stream)];
+  // An older numbering knows nothing of the latest positions.
+  const hasLoss = chain !== null && numbering.base > 0n && numbering.base === positionIn(chain.current, 0n);
+  let [{ content, salt }, turn] = [entry, mayNameEpoch(entry.content) ? (chain?.epoch ?? 0) : null];
+  if (content.kind === "Purge" && hasLoss) {
+    content = { kind: "Purge", ranges: await survivors(parts, stream, content.ranges) };
+    if (content.ranges.length === 0) return { kind: "Lost" };
+  } else if (content.kind === "Retract" && hasLoss && !numbering.has(content.position)) {
+    const position = fates.moved(stream, content.position, numbering);
+    if (position === undefined) return { kind: "Lost" };
+    content = { ...content, position };
+  } else if (takesTurn(content)) {
+    const told = await requester.turnFor(stream, content);
+    if (typeof told === "string") return { kind: "Refused", refusal: told };
+    // Whoever is out of a stream cannot read whether their join is there, but its turn is over.
+    if (["Join", "Accept"].includes(content.kind) && told > (entry.annex.turn ?? -1)) return { kind: "Lost" };
+    turn = told;
+  } else if (tightensHistory(content)) {
+    const { state } = await reader.read(stream, newest(0), never());
+    salt = salt.slice(0, 16) + saltNotBefore(state.tip.tree.size).slice(16);
+  }
+  return { ...entry, content, salt, annex: { ...entry.annex, turn } };
+}
+
+/** Whether what `refusal` is about has changed since the item was signed. */
+export function isStale(parts: GroupParts, { addressed, landings }: Item, refusal: Refusal): boolean {
+  if (!addressed) return false;
+  const [{ stream, entry }, { chain, losses }] = [addressed, parts.requester];
+  if (refusal === "StaleChain") return epochOf(entry) !== null && epochOf(entry) !== chain?.epoch;
+  if (refusal === "WrongKey")
+    return landings.length > 0 && signed(parts, stream, entry).entry.signature !== entry.signature;
+  const [{ content }, numbering] = [entry, losses.numbering(stream)];
+  if (refusal !== "NoSuchTarget" || numbering.base === 0n) return false;
+  if (content.kind !== "Purge") return content.kind === "Retract" && !numbering.has(content.position);
+  return !isSameContent(content, { ...content, ranges: content.ranges.flatMap((range) => numbering.survivors(range)) });
+}

@@ -1,0 +1,231 @@
+// The writes whose callers wait for a verdict: each is signed, takes its place in the order, and is stored before it leaves.
+
+import { NO_TURN, saltNotBefore, takesTurn, tightensHistory } from "../rules/entry.js";
+import { contentFits, LIMITS } from "../rules/limits.js";
+import type { InviteLink } from "../rules/link.js";
+import { indexOf } from "../rules/positions.js";
+import { newest } from "../rules/window.js";
+import type { Receipt } from "../verify/statement.js";
+import { encode } from "../wire/bcs.js";
+import { Addressed, type Content } from "../wire/entries.js";
+import { Hash } from "../wire/state.js";
+import { headPosition } from "./courier/signing.js";
+import {
+  Blocked,
+  errorForEntry,
+  Full,
+  Incompatible,
+  NotMember,
+  OutcomeUnknown,
+  OverQuota,
+  Refused,
+  Stopped,
+  Unreachable,
+} from "./errors.js";
+import { survivors } from "./purges.js";
+import { epochOf, followsRemovals, mayNameEpoch, stamped } from "./record/decisions.js";
+import { unsigned } from "./record/item.js";
+import { noteLeaving, notePurge } from "./record/notes.js";
+import { isFinal, isSameContent } from "./record/rules.js";
+import type { Repeats } from "./repeat.js";
+import type { GroupParts } from "./session.js";
+import { never } from "./timing.js";
+import { Turns } from "./turns.js";
+import { type Place, type Result, type Signing, Writes } from "./writes.js";
+
+/** Corrections that one call takes. A returning member with a fast clock needs those of the time and of each turn. */
+export const CORRECTIONS_MAX = 5;
+
+export class Writer {
+  private readonly writes: Writes;
+  /** Writes that are made together share the snapshot that sets the clock. */
+  private readonly timing: Turns;
+  /** Ends with the last write that takes a turn. */
+  private lastTurn: Promise<unknown> = Promise.resolve();
+
+  constructor(
+    private readonly parts: GroupParts,
+    private readonly repeats: Repeats,
+  ) {
+    const { timeLimitMs } = parts.user;
+    this.timing = new Turns(timeLimitMs);
+    this.writes = new Writes(
+      {
+        makeRoom: (stream, signal, since) => parts.reader.makeRoomForReceipt(stream, signal, since),
+        send: (entries, signal, limitMs) => this.send(entries, signal, limitMs),
+      },
+      timeLimitMs,
+    );
+  }
+
+  write(stream: Hash, content: Content): Promise<Receipt> {
+    if (content.kind === "Purge") return this.writes.hold((place) => this.writePurge(stream, content, place));
+    if (!takesTurn(content)) return this.writeSigned(this.signOwn(stream, content));
+    // An earlier write may end the turn.
+    const written = this.writes.hold((place) => this.lastTurn.then(() => this.writeInTurn(stream, content, place)));
+    this.lastTurn = written.catch(() => {});
+    return written;
+  }
+
+  /** For content that takes a request to make. It has its place at once. */
+  writeOnceKnown(stream: Hash, content: Promise<Content>): Promise<Receipt> {
+    return this.writeSigned(content.then((known) => this.signOwn(stream, known)));
+  }
+
+  private async writeInTurn(stream: Hash, content: Content, place: Place): Promise<Receipt> {
+    for (let corrections = 0; ; corrections++) {
+      try {
+        return await this.writeSigned(this.sign(stream, content), place);
+      } catch (error) {
+        // Another device may have ended the turn.
+        if (!(error instanceof Refused && error.refusal === "WrongTurn" && corrections < CORRECTIONS_MAX)) throw error;
+      }
+    }
+  }
+
+  /** The fold takes no range that names a lost position. */
+  private async writePurge(stream: Hash, whole: Extract<Content, { kind: "Purge" }>, place: Place): Promise<Receipt> {
+    const { requester, reader } = this.parts;
+    try {
+      return await this.writeSigned(this.signOwn(stream, whole), place);
+    } catch (error) {
+      if (!(error instanceof Refused && error.refusal === "NoSuchTarget" && requester.chain?.current.loss)) throw error;
+      await reader.read(stream, newest(0), never());
+      const rest = { ...whole, ranges: await survivors(this.parts, stream, whole.ranges) };
+      if (isSameContent(rest, whole)) throw error;
+      notePurge(requester.record, stream, whole);
+      if (rest.ranges.length === 0) throw error;
+      return this.writeSigned(this.signOwn(stream, rest), place);
+    }
+  }
+
+  private async writeSigned(signed: Promise<Addressed>, place?: Place): Promise<Receipt> {
+    const { requester } = this.parts;
+    const sent: Addressed[] = [];
+    const anew = ({ stream, entry }: Addressed, turn: number | null) =>
+      requester.signEntry(stream, entry.content, turn, entry.salt);
+    const signing: Signing = {
+      leaving(unsent) {
+        // Nobody has seen it yet, so it can be replaced.
+        sent[0] = requester.isStale(unsent) ? anew(unsent, unsent.entry.annex.turn) : unsent;
+        return sent[0];
+      },
+      renewed(refused) {
+        const [own, epoch] = [epochOf(refused.entry), requester.chain?.epoch ?? null];
+        return own === null || own === epoch ? null : anew(refused, epoch);
+      },
+    };
+    const [result = "Misplaced"] = await this.verdicts(
+      this.writes.submit(
+        signed.then((entry) => [entry]),
+        signing,
+        place,
+      ),
+      sent,
+    );
+    if (typeof result === "string") throw errorForEntry(sent[0] as Addressed, result);
+    return result;
+  }
+
+  /**
+   * For an entry that the library sends itself. If the user has removals to lose, it names the epoch, so that it cannot
+   * land ahead of them after a loss that this client has yet to hear of.
+   */
+  private signOwn(stream: Hash, content: Content): Promise<Addressed> {
+    const hasRemovals = this.parts.requester.record
+      .all()
+      .some((it) => it.kind === "Removal" && it.addressed && !it.isMoot);
+    return this.sign(stream, content, hasRemovals && mayNameEpoch(content));
+  }
+
+  async sign(stream: Hash, content: Content, namesEpoch = false): Promise<Addressed> {
+    checkSize(content);
+    // A circle's `Create` is signed without its stream.
+    encode(Hash, stream);
+    const { requester, reader } = this.parts;
+    if (tightensHistory(content)) {
+      const { state } = await reader.read(stream, newest(0), never());
+      return requester.signEntry(
+        stream,
+        content,
+        null,
+        stamped(saltNotBefore(state.tip.tree.size), content, requester.deadline()),
+      );
+    }
+    // A new home gets no snapshot until the profile names it.
+    const probe = (signal: AbortSignal) => (takesTurn(content) ? requester.learnTime(signal) : reader.probe(signal));
+    if (!requester.time.isKnown) await this.timing.untilDone(() => (requester.time.isKnown ? null : probe), never());
+    if (!takesTurn(content))
+      return requester.signEntry(stream, content, namesEpoch ? (requester.chain?.epoch ?? null) : null);
+    // One that is refused at any turn is signed for none.
+    const turn = await requester.turnFor(stream, content);
+    return requester.signEntry(stream, content, typeof turn === "number" ? turn : NO_TURN);
+  }
+
+  async submit(entries: readonly Addressed[]): Promise<Result[]> {
+    if (entries.length < 1 || entries.length > LIMITS.entries)
+      throw new RangeError(`submit 1 to ${LIMITS.entries} entries`);
+    // A bad one must not get as far as a request that others share.
+    for (const sent of entries) {
+      checkSize(sent.entry.content);
+      encode(Addressed, sent);
+    }
+    return this.verdicts(
+      this.writes.submit(Promise.resolve(entries), { leaving: (entry) => entry, renewed: () => null }),
+      entries,
+    );
+  }
+
+  /** When there are none, `sent` has the entries that may land. */
+  private async verdicts(submitted: Promise<Result[]>, sent: readonly Addressed[]): Promise<Result[]> {
+    const results = await submitted.catch((error: unknown) => {
+      const isUnsigned = [Unreachable, Stopped, Incompatible, Full, Blocked, OverQuota].some(
+        (kind) => error instanceof kind,
+      );
+      throw sent.length > 0 && isUnsigned && error instanceof Error ? new OutcomeUnknown(sent, error) : error;
+    });
+    for (const result of results)
+      if (typeof result !== "string")
+        this.parts.spotChecks?.noteReceipt({ ...result, position: indexOf(result.position) });
+    return results;
+  }
+
+  private async send(entries: readonly Addressed[], signal: AbortSignal, limitMs: number): Promise<Result[]> {
+    const { requester, keeper } = this.parts;
+    const own = entries.filter(({ entry }) => entry.author === requester.userKey);
+    const restoring = own.some(({ entry }) => followsRemovals(entry.content)) && this.repeats.restoreRemovals();
+    if (restoring) await restoring;
+    const news = own.filter((it) => noteLeaving(requester.record, it, headPosition(this.parts, it.stream)));
+    requester.record.trim();
+    // Nothing sends it again until it is stored, so a store that fails need not stop it.
+    if (news.length > 0 && keeper.store) await keeper.persist().catch(() => {});
+    return requester.submit(entries, { signal, limitMs }, true);
+  }
+
+  /** A join that finds the user a member ends no turn, so a leave that had no answer could still land after it. */
+  async endLateLeaves({ group, invites }: InviteLink): Promise<void> {
+    const { requester, reader } = this.parts;
+    for (const item of requester.record.all()) {
+      const { stream, addressed: leave, unanswered } = item;
+      const isJoined = stream === group || invites.some(([to]) => to === stream);
+      if (!isJoined || unanswered === null || leave?.entry.content.kind !== "Leave") continue;
+      const { streams, statement } = await reader.probe(never());
+      const view =
+        statement.value.time <= leave.entry.deadline && streams.find(({ state }) => state.head.stream === stream);
+      if (view && stream === group) {
+        await this.write(group, { kind: "SetHome", value: view.member.profile.home }).catch((error: unknown) => {
+          if (!(error instanceof NotMember)) throw error;
+        });
+      } else if (view) {
+        // In a circle nothing else ends a turn, so the leave goes first.
+        const [result] = await this.submit([leave]);
+        if (typeof result === "string" && !isFinal(result)) throw errorForEntry(leave, result);
+      }
+      requester.record.change(item, unsigned(item));
+    }
+  }
+}
+
+function checkSize(content: Content): void {
+  if (!contentFits(content)) throw new RangeError("the content is beyond the protocol's limits");
+}

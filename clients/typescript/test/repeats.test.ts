@@ -1,0 +1,182 @@
+// Each write keeps its place, and a repeat lands once and undoes nothing that came later, on real servers.
+
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { Requester } from "../src/client/requester.js";
+import {
+  type Group,
+  Keyring,
+  NotSent,
+  OverQuota,
+  parseHint,
+  parseLink,
+  retractAll,
+  SecretKey,
+  Unreachable,
+} from "../src/index.js";
+import { device, idle, joining, repeatAll, said, shown } from "./devices.js";
+import { cluster } from "./running.js";
+
+const limit = { timeout: 300_000 };
+
+async function guild(context: TestContext) {
+  const founder = await device(context, (client) => client.found(parseHint(cluster.ember), "Guild", "Full"));
+  const owner = await founder.start();
+  const link = await owner.invite();
+  const guest = await device(context, joining(link));
+  const say = async (text: string, by: Group = owner) => (await by.sendText(owner.id, text)).position;
+  const [member, phone] = [await guest.start(), founder.client.restore(owner.save())];
+  return { founder, owner, phone, link, guest, member, user: guest.key.public, id: owner.id, say };
+}
+
+/** Each pauses for the backup, and then for the loss. */
+const STORIES: Record<string, (scene: Awaited<ReturnType<typeof guild>>) => AsyncGenerator<void>> = {
+  async *"lost removals land ahead of writes that were signed with no word of the loss"({ owner, id, user, say }) {
+    const secret = await say("secret");
+    yield;
+    await Promise.all([owner.ban(id, user), owner.retract(id, secret)]);
+    yield;
+    const [first] = await Promise.all([say("a"), say("b")]);
+    const { page } = await owner.read(id, { kind: "From", start: first - 2n, count: 9 });
+    assert.deepEqual(
+      page.map(({ entry }) => entry?.content.kind),
+      ["Ban", "Retract", "Message", "Message"],
+    );
+    assert.deepEqual(await said(owner), ["a", "b"]);
+  },
+  async *"a repeat undoes no later decision of another device"({ owner, phone, member, link, id, user }) {
+    yield;
+    await Promise.all([owner.ban(id, user), owner.setName("old")]);
+    yield;
+    await Promise.all([phone.ban(id, user), phone.unban(id, user), phone.setName("new")]);
+    (await member.join(parseLink(link))).close();
+    await repeatAll(owner);
+    const [own, other] = [(await owner.snapshot()).streams, (await member.snapshot()).streams];
+    assert.deepEqual([own[0]?.member.profile.name, other.length, owner.lost()], ["new", 1, []]);
+  },
+  async *"a lost message stays away once it is retracted"({ owner, phone, member, id, say }) {
+    yield;
+    const [one, moved] = [await say("one"), await say("moved"), await say("all", member)];
+    await phone.retract(id, await say("elsewhere"));
+    yield;
+    await Promise.all([retractAll(member, id), assert.rejects(owner.retract(id, one))]);
+    for (const group of [member, owner, phone]) await repeatAll(group);
+    assert.deepEqual(await said(owner), ["moved"]);
+    await owner.retract(id, moved);
+    assert.deepEqual(await said(owner), []);
+  },
+  async *"bans crowd no message out, and a leave keeps its place behind one"({ owner, member, id, say }) {
+    await Promise.all(Array.from({ length: 256 }, () => owner.ban(id, new SecretKey().public)));
+    yield;
+    await Promise.all([say("busy"), say("farewell", member), member.leave(id)]);
+    yield;
+    for (const group of [owner, member]) await repeatAll(group);
+    assert.deepEqual([await said(owner), (await member.snapshot()).streams], [["busy", "farewell"], []]);
+  },
+  async *"a second process does not list what the first has repeated, which keeps its id"({ founder, owner, say }) {
+    yield;
+    await say("pay").then(() => owner.persist());
+    const [second, [before]] = [await founder.start(), await shown(owner)];
+    yield;
+    await repeatAll(owner).then(() => owner.persist());
+    await second.snapshot().then(() => second.persist());
+    assert.deepEqual([second.lost(), (await shown(owner)).map(({ id }) => id)], [[], [before?.id]]);
+  },
+  async *"an item in a circle whose place is lost does not stay sent"({ owner, member, user, say }) {
+    const circle = await owner.createCircle("Inner");
+    yield;
+    await owner.add(circle, user).then(() => member.accept(circle));
+    await member.outbox.addText("item", circle, "result").then(() => member.outbox.landed("item"));
+    for (const letter of "abcdef") await say(letter.repeat(50_000), member);
+    yield;
+    await idle(member);
+    assert.equal(member.outbox.get("item")?.failure, "Lost");
+  },
+  async *"a purge that is cut short is repeated, and takes no topic in use"({ owner, id, say }) {
+    const [spam, { position: topic }] = [await say("spam"), await owner.set(id, { kind: "Topic", value: "finals" })];
+    yield;
+    const ranges = [
+      { start: spam, end: topic },
+      { start: topic, end: (await say("more")) + 1n },
+    ];
+    await owner.outbox.add("purge", id, { kind: "Purge", ranges }).then(() => owner.outbox.landed("purge"));
+    yield;
+    await owner.purge(id, [{ start: topic, end: (await say("again")) + 1n }]);
+    await idle(owner);
+    assert.deepEqual([await said(owner), (await owner.snapshot()).streams[0]?.state.settings.topic], [[], "finals"]);
+  },
+};
+
+test("after a loss", limit, async (context) => {
+  const stories = await Promise.all(
+    Object.entries(STORIES).map(async ([name, story]) => [name, story(await guild(context))] as const),
+  );
+  const goOn = () => Promise.all(stories.map(([, story]) => story.next()));
+  const restore = await goOn().then(() => cluster.backUpEmber());
+  // Decisions are told apart by whole seconds.
+  await goOn().then(() => Promise.all([restore(), setTimeout(2000)]));
+  for (const [name, story] of stories) await context.test(name, async () => void (await story.next()));
+});
+
+test("a retraction, an invite and a name that loses its turn keep their places", limit, async (context) => {
+  const { owner, phone, id, say } = await guild(context);
+  const [retracted, , after] = await Promise.all([owner.retract(id, await say("tpyo")), owner.invite(), say("typo")]);
+  assert.equal(after, retracted.position + 2n);
+  const { submit } = Requester.prototype;
+  const late = function (this: Requester, ...all: Parameters<typeof submit>) {
+    return phone.setName("phone").then(() => submit.apply(this, all));
+  };
+  context.mock.method(Requester.prototype, "submit", late, { times: 1 });
+  const [first, second, text] = await Promise.all([owner.setName("first"), owner.setName("second"), say("hello")]);
+  assert.deepEqual([first.position, second.position, text], [after + 2n, after + 3n, after + 4n]);
+});
+
+test("a leave with no answer cannot land after a later join", limit, async (context) => {
+  const { owner, guest, member, id } = await guild(context);
+  const streams = [await owner.createCircle("Inner"), id];
+  const link = parseLink(await owner.invite(streams));
+  for (const stream of streams) {
+    (await member.join(link)).close();
+    const leave = await member.sign(stream, { kind: "Leave" });
+    context.mock.method(Requester.prototype, "submit", () => Promise.reject(new Unreachable([])), { times: 1 });
+    await assert.rejects(member.submit([leave]));
+    (await (await guest.start()).join(link)).close();
+    await owner.submit([leave]);
+    assert.equal((await member.snapshot()).streams.length, 2);
+  }
+});
+
+test("an item that is over the quota holds up no other, and outlasts any number of them", limit, async (context) => {
+  const [{ owner, id }, { submit }] = [await guild(context), Requester.prototype];
+  context.mock.method(
+    Requester.prototype,
+    "submit",
+    async function (this: Requester, ...all: Parameters<typeof submit>) {
+      if (all[0].length > 200 || all[0].some(({ entry }) => entry.content.kind === "Decline"))
+        throw new OverQuota({ kind: "Length", bytes_max: 1 });
+      return submit.apply(this, all);
+    },
+  );
+  await owner.outbox.add("long", id, { kind: "Decline" });
+  const ids = Array.from({ length: 1025 }, (_, number) => `${number}`);
+  for (const some of [ids.slice(0, 1), ids.slice(1)]) {
+    await Promise.all(some.map((it) => owner.outbox.addText(it, id, it)));
+    await owner.outbox.landed(some.at(-1) ?? "");
+  }
+  assert.deepEqual([owner.outbox.get("long")?.failure, await said(owner)], ["OverQuota", ids]);
+  await assert.rejects(owner.outbox.retry("never added"), NotSent);
+});
+
+test("an id that the store would change is refused", limit, async (context) => {
+  const { owner, id } = await guild(context);
+  await assert.rejects(owner.outbox.addText("😀".slice(0, 1), id, "half"), RangeError);
+  await owner.outbox.addText("😀", id, "whole").then(() => owner.outbox.landed("😀"));
+});
+
+test("the group under a new key keeps the store", limit, async (context) => {
+  const { client, start } = await device(context, joining((await guild(context)).link), { key: Keyring.generate() });
+  const [group = assert.fail()] = (await client.replacement([await start()])).groups;
+  await group.outbox.addText("greeting", group.id, "hello").then(() => group.outbox.landed("greeting"));
+  assert.ok((await start()).outbox.get("greeting"));
+});
