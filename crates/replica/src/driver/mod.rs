@@ -5,7 +5,7 @@ mod deferred;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -15,7 +15,7 @@ use futures::future::BoxFuture;
 use guildhall_flow::SWEEP_PERIOD;
 use guildhall_machine::{Changes, Command, Outcome, Saved, TenureId, Undo, View, period};
 use guildhall_protocol::limits::DEADLINE_S_MAX;
-use guildhall_protocol::{StreamId, Time, encode};
+use guildhall_protocol::{GroupId, StreamId, Time, encode};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -45,8 +45,8 @@ pub struct Machine {
     saving_authored_bytes: u64,
     /// A stream has reached [`PENDING_RANGES_MAX`] since the last checkpoint ended.
     has_many_ranges: bool,
-    /// The streams that recent checkpoints wrote, each with that checkpoint's time.
-    written: VecDeque<(Time, TenureId, StreamId)>,
+    /// The streams that recent checkpoints wrote, each with the time of the last that did.
+    written: BTreeMap<(GroupId, StreamId), Time>,
 }
 
 impl Machine {
@@ -66,7 +66,7 @@ impl Machine {
             authored_bytes: 0,
             saving_authored_bytes: 0,
             has_many_ranges: false,
-            written: VecDeque::new(),
+            written: BTreeMap::new(),
         }
     }
 
@@ -119,10 +119,12 @@ impl Machine {
     fn forget_retries(&mut self) {
         let now = self.view.time;
         // The index rounds a withheld slot's deadline up, by as much again.
-        let is_old = |(time, ..): &mut (Time, _, _)| time.saturating_add(2 * DEADLINE_S_MAX) < now;
-        while let Some((_, id, name)) = self.written.pop_front_if(is_old) {
-            if let Some(stream) = self.view.stream_mut(id, name) {
-                stream.forget_retries(now);
+        let is_old = |_: &_, time: &mut Time| time.saturating_add(2 * DEADLINE_S_MAX) < now;
+        for ((group, name), _) in self.written.extract_if(.., is_old) {
+            for id in Vec::from_iter(self.view.held(group).map(|held| held.id())) {
+                if let Some(stream) = self.view.stream_mut(id, name) {
+                    stream.forget_retries(now);
+                }
             }
         }
     }
@@ -240,7 +242,8 @@ impl guildhall_log::Machine for Machine {
         let (view, Saved { streams, to_erase, .. }) =
             result.try_recv().expect("the checkpoint succeeded");
         self.view.forget_like(&streams, &view);
-        self.written.extend(streams.iter().map(|(id, it)| (view.time, *id, it.tip().stream())));
+        self.written
+            .extend(streams.iter().map(|(id, it)| ((id.group, it.tip().stream()), view.time)));
         self.view.forget_copies(&view);
         (self.has_many_ranges, self.saving_authored_bytes) = (false, 0);
         self.publish();
