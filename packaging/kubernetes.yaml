@@ -245,6 +245,8 @@ metadata:
   name: guildhall-public
 spec:
   type: LoadBalancer
+  # Otherwise callers get a node's address, which is private and so has no quotas.
+  externalTrafficPolicy: Local
   selector: { app: guildhall, role: front }
   ports:
     - { name: public, port: 7400, targetPort: public }

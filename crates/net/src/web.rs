@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -242,12 +243,9 @@ impl Site {
         peer.origin = peer.origin.or_else(|| {
             let forwarded =
                 head.headers.get_all("x-forwarded-for").iter().next_back()?.to_str().ok()?;
-            self.options.connections.origins().of(forwarded
-                .rsplit(',')
-                .next()?
-                .trim()
-                .parse()
-                .ok()?)
+            let last = forwarded.rsplit(',').next()?.trim();
+            let address = last.parse().or_else(|_| last.parse().map(|it: SocketAddr| it.ip()));
+            self.options.connections.origins().of(address.ok()?)
         });
         match self.gate.admit(&peer, head, body.into_data_stream()).await {
             Err(status) => response.status(status).body(whole(Bytes::new())),

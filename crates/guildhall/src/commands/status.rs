@@ -50,12 +50,13 @@ impl StatusCommand {
         let port = |&replica: &usize| Ok((replica, operator_port(&config, replica)?));
         let ports = replicas.iter().map(port).collect::<Outcome<Vec<_>>>()?;
         // One replica's restart waits for no front.
+        let is_restart = self.replica.is_some() && self.wait.is_some();
         let (answers, fronts) = until(deadline, || {
             let answers =
                 Vec::from_iter(ports.iter().map(|&(replica, port)| ask(&config, replica, port)));
             let fronts = Fronts::heard(&config, &answers);
             let all_serve = answers.iter().all(|answer| answer.as_ref().is_ok_and(Status::is_well));
-            (all_serve && (self.replica.is_some() || fronts.verdict().is_ok()), (answers, fronts))
+            (all_serve && (is_restart || fronts.verdict().is_ok()), (answers, fronts))
         });
         let (of_replicas, of_server) =
             (verdict::of_replicas(&answers), verdict::of_server(&answers));
@@ -70,7 +71,9 @@ impl StatusCommand {
         }
         fronts.show(output)?;
         of_replicas?;
-        self.replica.map_or(fronts.verdict(), |_| Ok(()))?;
+        if !is_restart {
+            fronts.verdict()?;
+        }
         match of_server {
             // A restart waits for the replicas alone. It may be the remedy, and no member may hold it up.
             Err(failure) if self.wait.is_some() => {

@@ -79,6 +79,8 @@ fn members_homes_and_handoffs_all_come_through_fronts_and_one_drains_unnoticed()
         operator.run(&format!("status {config}"), b"").1.contains("no replica has heard from it")
     });
     operator.fails(&format!("status {config}"), Kind::Unreachable, "not every front is serving");
+    operator.fails(&format!("status {config} --replica 0"), Kind::Unreachable, "not every front");
+    operator.ok(&format!("status {config} --replica 0 --wait 30s"));
     operator.ok(&format!("status {config} --front 1"));
 }
 

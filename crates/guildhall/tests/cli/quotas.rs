@@ -54,6 +54,7 @@ fn registrations_behind_a_proxy_count_by_the_address_that_it_gives() {
     let callers = ["2001:db8::1", "2001:db8:0:1::2", "203.0.113.9, 2001:db8::3", "203.0.113.9"];
     let taken = (1..).zip(callers).map(|(seed, it)| registers(web, home.hint.server, seed, it));
     assert_eq!(Vec::from_iter(taken), [true, true, false, true]);
+    assert!(!registers(web, home.hint.server, 5, "[2001:db8::4]:50123"), "some proxies add a port");
     edit_config(&home, "_per_hour = 2", "_per_hour = 3");
     eventually("the quota is raised", || registers(web, home.hint.server, 3, "2001:db8::3"));
 }
