@@ -20,6 +20,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: '{{ $labels.instance }} holds groups, which nobody can use. See "Reopen the groups" in the manual.'
+      - alert: GuildhallGroupsDisputed
+        expr: guildhall_disputed_groups > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: '{{ $labels.instance }} has groups with rival branches. See "A disputed group" in the manual.'
       - alert: GuildhallLogDiverged
         expr: guildhall_diverged_logs > 0
         labels: { severity: critical }

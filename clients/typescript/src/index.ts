@@ -28,6 +28,7 @@ export type { Lost } from "./client/record/fates.js";
 export { NotRetracted } from "./client/retraction.js";
 export type { Roster } from "./client/roster.js";
 export type { Event, Session, View } from "./client/session.js";
+export type { Branch } from "./client/settle.js";
 export type { Standby } from "./client/standby.js";
 export type { Store } from "./client/store.js";
 export { type Text, textOf } from "./client/texts.js";

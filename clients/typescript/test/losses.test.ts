@@ -13,7 +13,8 @@ import { pinned as transport } from "./resident.js";
 import { cluster } from "./running.js";
 
 /** The position of index 0 after a first loss. */
-const ONE = 1n << 40n;
+/** The position of index 0 after the last loss. */
+const baseOf = (group: Group): bigint => BigInt(group.chain?.current.loss || assert.fail()) << 40n;
 
 /** What `session` delivers up to `last`, and what it says is lost on the way. */
 async function readTo(session: Session, last: bigint) {
@@ -39,8 +40,8 @@ test("a session follows its group to the standby that rescues it", { timeout: 12
   await cluster.owner("standby", "name", "Rescued", cluster.frost);
   await readTo(session, before + 1n);
   while ((await cluster.owner("standby", "show", "Rescued")).lag_s === null) signal.throwIfAborted();
-  await cluster.owner("rescue", "Rescued");
-  const slot = ONE + before + 2n;
+  const { tenure } = await cluster.owner("rescue", "Rescued");
+  const slot = (BigInt((tenure as { loss: number }).loss) << 40n) + before + 2n;
   assert.deepEqual(await readTo(session, slot), { delivered: [slot], lost: [[before + 2n, slot]] });
   assert.equal((await group.sendText(group.id, "after")).position, slot + 1n);
 });
@@ -57,8 +58,8 @@ test("a rescue whose witness is slow sends one order", { timeout: 120_000 }, asy
   const group = await client.found(parseHint(cluster.ember), "Slow");
   await group.setStandby(parseHint(cluster.frost));
   while ((await group.standby())?.lagS === null) signal.throwIfAborted();
-  const [, { loss }] = await Promise.all([frozen([cluster.hearthProcess], () => setTimeout(2000)), group.rescue()]);
-  assert.deepEqual([loss, orders], [1, 1]);
+  const [, { number }] = await Promise.all([frozen([cluster.hearthProcess], () => setTimeout(2000)), group.rescue()]);
+  assert.deepEqual([number, orders], [1, 1]);
 });
 
 test("a resume that waits through a loss asks for proof of each head it then holds", { timeout: 180_000 }, async () => {
@@ -91,7 +92,7 @@ test("a loss between a page and the check of its floor accuses nobody", { timeou
     times: 1,
   });
   const { page } = await group.read(group.id, { kind: "From", start: 0n, count: 0 });
-  assert.deepEqual([page, group.chain?.current.loss], [[], 1]);
+  assert.deepEqual([page, group.chain?.current.number], [[], 1]);
 });
 
 test("one backup is restored twice, and each device is told what it lost", { timeout: 300_000 }, async ({ signal }) => {
@@ -109,7 +110,7 @@ test("one backup is restored twice, and each device is told what it lost", { tim
 
   await restore();
   const first = await say("after the first loss");
-  assert.equal(first, ONE + said + 1n);
+  assert.equal(first, baseOf(writer.group) + said + 1n);
   const told = { delivered: [first - 1n, first], lost: [[said, first - 1n]] };
   for (const { session } of [writer, reader]) assert.deepEqual(await readTo(session, first), told);
   assert.deepEqual([lostOf(writer.group), lostOf(reader.group)], [[said], []]);
@@ -123,7 +124,8 @@ test("one backup is restored twice, and each device is told what it lost", { tim
   assert.deepEqual(lostOf(writer.group), [said, first]);
   const repeated = [];
   for (const lost of writer.group.lost()) repeated.push((await writer.group.repeat(lost))?.position);
-  const slot = 2n * ONE + said;
+  const slot = baseOf(writer.group) + said;
+  assert.ok(slot > first);
   assert.deepEqual([repeated, lostOf(writer.group)], [[slot + 1n, slot + 2n], []]);
   const delivered = [slot, slot + 1n, slot + 2n];
   assert.deepEqual(await readTo(reader.session, slot + 2n), { delivered, lost: [[said, slot]] });

@@ -17,7 +17,10 @@ import { settingsHash } from "../src/rules/text.js";
 import { append, openTip } from "../src/rules/tip.js";
 import { cover, Tree } from "../src/rules/tree.js";
 import { Chain, verifyCard } from "../src/verify/chain.js";
+import { isInDispute, yieldsTo } from "../src/verify/disputes.js";
 import { verifyEvidence } from "../src/verify/evidence.js";
+import { plainLossOrder } from "../src/verify/records.js";
+import { settlementFor } from "../src/verify/settlement.js";
 import { Linker } from "../src/verify/slots.js";
 import { type Codec, encode, list, u64 } from "../src/wire/bcs.js";
 import { Content, Entry, Header, Slot } from "../src/wire/entries.js";
@@ -212,6 +215,17 @@ test("which branch wins", () => {
     chains.map((ours) => chains.map((other) => ours.contest(other))),
     contests.map((it: Json) => it.others),
   );
+});
+
+test("which branch stops, and the order that settles it", () => {
+  const { disputes } = vectors("chains");
+  const chains: Chain[] = disputes.map((it: Json) => Chain.verify(it.group, read(list(ChainRecord), it.records)));
+  for (const [at, ours] of chains.entries()) {
+    const plain = plainLossOrder(ours, ours.tenures[0]?.server ?? assert.fail());
+    const order = (rivals: Chain[]) => hash.lossOrder({ ...plain, settles: settlementFor(ours, rivals) });
+    const pair = (it: Chain) => [ours.contest(it), yieldsTo(ours, it), isInDispute(ours, it), order([it]).slice(0, 8)];
+    assert.deepEqual([chains.map(pair), order(chains)], [disputes[at].others, disputes[at].order_against_all]);
+  }
 });
 
 inEachFormat(["histories", "upgrades"], async ({ group, records, streams }, same) => {

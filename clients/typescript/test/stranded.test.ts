@@ -27,7 +27,8 @@ async function scene(context: TestContext) {
   await owner.register("olga");
   const group = await owner.found(from, "Guild", "Full");
   await owner.deposit("olga", [group]);
-  const { group: member, session } = await new Client({ key: new SecretKey(), transport }).join(await group.invite());
+  const key = new SecretKey();
+  const { group: member, session } = await new Client({ key, transport }).join(await group.invite());
   session.close();
   const hidden = await member.createCircle("hidden");
   const written = ["before"];
@@ -35,6 +36,7 @@ async function scene(context: TestContext) {
 
   return {
     ...{ servers, transport, owner, source, target, hearth, from, to, group, member, hidden, written },
+    heir: key.public,
     /** Returns once the source has released the group, of which no other server hears. The member writes until then. */
     async released(): Promise<void> {
       let isReleased = false;
@@ -149,6 +151,42 @@ describe("each on servers of its own", { concurrency: 3 }, () => {
       assert.deepEqual(await textsIn(member, group.id), ["on the lost branch"]);
     },
   );
+
+  for (const keepsRescue of [true, false]) {
+    test(
+      `a new owner settles a rescue that raced her, and ${keepsRescue ? "keeps" : "leaves"} it`,
+      LIMIT,
+      async (t) => {
+        const { owner, group, member, heir, hidden, source, target, hearth, from, to } = await scene(t);
+        await group.setStandby(to);
+        while ((await group.standby())?.lagS === null) await sleep(100);
+        const phone = owner.restore(group.save());
+        await Promise.all([target.kill(), hearth.kill()]);
+        await phone.passOwnership(group.id, heir);
+        await member.sendText(hidden, "at the source");
+        await source.kill();
+        await target.start();
+        await assert.rejects(group.rescue(to), { name: "Stopped" });
+        await target.reopenAnyway();
+        await group.sendText(group.id, "rescued");
+        await Promise.all([source.start(), hearth.start()]);
+        while (!(await target.isIn("disputed"))) await sleep(100);
+
+        const stopped = (await member.branches()).filter((it) => it.isStopped);
+        assert.deepEqual(
+          stopped.map((it) => it.server?.server),
+          [to.server],
+        );
+        const kept = keepsRescue ? to : from;
+        await assert.rejects(group.settle(kept), { name: "Refused" });
+        const tenure = await member.settle(kept);
+        assert.deepEqual([tenure.server, tenure.owner, await member.settle(kept)], [kept.server, heir, tenure]);
+        await Promise.all([group.snapshot(), member.snapshot()]);
+        assert.deepEqual([group.lost().length, member.lost().length], keepsRescue ? [0, 1] : [1, 0]);
+        assert.deepEqual(await textsIn(member, group.id), keepsRescue ? ["rescued"] : []);
+      },
+    );
+  }
 
   test("an owner in a browser asks her standby for its lag, and has it rescue the group", LIMIT, async (context) => {
     const { owner, group: saved, member, hidden, source, target, to } = await scene(context);

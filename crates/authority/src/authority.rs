@@ -12,7 +12,6 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use crate::assemblies::Assemblies;
-use crate::declarations::Declarations;
 use crate::openings::Openings;
 use crate::promises::Promises;
 use crate::proposed::Proposed;
@@ -37,7 +36,6 @@ pub struct Authority {
     /// Each witness's first answer since the start, until every inquiry has ended.
     pub(crate) first_vouches: Mutex<BTreeMap<Hint, Arc<FirstVouch>>>,
     pub(crate) promises: Promises,
-    pub(crate) declarations: Declarations,
     /// One for each log.
     pub(crate) inquiries: Vec<Inquiry>,
     /// The same.
@@ -64,7 +62,6 @@ impl Authority {
             vouches: Vouches::default(),
             first_vouches: Mutex::default(),
             promises: Promises::default(),
-            declarations: Declarations::default(),
         })
     }
 }

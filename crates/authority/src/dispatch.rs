@@ -110,12 +110,6 @@ impl Authority {
             ReplicaRequest::Fragment { source, tenure, attempt, fragment } => {
                 return self.tenure(tenure).gather((source, attempt), fragment).await;
             }
-            ReplicaRequest::Reopen(order) => {
-                let (chain, order, cosignature, is_rescue) = *order;
-                return Ok(one(Box::pin(self.reopen_here(chain, order, cosignature, is_rescue))
-                    .await?
-                    .to_bytes()));
-            }
             ReplicaRequest::Cut { log, logs, since } => {
                 return backup::answer_cut(&self.replica, (log, logs), since).await;
             }

@@ -74,8 +74,14 @@ impl Authority {
         shard.log.confirm().await?;
         let ours = self.replica.known(group).ok_or(Problem::UnknownGroup)?;
         let own = self.replica.config.key.public();
+        let mut shown = Known::from_part(Some(&ours), group, &part);
+        if let Some(rival) = shown.as_ref().filter(|it| ours.chain.fork(&it.chain).is_some())
+            && self.is_dead_end(rival).await?
+        {
+            shown = None;
+        }
         // The caller takes the answer for good, so what is only in memory is filed as well.
-        let better = Known::from_part(Some(&ours), group, &part).and_then(|shown| {
+        let better = shown.and_then(|shown| {
             let all = ours.improved_by(&shown).unwrap_or_else(|| Known::clone(&ours));
             self.replica.filed(group).map_or(Some(all.clone()), |filed| filed.improved_by(&all))
         });

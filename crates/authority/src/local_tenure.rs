@@ -110,6 +110,8 @@ impl LocalTenure {
             let cut = self.glance().filter(|cut| !cut.group.is_unpromised_copy());
             self.redirect()?;
             match cut {
+                // The witness that files its loss may call before it has heard so.
+                Some(cut) if cut.group.tenure.is_unwitnessed() => {}
                 Some(cut) if matches!(cut.group.tenure.phase, Phase::Halted(_)) => {
                     let known = self.replica().known(self.id.group);
                     let has_lost = |it: &Arc<Known>| !it.chain.has(cut.group.tenure.chain.last());

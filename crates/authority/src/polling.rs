@@ -19,14 +19,13 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Authority;
+use crate::comparing::{COMPARE_PERIOD, Comparisons};
 use crate::peers::Peer;
 use crate::rollback::{hold_if_lost, keep_ticking, signed_tick};
-use crate::witnesses::{predecessor_of, witnesses_of};
+use crate::witnesses::{possible_rivals, predecessor_of, witnesses_of};
 
 /// A reader takes a vouch for 10 s, so two in a row can be lost.
 const PERIOD: Duration = Duration::from_secs(3);
-/// The longest wait between two calls to a witness that has never answered. Any member can name one.
-const PAUSE_MAX: Duration = Duration::from_secs(60);
 
 /// The chains of the groups that one server is a witness of.
 type Witnessed = Vec<Arc<Chain>>;
@@ -92,7 +91,10 @@ fn witnessed(authority: &Authority, views: &[Arc<View>]) -> BTreeMap<Hint, Witne
         // The members of a stopped group can be sent on, once a witness shows where it is served.
         if tenure.governs() || is_promised || matches!(tenure.phase, Phase::Halted(_)) {
             let former = predecessor_of(group, |server| authority.vouches.hint(server));
-            for hint in witnesses_of(group, now).chain(&former).filter(|hint| hint.server != own) {
+            let known = replica.known(group.id().group);
+            let rivals = possible_rivals(group, known.as_deref());
+            let hints = BTreeSet::from_iter(witnesses_of(group, now).chain(&former).chain(rivals));
+            for hint in hints.into_iter().filter(|hint| hint.server != own) {
                 witnessed.entry(hint.clone()).or_default().push(tenure.chain.clone());
             }
         }
@@ -107,7 +109,7 @@ async fn poll(
     mut witnessed: watch::Receiver<Witnessed>,
 ) {
     let link = Peer::new(&authority.replica, &hint);
-    let (mut pause, mut compared, mut has_answered) = (PERIOD, BTreeSet::new(), false);
+    let (mut pause, mut comparisons, mut has_answered) = (PERIOD, Comparisons::default(), false);
     if witnessed.changed().await.is_err() {
         return;
     }
@@ -120,8 +122,9 @@ async fn poll(
             .and_then(|run| signed_tick(&authority.replica, *run));
         let Some(tree) = authority.fetch_vouch((&hint, &link), &chains, tick, CALL_LIMIT).await
         else {
-            // While a real witness has no vouch here, every joiner calls it instead.
-            pause = if has_answered { PERIOD } else { PAUSE_MAX.min(2 * pause) };
+            // While a real witness has no vouch here, every joiner calls it instead. Any member
+            // can name one that never answers.
+            pause = if has_answered { PERIOD } else { COMPARE_PERIOD.min(2 * pause) };
             sleep(pause).await;
             continue;
         };
@@ -131,37 +134,10 @@ async fn poll(
             biased;
             _ = next => {}
             never = async {
-                compare(&authority, &link, (&chains, &tree), &mut compared).await;
+                comparisons.make(&authority, &link, (&chains, &tree)).await;
                 std::future::pending().await
             } => never,
         }
-    }
-}
-
-/// A witness that does not vouch for a chain may have a later one. It is asked once, and again after
-/// it has next vouched for it.
-async fn compare(
-    authority: &Authority,
-    link: &Peer,
-    (chains, tree): (&Witnessed, &VouchTree),
-    compared: &mut BTreeSet<Hash>,
-) {
-    let own = authority.replica.config.key.public();
-    let lacking = chains.iter().filter(|it| it.current().server == own && !tree.has(it.last()));
-    let lacking = BTreeMap::from_iter(lacking.map(|chain| (chain.last(), chain)));
-    compared.retain(|last| lacking.contains_key(last));
-    for (last, chain) in lacking {
-        if compared.contains(&last) {
-            continue;
-        }
-        let (group, known) = (chain.group(), chain.records().len() as u32);
-        let request = Request::Chain { group, known, last: Some(last) };
-        match authority.call_home(link, Lane::Live, &request).await {
-            Some(Frame::Chain(part)) => authority.replica.learn(group, &part),
-            Some(_) => {}
-            None => return,
-        }
-        compared.insert(last);
     }
 }
 

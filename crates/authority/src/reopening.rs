@@ -1,9 +1,8 @@
 //! Declares the loss by which a stopped group goes on.
 //!
-//! Two tenures with one loss number would share positions. So the server first asks the group's
-//! other servers and witnesses what they have heard, then sends them its record, and serves only if
-//! none shows a record that it lacked. Nothing is stored before that: a record whose tenure never
-//! begins only uses up its number.
+//! The server first asks the group's other servers what they have heard. It then stores its record, and
+//! only then shows it, so its log decides between two attempts and no crash loses one. The tenure serves
+//! once another server has filed the record, whether in this call or [later](crate::comparing).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,10 +12,10 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, stream};
 use guildhall_flow::{RETRY_MAX, WAIT_LIMIT, backoff};
 use guildhall_host::Lane;
-use guildhall_machine::{Command, Group, Known, NoCopy, Outcome, Phase, TenureId};
+use guildhall_machine::{Command, Group, Halt, Known, NoCopy, Outcome, Phase, TenureId};
 use guildhall_protocol::{
-    Amendment, Chain, ChainPart, Contest, Cosignature, Frame, GroupId, Hint, Loss, LossOrder,
-    Problem, Provision, PublicKey, Record, Request, SecretKey, Signed, Time,
+    Amendment, Chain, ChainPart, Cosignature, Frame, GroupId, Hint, Loss, LossOrder, Problem,
+    Provision, PublicKey, Record, SecretKey, Signed, Time,
 };
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
 use parking_lot::Mutex;
@@ -26,13 +25,12 @@ use tokio::time::{sleep, timeout};
 
 use crate::Authority;
 use crate::certificates::has_present_key;
-use crate::declarations::pass_order;
+use crate::comparing::Filed;
 use crate::peers::Peer;
+use crate::witnesses::{possible_rivals, witnesses_of};
 
 /// Groups that are reopened at once.
 const GROUPS_AT_ONCE: usize = 128;
-/// Records that are signed for one group before its witnesses' objections count as endless.
-const TRIES_MAX: u32 = 3;
 
 /// What became of a stopped group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,7 +45,7 @@ pub enum Reopening {
     NeedsOwner { owner: PublicKey },
     /// No other server that knows its chain has answered.
     NoAnswer,
-    /// Other servers keep showing records that this one lacked.
+    /// Another reopening by a copy of this server outranks the one that this copy went on by.
     Objections,
     /// The copy has commits of a branch that has lost, or is of a handoff that did not happen.
     OtherBranch,
@@ -55,18 +53,10 @@ pub enum Reopening {
     Torn,
     /// Its chain is at the limit of records.
     ChainFull,
-    /// The log did not take it, or another call is at it. It may have been reopened.
+    /// The log did not take it. It may have been reopened.
     Unsaved,
-}
-
-/// What the witnesses' answers come to.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Heard {
-    Nothing,
-    /// One has filed the chain that it was shown, or a better one.
-    Answer,
-    /// One is on a rival branch that only the owner can settle.
-    Rival,
+    /// Its chain yields to a rival branch, which only its owner can settle.
+    Disputed,
 }
 
 /// A server that is asked, about any number of groups.
@@ -76,13 +66,20 @@ struct Witness {
     is_silent: AtomicBool,
 }
 
+/// On whose word a group is reopened.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Caller {
+    /// It rests on her order alone. A former owner's must not set off the standing order.
+    Owner,
+    Operator,
+    /// It also goes on with no answer, or against another reopening of this server's.
+    OperatorAnyway,
+}
+
 /// One operator's or owner's command.
 struct Run<'a> {
     authority: &'a Arc<Authority>,
-    /// Whether to go on with no answer, or against objections.
-    anyway: bool,
-    /// Whether it rests on an owner's order alone. A former owner's must not set off the standing order.
-    is_owners: bool,
+    caller: Caller,
     /// By their encoded hints.
     witnesses: Mutex<BTreeMap<Vec<u8>, Arc<Witness>>>,
 }
@@ -104,13 +101,14 @@ impl Authority {
                 let has_come = known.chain.current().server == self.replica.config.key.public();
                 (matches!(copy.tenure.phase, Phase::Halted(_))
                     || matches!(copy.tenure.phase, Phase::Standby) && has_come
-                    || known.order.is_some())
+                    || anyway && known.order.is_some())
                 .then_some(*group)
             };
             groups.extend(view.groups.keys().filter_map(|id| is_due(&id.group)));
         }
         groups.dedup();
-        let run = &Run { authority: self, anyway, is_owners: false, witnesses: Mutex::default() };
+        let caller = if anyway { Caller::OperatorAnyway } else { Caller::Operator };
+        let run = &Run { authority: self, caller, witnesses: Mutex::default() };
         let reopen = |group| async move { Some((group, run.reopen(group).await?)) };
         let outcomes = stream::iter(groups).map(reopen).buffer_unordered(GROUPS_AT_ONCE);
         Ok(outcomes.filter_map(std::future::ready).collect().await)
@@ -120,25 +118,6 @@ impl Authority {
     /// waits for the operator. If what is held here is of a rival branch, the answer is that branch,
     /// so that the owner can order the group to go on along it.
     pub async fn reopen(
-        self: &Arc<Self>,
-        chain: ChainPart,
-        order: Signed<LossOrder>,
-        cosignature: Option<Cosignature>,
-        is_rescue: bool,
-    ) -> Answer<Frame> {
-        let log = &self.replica.shard(order.value.group).log;
-        log.confirm().await?;
-        match log.status().leader.ok_or(Problem::Unavailable)? {
-            own if own == self.replica.config.replica => {
-                self.reopen_here(chain, order, cosignature, is_rescue).await
-            }
-            leader => {
-                pass_order(&self.replica, leader, (chain, order, cosignature, is_rescue)).await
-            }
-        }
-    }
-
-    pub(crate) async fn reopen_here(
         self: &Arc<Self>,
         chain: ChainPart,
         order: Signed<LossOrder>,
@@ -159,46 +138,111 @@ impl Authority {
         };
         let shown = Known::from_part(Some(&ours), group, &chain);
         let mut known = shown.and_then(|it| ours.improved_by(&it)).unwrap_or((*ours).clone());
-        // A tenure that serves stops once a better branch is filed.
-        let outdone = view.groups.get(&ours.tenure()).filter(|it| it.tenure.governs());
-        let outdone = outdone.filter(|it| it.tenure.chain.contest(&known.chain).is_better());
-        if let Some(copy) = view.stopped(group).or(outdone) {
-            let due = known.chain.loss_order_for(own, &copy.tenure.chain);
+        // A tenure that serves stops once a better branch is filed, or by a settlement.
+        let settles = order.value.settles.clone();
+        let served = view.groups.get(&ours.tenure()).filter(|it| it.tenure.governs());
+        let served = served
+            .filter(|it| settles.is_some() || it.tenure.chain.contest(&known.chain).is_better());
+        let waiting = view.unwitnessed(group).filter(|it| it.tenure.chain == known.chain);
+        if waiting.is_some() && settles.is_none() {
+            self.run_for_owner(group, ticket).await?;
+        } else if let Some(copy) = view.stopped(group).or(served) {
+            let due = match settles {
+                None => known.chain.loss_order_for(own, &copy.tenure.chain),
+                settles => LossOrder { settles, ..known.chain.loss_order(own) },
+            };
             let branch =
                 if due.overrules.is_some() { &copy.tenure.chain } else { &known.chain }.clone();
             if order.value != due {
                 return Ok(Frame::Chain(replica.chain_part(&Known::new(branch, known.card), 0)));
             }
-            let claim = order.claim(known.chain.provisions().owner_key);
+            let (owner, owner_key) = due.giver(&known.chain);
+            let claim = order.claim(owner_key);
             if !copy.may_declare_loss(&branch, own, true)
                 || !replica.signatures.holds(group, claim).await
-                || claim.key == known.chain.owner()
+                || claim.key == owner
                     && !has_present_key(copy, claim.key, claim.digest, cosignature)
                 || due.overrules.is_some_and(|left| !branch.admits_overruling(&left))
+                || due.settles.as_ref().is_some_and(|it| !branch.admits_settlement(it))
                 || copy.is_unfinished_copy()
                 || is_rescue && !copy.is_for_rescue(&known.chain, own)
             {
                 return Err(Problem::NotAllowed.into());
             }
             known.order = Some(Arc::new(order));
-            replica.file(&known).await?;
-            // It outlives the call: once a witness has the record, no other server governs.
-            let (authority, (send, outcome)) = (self.clone(), oneshot::channel());
-            replica.spawn(async move {
-                let (authority, witnesses, _ticket) = (&authority, Mutex::default(), ticket);
-                let run = Run { authority, anyway: false, is_owners: true, witnesses };
-                let _ = send.send(run.reopen(group).await);
-            });
-            match outcome.await.or(Err(Problem::Unavailable))? {
-                Some(Reopening::NoAnswer | Reopening::Objections) => Err(Problem::Stopped)?,
-                Some(Reopening::OtherBranch | Reopening::Torn | Reopening::ChainFull) => {
-                    Err(Problem::NotAllowed)?
-                }
-                Some(Reopening::Unsaved) => Err(Problem::Unavailable)?,
-                _ => {}
+            // Such a tenure has every commit of its branch, so no witness knows better.
+            let is_whole = copy.tenure.chain == known.chain
+                && (copy.tenure.governs()
+                    || matches!(copy.tenure.phase, Phase::Halted(Halt::Disputed)));
+            if is_whole {
+                answer_owner(self.declare_loss(copy, known, true).await)?;
+            } else {
+                replica.file(&known).await?;
+                self.run_for_owner(group, ticket).await?;
             }
         }
         Ok(Frame::Chain(replica.chain_part(&replica.known(group).unwrap_or(ours), 0)))
+    }
+
+    /// Carries out the order that is filed, even if the owner hangs up.
+    async fn run_for_owner(
+        self: &Arc<Self>,
+        group: GroupId,
+        ticket: impl Send + 'static,
+    ) -> Answer<()> {
+        let (authority, (send, outcome)) = (self.clone(), oneshot::channel());
+        self.replica.spawn(async move {
+            let (authority, witnesses, _ticket) = (&authority, Mutex::default(), ticket);
+            let _ =
+                send.send(Run { authority, caller: Caller::Owner, witnesses }.reopen(group).await);
+        });
+        outcome.await.or(Err(Problem::Unavailable))?.map_or(Ok(()), answer_owner)
+    }
+
+    /// Signs and stores the loss by which `copy` goes on after `known`, by the order there if any. Unless
+    /// it `serves` at once, its tenure then waits for a witness.
+    async fn declare_loss(&self, copy: &Group, known: Known, serves: bool) -> Reopening {
+        let (replica, group) = (&self.replica, copy.id().group);
+        let order = known.order.as_deref().cloned();
+        if lacks_settlement(&known) {
+            return Reopening::Disputed;
+        }
+        let (own, random) = (replica.config.key.public(), &replica.host.random);
+        let taken =
+            Vec::from_iter(known.rivals.iter().flat_map(|it| it.chain.tenures()).map(|it| it.loss));
+        let number = known.chain.draw_loss_number(known.rival_loss, &taken, random.below(u64::MAX));
+        let (key, salt, copied) =
+            (SecretKey::from_seed(random.bytes()), random.bytes(), copy.copied());
+        let loss = known.chain.loss((own, key.public()), number, copied, order);
+        let loss = Loss { entrustment: copy.entrustment(&known.chain, own), ..loss };
+        let record = Record::Loss(replica.config.key.sign(loss));
+        let Ok(chain) = Chain::clone(&known.chain).appended(&[record]) else {
+            return Reopening::ChainFull;
+        };
+        let known = Known { rivals: known.rivals, ..Arc::new(chain).into() };
+        let command = match serves {
+            true => Command::Reopen { known, key, salt },
+            false => Command::StoreLoss { known, key, salt },
+        };
+        if !matches!(replica.shard(group).propose(&command).await, Ok(Outcome::Done)) {
+            return Reopening::Unsaved;
+        }
+        tracing::warn!(%group, loss = number, copied, "reopened by a declared loss");
+        replica.announce_chain(group);
+        Reopening::Reopened { loss: number, copied }
+    }
+
+    /// Lets the tenure that ends `chain` serve, if it waits for a witness.
+    pub(crate) async fn serve_stored_loss(&self, chain: &Chain) -> Answer<()> {
+        let (shard, tenure) = (self.replica.shard(chain.group()), TenureId::current(chain));
+        if shard.view().unwitnessed(tenure.group).is_some() {
+            // The witness may have shown a rival too, which must be in the log first.
+            if let Some(known) = self.replica.known(tenure.group).filter(|it| it.is_disputed()) {
+                self.replica.file(&known).await?;
+            }
+            shard.propose(&Command::Serve { tenure, record: chain.last() }).await?;
+        }
+        Ok(())
     }
 
     /// Takes an amendment that names no standby, and answers with the chain.
@@ -234,78 +278,86 @@ impl Authority {
             false => Err(Problem::NotAllowed.into()),
         }
     }
+}
 
-    /// Files what a server that reopens a group shows, and tells it all that is filed of losses.
-    pub async fn declare(self: &Arc<Self>, group: GroupId, chain: ChainPart) -> Answer<Frame> {
-        self.witness(group, chain, None).await?;
-        let filed = self.replica.filed(group).ok_or(Problem::UnknownGroup)?;
-        let chain = self.replica.chain_part(&filed, 0);
-        Ok(Frame::Branches { chain, rival_loss: filed.rival_loss })
+/// A plain loss could outrank the rival, and make two servers take turns.
+fn lacks_settlement(known: &Known) -> bool {
+    known.is_disputed() && known.order.as_ref().is_none_or(|it| it.value.settles.is_none())
+}
+
+fn answer_owner(outcome: Reopening) -> Answer<()> {
+    match outcome {
+        Reopening::NoAnswer | Reopening::Objections => Err(Problem::Stopped)?,
+        Reopening::OtherBranch | Reopening::Torn | Reopening::ChainFull => {
+            Err(Problem::NotAllowed)?
+        }
+        Reopening::Unsaved => Err(Problem::Unavailable)?,
+        Reopening::Disputed => {
+            Err(bad_request("the group has a rival branch, which its owner must settle"))
+        }
+        // The chain says which.
+        Reopening::Reopened { .. } | Reopening::Elsewhere { .. } | Reopening::NeedsOwner { .. } => {
+            Ok(())
+        }
     }
 }
 
 impl Run<'_> {
     /// `None` if the group is not stopped here.
     async fn reopen(&self, group: GroupId) -> Option<Reopening> {
-        let Some(_only) = self.authority.declarations.begin(group) else {
-            return Some(Reopening::Unsaved);
-        };
+        let shard = self.authority.replica.shard(group);
+        let waiting = || shard.view().unwitnessed(group).cloned();
+        let outcome = if waiting().is_none() { self.store(group).await } else { None };
+        // Another call may have stored it.
+        let Some(stored) = waiting() else { return outcome };
+        let (chain, anyway) = (&stored.tenure.chain, self.caller == Caller::OperatorAnyway);
+        if !anyway && !self.show(&stored).await {
+            return Some(Reopening::NoAnswer);
+        }
+        let is_saved = self.authority.serve_stored_loss(chain).await.is_ok();
+        Some(match &shard.view().groups.get(&stored.id())?.tenure.phase {
+            Phase::Halted(Halt::Disputed) => Reopening::Disputed,
+            phase if !is_saved || matches!(phase, Phase::Halted(_)) => Reopening::Unsaved,
+            _ => {
+                Reopening::Reopened { loss: chain.current().loss, copied: chain.current().copied? }
+            }
+        })
+    }
+
+    /// Asks the other servers, and stores a loss if their answers allow one.
+    async fn store(&self, group: GroupId) -> Option<Reopening> {
         let replica = &self.authority.replica;
-        let (shard, own) = (replica.shard(group), replica.config.key.public());
+        let (own, anyway) = (replica.config.key.public(), self.caller == Caller::OperatorAnyway);
+        let stopped = || replica.shard(group).view().stopped(group).cloned();
+        let is_answered = self.ask(&*stopped()?, &*replica.known(group)?).await;
+        let copy = stopped().filter(|it| !it.tenure.is_unwitnessed())?;
         let mut known = Known::clone(&*replica.known(group)?);
-        let copy = shard.view().stopped(group)?.clone();
-        let mut heard = self.ask(&copy, &known.chain.clone(), &mut known).await;
-        let mut tries = 0;
-        let outcome = loop {
-            if known.order.as_ref().is_some_and(|order| order.value.overrules.is_some()) {
-                let left = std::mem::replace(&mut known.chain, copy.tenure.chain.clone());
-                known.rival_loss = known.rival_loss.max(left.current().loss);
-            }
-            if let Some(refusal) = self.refusal(&known)? {
-                break refusal;
-            }
-            match heard {
-                _ if self.is_owners && tries == 0 && known.order.is_none() => {
-                    break Reopening::NeedsOwner { owner: known.chain.owner() };
-                }
-                Heard::Nothing if !self.anyway => break Reopening::NoAnswer,
-                Heard::Rival if !self.anyway => break Reopening::Objections,
-                _ => {}
-            }
-            let key = SecretKey::from_seed(replica.host.random.bytes());
-            let (order, copied) = (known.order.as_deref().cloned(), copy.copied());
-            let loss = known.chain.loss((own, key.public()), known.rival_loss, copied, order);
-            let loss = Loss { entrustment: copy.entrustment(&known.chain, own), ..loss };
-            let (number, record) = (loss.number, Record::Loss(replica.config.key.sign(loss)));
-            let Ok(chain) = Chain::clone(&known.chain).appended(&[record]).map(Arc::new) else {
-                break Reopening::ChainFull;
-            };
-            known.chain = chain.clone();
-            heard = self.ask(&copy, &chain, &mut known).await;
-            tries += 1;
-            let is_last_try = tries == TRIES_MAX;
-            if (heard == Heard::Answer || self.anyway) && known.is_unrivalled(&chain)
-                || self.anyway && is_last_try && known.chain == chain
-            {
-                // The witnesses' word on rivals is unsigned, so it is not filed.
-                let (known, salt) = (Known::new(chain, None), replica.host.random.bytes());
-                return Some(match shard.propose(&Command::Reopen { known, key, salt }).await {
-                    Ok(Outcome::Done) => {
-                        tracing::warn!(%group, loss = number, copied, "reopened by a declared loss");
-                        replica.announce_chain(group);
-                        Reopening::Reopened { loss: number, copied }
-                    }
-                    _ => Reopening::Unsaved,
-                });
-            }
-            // The record has spent it.
+        // An order that takes the group from another server may be from an outage long over. The operator
+        // stands in only for the witnesses: while one answers, the owner can give it again.
+        if known.chain.current().server != own
+            && self.caller != Caller::Owner
+            && (is_answered || !anyway)
+        {
             known.order = None;
-            if is_last_try {
-                break Reopening::Objections;
+        }
+        let is_overruled = known.order.as_ref().is_some_and(|it| it.value.overrules.is_some());
+        let is_outranked = known.order.is_none() && known.chain.only_outranks(&copy.tenure.chain);
+        if is_outranked && !anyway {
+            return Some(Reopening::Objections);
+        }
+        if is_overruled || is_outranked {
+            let rival_loss = known.rival_loss.max(known.chain.current().loss);
+            known = Known { rival_loss, order: known.order, ..copy.tenure.chain.clone().into() };
+        }
+        Some(match self.refusal(&known)? {
+            _ if lacks_settlement(&known) => Reopening::Disputed,
+            Some(refusal) => refusal,
+            None if self.caller == Caller::Owner && known.order.is_none() => {
+                Reopening::NeedsOwner { owner: known.chain.owner() }
             }
-        };
-        replica.learn_verified(Known { rival_loss: 0, ..known });
-        Some(outcome)
+            None if !is_answered && !anyway => Reopening::NoAnswer,
+            None => self.authority.declare_loss(&copy, known, anyway).await,
+        })
     }
 
     /// Why no loss can follow `known` here, if so.
@@ -324,18 +376,9 @@ impl Run<'_> {
         })
     }
 
-    /// Shows `chain` to every other server that may know the group, and adds their answers to
-    /// `known`.
-    async fn ask(&self, copy: &Group, chain: &Chain, known: &mut Known) -> Heard {
-        let (replica, group) = (&self.authority.replica, chain.group());
-        let hints = crate::witnesses::witnesses_of(copy, replica.shard(group).log.now())
-            .chain(copy.tenure.counterpart());
-        let hints =
-            BTreeSet::from_iter(hints.chain(known.hint()).chain(&copy.tenure.awaited.homes));
-        let others = hints.into_iter().filter(|hint| hint.server != replica.config.key.public());
-        let witnesses = Vec::from_iter(others.map(|hint| self.witness(hint)));
-        let card = (chain.current().server == replica.config.key.public()).then(|| replica.card());
-        let request = Request::Declare { group, chain: chain.part(0, card) };
+    /// Compares `known` with every other server that may know the group. Returns whether any does.
+    async fn ask(&self, copy: &Group, known: &Known) -> bool {
+        let witnesses = self.witnesses_of(copy, known.hint());
         // The owner has given up a copy's source, and any authority since. They are waited for only if
         // nobody else answers.
         let given_up = [copy.tenure.counterpart(), known.hint()].map(|it| Some(it?.server));
@@ -345,31 +388,46 @@ impl Run<'_> {
         let mut awaited = witnesses.iter().filter(|it| is_awaited(it)).count();
         let mut answers = FuturesUnordered::new();
         for witness in &witnesses {
-            answers.push(self.call(witness, &request).map(|answer| (answer, is_awaited(witness))));
+            answers.push(self.call(witness, known).map(|filed| (filed, is_awaited(witness))));
         }
-        let mut heard = Heard::Nothing;
-        while (awaited > 0 || heard == Heard::Nothing)
-            && let Some((answer, was_awaited)) = answers.next().await
+        let mut is_answered = false;
+        while (awaited > 0 || !is_answered)
+            && let Some((filed, was_awaited)) = answers.next().await
         {
             awaited -= usize::from(was_awaited);
-            let Some((part, rival_loss)) = answer else { continue };
-            let Some(shown) = Known::from_part(Some(known), group, &part) else { continue };
-            // It has not filed the chain, so it would not show it to another who asks.
-            if part.records.len() < chain.records().len()
-                && chain.records().starts_with(&part.records)
-            {
-                continue;
-            }
-            heard = heard.max(match chain.contest(&shown.chain) {
-                Contest::Undecided => Heard::Rival,
-                Contest::Loses => Heard::Nothing,
-                _ => Heard::Answer,
-            });
-            if let Some(better) = known.improved_by(&Known { rival_loss, ..shown }) {
-                *known = better;
+            is_answered |= filed.is_some();
+        }
+        is_answered
+    }
+
+    /// Whether any other server files the loss that `stored` begins with.
+    async fn show(&self, stored: &Group) -> bool {
+        let known = Known::from(stored.tenure.chain.clone());
+        let witnesses = self.witnesses_of(stored, possible_rivals(stored, None));
+        let mut answers = FuturesUnordered::new();
+        for witness in &witnesses {
+            answers.push(self.call(witness, &known));
+        }
+        while let Some(filed) = answers.next().await {
+            if filed.is_some_and(|it| it.has(&known.chain)) {
+                return true;
             }
         }
-        heard
+        false
+    }
+
+    /// The servers that `copy` names, and `more`.
+    fn witnesses_of<'a>(
+        &self,
+        copy: &'a Group,
+        more: impl IntoIterator<Item = &'a Hint>,
+    ) -> Vec<Arc<Witness>> {
+        let replica = &self.authority.replica;
+        let hints = witnesses_of(copy, replica.shard(copy.id().group).log.now());
+        let hints = hints.chain(copy.tenure.counterpart()).chain(more);
+        let hints = BTreeSet::from_iter(hints.chain(&copy.tenure.awaited.homes));
+        let others = hints.into_iter().filter(|hint| hint.server != replica.config.key.public());
+        others.map(|hint| self.witness(hint)).collect()
     }
 
     fn witness(&self, hint: &Hint) -> Arc<Witness> {
@@ -378,29 +436,25 @@ impl Run<'_> {
         self.witnesses.lock().entry(guildhall_protocol::encode(hint)).or_insert_with(new).clone()
     }
 
-    /// The witness's whole chain, and the highest loss number that it has seen on another branch.
-    async fn call(&self, witness: &Witness, request: &Request) -> Option<(ChainPart, u32)> {
+    /// Shows `known` to the witness, and learns what it has filed.
+    async fn call(&self, witness: &Witness, known: &Known) -> Option<Filed> {
+        let (way, group) = ((&witness.link, Lane::Live), known.chain.group());
         let insist = async {
             for failures in 1.. {
                 if witness.is_silent.load(Ordering::Relaxed) {
                     break;
                 }
-                if let Some(frame) =
-                    self.authority.call_home(&witness.link, Lane::Live, request).await
-                {
-                    return Some(frame);
+                if let Some(filed) = self.authority.compare(way, group, Some(known)).await {
+                    return filed;
                 }
                 let random = self.authority.replica.host.random.below(u64::MAX);
                 sleep(backoff(failures, RETRY_MAX, random)).await;
             }
             None
         };
-        match timeout(WAIT_LIMIT, insist).await {
-            Ok(Some(Frame::Branches { chain, rival_loss })) => return Some((chain, rival_loss)),
-            Ok(_) => {}
-            Err(_) => witness.is_silent.store(true, Ordering::Relaxed),
-        }
-        None
+        let answer = timeout(WAIT_LIMIT, insist).await;
+        witness.is_silent.fetch_or(answer.is_err(), Ordering::Relaxed);
+        answer.ok()?
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use guildhall_machine::Group;
+use guildhall_machine::{Group, Known};
 use guildhall_protocol::limits::LINK_HOMES_MAX;
 use guildhall_protocol::{Hint, PublicKey, Time};
 
@@ -52,4 +52,15 @@ pub fn predecessor_of(group: &Group, answers: impl Fn(&PublicKey) -> Option<Hint
     };
     let hint = tenure.incoming().map(|it| it.source.clone()).or_else(former)?;
     group.homes.hints_of(hint.server).next().is_none().then_some(hint)
+}
+
+/// The servers that may govern another branch, or know who does: those of the `known` rivals, and the
+/// latest former ones. A former server is forgotten only once it has filed this branch.
+pub fn possible_rivals<'a>(
+    group: &'a Group,
+    known: Option<&'a Known>,
+) -> impl Iterator<Item = &'a Hint> {
+    let formers = group.tenure.ancestry.keepers.iter().rev().take(TENURES_ASKED);
+    let rivals = known.into_iter().flat_map(|it| &it.rivals).filter_map(Known::hint);
+    formers.map(|it| &it.hint).chain(rivals)
 }

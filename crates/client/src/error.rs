@@ -65,12 +65,12 @@ pub enum Error {
         if *version < WIRE_VERSION { "its operator must upgrade it" } else { "upgrade this program" }
     )]
     Incompatible { server: PublicKey, version: u8 },
-    /// The authority was restored from a backup or lost two disks, and holds the group rather than
-    /// fork it.
+    /// The authority was restored from a backup, lost two disks or was shown a rival branch, and holds the
+    /// group rather than fork it.
     #[error(
         "server {server:.12} says that the group is stopped: its authority was restored from a \
-         backup or lost two disks, and may lack part of its history, so trying again will not \
-         help until it is reopened; ask its operator or its owner"
+         backup or lost two disks, or its chain has a rival branch, so trying again will not \
+         help until it is reopened or settled; ask its operator or its owner"
     )]
     Stopped { server: PublicKey },
     /// The server takes nothing that only adds. Reads, removals and purges go on.

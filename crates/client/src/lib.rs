@@ -60,6 +60,7 @@ pub use authors::SharedAuthorCheck;
 pub use client::{Client, Environment, Options};
 pub use diagnose::{Diagnosis, SourceReport};
 pub use error::{AuditFault, Error, Fault, Incident, Unretractable};
+pub use govern::settle::Branch;
 pub use govern::standby::Standby;
 pub use group::{Counts, Group};
 pub use guildhall_link::{CallError, Link};

@@ -47,6 +47,9 @@ impl View {
             Command::Learn(known) => Some(self.learn(known, changes)),
             Command::ChangeBranch { known, left } => self.change_branch(known, left, changes),
             Command::Reopen { known, key, salt } => self.reopen(known, key, salt, changes),
+            Command::StoreLoss { known, key, salt } => self.store_loss(known, key, salt, changes),
+            Command::Serve { tenure, record } => self.serve(tenure, record, changes),
+            Command::DropRival { group, last } => self.drop_rival(group, last),
             Command::Amend { tenure, amendment } => self.amend(tenure, amendment, changes),
             Command::Certify { tenure, user, certificate, salt } => {
                 self.certify(tenure, (user, certificate), salt, changes)
@@ -105,23 +108,28 @@ impl View {
         Outcome::Done
     }
 
-    /// Files a chain. A tenure that governs here and lacks some of its records stands down.
+    /// Files a chain. A tenure that governs here and lacks some of its records stands down, and one
+    /// that yields to a rival stops.
     pub fn learn(&mut self, known: Known, changes: &mut Changes) -> Outcome {
         let (group, last) = (known.chain.group(), known.tenure());
+        let has_disputes = self.rules().has(Rule::Disputes);
         let known = match self.directory.get(&group) {
-            Some(old) => old.improved_by(&known),
+            Some(old) if has_disputes => old.improved_by(&known),
+            Some(old) => old.moved_by(&known),
             None => Some(known).filter(|_| {
                 self.directory.len() < DIRECTORY_GROUPS_MAX || self.groups.contains_key(&last)
             }),
         };
-        let Some(known) = known else { return Outcome::Done };
-        let held = self.groups.range(TenureId { group, number: 0 }.onwards());
-        let behind = held
-            .map(|(_, held)| &held.tenure)
-            .filter(|held| held.governs() && held.chain.contest(&known.chain).is_better());
-        for id in behind.map(|held| held.id).collect::<Vec<_>>() {
-            tracing::error!(%group, "standing down: this server's data is older than the group's chain");
-            self.set_phase(id, Phase::Halted(Halt::LongerChain), changes);
+        let Some(known) = known else {
+            // The command that calls this may have begun a tenure, or changed the branch.
+            if let Some(filed) = self.directory.get(&group).filter(|_| has_disputes).cloned() {
+                self.halt_outdone(&filed, changes);
+            }
+            return Outcome::Done;
+        };
+        self.halt_outdone(&known, changes);
+        if has_disputes {
+            self.forget_offers_on_left_branch(&known);
         }
         if known.chain.provisions().standby.is_some() && self.groups.contains_key(&last) {
             changes.phases.insert(last);
@@ -132,7 +140,7 @@ impl View {
     }
 
     /// `None` if a tenure that began here is on the branch to be left, which is then known to be
-    /// the one that went on.
+    /// the one that went on. A released one shows no such thing: its target may never have begun.
     fn change_branch(
         &mut self,
         known: Known,
@@ -142,7 +150,11 @@ impl View {
         let group = known.chain.group();
         let tenure = |number| TenureId { group, number };
         let mut held = self.groups.range(tenure(0)..=tenure(u32::MAX)).map(|(_, it)| &it.tenure);
-        if held.any(|held| !held.is_copy() && held.chain.fork(&known.chain).is_some()) {
+        let may_leave = |held: &TenureState| {
+            held.is_copy()
+                || self.rules().has(Rule::Disputes) && matches!(held.phase, Phase::Released { .. })
+        };
+        if held.any(|held| !may_leave(held) && held.chain.fork(&known.chain).is_some()) {
             return None;
         }
         if let Some(filed) = self.directory.get(&group).filter(|filed| filed.chain.has(left)) {

@@ -139,6 +139,22 @@ pub enum Command {
         tenure: TenureId,
         circles: Vec<StreamId>,
     },
+    /// [`Self::Reopen`], but the new tenure waits for [`Self::Serve`].
+    StoreLoss {
+        known: Known,
+        key: SecretKey,
+        salt: Salt,
+    },
+    /// Another server has filed the loss `record`, which began the tenure, or the operator does without.
+    Serve {
+        tenure: TenureId,
+        record: Hash,
+    },
+    /// Forgets the rival branch that ends with `last`.
+    DropRival {
+        group: guildhall_protocol::GroupId,
+        last: Hash,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

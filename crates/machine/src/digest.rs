@@ -70,7 +70,12 @@ impl Digest {
             changed(&mut rows, old, new, |name, it| row("stream", (id, name), it.tip().previous()));
         }
         changed(&mut rows, &old.directory, &new.directory, |group, known| {
-            row("chain", group, (known.chain.last(), &known.card, known.rival_loss, &known.order))
+            let filed = (known.chain.last(), &known.card, known.rival_loss, &known.order);
+            let rivals = Vec::from_iter(known.rivals.iter().map(|it| (it.chain.last(), &it.card)));
+            match rivals.is_empty() {
+                true => row("chain", group, filed),
+                false => row("chain", group, (filed, rivals)),
+            }
         });
         changed(&mut rows, &old.offers, &new.offers, |group, offer| row("offer", group, offer));
         let mandates = [&old, &new].map(|view| &view.mandates.rows);

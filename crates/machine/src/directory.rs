@@ -18,10 +18,12 @@ use super::TenureId;
 pub struct Known {
     pub chain: Arc<Chain>,
     pub card: Option<Signed<Card>>,
-    /// The highest loss number on any other branch. A later loss must be above it.
+    /// The highest loss number on any other branch.
     pub rival_loss: u32,
     /// The owner's order that this server declare a loss, for as long as it is good.
-    pub order: FiledOrder,
+    pub order: Option<FiledOrder>,
+    /// Branches that neither win nor lose against `chain`. Each is only a chain and a card.
+    pub rivals: Vec<Known>,
 }
 
 impl Known {
@@ -80,9 +82,9 @@ impl Known {
         })
     }
 
-    /// What this and `other` add up to, if that is more than this. A chain that neither extends
-    /// this one nor wins against it leaves only its loss number.
-    pub fn improved_by(&self, other: &Self) -> Option<Self> {
+    /// As [`Self::improved_by`], but a chain that neither extends this one nor wins against it leaves
+    /// only its loss number.
+    pub(crate) fn moved_by(&self, other: &Self) -> Option<Self> {
         let contest = self.chain.contest(&other.chain);
         let [chain, left] =
             if contest.is_better() { [other, self] } else { [self, other] }.map(|it| &it.chain);
@@ -102,28 +104,32 @@ impl Known {
             card,
             rival_loss,
             order,
+            rivals: self.rivals.clone(),
         })
     }
 
     /// Whether this ends with the loss that ends `chain`, and no other branch has come to its number.
-    pub fn is_unrivalled(&self, chain: &Chain) -> bool {
+    pub(crate) fn is_unrivalled(&self, chain: &Chain) -> bool {
         self.chain.last() == chain.last() && self.rival_loss < chain.current().loss
     }
 }
 
-type FiledOrder = Option<Arc<Signed<LossOrder>>>;
+type FiledOrder = Arc<Signed<LossOrder>>;
+type StoredLosses = (u32, Ending<FiledOrder, Vec<Known>>);
 
 /// A [`Known`] as it is stored. One that has heard of no loss has the bytes of earlier formats.
 #[derive(Serialize, Deserialize)]
 struct Stored {
     #[serde(with = "crate::stored_chain")]
     chain: Arc<Chain>,
-    rest: Ending<Signed<Card>, (u32, FiledOrder)>,
+    rest: Ending<Signed<Card>, StoredLosses>,
 }
 
 impl From<Known> for Stored {
-    fn from(Known { chain, card, rival_loss, order }: Known) -> Self {
-        let added = (rival_loss > 0 || order.is_some()).then_some((rival_loss, order));
+    fn from(Known { chain, card, rival_loss, order, rivals }: Known) -> Self {
+        let rivals = Some(rivals).filter(|it| !it.is_empty());
+        let has_more = rival_loss > 0 || order.is_some() || rivals.is_some();
+        let added = has_more.then(|| (rival_loss, Ending::new(order, rivals)));
         Self { chain, rest: Ending::new(card, added) }
     }
 }
@@ -131,14 +137,15 @@ impl From<Known> for Stored {
 impl From<Stored> for Known {
     fn from(Stored { chain, rest }: Stored) -> Self {
         let (card, added) = rest.split();
-        let (rival_loss, order) = added.unwrap_or_default();
-        Self { chain, card, rival_loss, order }
+        let (rival_loss, rest) = added.unwrap_or((0, Ending::Absent));
+        let (order, rivals) = rest.split();
+        Self { chain, card, rival_loss, order, rivals: rivals.unwrap_or_default() }
     }
 }
 
 impl From<Arc<Chain>> for Known {
     fn from(chain: Arc<Chain>) -> Self {
-        Self { chain, card: None, rival_loss: 0, order: None }
+        Self { chain, card: None, rival_loss: 0, order: None, rivals: Vec::new() }
     }
 }
 

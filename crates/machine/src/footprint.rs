@@ -36,7 +36,7 @@ pub enum Length {
 
 impl Length {
     pub fn of(known: &Known) -> Self {
-        match known.chain.records().len() {
+        match known.records() {
             ..=8 => Self::Short,
             9..=64 => Self::Medium,
             _ => Self::Long,
@@ -147,8 +147,8 @@ pub fn of_offer(records: usize) -> u64 {
 
 /// What a chain takes in the directory.
 pub fn of_known(known: &Known) -> u64 {
-    let card_bytes = encode(&known.card).len() as u64;
-    KNOWN_BYTES + known.chain.records().len() as u64 * RECORD_BYTES + card_bytes
+    let card_bytes: usize = known.branches().map(|it| encode(&it.card).len()).sum();
+    KNOWN_BYTES + known.records() as u64 * RECORD_BYTES + card_bytes as u64
 }
 
 pub fn of_accounts(count: usize) -> u64 {

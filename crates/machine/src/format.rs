@@ -53,6 +53,9 @@ pub(crate) enum Rule {
     AnyWholeCopy,
     /// Only an entry that is committed brings a home's addresses.
     ContactsWithCommits,
+    /// Rival branches are filed, and stop a tenure that yields to them. A released one may be left for
+    /// another branch. A loss need not be numbered above all rivals.
+    Disputes,
 }
 
 impl Rule {
@@ -66,6 +69,7 @@ impl Rule {
             CopiesHaveNoRates | PurgesAreChecked => 5,
             AnyWholeCopy => 5,
             ContactsWithCommits => 5,
+            Disputes => 5,
         }
     }
 }

@@ -162,7 +162,7 @@ impl Incoming {
     }
 }
 
-/// Why a tenure stopped without a handoff.
+/// Why a tenure does not serve, although it has not handed the group on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Halt {
     /// It was shown records of its own that it does not have.
@@ -175,6 +175,10 @@ pub enum Halt {
     Restored { before: Box<Phase>, copied: Time },
     /// One of its commands could not be applied. It keeps the phase that it was in.
     Failed(Box<Phase>),
+    /// Its branch [yields to](Chain::yields_to) a rival.
+    Disputed,
+    /// It begins with a loss that no other server is known to have filed, and has not served yet.
+    Unwitnessed,
 }
 
 impl TenureState {
@@ -228,6 +232,11 @@ impl TenureState {
             return true;
         }
         matches!(self.phase, Phase::Serving | Phase::Copying(_) | Phase::Frozen(_))
+    }
+
+    /// See [`Halt::Unwitnessed`].
+    pub fn is_unwitnessed(&self) -> bool {
+        matches!(self.phase, Phase::Halted(Halt::Unwitnessed))
     }
 
     pub fn takes_writes(&self) -> bool {

@@ -9,9 +9,11 @@ use super::{Changes, Halt, Outcome, Phase, TenureState, View};
 
 impl TenureState {
     /// Whether its key may have signed more than this data shows. A copy that was ready may have
-    /// been activated since. A released tenure has signed its last, and must still send the seals.
+    /// been activated since, and a loss witnessed. A released tenure has signed its last, and must still send the seals.
     fn may_have_gone_on(&self) -> bool {
-        self.governs() || self.incoming().is_some_and(|copy| copy.ready.is_some())
+        self.governs()
+            || self.is_unwitnessed()
+            || self.incoming().is_some_and(|copy| copy.ready.is_some())
     }
 
     /// Whether it is a copy that has not been activated, even if it is held.

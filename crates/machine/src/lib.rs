@@ -52,6 +52,7 @@ mod purge_checks;
 mod refusals;
 mod reopen;
 mod restore;
+mod rivals;
 mod row_bytes;
 mod rows;
 mod rulings;

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use guildhall_protocol::{
-    Amendment, Chain, Content, GroupId, PublicKey, Record, Salt, SecretKey, Signature, Signed,
-    StreamId, Time,
+    Amendment, Chain, Content, GroupId, Hash, PublicKey, Record, Salt, SecretKey, Signature,
+    Signed, StreamId, Time,
 };
 
 use super::format::Rule;
@@ -129,6 +129,37 @@ impl View {
         Some(self.learn(chain.into(), changes))
     }
 
+    /// The tenure of `group` that waits for a witness of its loss.
+    pub fn unwitnessed(&self, group: GroupId) -> Option<&Arc<Group>> {
+        self.held(group).find(|held| held.tenure.is_unwitnessed())
+    }
+
+    /// See [`super::Command::StoreLoss`].
+    pub(super) fn store_loss(
+        &mut self,
+        known: Known,
+        key: SecretKey,
+        salt: Salt,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
+        let id = known.tenure();
+        self.reopen(known, key, salt, changes)?;
+        self.set_phase(id, Phase::Halted(Halt::Unwitnessed), changes)
+    }
+
+    /// See [`super::Command::Serve`].
+    pub(super) fn serve(
+        &mut self,
+        id: TenureId,
+        record: Hash,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
+        self.unwitnessed(id.group)
+            .filter(|it| it.id() == id && it.tenure.chain.last() == record)?;
+        changes.homes.insert(id);
+        self.set_phase(id, Phase::Serving, changes)
+    }
+
     /// Begins the last tenure of `known`, which is a loss, under `key`. `None` if anything that was
     /// filed since it was signed speaks against it.
     pub(super) fn reopen(
@@ -140,12 +171,26 @@ impl View {
     ) -> Option<Outcome> {
         let (id, chain) = (known.tenure(), known.chain.clone());
         let filed = self.directory.get(&id.group)?;
-        let known = filed.improved_by(&known).unwrap_or_else(|| Known::clone(filed));
-        let mut group = Group::clone(self.copy_for(&chain).ok()?);
+        let has_disputes = self.rules().has(Rule::Disputes);
+        let all = if has_disputes { filed.improved_by(&known) } else { filed.moved_by(&known) };
+        let known = all.unwrap_or_else(|| Known::clone(filed));
+        // A settlement also ends a tenure that serves.
+        let served =
+            self.held(id.group).find(|it| it.tenure.governs() && chain.has(it.tenure.chain.last()));
+        let served = chain.records().last()?.settlement().and(served);
+        let mut group = Group::clone(served.or(self.copy_for(&chain).ok())?);
         let from = group.id();
-        if !known.is_unrivalled(&chain) || from >= id && !group.tenure.is_copy() {
+        let may_go_on = match has_disputes {
+            true => known.chain.last() == chain.last() && !known.is_disputed(),
+            false => known.is_unrivalled(&chain),
+        };
+        if !may_go_on || from >= id && !group.tenure.is_copy() {
             return None;
         }
+        let given_up =
+            filed.hint().filter(|it| has_disputes && it.server != chain.current().server);
+        let given_up =
+            given_up.map(|it| Keeper { tenure: filed.tenure().number, hint: it.clone() });
         let slot = |stream: &StreamId| Some((*stream, group.loss_slot(*stream, &chain)?));
         let slots = group.streams.keys().map(slot).collect::<Option<Vec<_>>>()?;
         group.take_backlog();
@@ -158,6 +203,10 @@ impl View {
         if let Some(hint) = tenure.counterpart().filter(|_| tenure.is_copy()).cloned() {
             tenure.begin_dating(self.time, latest);
             tenure.ancestry.add_keeper(Keeper { tenure: tenure.chain.current().number, hint });
+        }
+        // It may still serve, and begin a rival branch.
+        if let Some(keeper) = given_up.filter(|it| !tenure.ancestry.keepers.contains(it)) {
+            tenure.ancestry.add_keeper(keeper);
         }
         if tenure.following.is_none() {
             tenure.owe_standby_news();

@@ -87,7 +87,11 @@ impl View {
             }
             (SourceStep::Erase, Phase::Halted(_))
                 if self.rules().has(Rule::HaltsEnd)
-                    && self.directory.get(&id.group).is_some_and(|known| known.tenure() > id) =>
+                    && self.directory.get(&id.group).is_some_and(|known| {
+                        known.tenure() > id
+                            || self.rules().has(Rule::Disputes)
+                                && known.chain.fork(&tenure.chain).is_some()
+                    }) =>
             {
                 self.erase(id, changes);
                 return Some(Outcome::Done);

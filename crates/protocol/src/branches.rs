@@ -32,7 +32,8 @@ pub enum Contest {
     Wins,
     /// It is a rival that everyone leaves.
     Loses,
-    /// It is a rival, and owners have signed for both. Being shown it moves nobody.
+    /// It is a rival, and owners have signed for both. Being shown it moves nobody, but may
+    /// [stop](Chain::yields_to) a server.
     Undecided,
 }
 
@@ -101,11 +102,17 @@ impl Chain {
         }
     }
 
+    /// Whether this branch wins against `other` by its loss number alone, since both are weak.
+    pub fn only_outranks(&self, other: &Self) -> bool {
+        self.last_strong() == other.last_strong() && other.contest(self) == Contest::Wins
+    }
+
     /// Whether the owner of `rival` has left it for this branch, and signed nothing there since. Two
     /// branches cannot overrule each other, since each order would hold the other's hash.
     fn overrules(&self, rival: &Self, fork: usize) -> bool {
         let last = rival.last_strong();
         self.records()[fork..].iter().filter_map(Record::overruling).any(|it| it.leaves(last))
+            || self.has_settled(rival, fork)
     }
 
     /// The branch that `part` is the end of, if it verifies and is a rival of this one.
@@ -135,7 +142,7 @@ impl Chain {
         *shared.last().map_or(&self.tenures()[0], |(ours, _)| ours)
     }
 
-    fn up_to(&self, records: usize) -> Result<Self, ChainError> {
+    pub(crate) fn up_to(&self, records: usize) -> Result<Self, ChainError> {
         Self::restore(self.group(), &self.records()[..records])
     }
 }

@@ -263,7 +263,9 @@ impl Chain {
         }
         let mut claims = Vec::new();
         for record in records {
-            if record.overruling().is_some_and(|left| !self.admits_overruling(left)) {
+            if record.overruling().is_some_and(|left| !self.admits_overruling(left))
+                || record.settlement().is_some_and(|it| !self.admits_settlement(it))
+            {
                 return Err(ChainError::Link(self.records.len() as u32));
             }
             self.link(record, &mut claims)?;
@@ -325,11 +327,11 @@ impl Chain {
                     && self.admits(value) =>
             {
                 claims.push(signed.claim(value.server));
-                if let Some(left) = record.overruling() {
-                    (self.owner, self.provisions.owner_key) = (left.owner, left.owner_key);
-                    self.provisions.has_standing_order &= left.has_standing_order;
+                if let Some(order) = &value.order {
+                    (self.owner, self.provisions.owner_key) = order.value.giver(self);
+                    self.provisions.has_standing_order &= order.value.keeps_standing_order();
+                    claims.push(order.claim(self.provisions.owner_key));
                 }
-                claims.extend(value.order.as_ref().map(|it| it.claim(self.provisions.owner_key)));
                 claims.extend(value.entrustment.map(|it| self.entrustment(value.server, it)));
                 (loss, copied, self.provisions.standby) = (value.number, Some(value.copied), None);
                 (value.version, Some((value.server, value.key)))

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{encode_into, tagged};
 use crate::limits::{
-    ENTRIES_MAX, LINK_HOMES_MAX, OFFERS_MAX, SNAPSHOT_STREAMS_MAX, TAIL_STEPS_MAX,
+    ENTRIES_MAX, LINK_HOMES_MAX, OFFERS_MAX, RIVALS_MAX, SNAPSHOT_STREAMS_MAX, TAIL_STEPS_MAX,
     WITNESSED_RUNS_MAX,
 };
 use crate::{
@@ -70,9 +70,13 @@ pub enum Frame {
         /// The witness's own clocks are far ahead of the vouch's time, so that says nothing of the caller's.
         is_time_in_doubt: bool,
     },
-    /// The answer to [`crate::Request::Declare`]: the whole chain that is filed, and the highest
-    /// loss number that has been seen on any other branch.
-    Branches { chain: ChainPart, rival_loss: u32 },
+    /// The answer to [`crate::Request::Compare`]: the chain that is filed, and its undecided rivals,
+    /// each whole. No other answer has a rival, since readers follow what a server shows as its own.
+    Branches {
+        chain: ChainPart,
+        #[serde(deserialize_with = "bounded::list::<RIVALS_MAX, _, _>")]
+        rivals: Vec<ChainPart>,
+    },
     /// The answer to [`crate::Request::Recall`].
     Vault(Box<crate::Vault>),
     /// The answer to [`crate::Request::Lag`]: the copy has all that was saved until so many seconds

@@ -35,8 +35,12 @@ pub const RECENT_S: u32 = 7 * 24 * 3600;
 pub const SLOW_S_MAX: u32 = 24 * 3600;
 /// Records in an authority chain.
 pub const CHAIN_RECORDS_MAX: usize = 1024;
-/// The records of the branches that one chain has overruled, together.
+/// The records of the branches that one chain has overruled or carries, together.
 pub const OVERRULED_BYTES_MAX: usize = 16 << 10;
+/// The orders that one chain's settlements leave, together.
+pub const LEFT_ORDERS_MAX: usize = 1024;
+/// The undecided rivals that a server keeps of one group's chain.
+pub const RIVALS_MAX: usize = 4;
 /// Addresses of one server.
 pub const ADDRESSES_MAX: usize = 8;
 /// One address.

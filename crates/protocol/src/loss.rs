@@ -6,18 +6,22 @@
 use serde::{Deserialize, Serialize};
 
 use crate::codec::tagged;
+use crate::extension::extended;
 use crate::{
-    Chain, Claim, Content, GroupId, Hash, Overruling, PublicKey, RECORD_VERSION, SecretKey,
-    Signature, Signed, Tag, Tenure, Time, hash,
+    Chain, Claim, Content, Ending, GroupId, Hash, Overruling, PublicKey, RECORD_VERSION, SecretKey,
+    Settlement, Signature, Signed, Tag, Tenure, Time, hash,
 };
 
-/// How far a loss number may be above its chain's last. With the limit on records, this keeps every
-/// position below 2⁵³.
-pub const LOSS_STEP_MAX: u32 = 8;
+/// How far a loss number may be above its record's index. With the limit on records, this keeps every
+/// position below 2⁵³, and leaves each later record a number.
+pub const LOSS_LEAD_MAX: u32 = 7168;
+/// A loss number is drawn from the lowest part of those that are left, to leave later losses a choice.
+const DRAWN_DIVISOR: usize = 8;
 
 /// An owner's order that `server` go on from its copy. It is good until the owner's next record.
 #[allow(missing_docs)]
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct LossOrder {
     pub version: u8,
     pub group: GroupId,
@@ -26,6 +30,39 @@ pub struct LossOrder {
     pub server: PublicKey,
     /// If there is one, its `owner_key` signs.
     pub overrules: Option<Box<Overruling>>,
+    /// Never beside an overruling. If it has `owner_keys`, the last signs.
+    pub settles: Option<Box<Settlement>>,
+}
+
+type PackedOrder = (u8, GroupId, Hash, PublicKey, Ending<Box<Overruling>, Box<Settlement>>);
+
+extended!(LossOrder);
+
+impl LossOrder {
+    /// The owner who gives it after `chain`, and the key that signs for her.
+    pub fn giver(&self, chain: &Chain) -> (PublicKey, PublicKey) {
+        let key = chain.provisions().owner_key;
+        match (&self.overrules, &self.settles) {
+            (Some(left), _) => (left.owner, left.owner_key),
+            (_, Some(it)) => (it.owner, *it.owner_keys.last().unwrap_or(&key)),
+            _ => (chain.owner(), key),
+        }
+    }
+
+    pub(crate) fn keeps_standing_order(&self) -> bool {
+        self.overrules.as_ref().is_none_or(|it| it.has_standing_order)
+            && self.settles.as_ref().is_none_or(|it| it.keeps_standing_order)
+    }
+
+    fn packed(&self) -> PackedOrder {
+        let Self { version, group, after, server, overrules, settles } = self.clone();
+        (version, group, after, server, Ending::new(overrules, settles))
+    }
+
+    fn unpacked((version, group, after, server, ending): PackedOrder) -> Self {
+        let (overrules, settles) = ending.split();
+        Self { version, group, after, server, overrules, settles }
+    }
 }
 
 /// A server's declaration that it begins `tenure` from its copy. It follows the record `previous`.
@@ -38,7 +75,7 @@ pub struct Loss {
     pub tenure: u32,
     pub server: PublicKey,
     pub key: PublicKey,
-    /// Above every loss number that the server has heard of, on any branch.
+    /// See [`Chain::draw_loss_number`].
     pub number: u32,
     /// The copy has all that was saved before this time.
     pub copied: Time,
@@ -63,7 +100,14 @@ impl Chain {
     /// The order that would let `server` declare a loss.
     pub fn loss_order(&self, server: PublicKey) -> LossOrder {
         let (version, group) = (RECORD_VERSION, self.group());
-        LossOrder { version, group, after: self.last_strong(), server, overrules: None }
+        LossOrder {
+            version,
+            group,
+            after: self.last_strong(),
+            server,
+            overrules: None,
+            settles: None,
+        }
     }
 
     /// The order that would let `server` go on from a copy whose chain is `copy`. One with commits of
@@ -87,17 +131,30 @@ impl Chain {
         strong.and_then(|at| self.records().get(at + 1)?.previous()).unwrap_or(self.last())
     }
 
-    /// The next loss, for `server` to sign. `rival` is the highest loss number on any other branch.
+    /// A number for the next loss: none that is `taken`, and `above` that if there is room. It is
+    /// `random`, since a copy that is restored twice remembers nothing of the first time.
+    pub fn draw_loss_number(&self, above: u32, taken: &[u32], random: u64) -> u32 {
+        let (last, most) = (self.current().loss, self.loss_number_max());
+        let first = if above < most { above.max(last) } else { last } + 1;
+        let free = Vec::from_iter((first..=most).filter(|it| !taken.contains(it)));
+        let choices = free.len().div_ceil(DRAWN_DIVISOR) as u64;
+        random.checked_rem(choices).map_or(most, |drawn| free[drawn as usize])
+    }
+
+    fn loss_number_max(&self) -> u32 {
+        self.records().len() as u32 + LOSS_LEAD_MAX
+    }
+
+    /// The next loss, for `server` to sign.
     pub fn loss(
         &self,
         (server, key): (PublicKey, PublicKey),
-        rival: u32,
+        number: u32,
         copied: Time,
         order: Option<Signed<LossOrder>>,
     ) -> Loss {
         let (version, group, previous) = (RECORD_VERSION, self.group(), self.last());
-        let (tenure, last) = (self.tenures().len() as u32, self.current().loss);
-        let number = rival.clamp(last, last + LOSS_STEP_MAX - 1) + 1;
+        let tenure = self.tenures().len() as u32;
         Loss {
             version,
             group,
@@ -157,9 +214,10 @@ impl Chain {
     pub(crate) fn admits(&self, loss: &Loss) -> bool {
         let last = self.current().loss;
         let is_due = |order: &LossOrder| {
-            LossOrder { overrules: None, ..*order } == self.loss_order(loss.server)
+            LossOrder { overrules: None, settles: None, ..*order } == self.loss_order(loss.server)
+                && (order.overrules.is_none() || order.settles.is_none())
         };
-        (last + 1..=last + LOSS_STEP_MAX).contains(&loss.number)
+        (last + 1..=self.loss_number_max()).contains(&loss.number)
             && loss.order.as_ref().is_none_or(|it| is_due(&it.value))
             && (self.may_declare_loss(loss.server, loss.order.is_some())
                 || loss.order.is_some() && loss.entrustment.is_some())

@@ -6,8 +6,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::OVERRULED_BYTES_MAX;
-use crate::{Chain, ChainPart, Hash, PublicKey, Record, Tagged, decode, encode};
+use crate::{Chain, Hash, PublicKey, Record, Tagged, decode, encode};
 
 /// See the module. The last three fields follow from the branch, and spare a stored chain its check.
 #[allow(missing_docs)]
@@ -55,11 +54,9 @@ impl Chain {
     /// Whether the next record may have `left`. Where an owner has signed here since the two parted, only
     /// her own key may, or a former owner could take the group back.
     pub fn admits_overruling(&self, left: &Overruling) -> bool {
-        let all = self.records().iter().filter_map(Record::overruling).chain([left]);
-        let fits = all.map(|it| it.records.len()).sum::<usize>() <= OVERRULED_BYTES_MAX;
-        let part = |records| ChainPart { skipped: left.shared, records, card: None };
-        let rival = || self.rival(&part(decode(&left.records).ok()?));
-        fits && rival().and_then(|rival| rival.overruling(self)).as_ref() == Some(left)
+        let rival = || self.carried_rival(left.shared, &left.records);
+        left.records.len() <= self.room_for_branches()
+            && rival().and_then(|rival| rival.overruling(self)).as_ref() == Some(left)
             && (self.records()[left.shared as usize..].iter().all(Record::is_weak)
                 || self.provisions().owner_key == left.owner_key)
     }

@@ -66,8 +66,8 @@ pub enum Request {
     /// To a witness: sign the last record that you know of each group that `servers` govern. The
     /// caller has the leaves under `root`. It is the first of `servers`, and has `tick` kept.
     Vouch { servers: Vec<PublicKey>, root: Hash, tick: Option<Signed<Tick>> },
-    /// To a witness, from a server that is about to go on from a copy: file this chain.
-    Declare { group: GroupId, chain: ChainPart },
+    /// To anyone: file this chain, if there is one, and answer with every branch that is filed.
+    Compare { group: GroupId, chain: Option<ChainPart> },
     /// From the owner, to a server that holds a stopped copy: go on from it. A rescue takes no copy of
     /// an earlier tenure.
     Reopen {

@@ -129,7 +129,7 @@ impl Replica {
         let left = ours.chain.records()[ours.chain.fork(&rival).unwrap_or(0)].digest();
         let known = Known::new(Arc::new(rival), part.card.clone());
         self.propose_chain(&known, &Command::ChangeBranch { known: known.clone(), left }).await?;
-        tracing::warn!(%group, %speaker, "the group's chain has a rival branch: an authority signed two");
+        tracing::warn!(%group, %speaker, "changed to a rival branch of the group's chain");
         self.unfiled.write().remove_if(group, |unfiled| unfiled.chain.has(left));
         self.announce_chain(group);
         Ok(())
@@ -141,7 +141,7 @@ impl Replica {
 
     /// A chain that may end a tenure here is filed even with no room in memory or on the disk.
     async fn propose_chain(&self, known: &Known, command: &Command) -> Result<(), Problem> {
-        let (group, records) = (known.chain.group(), known.chain.records().len());
+        let (group, records) = (known.chain.group(), known.records());
         let may_end = self.may_end_tenure(known);
         let book = async {
             let memory = self.memory.book_chain(self.filed(group).as_deref(), known).await?;
@@ -157,7 +157,8 @@ impl Replica {
     fn may_end_tenure(&self, known: &Known) -> bool {
         let group = known.chain.group();
         let tenures = TenureId { group, number: 0 }..=TenureId { group, number: u32::MAX };
-        let is_behind = |held: &Arc<Group>| held.tenure.chain.contest(&known.chain).is_better();
+        let is_behind =
+            |held: &Arc<Group>| known.branches().any(|it| held.tenure.chain.yields_to(&it.chain));
         self.shard(group).view().groups.range(tenures).any(|(_, held)| is_behind(held))
     }
 

@@ -16,9 +16,9 @@ use guildhall_log::Standing;
 use guildhall_machine::{Ancestry, Foretold, Misdated, NextStep, Refused, Run, Span, TenureId};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
-    Amendment, Card, ChainPart, ClockFault, Cosignature, DecodeError, Frame, GroupId, Hash, Head,
-    Hint, LossOrder, Order, PublicKey, Record, Signature, Signed, StreamId, Succession, Time,
-    Vouch, decode_message, decode_versioned, encode_versioned,
+    Amendment, Card, ChainPart, ClockFault, DecodeError, Frame, GroupId, Hash, Head, Hint, Order,
+    PublicKey, Record, Signature, Signed, StreamId, Succession, Time, Vouch, decode_message,
+    decode_versioned, encode_versioned,
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -134,8 +134,6 @@ pub enum ReplicaRequest {
     Cut { log: u8, logs: u8, since: Option<u64> },
     /// Keep this vouch. `No` says that the replica lacks its leaves.
     Vouch { vouch: (guildhall_protocol::Hint, Signed<Vouch>), leaves: Option<Vec<Hash>> },
-    /// To the leader: an owner's order to declare a loss. It is answered as the owner would be.
-    Reopen(Box<(ChainPart, Signed<LossOrder>, Option<Cosignature>, bool)>),
 }
 
 /// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.

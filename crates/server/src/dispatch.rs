@@ -94,8 +94,8 @@ impl ServesUsers for Server {
             Request::Endorse(signed) => Box::pin(self.authority.endorse(signed)).await?,
             Request::Mandate(signed) => Box::pin(self.authority.mandate(signed)).await?,
             Request::Deliver(signed) => Box::pin(self.authority.deliver(signed)).await?,
-            Request::Declare { group, chain } => {
-                Box::pin(self.authority.declare(group, chain)).await?
+            Request::Compare { group, chain } => {
+                Box::pin(self.authority.branches(group, chain)).await?
             }
             Request::Reopen { chain, order, cosignature, is_rescue } => {
                 Box::pin(self.authority.reopen(chain, order, cosignature, is_rescue)).await?

@@ -25,6 +25,7 @@ mod operate;
 mod server;
 mod standing;
 mod status;
+mod stops;
 mod users;
 mod vouching;
 

@@ -9,6 +9,7 @@ use guildhall_machine::{Group, Halt, Phase};
 use guildhall_protocol::{GroupId, Hint, PublicKey, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::stops::Stop;
 use crate::{Build, DiskStatus, Mismatches, Server, Unfit};
 
 /// One replica, now.
@@ -46,6 +47,12 @@ pub struct Status {
     /// since have been purged. It is erased once the later authority is known to have all of it.
     #[serde(default)]
     pub superseded_groups: Vec<GroupId>,
+    /// Groups of which it has one branch, and knows of a rival that their owner has not settled.
+    #[serde(default)]
+    pub disputed_groups: Vec<GroupId>,
+    /// Groups that it released over a minute ago, to a target that has not said that it serves them.
+    #[serde(default)]
+    pub stranded_groups: Vec<GroupId>,
     /// What its memory takes no more of.
     #[serde(default)]
     pub lacks_room_for: Vec<String>,
@@ -175,6 +182,8 @@ impl GroupStatus {
             Phase::Halted(Halt::Failed(_)) => {
                 "held: one of its commands met a bug in this program, which the log names. Nothing is lost"
             }
+            Phase::Halted(Halt::Disputed) => "disputed: shown a rival branch of its chain",
+            Phase::Halted(Halt::Unwitnessed) => "waiting: no other server has filed its loss yet",
             Phase::Halted(Halt::LostCommits) => "stopped: shown a head that it signed and has lost",
         };
         let target = tenure.outgoing().map(|attempt| &attempt.target);
@@ -193,11 +202,6 @@ impl GroupStatus {
     }
 }
 
-fn is_held(phase: &Phase) -> bool {
-    // One that has stood down is served elsewhere.
-    matches!(phase, Phase::Halted(halt) if !matches!(halt, Halt::LongerChain))
-}
-
 impl Server {
     /// Each log's whole state, for tests that compare replicas.
     #[doc(hidden)]
@@ -213,8 +217,12 @@ impl Server {
         let is_healthy = |log: &guildhall_log::Status| {
             log.available && !matches!(log.phase, guildhall_log::Phase::DiskTrouble { .. })
         };
-        let stopped = groups().filter(|group| matches!(group.tenure.phase, Phase::Halted(_)));
-        let (superseded, stopped): (Vec<_>, Vec<_>) = stopped.partition(|it| self.has_gone_on(it));
+        let (own, now) = (self.replica.config.key.public(), self.replica.shards[0].log.now());
+        let stops = Vec::from_iter(views.iter().flat_map(|view| {
+            let groups = view.groups.values();
+            groups.filter_map(move |it| Some((Stop::of(it, view, own, now)?, it.id().group)))
+        }));
+        let with = |stop| Vec::from_iter(stops.iter().filter(|it| it.0 == stop).map(|it| it.1));
         let unreached = self.unreached();
         let needed =
             unreached.iter().flat_map(|it| &it.addresses).chain(&self.replica.config.replicas);
@@ -234,8 +242,10 @@ impl Server {
             group_memory_limit_bytes: self.replica.memory.groups_limit_bytes(),
             full_groups: groups().filter_map(|group| self.as_full(group)).collect(),
             groups: groups().filter(|group| group.tenure.governs()).count(),
-            held_groups: stopped.iter().filter(|group| is_held(&group.tenure.phase)).count(),
-            superseded_groups: superseded.iter().map(|group| group.id().group).collect(),
+            held_groups: with(Stop::Held).len(),
+            superseded_groups: with(Stop::Superseded),
+            disputed_groups: with(Stop::Disputed),
+            stranded_groups: with(Stop::Stranded),
             lacks_room_for: self
                 .replica
                 .memory
@@ -272,15 +282,6 @@ impl Server {
             unsettled: views.iter().flat_map(|view| GroupStatus::all(view)).collect(),
             fronts: self.fronts.recent(),
         }
-    }
-
-    /// Whether a later tenure is at another server, or here. One of its own may have been lost.
-    fn has_gone_on(&self, group: &Group) -> bool {
-        let (id, own) = (group.id(), self.replica.config.key.public());
-        let view = self.replica.shard(id.group).view();
-        view.directory.get(&id.group).filter(|known| known.tenure() > id).is_some_and(|known| {
-            known.chain.current().server != own || view.groups.contains_key(&known.tenure())
-        })
     }
 
     fn as_full(&self, group: &Group) -> Option<FullGroup> {

@@ -41,6 +41,8 @@ impl Server {
                 views.iter().flat_map(|it| servers.iter().flat_map(|at| it.directory.at(*at)));
             // A later record may be waiting for room in the log.
             let known = filed.filter_map(|filed| replica.known(filed.chain.group()));
+            // The server of a disputed one may not have heard, and asks why it has no vouch.
+            let known = known.filter(|known| !known.is_disputed());
             let leaves = known.map(|known| VouchTree::leaf(known.chain.last()));
             let tree = VouchTree::new(leaves.take(VOUCHED_GROUPS_MAX).collect());
             let key = &replica.config.key;

@@ -159,8 +159,8 @@ export class Stopped extends Error {
 
   constructor() {
     super(
-      "the group is stopped: its authority was restored from a backup or lost two disks, and may lack part of its " +
-        "history, so trying again will not help until it is reopened; ask its operator or its owner",
+      "the group is stopped: its authority was restored from a backup or lost two disks, or its chain has a rival " +
+        "branch, so trying again will not help until it is reopened or settled; ask its operator or its owner",
     );
   }
 }

@@ -12,10 +12,13 @@ import type { Request } from "../wire/requests.js";
 import { type Hash, RECORD_VERSION } from "../wire/state.js";
 import type { User } from "./directory.js";
 import { Refused, Unreachable } from "./errors.js";
-import type { Link } from "./link.js";
+import { type Link, runErrand } from "./link.js";
 import type { GroupParts } from "./session.js";
 import { soleCall } from "./sole-call.js";
 import { never } from "./timing.js";
+
+/** How long a server that is shown a new record is waited for. */
+const SHOWING_MS = 2000;
 
 /** A server that an order names. Other servers call its `addresses`, and a browser its `web` address. */
 export type Named = Hint & { readonly web?: string | null };
@@ -90,5 +93,17 @@ export function nextRecord({ group, last, records }: Chain): { version: number; 
 export async function amend(parts: GroupParts, chain: Chain, change: Provision, standby?: Hint | null): Promise<Chain> {
   const amendment = ownerKey(parts.user, chain).signed(hash.amendment, { ...nextRecord(chain), change });
   const order: Request = standby ? { kind: "Appoint", amendment, hint: standby } : { kind: "Amend", value: amendment };
-  return chainAt(parts, authorityOf(parts), order);
+  const amended = await chainAt(parts, authorityOf(parts), order);
+  if (amended.last !== chain.last) await spreadChain(parts);
+  return amended;
+}
+
+/**
+ * Shows a new record to `links`, by default the standby and every other server known. The authority may be cut off from
+ * them, and a rescue that lacked the record would begin a rival branch.
+ */
+export async function spreadChain({ directory }: GroupParts, links = directory.sourceLinks()): Promise<void> {
+  const request = { kind: "Witness", group: directory.group, chain: directory.known, statement: null } as const;
+  const show = (link: Link) => runErrand(({ signal }) => link.call(request, { signal }), SHOWING_MS, never());
+  await Promise.all(links.filter(({ server }) => server !== directory.chain?.current.server).map(show));
 }

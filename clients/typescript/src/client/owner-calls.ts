@@ -9,9 +9,10 @@ import { MemberCalls } from "./calls.js";
 import type { Group } from "./group.js";
 import { handOff } from "./handoff.js";
 import { protectOwnership } from "./keys.js";
-import { latest, type Named, nextRecord, ownerKey } from "./orders.js";
+import { latest, type Named, nextRecord, ownerKey, spreadChain } from "./orders.js";
 import { finishHandoff } from "./parcels.js";
 import { reopen, setStandingOrder } from "./reopen.js";
+import { type Branch, branches, settle } from "./settle.js";
 import { rescue, type Standby, setStandby, standby } from "./standby.js";
 
 export abstract class OwnerCalls extends MemberCalls {
@@ -46,7 +47,10 @@ export abstract class OwnerCalls extends MemberCalls {
         chain && ownerKey(this.parts.user, chain).signed(hash.ownerChange, { ...nextRecord(chain), owner: user });
       return { kind: "PassOwnership", user, record };
     };
-    return this.writer.writeOnceKnown(stream, passing());
+    const receipt = await this.writer.writeOnceKnown(stream, passing());
+    // The change is saved, whoever else hears of it.
+    if (stream === this.id && (await latest(this.parts).catch(() => null))) await spreadChain(this.parts);
+    return receipt;
   }
 
   /** Makes the user's recovery key the one that signs in the chain. `found` and each new session do so by themselves. */
@@ -72,6 +76,16 @@ export abstract class OwnerCalls extends MemberCalls {
   /** Has a stopped group go on from the copy that `server` holds, by default its last. One that is served is left alone. */
   reopen(server?: Named): Promise<Tenure> {
     return reopen(this.parts, server);
+  }
+
+  /** The branches that any server shows of the group's chain, other than those that have lost. More than one need `settle`. */
+  branches(): Promise<Branch[]> {
+    return branches(this.parts);
+  }
+
+  /** Has the group go on along the branch of `server`. **What was written on the others is lost.** Safe to repeat. */
+  settle(server: Named): Promise<Tenure> {
+    return settle(this.parts, server);
   }
 
   /** Gives or withdraws the order by which the group's server can declare a loss without the owner. New groups have it. */

@@ -2,9 +2,10 @@
 
 import { hash } from "../rules/hashes.js";
 import type { Chain, Tenure } from "../verify/chain.js";
-import { encode, type Infer, list } from "../wire/bcs.js";
+import { plainLossOrder } from "../verify/records.js";
+import { encode, list } from "../wire/bcs.js";
 import { ChainRecord, type LossOrder } from "../wire/records.js";
-import { type Key, RECORD_VERSION } from "../wire/state.js";
+import type { Key } from "../wire/state.js";
 import { Declined, isDeclined, Refused, Stopped } from "./errors.js";
 import type { Link } from "./link.js";
 import {
@@ -73,15 +74,14 @@ export async function orderLoss(
 }
 
 /** A `copy` with commits of a rival branch can only go on along that branch, so its order overrules `chain`. */
-function lossOrderFor(chain: Chain, server: Key, copy: Chain): Infer<typeof LossOrder> {
-  const shared = chain.hashes.findIndex((ours, at) => ours !== (copy.hashes[at] ?? ours));
-  const order = { version: RECORD_VERSION, group: chain.group, after: chain.lastStrong, server, overrules: null };
-  if (shared < 0) return order;
+function lossOrderFor(chain: Chain, server: Key, copy: Chain): LossOrder {
+  const [shared, order] = [chain.partsFrom(copy), plainLossOrder(chain, server)];
+  if (shared === null) return order;
   const records = encode(list(ChainRecord), chain.records.slice(shared));
   return { ...order, after: copy.lastStrong, overrules: { shared, records, owner: chain.owner, ...chain.provisions } };
 }
 
-async function serving(parts: GroupParts): Promise<Tenure> {
+export async function serving(parts: GroupParts): Promise<Tenure> {
   await parts.requester.learnTime(never());
   return (await knownChain(parts)).current;
 }

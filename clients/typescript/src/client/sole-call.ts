@@ -20,7 +20,7 @@ export async function soleCall<Kind extends Frame["kind"]>(
   kind: Kind,
   limitMs: number,
 ): Promise<Extract<Frame, { kind: Kind }>> {
-  // Each replica that got the order would declare a loss of its own, and those are rivals.
+  // A second replica might carry the order out after the first has said that it could not.
   const isErrand = request.kind === "Reopen";
   let cause: unknown = "no answer";
   const ask = async (signal: AbortSignal): Promise<Frame | null> => {

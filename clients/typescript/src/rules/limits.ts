@@ -32,6 +32,8 @@ export const LIMITS = {
   ownSlots: 1024,
   records: 1024,
   overruledBytes: 16 << 10,
+  /** That one chain's settlements leave. */
+  leftOrders: 1024,
   /** Of a chain that is handed to a home with a request. */
   handedRecords: 32,
   mandateHeads: 4096,

@@ -3,11 +3,12 @@ import { hash } from "../rules/hashes.js";
 import { signatureHolds, signedBy } from "../rules/keys.js";
 import { fits, LIMITS } from "../rules/limits.js";
 import { isValidHint } from "../rules/link.js";
-import { decode, encode, list } from "../wire/bcs.js";
+import { encode } from "../wire/bcs.js";
 import { Evidence } from "../wire/frames.js";
-import { type Card, type ChainPart, ChainRecord, type Overruling } from "../wire/records.js";
+import type { Card, CarriedBranch, ChainPart, ChainRecord, Overruling } from "../wire/records.js";
 import { type Hash, type Key, RECORD_VERSION, type Signed } from "../wire/state.js";
-import { isWeak, overrulingOf, type Provisions, stepOf } from "./records.js";
+import { isWeak, overrulingOf, type Provisions, settlementOf, stepOf } from "./records.js";
+import { admitsSettlement, leaves, recordsOf, roomForBranches } from "./settlement.js";
 import { type Verified, verified } from "./verified.js";
 
 /** One server's term as the authority. `key` signs its statements. */
@@ -129,13 +130,19 @@ export class Chain {
    * seize the group.
    */
   contest(other: Chain): Contest {
-    const fork = this.hashes.findIndex((ours, index) => ours !== (other.hashes[index] ?? ours));
-    if (fork < 0) return other.records.length > this.records.length ? "Longer" : "Known";
+    const fork = this.partsFrom(other);
+    if (fork === null) return other.records.length > this.records.length ? "Longer" : "Known";
     const [ours, theirs] = [this, other].map((chain) => chain.records.slice(fork).every(isWeak));
     if (!ours && other.overrules(this, fork)) return "Wins";
     if (!ours) return theirs || this.overrules(other, fork) ? "Loses" : "Undecided";
     const lead = other.current.loss - this.current.loss;
     return !theirs || lead > 0 || (lead === 0 && other.last > this.last) ? "Wins" : "Loses";
+  }
+
+  /** The index of the first record in which this chain and `other` differ. */
+  partsFrom(other: Chain): number | null {
+    const fork = this.hashes.findIndex((ours, index) => ours !== (other.hashes[index] ?? ours));
+    return fork < 0 ? null : fork;
   }
 
   /** The hash of the last record that an owner has signed. */
@@ -146,7 +153,13 @@ export class Chain {
   /** Whether the owner of `rival` has left it for this branch, and signed nothing there since. */
   private overrules(rival: Chain, fork: number): boolean {
     const { lastStrong } = rival;
-    return leftBy(this.records.slice(fork)).some((record) => hash.record(record) === lastStrong);
+    const hasSettled = (record: ChainRecord, at: number) => {
+      const settlement = at >= fork && settlementOf(record);
+      return settlement && leaves(settlement, rival, () => this.upTo(at + 1));
+    };
+    return (
+      leftBy(this.records.slice(fork)).some((it) => hash.record(it) === lastStrong) || this.records.some(hasSettled)
+    );
   }
 
   /**
@@ -154,21 +167,22 @@ export class Chain {
    * or a former owner could take the group back.
    */
   private admitsOverruling(left: Overruling): boolean {
-    const bytes = this.records.reduce((sum, it) => sum + (overrulingOf(it)?.records.length ?? 0), left.records.length);
-    if (bytes > LIMITS.overruledBytes || left.shared === 0) return false;
+    const rival = left.records.length <= roomForBranches(this) ? this.carriedRival(left) : null;
+    return (
+      rival?.owner === left.owner &&
+      rival.provisions.owner_key === left.owner_key &&
+      rival.provisions.has_standing_order === left.has_standing_order &&
+      (this.records.slice(left.shared).every(isWeak) || this.provisions.owner_key === left.owner_key)
+    );
+  }
+
+  /** The chain that ends with `branch`, if it verifies and parts from this one where it says. */
+  private carriedRival(branch: CarriedBranch): Chain | null {
     try {
-      const records = recordsOf(left);
-      if (this.fork({ skipped: left.shared, records }) !== left.shared) return false;
-      const rival = this.upTo(left.shared).extend(records, []);
-      return (
-        rival.records.length <= LIMITS.records &&
-        rival.owner === left.owner &&
-        rival.provisions.owner_key === left.owner_key &&
-        rival.provisions.has_standing_order === left.has_standing_order &&
-        (this.records.slice(left.shared).every(isWeak) || this.provisions.owner_key === left.owner_key)
-      );
+      const [skipped, records] = [branch.shared, recordsOf(branch)];
+      return skipped > 0 && this.fork({ skipped, records }) === skipped ? this.upTo(skipped).followedBy(records) : null;
     } catch (error) {
-      if (error instanceof Lie) return false;
+      if (error instanceof Lie) return null;
       throw error;
     }
   }
@@ -190,6 +204,8 @@ export class Chain {
     const chain = records.reduce<Chain>((before, record) => {
       const left = overrulingOf(record);
       check(!left || before.admitsOverruling(left), "Chain.Link");
+      const settlement = settlementOf(record);
+      check(!settlement || admitsSettlement(before, settlement, (it) => before.carriedRival(it)), "Chain.Link");
       return before.link(record, signatures);
     }, this);
     check(
@@ -219,10 +235,6 @@ export class Chain {
 function leftBy(records: readonly ChainRecord[]): ChainRecord[] {
   const branches = records.flatMap((record) => overrulingOf(record) ?? []).map(recordsOf);
   return branches.flatMap((left) => [...left, ...leftBy(left)]);
-}
-
-function recordsOf(left: Overruling): readonly ChainRecord[] {
-  return decode(list(ChainRecord), left.records);
 }
 
 /** The card, if it is within the limits and signed by the server that it names. */

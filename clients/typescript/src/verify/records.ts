@@ -3,12 +3,12 @@
 import { check } from "../lie.js";
 import { hash } from "../rules/hashes.js";
 import { signatureHolds, signedBy } from "../rules/keys.js";
-import type { ChainRecord, Overruling } from "../wire/records.js";
+import type { ChainRecord, LossOrder, Overruling, Settlement } from "../wire/records.js";
 import { type Hash, type Key, RECORD_VERSION } from "../wire/state.js";
 import type { Chain, Tenure } from "./chain.js";
 
-/** How far a loss number may be above its chain's last. */
-const LOSS_STEP_MAX = 8;
+/** How far a loss number may be above its record's index. */
+const LOSS_LEAD_MAX = 7168;
 
 /** What a chain's owners have provided for. */
 export interface Provisions {
@@ -40,6 +40,21 @@ export function overrulingOf(record: ChainRecord): Overruling | null {
   return (record.kind === "Loss" && record.value.order?.value.overrules) || null;
 }
 
+export function settlementOf(record: ChainRecord): Settlement | null {
+  return (record.kind === "Loss" && record.value.order?.value.settles) || null;
+}
+
+/** The order that would let `server` declare a loss after `chain`. */
+export function plainLossOrder({ group, lastStrong }: Chain, server: Key): LossOrder {
+  return { version: RECORD_VERSION, group, after: lastStrong, server, overrules: null, settles: null };
+}
+
+/** The owner who gives `order` after `chain`, and the key that signs for her. */
+export function giverOf(order: LossOrder | undefined, chain: Chain): { owner: Key; owner_key: Key } {
+  const owner_key = order?.settles?.owner_keys.at(-1) ?? chain.provisions.owner_key;
+  return order?.overrules ?? { owner: order?.settles?.owner ?? chain.owner, owner_key };
+}
+
 /** What `record` does as the next of `chain`. */
 export function stepOf(chain: Chain, record: ChainRecord): Step {
   check(record.kind !== "Genesis", "Chain.Link");
@@ -67,15 +82,16 @@ function handoff({ provisions, tenures, current }: Chain, { succession, release 
   return { named: order.value, holds, begins, provisions: { ...provisions, standby } };
 }
 
-function loss({ group, last, lastStrong, owner, provisions, tenures, current }: Chain, record: Of<"Loss">): Step {
+function loss(chain: Chain, record: Of<"Loss">): Step {
+  const { group, last, provisions, tenures, current } = chain;
   const { tenure, server, key, number, copied, order, entrustment } = record.value;
-  const left = overrulingOf(record);
-  const { owner_key } = left ?? provisions;
-  check(tenure === tenures.length && number > current.loss && number <= current.loss + LOSS_STEP_MAX, "Chain.Link");
+  const [{ owner, owner_key }, { overrules, settles }] = [giverOf(order?.value, chain), { ...order?.value }];
+  const isNumbered = number > current.loss && number <= chain.records.length + LOSS_LEAD_MAX;
+  check(tenure === tenures.length && isNumbered && !(overrules && settles), "Chain.Link");
   if (order) {
-    const due = hash.lossOrder({ version: RECORD_VERSION, group, after: lastStrong, server, overrules: null });
+    const due = hash.lossOrder(plainLossOrder(chain, server));
     const hasCopy = entrustment !== null || provisions.standby === server || tenures.some((it) => it.server === server);
-    check(hasCopy && hash.lossOrder({ ...order.value, overrules: null }) === due, "Chain.Link");
+    check(hasCopy && hash.lossOrder({ ...order.value, overrules: null, settles: null }) === due, "Chain.Link");
   } else {
     check(provisions.has_standing_order && !provisions.standby && current.server === server, "Chain.Link");
   }
@@ -85,12 +101,13 @@ function loss({ group, last, lastStrong, owner, provisions, tenures, current }: 
     (!order || signedBy(owner_key, hash.lossOrder, order)) &&
     (entrustment === null || signatureHolds(current.key, hash.entrustment(handoff), entrustment));
   const begins = { server, key, loss: number, copied };
-  const has_standing_order = provisions.has_standing_order && (left?.has_standing_order ?? true);
+  const has_standing_order =
+    provisions.has_standing_order && (overrules?.has_standing_order ?? settles?.keeps_standing_order ?? true);
   return {
     named: record.value,
     holds,
     begins,
-    owner: left?.owner ?? owner,
+    owner,
     provisions: { owner_key, has_standing_order, standby: null },
   };
 }

@@ -225,7 +225,7 @@ export const Frame = variants({
   Attested: { value: signed(Attestation) },
   Parcel: { value: Parcel },
   Vouch: UNUSED,
-  Branches: UNUSED,
+  Branches: { chain: ChainPart, rivals: list(ChainPart, 4) },
   Vault: { value: Vault },
   Lag: { value: option(u32) },
   Markers: { value: SealedMarkers },

@@ -1,6 +1,20 @@
 // The formats of the authority chain.
 
-import { bool, bytes, type Infer, list, option, string, struct, u8, u32, u64, variants } from "./bcs.js";
+import {
+  bool,
+  bytes,
+  ending,
+  type Infer,
+  list,
+  option,
+  reshaped,
+  string,
+  struct,
+  u8,
+  u32,
+  u64,
+  variants,
+} from "./bcs.js";
 import { Hash, Key, Salt, Signature, signed } from "./state.js";
 
 export const Charter = struct({ version: u8, owner: Key, server: Key, salt: Salt });
@@ -10,13 +24,22 @@ export const Succession = struct({ order: signed(Order), key: Key });
 export const OwnerChange = struct({ version: u8, group: Hash, previous: Hash, owner: Key });
 export const Overruling = struct({ shared: u32, records: bytes, owner: Key, owner_key: Key, has_standing_order: bool });
 export type Overruling = Infer<typeof Overruling>;
-export const LossOrder = struct({
-  version: u8,
-  group: Hash,
-  after: Hash,
-  server: Key,
-  overrules: option(Overruling),
+export const CarriedBranch = struct({ shared: u32, records: bytes });
+export type CarriedBranch = Infer<typeof CarriedBranch>;
+export const Settlement = struct({
+  left: list(Hash),
+  carried: list(CarriedBranch),
+  owner: Key,
+  owner_keys: list(Key),
+  keeps_standing_order: bool,
 });
+export type Settlement = Infer<typeof Settlement>;
+export const LossOrder = reshaped(
+  struct({ version: u8, group: Hash, after: Hash, server: Key, rest: ending(Overruling, Settlement) }),
+  ({ rest: [overrules, settles], ...first }) => ({ ...first, overrules, settles: settles ?? null }),
+  ({ overrules, settles, ...first }) => ({ ...first, rest: [overrules, settles ?? undefined] as const }),
+);
+export type LossOrder = Infer<typeof LossOrder>;
 export const Loss = struct({
   version: u8,
   group: Hash,

@@ -113,7 +113,7 @@ export const Request = variants({
   Deliver: { value: signed(Delivery) },
   Tell: UNUSED,
   Vouch: UNUSED,
-  Declare: UNUSED,
+  Compare: { group: Hash, chain: option(ChainPart) },
   Reopen: { chain: ChainPart, order: signed(LossOrder), cosignature: option(Cosignature), is_rescue: bool },
   Amend: { value: signed(Amendment) },
   Certify: { group: Hash, tenure: u32, user: Key, certificate: Certificate },

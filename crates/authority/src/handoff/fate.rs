@@ -97,21 +97,23 @@ pub(super) async fn heed_homes(local: &LocalTenure, attempt: u64, limit: Duratio
     };
     let ask = async |home: &Hint| {
         if home.server == own {
-            return judge(&local.replica().known(local.id.group)?.chain);
+            return Some(Known::clone(&*local.replica().known(local.id.group)?));
         }
         let home = Peer::new(local.replica(), home);
         let request = Request::Chain { group: local.id.group, known, last };
         let answer = home.request(&request, Lane::History, limit).await;
         home.close();
         let Frame::Chain(part) = answer? else { return None };
-        judge(&continued(local, &tenure, part).await?.chain)
+        continued(local, &tenure, part).await
     };
     // The source may be a home too, and has nothing to add to its own request.
     let homes = tenure.awaited.homes.iter().filter(|it| it.server != tenure.chain.current().server);
     let answers = join_all(homes.map(ask)).await;
     let is_ready = tenure.incoming().is_some_and(|copy| copy.ready.is_some());
-    if answers.contains(&Some(true)) && !(is_ready && answers.contains(&Some(false))) {
-        discard(local, attempt, true).await?;
+    let shown =
+        |has_passed| answers.iter().flatten().find(|it| judge(&it.chain) == Some(has_passed));
+    if let Some(known) = shown(true).filter(|_| !(is_ready && shown(false).is_some())) {
+        give_way(local, attempt, known).await?;
     }
     Ok(())
 }
@@ -131,8 +133,8 @@ pub async fn heed_owner(authority: &Arc<Authority>, word: &Signed<Endorsement>) 
     let (_ticket, local) =
         (replica.admission.admit(vec![Load::Errands])?, authority.tenure(copy.id));
     let shown = continued(&local, &copy, word.value.chain.clone()).await;
-    if shown.is_some_and(|shown| has_passed_by(&shown.chain, &copy) == Some(true)) {
-        discard(&local, copy.arrival, true).await?;
+    if let Some(known) = shown.filter(|shown| has_passed_by(&shown.chain, &copy) == Some(true)) {
+        give_way(&local, copy.arrival, &known).await?;
     }
     Ok(())
 }
@@ -157,6 +159,19 @@ fn has_passed_by(chain: &Chain, copy: &TenureState) -> Option<bool> {
         matches!(next, Record::Handoff(it) if it.succession.value.key == copy.key.public());
     let server = |number| chain.tenure(number).map(|it| it.server);
     Some(!is_own || server(copy.id.number) != Some(chain.current().server))
+}
+
+/// Drops a copy that `known` has passed by, and keeps that chain. The source may have released the group
+/// unheard, and takes only this server's word for where it is.
+async fn give_way(local: &LocalTenure, attempt: u64, known: &Known) -> Answer<()> {
+    let replica = local.replica();
+    if replica.file(known).await.is_err() {
+        // There may be room once the copy is gone.
+        replica.learn_verified(known.clone());
+    }
+    discard(local, attempt, true).await?;
+    let (own, part) = (replica.config.key.public(), replica.chain_part(known, 0));
+    Ok(replica.hear(own, local.id.group, &part).await?)
 }
 
 async fn discard(local: &LocalTenure, attempt: u64, even_ready: bool) -> Answer<()> {

@@ -3,6 +3,7 @@
 //!
 //! One that may have commits which the later authority lacks is erased only on the operator's word.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,10 +11,11 @@ use futures::future::join_all;
 use guildhall_flow::{CALL_LIMIT, backoff};
 use guildhall_host::Lane;
 use guildhall_machine::{Command, Known, Outcome, Phase, SourceStep, TenureId};
-use guildhall_protocol::{Chain, GroupId, Hint};
+use guildhall_protocol::{Chain, Contest, GroupId, Hint};
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
 use tokio::time::sleep;
 
+use crate::comparing::COMPARE_PERIOD;
 use crate::debts::authority_of;
 use crate::peers::Peer;
 use crate::witnesses::witnesses_of;
@@ -21,8 +23,6 @@ use crate::{Authority, LocalTenure};
 
 /// The longest wait between two looks.
 const LOOK_PAUSE_MAX: Duration = Duration::from_secs(10);
-/// Between two questions to the homes, while a copy lingers.
-const NEWS_PAUSE: Duration = Duration::from_secs(60);
 
 /// Runs on the leader, and erases a stopped tenure when it can.
 pub async fn await_successor(local: LocalTenure, attempt: u64) {
@@ -52,15 +52,24 @@ pub async fn await_successor(local: LocalTenure, attempt: u64) {
 }
 
 /// Does `work`. While the group is known to have left, it also asks the homes where that is now: the
-/// last server that is known here may have handed it on, and gone for good.
+/// last server that is known here may have handed it on, and gone for good. A target is asked too,
+/// which may have dropped its copy because the group went on along another branch.
 pub async fn with_news(local: LocalTenure, work: impl Future<Output = ()>) {
     let ask = async {
         loop {
-            sleep(NEWS_PAUSE).await;
-            let cut = local.glance().filter(|_| local.later_chain().is_some());
-            let homes =
-                cut.map(|cut| witnesses_of(&cut.group, cut.time).cloned().collect::<Vec<_>>());
-            join_all(homes.iter().flatten().map(|home| local.ask_for_chain(home))).await;
+            sleep(COMPARE_PERIOD).await;
+            let Some(cut) = local.glance().filter(|_| local.later_chain().is_some()) else {
+                continue;
+            };
+            let hints = witnesses_of(&cut.group, cut.time).chain(cut.group.tenure.counterpart());
+            let own = local.replica().config.key.public();
+            let hints = BTreeSet::from_iter(hints.filter(|it| it.server != own).cloned());
+            drop(cut);
+            let compare = async |hint| {
+                let link = Peer::new(local.replica(), hint);
+                local.authority.compare((&link, Lane::History), local.id.group, None).await
+            };
+            join_all(hints.iter().map(compare)).await;
         }
     };
     tokio::select! {
@@ -124,7 +133,9 @@ impl LocalTenure {
         let Some(known) = self.later_chain() else { return false };
         let (replica, tenure) = (self.replica(), known.tenure());
         if known.chain.current().server == replica.config.key.public() {
-            return self.shard().view().groups.get(&tenure).is_some_and(|it| !it.tenure.is_copy());
+            return self.shard().view().groups.get(&tenure).is_some_and(|it| {
+                !it.tenure.is_copy() && it.tenure.chain.has(known.chain.current().record)
+            });
         }
         let Some(hint) = known.hint() else { return false };
         let (peer, request) = (Peer::new(replica, hint), PeerRequest::Settled { tenure });
@@ -148,10 +159,17 @@ impl LocalTenure {
         })
     }
 
-    /// The group's chain, if it continues this tenure's own as far as a later tenure.
+    /// The group's chain, if it continues this tenure's own as far as a later tenure, or has left it for
+    /// another branch. A copy's chain was never filed, so only a branch that wins has left that.
     pub(super) fn later_chain(&self) -> Option<Arc<Known>> {
-        let own = self.glance()?.group.tenure.chain.clone();
-        let known = self.replica().known(self.id.group).filter(|known| known.tenure() > self.id)?;
-        known.chain.records().starts_with(own.records()).then_some(known)
+        let own = self.glance()?.group.tenure.clone();
+        self.replica().known(self.id.group).filter(|known| match own.chain.contest(&known.chain) {
+            Contest::Known | Contest::Longer => {
+                known.tenure() > self.id && known.chain.has(own.chain.last())
+            }
+            Contest::Wins => true,
+            Contest::Undecided => !own.is_copy(),
+            Contest::Loses => false,
+        })
     }
 }

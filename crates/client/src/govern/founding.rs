@@ -141,7 +141,7 @@ impl Client {
     ) -> Result<Frame, Error> {
         let outage_limit = self.options().outage_limit;
         let (began, body) = (Instant::now(), request.to_bytes());
-        // Each replica that got the order would declare a loss of its own, and those are rivals.
+        // A second replica might carry the order out after the first has said that it could not.
         let hedge =
             if matches!(request, Request::Reopen { .. }) { Hedge::Never } else { Hedge::Late };
         let mut failures = 0;

@@ -4,20 +4,21 @@ mod founding;
 mod mandate;
 mod parcels;
 mod reopen;
+pub mod settle;
 pub mod standby;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use guildhall_flow::{RETRY_MAX, UPKEEP_PERIOD};
+use guildhall_flow::{RETRY_MAX, UPKEEP_PERIOD, WAIT_LIMIT};
 use guildhall_protocol::limits::CHAIN_RECORDS_MAX;
 use guildhall_protocol::verify::{Lie, Receipt, Verifier};
 use guildhall_protocol::{
     Ask, Chain, Content, Endorsement, Frame, HandoffOutcome, Hint, Operation, Order, PublicKey,
     Refusal, Request, Signed, StreamId, Tenure, Terms, Verdict,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::ask::{Asker, is_correction};
 use crate::govern::mandate::Mandated;
@@ -383,6 +384,11 @@ impl Group {
             };
             Ok(Content::PassOwnership { user, record })
         };
-        self.write_once_known(stream, content).await
+        let receipt = self.write_once_known(stream, content).await?;
+        // The change is saved, whoever else hears of it.
+        if stream == self.id().stream() && timeout(WAIT_LIMIT, self.locate()).await.is_ok() {
+            self.spread_chain().await;
+        }
+        Ok(receipt)
     }
 }

@@ -100,10 +100,20 @@ impl Group {
         if let Some((_, link)) = self.location().filter(|_| !is_done()) {
             let amendment =
                 crate::govern::with_room(&chain)?.amendment(Provision::StandingOrder(is_given));
-            self.order_at(&link, &Request::Amend(self.client().owner_key(&chain)?.sign(amendment)))
+            self.amend_at(&link, &Request::Amend(self.client().owner_key(&chain)?.sign(amendment)))
                 .await?;
         }
         is_done().then_some(()).ok_or(Refusal::StaleChain.into())
+    }
+
+    /// Has the authority at `link` add an amendment, and tells the others.
+    pub(crate) async fn amend_at(&self, link: &Arc<Link>, order: &Request) -> Result<(), Error> {
+        let before = self.chain();
+        self.order_at(link, order).await?;
+        if self.chain() != before {
+            self.spread_chain().await;
+        }
+        Ok(())
     }
 
     /// Sends an order whose answer is the chain, and learns that.
@@ -112,14 +122,18 @@ impl Group {
         Ok(self.learn(&part, link).map_err(|fault| Incident { server: link.server(), fault })?)
     }
 
-    async fn chain_from(&self, link: &Arc<Link>, order: &Request) -> Result<ChainPart, Error> {
+    pub(crate) async fn chain_from(
+        &self,
+        link: &Arc<Link>,
+        order: &Request,
+    ) -> Result<ChainPart, Error> {
         match self.client().call(link, order).await? {
             Frame::Chain(part) => Ok(part),
             _ => Err(Error::Lied { server: link.server(), lie: Lie::Shape }),
         }
     }
 
-    fn serving(&self) -> Result<Tenure, Error> {
+    pub(crate) fn serving(&self) -> Result<Tenure, Error> {
         self.chain().map(|chain| *chain.current()).ok_or(Error::NotMember)
     }
 }

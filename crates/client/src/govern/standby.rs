@@ -42,7 +42,7 @@ impl Group {
             Some(hint) => Request::Appoint { amendment, hint: hint.clone() },
             None => Request::Amend(amendment),
         };
-        self.order_at(&self.location().ok_or(Error::NotMember)?.1, &request).await?;
+        self.amend_at(&self.location().ok_or(Error::NotMember)?.1, &request).await?;
         match self.chain().filter(|now| now.last() != chain.last()) {
             Some(now) if now.provisions().standby == named => {
                 server.into_iter().for_each(|hint| self.add_hint(hint.clone()));

@@ -131,7 +131,7 @@ impl Group {
 
     /// Follows `chain`, unless the one known goes further on the same branch. If that means giving
     /// up what another branch has served, the user is told once.
-    fn change_to(&self, chain: Chain, card: Option<Signed<Card>>) -> Result<(), Error> {
+    pub(crate) fn change_to(&self, chain: Chain, card: Option<Signed<Card>>) -> Result<(), Error> {
         let mut knowledge = self.knowledge();
         let ours = knowledge.finder.directory.chain.clone();
         let contest = ours.as_ref().map_or(Contest::Longer, |ours| ours.contest(&chain));

@@ -15,7 +15,7 @@ impl Reader {
             return;
         }
         self.breaks += 1;
-        // Only `--anyway` gives two branches one number. Their positions are then not to be told apart.
+        // Two branches may draw one number. Their positions are then not to be told apart.
         let is_shared = |number| new.tenures().iter().any(|it| it.loss == number);
         let mut left = old.tenures().iter().filter(|it| it.copied.is_some() && !new.has(it.record));
         if let Some(tenure) = left.find(|it| is_shared(it.loss)) {

@@ -116,7 +116,7 @@ impl Group {
         let chain = self.locate().await?;
         if let Some((_, link)) = self.location().filter(|_| is_due()) {
             let amendment = with_room(&chain)?.amendment(Provision::OwnerKey(recovery));
-            self.order_at(&link, &Request::Amend(keyring.first().sign(amendment))).await?;
+            self.amend_at(&link, &Request::Amend(keyring.first().sign(amendment))).await?;
         }
         if is_due() { Err(Refusal::StaleChain.into()) } else { Ok(()) }
     }

@@ -140,10 +140,10 @@ async fn rescue_slowly(slow_ms: u32, devices: usize) -> Vec<Result<u32, Error>> 
     };
     let order = async |_| {
         let client = world.owner.client().with_keys(world.owner.client().keyring().clone());
-        client.restore(world.owner.state()).rescue(None).await.map(|tenure| tenure.loss)
+        client.restore(world.owner.state()).rescue(None).await.map(|tenure| tenure.number)
     };
-    let (losses, ()) = tokio::join!(futures::future::join_all((0..devices).map(order)), wakes);
-    losses
+    let (tenures, ()) = tokio::join!(futures::future::join_all((0..devices).map(order)), wakes);
+    tenures
 }
 
 #[test]

@@ -48,6 +48,14 @@ pub enum GroupCommand {
         #[arg(long)]
         server: Option<Hint>,
     },
+    /// As the owner, end a dispute between rival branches. What was written on the others is declared lost
+    Settle {
+        /// The group
+        group: String,
+        /// The server whose branch is kept [default: this profile's, unless only another goes on]
+        #[arg(long)]
+        server: Option<Hint>,
+    },
     /// As the owner, say whether the group's server may declare a loss without you. For a new group it may
     StandingOrder {
         /// The group
@@ -125,6 +133,7 @@ impl GroupCommand {
                 show(output, &visit).await
             }
             Self::Reopen { group, server } => super::lost::reopen(account, &group, server).await,
+            Self::Settle { group, server } => super::settle::settle(account, &group, server).await,
             Self::StandingOrder { group, word } => {
                 let (group, is_given) = (account.visit_named(&group).await?.group, word == "give");
                 group.set_standing_order(is_given).await?;

@@ -23,6 +23,7 @@ mod reopen;
 mod retire;
 mod server;
 mod settings;
+mod settle;
 mod standby;
 mod status;
 mod values;

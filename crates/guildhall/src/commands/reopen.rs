@@ -19,7 +19,7 @@ pub const UNDONE: &str = "whatever was saved after the copy is lost: bans, kicks
 
 #[derive(clap::Args)]
 pub struct Reopen {
-    /// Go on even if no other server that knows a group answers. Only if no other copy of this server has been reopened since the backup, or positions are used twice
+    /// Go on even if no other server that knows a group answers. Only if no other copy of this server runs
     #[arg(long)]
     anyway: bool,
     #[command(flatten)]
@@ -76,11 +76,15 @@ fn explain(outcome: &Reopening) -> (String, Option<&'static str>) {
         Reopening::NoAnswer => held(
             "no other server that knows it has answered, or it has none",
             "repeat this when its members' homes are up; or add --anyway, if no other copy of this \
-             server has been reopened since the backup",
+             server runs",
         ),
         Reopening::Objections => held(
-            "other servers show a rival branch of its chain",
-            "stop any other copy of this server, and repeat this; --anyway overrules them",
+            "another reopening of this server's is a rival branch, which outranks this one",
+            "stop any other copy of this server, and repeat this with --anyway, which gives up what that one saved",
+        ),
+        Reopening::Disputed => held(
+            "its owner must settle a rival branch",
+            "ask each owner to run `guildhall group settle GROUP`",
         ),
         Reopening::OtherBranch => held(
             "this copy is of a branch that the group did not go on with",

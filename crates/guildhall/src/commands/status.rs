@@ -159,6 +159,15 @@ fn describe(status: &Status) -> Vec<String> {
     lines.extend(status.superseded_groups.iter().map(|group| {
         format!("  A STOPPED COPY IS KEPT of group {group}, which has gone on elsewhere")
     }));
+    lines.extend(
+        status
+            .disputed_groups
+            .iter()
+            .map(|group| format!("  GROUP {group} IS DISPUTED: its chain has a rival branch")),
+    );
+    lines.extend(status.stranded_groups.iter().map(|group| {
+        format!("  GROUP {group} IS STRANDED: it was released to a server that has not begun")
+    }));
     let disk_fault = status.unfit.filter(|unfit| *unfit != Unfit::Behind);
     lines.extend(disk_fault.map(|fault| format!("  UNFIT: {fault}")));
     lines.extend(status.logs.iter().map(describe_log));

@@ -63,6 +63,16 @@ pub fn of_server<E>(answers: &[Result<Status, E>]) -> Outcome {
             "run `guildhall server reopen`; see \"Reopen the groups\" in the manual",
         ),
         (
+            any(|it| !it.disputed_groups.is_empty()),
+            "groups are disputed, and the members on one branch cannot read or write them",
+            "ask each owner to run `guildhall group settle GROUP`; see \"A disputed group\" in the manual",
+        ),
+        (
+            any(|it| !it.stranded_groups.is_empty()),
+            "groups were released over a minute ago to a server that has not said that it serves them",
+            "ask each owner to repeat the handoff; if that server is lost, see \"A handoff that lost a server\" in the manual",
+        ),
+        (
             any(|it| !it.superseded_groups.is_empty()),
             "stopped copies are kept of groups that have gone on, with any text that was purged since",
             "one that stays for minutes may have commits that nobody else has; to give those up: guildhall server drop GROUP",

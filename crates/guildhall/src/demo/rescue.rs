@@ -29,9 +29,9 @@ pub async fn run(
     report.step("Destroyed frost: its three processes, its key and all its data", &[])?;
 
     let tenure = owner.rescue(None).await?;
-    require((tenure.server, tenure.loss) == (standby.server, 1), "ember declares a loss")?;
+    require(tenure.server == standby.server && tenure.copied.is_some(), "ember declares a loss")?;
     let after = member.send_text(stream, "Still here.").await?;
-    require(after.position() >> 40 == 1, "no position is used twice")?;
+    require(after.position() >> 40 == u64::from(tenure.loss), "no position is used twice")?;
     let page = member.read(stream, Window::From { start: before.position(), count: 1 }).await?.page;
     require(page.first().is_some_and(|it| it.id() == before.id()), "the history is kept")?;
     let audited = owner.audit(stream, process::cores()?, |_| {}).await?.progress;

@@ -58,6 +58,7 @@ const GAUGES: &[(&str, &str)] = &[
     ("group_memory_bytes", "What all groups count for in memory."),
     ("group_memory_limit_bytes", "What all groups may count for in memory."),
     ("groups", "Groups governed."),
+    ("disputed_groups", "Groups with a rival branch, which their owner must settle."),
     ("held_groups", "Groups that nobody can read or write until they are reopened."),
     ("log_applied_entries", "Entries of the log that this replica has applied."),
     ("log_follower_lag_entries", "Entries that the slower follower lacks, if this replica leads."),
@@ -134,6 +135,7 @@ pub fn publish_front(status: &FrontStatus) {
 pub fn publish(status: &Status) {
     gauge!("guildhall_serving").set(u8::from(status.serving));
     gauge!("guildhall_groups").set(status.groups as f64);
+    gauge!("guildhall_disputed_groups").set(status.disputed_groups.len() as f64);
     gauge!("guildhall_held_groups").set(status.held_groups as f64);
     gauge!("guildhall_failing_duties").set(status.failing_duties.len() as f64);
     gauge!("guildhall_memory_full").set(u8::from(!status.lacks_room_for.is_empty()));

@@ -10,7 +10,7 @@ use crate::backups::{config, destroy};
 use crate::fixture::*;
 use crate::released::servers;
 
-/// The position of index 0 after a first loss.
+/// The least position after a loss.
 const ONE: u64 = 1 << 40;
 
 #[test]
@@ -28,9 +28,10 @@ fn a_restored_group_is_reopened_and_its_owner_repeats_a_ban_that_was_lost() {
     start(&mut server);
 
     operator.fails(&format!("server reopen {config}"), Kind::Refused, "still held: 1");
-    assert_eq!(operator.column(&format!("server reopen {config} --anyway"), "loss"), [1]);
+    let loss =
+        operator.column(&format!("server reopen {config} --anyway"), "loss")[0].as_u64().unwrap();
     operator.ok(&format!("status {config}"));
-    assert_eq!(eve.column("send Guild back", "position"), [ONE + said + 1]);
+    assert_eq!(eve.column("send Guild back", "position"), [loss * ONE + said + 1]);
     assert!(ada.run("group show Guild", b"").2.contains("guildhall lost"));
     assert_eq!(ada.column("lost Guild", "kind"), ["ban", "message"]);
     ada.ok("lost Guild --repeat");
@@ -140,6 +141,9 @@ fn ten_thousand_groups_are_reopened_in_about_a_minute() {
     operator.ok(&format!("restore kept {config} --replica 0"));
     start(&mut server);
     println!("restored and started after {:.1?}", began.elapsed());
-    assert_eq!(operator.column(&format!("server reopen {config}"), "loss"), [1; 10_000]);
+    assert_eq!(
+        operator.column(&format!("server reopen {config}"), "outcome"),
+        ["reopened"; 10_000]
+    );
     println!("reopened after {:.1?}", began.elapsed());
 }

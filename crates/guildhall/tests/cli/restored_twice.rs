@@ -78,6 +78,7 @@ fn the_group_goes_on_each_client_is_told_what_it_lost_and_no_position_is_used_tw
         saved_before
     });
 
+    let mut number = 0;
     for (loss, replicas) in [(1_u64, 0..1), (2, 0..3)] {
         for user in [&bob, &cyd] {
             record.write(user, &format!("send Guild later-{loss}"));
@@ -91,7 +92,10 @@ fn the_group_goes_on_each_client_is_told_what_it_lost_and_no_position_is_used_tw
         destroy(&mut server);
         replicas.for_each(|at| _ = operator.ok(&format!("restore kept {config} --replica {at}")));
         start(&mut server);
-        assert_eq!(operator.column(&format!("server reopen {config}"), "loss"), [loss]);
+        let drawn =
+            operator.column(&format!("server reopen {config}"), "loss")[0].as_u64().unwrap();
+        let before = std::mem::replace(&mut number, drawn);
+        assert!(number > before);
         operator.ok(&format!("status {config}"));
 
         let kept = record.read(&bob);
@@ -101,10 +105,10 @@ fn the_group_goes_on_each_client_is_told_what_it_lost_and_no_position_is_used_tw
             assert!(!told.is_empty() && told.is_disjoint(&kept), "{}: {told:?}", user.name);
             // What was lost the first time has been repeated, and is no longer listed.
             let mut due = &record.receipts(user) - &kept;
-            due.retain(|position| position >> 40 == loss - 1);
+            due.retain(|position| position >> 40 == before);
             assert_eq!(told, due, "{}, loss {loss}", user.name);
         }
-        assert_eq!(record.write(&eve, "send Guild back") >> 40, loss);
+        assert_eq!(record.write(&eve, "send Guild back") >> 40, number);
         for user in [&ada, &bob, &cyd] {
             let repeated = user.column("lost Guild --repeat", "repeated");
             repeated

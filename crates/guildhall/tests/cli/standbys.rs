@@ -1,7 +1,9 @@
 //! `standby` and `rescue`, as the manual gives them.
 
 use guildhall::failure::Kind;
+use rustix::process::Signal;
 
+use crate::backups::config;
 use crate::fixture::*;
 
 #[test]
@@ -38,4 +40,50 @@ fn an_owner_names_a_standby_and_rescues_the_group_when_its_server_is_destroyed()
     assert!(bob.column("send Guild after", "position")[0].as_u64() > Some(1 << 40));
     assert_eq!(ada.messages("Guild"), ["kept", "after"]);
     ada.ok("audit Guild");
+}
+
+#[test]
+fn a_rescue_that_races_a_change_of_owner_stops_until_the_new_owner_settles_it() {
+    let world = World::new();
+    let (mut ember, mut frost) = (world.server("ember", 3), world.server("frost", 3));
+    let (ada, link) = world.guild(&ember);
+    let (bob, configs) = (world.member("bob", &link), [&ember, &frost].map(config));
+    ada.ok(&format!("standby name Guild {}", frost.hint));
+    eventually("it is whole", || ada.column("standby show Guild", "lag_s")[0].is_u64());
+    assert_eq!(ada.column("group settle Guild", "settled"), [false]);
+    let copy = std::process::Command::new("cp")
+        .args(["-r", "users/ada", "users/phone"])
+        .current_dir(world.path())
+        .status();
+    assert!(copy.unwrap().success());
+
+    stop_all(&mut frost, Signal::KILL);
+    world.user("phone").ok("owner Guild bob");
+    stop_all(&mut ember, Signal::KILL);
+    start(&mut frost);
+    ada.fails("rescue Guild", Kind::PartlyDone, "keeps your order");
+    ada.ok(&format!("server reopen --anyway {}", configs[1]));
+    ada.ok("send Guild rescued");
+    ember.start_all().unwrap();
+    for config in &configs {
+        eventually("status names the step", || {
+            ada.run(&format!("status {config}"), b"").2.contains("group settle")
+        });
+    }
+    ada.fails("group settle Guild", Kind::Usage, &format!("going on at {}", ember.hint));
+    ada.fails(
+        &format!("group settle Guild --server {}", frost.hint),
+        Kind::Refused,
+        "newest owner",
+    );
+    assert!(
+        bob.ok(&format!("group settle Guild --server {}", ember.hint)).starts_with("Settled at")
+    );
+
+    assert_eq!(ada.column("lost Guild", "kind"), ["message"]);
+    ada.ok("lost Guild --repeat");
+    assert_eq!(bob.messages("Guild"), ["rescued"]);
+    let group = bob.column("group settle Guild", "group").remove(0);
+    ada.ok(&format!("server drop {} {}", group.as_str().unwrap(), configs[1]));
+    configs.iter().for_each(|config| _ = ada.ok(&format!("status --wait 20s {config}")));
 }

@@ -103,7 +103,11 @@ impl View {
                 let is_fork = self.directory.get(&id.group).is_some_and(is_fork);
                 let known = Known::from(chain);
                 if is_fork {
+                    let fork = Known::clone(&self.directory[&id.group]);
                     self.directory.insert(id.group, Arc::new(known.clone()));
+                    if self.rules().has(Rule::Disputes) {
+                        self.learn(fork, changes);
+                    }
                 }
                 Some(self.learn(known, changes))
             }

@@ -6,10 +6,10 @@ use serde_json::{Value, json};
 use crate::authority::{id, key};
 
 const SERVERS: [&str; 3] = ["a", "b", "c"];
-const PEOPLE: [&str; 3] = ["olga", "ada", "recovery"];
+pub const PEOPLE: [&str; 3] = ["olga", "ada", "recovery"];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Step {
+pub enum Step {
     Handoff(&'static str),
     PassToAda,
     StandingOrder(bool),
@@ -19,7 +19,7 @@ enum Step {
     Loss(&'static str, u32, Option<&'static str>),
 }
 
-fn founded(version: u8) -> Chain {
+pub fn founded(version: u8) -> Chain {
     let charter = Charter { version, owner: id("olga"), server: id("a"), salt: [0; 16] };
     Chain::found(Genesis::sign(key("olga").sign(charter), id("tenure"), &key("a"))).unwrap()
 }
@@ -45,13 +45,18 @@ fn record(chain: &Chain, step: Step) -> Record {
         Step::RecoveryKey => amend(Provision::OwnerKey(id("recovery")), None),
         Step::Loss(server, rival, signer) => {
             let order = signer.map(|signer| key(signer).sign(chain.loss_order(id(server))));
-            let loss = chain.loss((id(server), tenure.public()), rival, 60, order);
+            let loss = chain.loss(
+                (id(server), tenure.public()),
+                rival.max(chain.current().loss) + 1,
+                60,
+                order,
+            );
             Record::Loss(key(server).sign(loss))
         }
     }
 }
 
-fn then(chain: &Chain, steps: &[Step]) -> Chain {
+pub fn then(chain: &Chain, steps: &[Step]) -> Chain {
     steps.iter().fold(chain.clone(), |chain, step| {
         let record = record(&chain, *step);
         chain.appended(&[record]).unwrap()
@@ -90,7 +95,7 @@ fn is_allowed(before: &[Step], step: Step) -> bool {
 
 /// Every chain of up to `depth` of `steps`. Each step is tried after each, and must verify exactly
 /// if the rules allow it.
-fn every_chain(steps: &[Step], depth: usize) -> Vec<(Vec<Step>, Chain)> {
+pub fn every_chain(steps: &[Step], depth: usize) -> Vec<(Vec<Step>, Chain)> {
     let (mut all, mut next) = (vec![(Vec::new(), founded(STANDING_CHARTER_VERSION))], 0);
     while let Some((before, chain)) = all.get(next).filter(|it| it.0.len() < depth).cloned() {
         for &step in steps {
@@ -159,7 +164,7 @@ fn readers_agree_on_the_winner_and_never_leave_what_an_owner_signed() {
 
 #[test]
 fn no_position_reaches_two_to_the_fifty_third() {
-    let highest = (limits::CHAIN_RECORDS_MAX as u64 - 1) * u64::from(LOSS_STEP_MAX);
+    let highest = limits::CHAIN_RECORDS_MAX as u64 - 1 + u64::from(LOSS_LEAD_MAX);
     assert!((highest + 1) << 40 <= 1 << 53);
 }
 
@@ -173,7 +178,7 @@ pub fn chains() -> Vec<(&'static str, Vec<Record>, Option<&'static str>)> {
     };
     let (weak, ordered) = (Step::Loss("a", 0, None), Step::Loss("a", 0, Some("olga")));
     let altered = |chain: &Chain, signer, change: &dyn Fn(&mut Loss)| {
-        let mut loss = chain.loss((id("a"), id("tenure")), 0, 60, None);
+        let mut loss = chain.loss((id("a"), id("tenure")), chain.current().loss + 1, 60, None);
         change(&mut loss);
         with(chain, Record::Loss(key(signer).sign(loss)))
     };
@@ -214,8 +219,8 @@ pub fn chains() -> Vec<(&'static str, Vec<Record>, Option<&'static str>)> {
         ("one with no order", entrusted(&new, "tenure", false), link),
         ("one after a later record", entrusted(&then(&new, &[named]), "tenure", true), signature),
         ("a handoff to the standby", after(&new, &[named], Step::Handoff("b")), None),
-        ("the highest loss number", after(&new, &[], Step::Loss("a", 99, None)), None),
-        ("a loss number too high", altered(&new, "a", &|it| it.number = 9), link),
+        ("the highest loss number", after(&new, &[], Step::Loss("a", LOSS_LEAD_MAX, None)), None),
+        ("a loss number too high", altered(&new, "a", &|it| it.number = LOSS_LEAD_MAX + 2), link),
         ("a loss number again", altered(&then(&new, &[weak]), "a", &|it| it.number = 1), link),
         ("a loss that skips a tenure", altered(&new, "a", &|it| it.tenure = 2), link),
         (
@@ -280,7 +285,7 @@ fn overruling(rival: &Chain, signer: &str, change: impl Fn(&mut Overruling)) -> 
     let mut order = rival.loss_order_for(id("a"), &copy);
     change(order.overrules.as_mut().unwrap());
     let order = key(signer).sign(order);
-    let loss = copy.loss((id("a"), id("tenure")), 0, 60, Some(order));
+    let loss = copy.loss((id("a"), id("tenure")), 2, 60, Some(order));
     [copy.records(), &[Record::Loss(key("a").sign(loss))]].concat()
 }
 
@@ -308,7 +313,7 @@ fn seizure() -> Vec<Record> {
     let [hers, adas] =
         [Step::Loss("a", 0, Some("olga")), Step::PassToAda].map(|it| then(&start, &[it]));
     let order = key("olga").sign(hers.loss_order_for(id("a"), &adas));
-    let loss = adas.loss((id("a"), id("tenure")), 0, 60, Some(order));
+    let loss = adas.loss((id("a"), id("tenure")), 1, 60, Some(order));
     [adas.records(), &[Record::Loss(key("a").sign(loss))]].concat()
 }
 
@@ -344,7 +349,7 @@ fn overruled_in_turn() -> Chain {
     let [.., of_moved, _] = overrulings();
     let copy = then(&founded(STANDING_CHARTER_VERSION), &[Step::Loss("a", 2, None)]);
     let order = key("olga").sign(of_moved.loss_order_for(id("a"), &copy));
-    let loss = copy.loss((id("a"), id("tenure")), 0, 60, Some(order));
+    let loss = copy.loss((id("a"), id("tenure")), 4, 60, Some(order));
     copy.appended(&[Record::Loss(key("a").sign(loss))]).unwrap()
 }
 

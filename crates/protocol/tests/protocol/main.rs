@@ -4,6 +4,7 @@ mod authority;
 mod bounds;
 mod cases;
 mod continuity;
+mod disputes;
 mod evidence;
 mod fold;
 mod formats;

@@ -39,8 +39,9 @@ impl Memory {
         filed: Option<&Known>,
         known: &Known,
     ) -> Result<Option<Booking<'_>>, Problem> {
-        let (length, records) = (Length::of(known), |it: &Known| it.chain.records().len());
-        if filed.is_some_and(|filed| length == Length::Short || records(filed) >= records(known)) {
+        let length = Length::of(known);
+        if filed.is_some_and(|filed| length == Length::Short || filed.records() >= known.records())
+        {
             return Ok(None);
         }
         let most = async || {

@@ -115,7 +115,6 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
         | ReplicaRequest::Fragment { .. }
         | ReplicaRequest::Checked { .. }
         | ReplicaRequest::Cut { .. }
-        | ReplicaRequest::Reopen(_)
         | ReplicaRequest::Vouch { .. }
         | ReplicaRequest::HasInquired { .. } => return Ok(PeerFrame::No),
         ReplicaRequest::Read { tenure, stream, wanted, cut: None } => {

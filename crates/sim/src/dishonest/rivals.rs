@@ -65,6 +65,12 @@ impl Memory {
 impl Liar {
     /// What to answer in place of the real server, if `request` is an opening.
     pub(super) fn answer_with_rival(&self, request: &Request) -> Option<Frame> {
+        // The real server would stop beside a branch that it has signed itself.
+        if let Request::Witness { group, chain, .. } = request
+            && self.memory().rivals(*group).any(|it| it.chain.records() == chain.records)
+        {
+            return Some(Frame::Done);
+        }
         let ask = &request.ask()?.value;
         if ask.user != self.adversary.stray.public() {
             return self.keep_order(ask);

@@ -139,8 +139,13 @@ impl Run {
         let net = stage.world.node("forger").start(None).net;
         for order in [None, Some(liar.key.sign(chain.loss_order(own)))] {
             let mut part = chain.part(0, None);
-            part.records.push(Record::Loss(liar.key.sign(chain.loss((own, own), 0, 0, order))));
-            let body = Request::Declare { group: chain.group(), chain: part }.to_bytes();
+            part.records.push(Record::Loss(liar.key.sign(chain.loss(
+                (own, own),
+                chain.current().loss + 1,
+                0,
+                order,
+            ))));
+            let body = Request::Compare { group: chain.group(), chain: Some(part) }.to_bytes();
             for (operator, replica) in cast.replicas() {
                 let (server, address) =
                     (operator.key.public().0, operator.node(replica).address().into());

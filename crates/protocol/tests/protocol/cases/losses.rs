@@ -10,7 +10,7 @@ const BASE: u64 = 2 << 40;
 fn declared(copy: Authority) -> Authority {
     let (chain, server) = (twice_handed_off().chain, id("server 0"));
     let order = Some(key("ben").sign(chain.loss_order(server)));
-    let loss = chain.loss((server, tenure_key(3).public()), 1, copy.time, order);
+    let loss = chain.loss((server, tenure_key(3).public()), 2, copy.time, order);
     let chain = chain.appended(&[Record::Loss(key("server 0").sign(loss))]).unwrap();
     Authority { chain, format: FORMAT_VERSION, ..copy }
 }

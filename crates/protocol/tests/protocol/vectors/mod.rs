@@ -159,12 +159,13 @@ fn chains() -> Value {
         json!({ "name": name, "card": encoded(&card), "valid": valid })
     };
     let wrong_start = Some("Chain.Genesis");
-    let continued = continuity::chains().into_iter().map(|(name, records, failure)| {
-        check(name, GroupId(records[0].digest().0), &records, failure)
-    });
+    let continued = continuity::chains().into_iter().chain(crate::disputes::chains()).map(
+        |(name, records, failure)| check(name, GroupId(records[0].digest().0), &records, failure),
+    );
     json!({
         "continued": continued.collect::<Value>(),
         "contests": continuity::contests(),
+        "disputes": crate::disputes::vectors(),
         "chains": [
             check("a genesis", group, &records[..1], None),
             check("two handoffs and a new owner", group, records, None),

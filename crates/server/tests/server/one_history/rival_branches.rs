@@ -173,6 +173,28 @@ fn a_home_that_was_shown_a_dead_release_is_set_right_by_its_target() {
     }
 }
 
+struct Deaf(Arc<Server>, fn(&Request) -> bool);
+
+impl Handler for Deaf {
+    fn handle(self: Arc<Self>, request: Incoming) -> Response {
+        match request.route == Route::Client
+            && Request::from_bytes(&request.body).is_ok_and(|it| self.1(&it))
+        {
+            true => stream::empty().boxed(),
+            false => self.0.clone().handle(request),
+        }
+    }
+}
+
+fn deafen(site: &Site, to: fn(&Request) -> bool) {
+    site.replicas().for_each(|at| site.node(at).serve(Arc::new(Deaf(site.server(at), to))));
+}
+
+/// A dishonest server would not stop when it hears of the true branch from `home`. So it hears nothing.
+pub fn hide_branches(home: &Site) {
+    deafen(home, |it| matches!(it, Request::Compare { .. }));
+}
+
 /// The first server renews its tenure by an order that the owner takes for failed, and keeps that
 /// aside while the group goes to a second. Returns that one, and the owner's view of the rival,
 /// which the first serves from then on. `meanwhile` runs before the true handoff.
@@ -195,8 +217,12 @@ pub async fn serve_a_rival(scene: &Scene, meanwhile: impl AsyncFnOnce(ChainPart)
     let second = scene.site("second").await;
     hand_off_past_the_homes(scene, &second).await;
     sleep(seconds(600)).await;
+    // A dishonest server would not stop when it is shown the true branch. So it is shown nothing.
+    crate::stage::part(scene, &scene.first, &second);
     scene.first.restore(&rival).await;
     scene.world.heal();
+    crate::stage::part(scene, &scene.first, &second);
+    deafen(&scene.first, |it| matches!(it, Request::Witness { .. }));
     (second, device.group)
 }
 
@@ -252,6 +278,7 @@ fn one_users_link_to_a_rival_moves_no_other_user_of_their_home() {
         scene.join(&resident).await;
         scene.join(&absent).await;
         let (_second, rival) = serve_a_rival(&scene, async |_| {}).await;
+        crate::stage::part(&scene, &scene.first, &home);
         let mut session = resident.group.resume(&View::default()).await.unwrap();
         catch_up(&mut session).await;
         let link = rival.invite(&[scene.stream], HOUR, None).await.unwrap();

@@ -9,7 +9,7 @@ use tokio::sync::watch;
 
 use crate::harness::*;
 use crate::one_history::former_authority::listen;
-use crate::one_history::rival_branches::{serve_a_rival, show};
+use crate::one_history::rival_branches::{hide_branches, serve_a_rival, show};
 
 struct Misled {
     scene: Scene,
@@ -35,6 +35,7 @@ impl Misled {
             show(&scene, &home, rival).await;
             scene.world.cut("owner:0", "home:0");
         };
+        hide_branches(&home);
         let (second, rival) = serve_a_rival(&scene, mislead).await;
         rival.add(circle, puppet.id).await.unwrap();
         puppet.group.accept(circle).await.unwrap();

@@ -8,7 +8,7 @@ use crate::harness::*;
 use crate::one_history::parcels::strand;
 use crate::stage::*;
 
-/// The position of index 0 after a first loss.
+/// The least position after a loss.
 const ONE: u64 = 1 << 40;
 
 /// A group with a member whose home is its witness.
@@ -39,7 +39,10 @@ async fn abandon_and_restore(scene: &Scene) -> Site {
 
 async fn reopen_at_source(scene: &Scene, owner: &Group) {
     let tenure = owner.reopen(Some(&scene.first.hint())).await.unwrap();
-    assert_eq!((tenure.number, tenure.loss, tenure.server), (2, 1, scene.first.key()));
+    assert_eq!(
+        (tenure.number, tenure.copied.is_some(), tenure.server),
+        (2, true, scene.first.key())
+    );
 }
 
 #[test]
@@ -68,7 +71,7 @@ fn with_no_witness_the_owners_order_waits_for_the_sources_operator() {
         let ordered = scene.owner.reopen(Some(&scene.first.hint())).await;
         assert_eq!(ordered, Err(Error::Stopped { server: scene.first.key() }));
         let outcomes = scene.first.server(1).reopen(true).await.unwrap();
-        assert!(matches!(outcomes[..], [(_, Reopening::Reopened { loss: 1, .. })]), "{outcomes:?}");
+        assert!(matches!(outcomes[..], [(_, Reopening::Reopened { .. })]), "{outcomes:?}");
         assert!(scene.say("after").await > ONE);
     });
 }
@@ -125,7 +128,10 @@ fn an_owner_who_saw_the_release_goes_on_after_the_operator_has_reopened_a_restor
         other.send_text(scene.stream, "from another device").await.unwrap();
         let also_saw = scene.owner.client().restore(scene.owner.state());
         let tenure = scene.owner.reopen(Some(&scene.first.hint())).await.unwrap();
-        assert_eq!((tenure.number, tenure.loss, tenure.server), (2, 2, scene.first.key()));
+        assert_eq!(
+            (tenure.number, tenure.copied.is_some(), tenure.server),
+            (2, true, scene.first.key())
+        );
         for device in [&scene.owner, &also_saw, &other] {
             device.send_text(scene.stream, "after").await.unwrap();
             device.snapshot().await.unwrap();

@@ -281,9 +281,11 @@ fn an_authority_that_has_lost_a_handoff_hears_of_it_once_a_witness_no_longer_vou
     run(async {
         let (scene, homes, _) = with_witnesses().await;
         let before = scene.first.back_up();
-        let _second = scene.hand_off("second").await;
+        let second = scene.hand_off("second").await;
         sleep(seconds(5)).await;
         homes.iter().for_each(|home| home.each(|node| scene.world.isolate(node.address())));
+        // Its successor would tell it too.
+        crate::stage::part(&scene, &scene.first, &second);
         scene.first.restore(&before).await;
         sleep(seconds(600)).await;
         let request = Request::Chain { group: scene.owner.id(), known: 0, last: None };

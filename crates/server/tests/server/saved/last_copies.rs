@@ -121,8 +121,13 @@ fn a_standby_that_was_never_fed_rescues_nothing_from_an_older_copy() {
         let Guarded { scene, standby: second, .. } = &rescued().await;
         let far = Uplink { delay: ms(100), ..Uplink::default() };
         scene.world.set_uplink(&scene.first.config.replicas, far);
-        scene.owner.set_standby(Some(&scene.first.hint())).await.unwrap();
-        part(scene, &scene.first, second);
+        let cut = async {
+            let is_named = || scene.owner.chain().unwrap().provisions().standby.is_some();
+            within(seconds(5), "the appointment", is_named).await;
+            part(scene, &scene.first, second);
+        };
+        let hint = scene.first.hint();
+        tokio::join!(scene.owner.set_standby(Some(&hint)), cut).0.unwrap();
         sleep(seconds(2)).await;
         assert!(!scene.first.is_in_phase("standby"), "the feed has begun");
 

@@ -10,7 +10,7 @@ use guildhall_testhost::Image;
 
 use crate::harness::*;
 
-/// The position of index 0 after a first loss.
+/// The least position after a loss.
 const ONE: u64 = 1 << 40;
 
 /// A group with a member whose home is its witness.
@@ -33,9 +33,11 @@ async fn reopen(site: &Site, anyway: bool) -> Reopening {
     outcomes[0].1
 }
 
-async fn reopen_by(site: &Site, number: u32) {
+/// Returns the position of index 0 after the loss.
+async fn reopened(site: &Site) -> u64 {
     let outcome = reopen(site, false).await;
-    assert!(matches!(outcome, Reopening::Reopened { loss, .. } if loss == number), "{outcome:?}");
+    let Reopening::Reopened { loss, .. } = outcome else { panic!("{outcome:?}") };
+    u64::from(loss) * ONE
 }
 
 /// What `session` delivers of `stream` up to `last`, and what it says is lost on the way.
@@ -90,9 +92,9 @@ fn one_backup_restored_twice_uses_no_position_twice_and_each_client_repeats_what
         read_to(&mut tail, stream, purge).await;
 
         site.restore(&backup).await;
-        reopen_by(site, 1).await;
+        let base = reopened(site).await;
         let first = scene.say("after the first loss").await;
-        assert_eq!(first, ONE + said + 1);
+        assert_eq!(first, base + said + 1);
         let (delivered, lost) = read_to(&mut tail, stream, first).await;
         assert_eq!((delivered, &lost[..]), (vec![first - 1, first], &[said..first - 1; 1][..]));
         // A reader of messages skips the loss slot, and this one crashed before it saved.
@@ -103,7 +105,8 @@ fn one_backup_restored_twice_uses_no_position_twice_and_each_client_repeats_what
         assert_eq!([phone, owner].map(lost_positions).concat(), [ban, purge, said]);
 
         site.restore(&backup).await;
-        reopen_by(site, 2).await;
+        let second = reopened(site).await;
+        assert!(second > base);
         tokio::try_join!(phone.snapshot(), owner.snapshot()).unwrap();
         assert_eq!([phone, owner].map(lost_positions).concat(), [ban, purge, said, first]);
         rude.group.snapshot().await.unwrap();
@@ -114,14 +117,14 @@ fn one_backup_restored_twice_uses_no_position_twice_and_each_client_repeats_what
                 assert_eq!(device.repeat(&lost).await, Ok(None));
             }
         }
-        assert_eq!((last, owner.lost()), (2 * ONE + said + 4, vec![]));
+        assert_eq!((last, owner.lost()), (second + said + 4, vec![]));
         assert_eq!(rude.group.snapshot().await.err(), Some(Error::NotMember));
         let (delivered, lost) = read_to(&mut tail, stream, last).await;
-        assert_eq!(delivered, Vec::from_iter(2 * ONE + said..=last));
-        assert_eq!(lost, [said..2 * ONE + said; 1]);
+        assert_eq!(delivered, Vec::from_iter(second + said..=last));
+        assert_eq!(lost, [said..second + said; 1]);
         assert_eq!(scene.audit().await, 1);
         let withheld = owner.read(stream, Window::From { start: secret, count: 1 }).await.unwrap();
-        assert_eq!(withheld.page[0].purged_by(), Some(2 * ONE + said + 2));
+        assert_eq!(withheld.page[0].purged_by(), Some(second + said + 2));
         assert_eq!(
             (owner.take_incidents().iter().chain(&member.group.take_incidents()))
                 .filter(|it| matches!(
@@ -148,7 +151,7 @@ fn a_saved_state_from_before_the_loss_resumes_at_the_loss_slot() {
             let last = scene.chatter(200).await;
             read_to(&mut late.group.resume(&view).await.unwrap(), stream, last).await;
             site.restore(&backup).await;
-            reopen_by(site, 1).await;
+            let base = reopened(site).await;
             let end = scene.chatter(300).await;
 
             let resume = async |user: &User| {
@@ -162,9 +165,9 @@ fn a_saved_state_from_before_the_loss_resumes_at_the_loss_slot() {
                     lost_positions(&group),
                 )
             };
-            let since = ONE + kept + 1..=end;
+            let since = base + kept + 1..=end;
             let whole = Vec::from_iter([kept].into_iter().chain(since.clone()));
-            let hole = Vec::from([own..ONE + own; 1]);
+            let hole = Vec::from([own..base + own; 1]);
             assert_eq!(resume(&early).await, (whole, hole.clone(), vec![]));
             assert_eq!(resume(&late).await, (Vec::from_iter(since), hole, vec![own]));
         });
@@ -183,7 +186,7 @@ fn a_lost_entry_that_has_landed_again_is_not_repeated_and_an_old_one_is_signed_a
         owner.retract(stream, retracted).await.unwrap();
         scene.say("signed anew").await;
         site.restore(&backup).await;
-        reopen_by(site, 1).await;
+        reopened(site).await;
         scene.user().group.submit(vec![replayed]).await.unwrap().results()[0].unwrap();
         sleep(seconds(400)).await;
 
@@ -219,10 +222,10 @@ fn an_outbox_repeats_what_each_loss_takes_once_and_nothing_that_was_retracted() 
         let retraction = scene.owner.retract(stream, say("retracted").await).await.unwrap();
         say("b").await;
         // The later backup brings back the first "a", after the outbox has signed another.
-        for (number, backup, wait_s) in [(1, early, 400), (2, late, 0)] {
+        for (backup, wait_s) in [(early, 400), (late, 0)] {
             sleep(seconds(wait_s)).await;
             site.restore(&backup).await;
-            reopen_by(site, number).await;
+            reopened(site).await;
             scene.owner.snapshot().await.unwrap();
             sleep(seconds(5)).await;
             let page =
@@ -243,9 +246,9 @@ fn a_purge_covers_only_the_surviving_commits_in_its_range() {
         let backup = back_up(site).await;
         let lost = scene.chatter(2).await;
         site.restore(&backup).await;
-        reopen_by(site, 1).await;
+        let base = reopened(site).await;
         let [new, newer] = [scene.say("new").await, scene.say("newer").await];
-        assert_eq!(new, ONE + lost);
+        assert_eq!(new, base + lost);
         assert_eq!(
             owner.purge(stream, Vec::from([lost..lost + 1; 1])).await.err(),
             Some(Refusal::NoSuchTarget.into())
@@ -274,19 +277,19 @@ fn a_lost_entry_that_another_has_landed_again_is_told_of_when_it_is_lost_again()
         let backup = back_up(&scene.first).await;
         let entry = scene.owner.sign(scene.stream, text("twice lost")).await.unwrap();
         scene.owner.commit(entry.clone()).await.unwrap();
-        let lose = async |number| {
+        let lose = async || {
             scene.first.restore(&backup).await;
-            reopen_by(&scene.first, number).await;
+            reopened(&scene.first).await;
             scene.owner.snapshot().await.unwrap();
             scene.owner.lost().pop().expect("it is listed")
         };
-        let lost = lose(1).await;
+        let lost = lose().await;
         let position = member.group.commit(entry).await.unwrap().position();
         sleep(seconds(150)).await;
         assert!(
             scene.owner.repeat(&lost).await.unwrap().is_none() && scene.owner.lost().is_empty()
         );
-        assert_eq!(lose(2).await.position, position);
+        assert_eq!(lose().await.position, position);
     });
 }
 
@@ -300,7 +303,7 @@ fn a_lost_join_and_a_lost_circle_are_told_and_repeated() {
         let circle = member.group.create_circle("late", Policy::Full).await.unwrap();
         member.group.send_text(circle, "inside").await.unwrap();
         scene.first.restore(&backup).await;
-        reopen_by(&scene.first, 1).await;
+        reopened(&scene.first).await;
 
         assert_eq!(newcomer.group.snapshot().await.err(), Some(Error::NotMember));
         assert!(member.group.snapshot().await.unwrap().stream(circle).is_none());
@@ -311,9 +314,10 @@ fn a_lost_join_and_a_lost_circle_are_told_and_repeated() {
             }
         }
         newcomer.group.snapshot().await.unwrap();
+        let base = member.group.chain().unwrap().current().position(0);
         assert_eq!(
             member.group.snapshot().await.unwrap().stream(circle).unwrap().readable(),
-            ONE..ONE + 2
+            base..base + 2
         );
     });
 }
@@ -330,7 +334,7 @@ fn a_join_and_a_circle_that_survive_out_of_their_authors_sight_do_not_land_twice
         let newcomer = scene.member().await;
         sleep(seconds(150)).await;
         scene.first.restore(&backup).await;
-        reopen_by(&scene.first, 1).await;
+        reopened(&scene.first).await;
 
         for (user, landings) in [(&kicked, 0), (&member, 0), (&newcomer, 1)] {
             drop(user.group.snapshot().await);
@@ -357,7 +361,7 @@ fn with_no_answer_a_group_stays_held_until_the_operator_goes_on_anyway() {
             scene.owner.snapshot().await.err(),
             Some(Error::Stopped { server: scene.first.key() })
         );
-        assert!(matches!(reopen(&scene.first, true).await, Reopening::Reopened { loss: 1, .. }));
+        assert!(matches!(reopen(&scene.first, true).await, Reopening::Reopened { .. }));
         assert!(scene.say("served").await > ONE);
         assert_eq!(scene.first.server(0).reopen(true).await, Ok(vec![]));
     });
@@ -404,8 +408,8 @@ fn a_group_with_no_standing_order_waits_for_its_owner_and_not_for_a_former_one()
             );
             site.crash_all();
             site.start_all().await;
-            assert!(matches!(reopen(site, true).await, Reopening::Reopened { loss: 1, .. }));
-            assert_eq!(heir.group.reopen(None).await.unwrap().loss, 1);
+            assert!(matches!(reopen(site, true).await, Reopening::Reopened { .. }));
+            assert_eq!(heir.group.reopen(None).await.unwrap().number, 1);
             heir.group.kick(scene.stream, former.id).await.unwrap();
             heir.group.audit(scene.stream, 1, |_| {}).await.unwrap();
         });
@@ -424,7 +428,10 @@ fn an_owner_reopens_at_a_former_server_and_the_last_stands_down() {
         scene.first.restore(&backup).await;
         assert_eq!(reopen(&scene.first, true).await, Reopening::Elsewhere { server: second.key() });
         let tenure = scene.owner.reopen(Some(&scene.first.hint())).await.unwrap();
-        assert_eq!((tenure.number, tenure.loss, tenure.server), (2, 1, scene.first.key()));
+        assert_eq!(
+            (tenure.number, tenure.copied.is_some(), tenure.server),
+            (2, true, scene.first.key())
+        );
         member.group.send_text(scene.stream, "back").await.unwrap();
         scene.owner.snapshot().await.unwrap();
         assert_eq!(lost_positions(&scene.owner), [lost]);
@@ -466,13 +473,13 @@ fn old_machines_that_come_back_from_a_cut_do_not_stop_the_copy_that_has_replaced
         let (site, backup) = (&scene.first, back_up(&scene.first).await);
         site.each(|node| scene.world.cut(node.address(), home.node(0).address()));
         let twin = twin(&scene, "twin", &backup).await;
-        reopen_by(&twin, 1).await;
+        let base = reopened(&twin).await;
         sleep(seconds(60)).await;
         scene.world.heal();
         sleep(seconds(120)).await;
         assert_eq!((site.status(0).groups, twin.status(0).groups), (0, 1));
         let receipt = member.group.send_text(scene.stream, "served").await.unwrap();
-        assert!((ONE..2 * ONE).contains(&receipt.position()));
+        assert!((base..base + ONE).contains(&receipt.position()));
     });
 }
 
@@ -514,7 +521,7 @@ fn an_owners_record_beats_a_weak_reopening_and_its_readers_get_back_what_they_pa
         let twin = twin(&scene, "twin", &backup).await;
         site.each(|node| scene.world.cut(node.address(), home.node(0).address()));
         let missed = scene.say("only at the first").await;
-        reopen_by(&twin, 1).await;
+        let base = reopened(&twin).await;
         let mut tail = member.group.resume(&View::default()).await.unwrap();
         let weak = member.group.send_text(stream, "on the weak branch").await.unwrap().position();
         read_to(&mut tail, stream, weak).await;
@@ -527,7 +534,7 @@ fn an_owners_record_beats_a_weak_reopening_and_its_readers_get_back_what_they_pa
         let (delivered, lost) = read_to(&mut tail, stream, last).await;
         assert_eq!(
             (delivered, &lost[..]),
-            (Vec::from_iter(missed..=last), &[missed..2 * ONE - 1; 1][..])
+            (Vec::from_iter(missed..=last), &[missed..base + ONE - 1; 1][..])
         );
         assert_eq!(lost_positions(&member.group), [weak]);
         show_chain(&scene, &home, &[&twin]).await;
@@ -535,7 +542,7 @@ fn an_owners_record_beats_a_weak_reopening_and_its_readers_get_back_what_they_pa
 
         // The number of the branch that lost is not used again.
         site.restore(&back_up(site).await).await;
-        reopen_by(site, 2).await;
+        assert!(reopened(site).await > base);
         assert_eq!(reopen(&twin, true).await, Reopening::OtherBranch);
     });
 }

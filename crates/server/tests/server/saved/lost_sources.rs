@@ -9,7 +9,7 @@ use crate::harness::*;
 use crate::one_history::parcels::strand;
 use crate::stage::*;
 
-/// The position of index 0 after a first loss.
+/// The least position after a loss.
 const ONE: u64 = 1 << 40;
 
 /// A group, and a member whose home is its witness.
@@ -51,7 +51,10 @@ fn a_promised_copy_is_reopened_although_no_release_is_known() {
             let target = lose_source(&scene, phase).await;
 
             let tenure = scene.owner.reopen(Some(&target.hint())).await.unwrap();
-            assert_eq!((tenure.number, tenure.loss, tenure.server), (1, 1, target.key()));
+            assert_eq!(
+                (tenure.number, tenure.copied.is_some(), tenure.server),
+                (1, true, target.key())
+            );
             member.group.send_text(hidden, "after").await.unwrap();
             assert_eq!(texts(&history(&member.group, hidden).await), ["before", "after"]);
             let after = scene.say("after").await;
@@ -90,7 +93,10 @@ fn a_released_copy_is_reopened_with_all_but_its_remainder() {
         scene.first.crash_all();
 
         let tenure = scene.owner.reopen(None).await.unwrap();
-        assert_eq!((tenure.number, tenure.loss, tenure.server), (2, 1, target.key()));
+        assert_eq!(
+            (tenure.number, tenure.copied.is_some(), tenure.server),
+            (2, true, target.key())
+        );
         let saved = ids(&history(&member.group, scene.stream).await);
         let kept = receipts.iter().take_while(|id| saved.contains(id)).count();
         assert!(kept > 0 && receipts.len() - kept < 20, "{kept} of {}", receipts.len());
@@ -109,7 +115,7 @@ fn with_no_witness_the_order_waits_for_the_targets_operator_through_a_restart() 
         target.crash_all();
         target.start_all().await;
         let outcomes = target.server(1).reopen(true).await.unwrap();
-        assert!(matches!(outcomes[..], [(_, Reopening::Reopened { loss: 1, .. })]), "{outcomes:?}");
+        assert!(matches!(outcomes[..], [(_, Reopening::Reopened { .. })]), "{outcomes:?}");
         assert!(scene.say("after").await > ONE);
     });
 }
@@ -121,7 +127,7 @@ fn a_promised_copy_is_reopened_from_the_targets_own_backup() {
         let target = lose_source(&scene, "sending").await;
         target.settle().await;
         target.restore(&vec![target.back_up().remove(2); 3]).await;
-        assert_eq!(scene.owner.reopen(Some(&target.hint())).await.unwrap().loss, 1);
+        assert_eq!(scene.owner.reopen(Some(&target.hint())).await.unwrap().number, 1);
         assert!(scene.say("after").await > ONE);
     });
 }

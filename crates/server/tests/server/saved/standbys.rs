@@ -7,7 +7,7 @@ use guildhall_server::{Doubt, Reopening};
 use crate::harness::*;
 use crate::stage::*;
 
-/// The position of index 0 after a first loss.
+/// The least position after a loss.
 pub const ONE: u64 = 1 << 40;
 
 /// A group with a standby that is whole, and a member whose home is a witness.
@@ -39,7 +39,7 @@ impl Guarded {
     pub async fn rescue(&self) -> Tenure {
         self.scene.first.crash_all();
         let tenure = self.scene.owner.rescue(None).await.unwrap();
-        assert_eq!((tenure.server, tenure.loss), (self.standby.key(), 1));
+        assert_eq!((tenure.server, tenure.copied.is_some()), (self.standby.key(), true));
         assert!(self.scene.say("rescued").await > ONE);
         self.scene.audit().await;
         tenure
@@ -71,7 +71,10 @@ fn a_rescue_takes_seconds_and_loses_only_the_last_moment() {
 
         scene.first.each(|node| node.pause());
         let tenure = timeout(seconds(3), scene.owner.rescue(None)).await.unwrap().unwrap();
-        assert_eq!((tenure.number, tenure.loss, tenure.server), (1, 1, it.standby.key()));
+        assert_eq!(
+            (tenure.number, tenure.copied.is_some(), tenure.server),
+            (1, true, it.standby.key())
+        );
         assert_eq!(scene.owner.rescue(None).await, Ok(tenure));
         assert_eq!(scene.owner.standby().await, Ok(None));
 
@@ -478,7 +481,7 @@ fn with_no_witness_a_rescue_waits_for_the_standbys_operator() {
         let stopped = Error::Stopped { server: it.standby.key() };
         assert_eq!(it.scene.owner.rescue(None).await, Err(stopped));
         let outcomes = it.standby.server(0).reopen(true).await.unwrap();
-        assert!(matches!(outcomes[..], [(_, Reopening::Reopened { loss: 1, .. })]), "{outcomes:?}");
+        assert!(matches!(outcomes[..], [(_, Reopening::Reopened { .. })]), "{outcomes:?}");
         it.rescue().await;
     });
 }
@@ -539,7 +542,7 @@ fn a_new_owners_replaced_key_neither_sees_the_lag_nor_rescues() {
         let heir = under(&present);
         heir.add_hint(standby.clone());
         assert!(heir.standby().await.unwrap().unwrap().lag.is_some());
-        assert_eq!(heir.rescue(None).await.unwrap().loss, 1);
+        assert_eq!(heir.rescue(None).await.unwrap().number, 1);
     });
 }
 

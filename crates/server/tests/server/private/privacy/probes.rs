@@ -254,7 +254,7 @@ impl Twin {
                 server,
                 salt: [0; 16],
             })),
-            Request::Declare { group, chain: chain.part(0, None) },
+            Request::Compare { group, chain: Some(chain.part(0, None)) },
             Request::Witness { group, chain: chain.part(0, None), statement: Some(statement) },
             wire.ask(&key, Operation::Offers { after: StreamId::ZERO }),
             wire.ask(&key, Operation::Homes),

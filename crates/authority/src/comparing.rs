@@ -1,0 +1,155 @@
+//! Compares a group's branches with another server's. That is how a server that was cut off or restored
+//! hears that the group has gone on, and how two that govern rival branches meet.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use guildhall_host::Lane;
+use guildhall_machine::{Command, Known};
+use guildhall_protocol::{
+    Chain, ChainPart, Frame, GroupId, Hash, Problem, PublicKey, Request, Tagged, VouchTree,
+};
+use guildhall_replica::{Answer, Load};
+use tokio::time::Instant;
+
+use crate::Authority;
+use crate::peers::Peer;
+
+/// Between two comparisons of a chain on which two servers differ.
+pub const COMPARE_PERIOD: Duration = Duration::from_secs(20);
+
+/// The last records of what another server says that it has filed.
+pub struct Filed {
+    last: Hash,
+    rivals: Vec<Hash>,
+}
+
+impl Filed {
+    /// Whether that server would show `chain` to the next who asks.
+    pub fn has(&self, chain: &Chain) -> bool {
+        self.last == chain.last() || self.rivals.contains(&chain.last())
+    }
+}
+
+impl Authority {
+    /// Files `chain`, and answers with every branch that is filed.
+    pub async fn branches(
+        self: &Arc<Self>,
+        group: GroupId,
+        chain: Option<ChainPart>,
+    ) -> Answer<Frame> {
+        match chain {
+            Some(chain) => drop(self.witness(group, chain, None).await?),
+            None => {
+                let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
+                self.replica.shard(group).log.confirm().await?;
+            }
+        }
+        let filed = self.replica.filed(group).ok_or(Problem::UnknownGroup)?;
+        let whole = |branch: &Known| self.replica.chain_part(branch, 0);
+        Ok(Frame::Branches {
+            chain: whole(&filed),
+            rivals: filed.rivals.iter().map(whole).collect(),
+        })
+    }
+
+    /// Has the server at `link` file `shown`, and learns and returns what it has filed of `group`, if
+    /// anything. `None` as for [`Self::call_home`].
+    pub(crate) async fn compare(
+        &self,
+        (link, lane): (&Peer, Lane),
+        group: GroupId,
+        shown: Option<&Known>,
+    ) -> Option<Option<Filed>> {
+        let replica = &self.replica;
+        let request = Request::Compare { group, chain: shown.map(|it| replica.chain_part(it, 0)) };
+        let Frame::Branches { chain, rivals } = self.call_home(link, lane, &request).await? else {
+            return Some(None);
+        };
+        let last = |part: &ChainPart| part.records.last().map(Tagged::digest);
+        let filed = last(&chain)
+            .map(|it| Filed { last: it, rivals: rivals.iter().filter_map(last).collect() });
+        let (ours, own) = (replica.known(group), chain.clone());
+        let verify = move || {
+            let verified = |part: &ChainPart| Known::from_part(ours.as_deref(), group, part);
+            Some(Known { rivals: rivals.iter().filter_map(verified).collect(), ..verified(&own)? })
+        };
+        let Some(theirs) = replica.host.threads.read(verify).await else { return Some(None) };
+        replica.learn_verified(theirs);
+        if replica.known(group).is_some_and(|it| it.chain.current().server == link.server()) {
+            replica.hear(link.server(), group, &chain).await.ok()?;
+        }
+        Some(filed)
+    }
+}
+
+/// When each chain that one witness does not vouch for was last compared with it. `None` if it did not
+/// know the group: it then hears of it only by being told, and answers that with any other branch.
+#[derive(Default)]
+pub struct Comparisons(BTreeMap<Hash, Option<Instant>>);
+
+impl Comparisons {
+    /// Compares those of `chains` that are due, the longest waiting first. Safe to cancel.
+    pub async fn make(
+        &mut self,
+        authority: &Authority,
+        link: &Peer,
+        (chains, vouched): (&[Arc<Chain>], &VouchTree),
+    ) -> Option<()> {
+        let (replica, own) = (&authority.replica, authority.replica.config.key.public());
+        let known = chains.iter().filter_map(|chain| replica.known(chain.group()));
+        let (agreed, lacking): (Vec<_>, Vec<_>) = (known
+            .filter(|it| it.chain.current().server == own))
+        .partition(|it| vouched.has(it.chain.last()) && !authority.awaits_witness(&it.chain));
+        for known in agreed {
+            authority.drop_rivals_at(link.server(), &known).await.ok()?;
+        }
+        let lacking = BTreeMap::from_iter(lacking.into_iter().map(|it| (it.chain.last(), it)));
+        self.0.retain(|last, _| lacking.contains_key(last));
+        let mut due =
+            Vec::from_iter(lacking.iter().map(|(last, it)| (self.0.get(last).copied(), it)));
+        let is_old = |at: Option<Instant>| at.is_some_and(|at| at.elapsed() >= COMPARE_PERIOD);
+        due.retain(|(before, _)| before.is_none_or(is_old));
+        due.sort_by_key(|(before, _)| *before);
+        for (before, ours) in due {
+            let knows_group = authority.reconcile(link, ours, before.is_some()).await?;
+            self.0.insert(ours.chain.last(), knows_group.then(Instant::now));
+        }
+        Some(())
+    }
+}
+
+impl Authority {
+    /// Hears the server at `link`, and shows it `ours` if need be. Returns whether it may know the group.
+    async fn reconcile(&self, link: &Peer, ours: &Known, is_repeat: bool) -> Option<bool> {
+        let (group, way) = (ours.chain.group(), (link, Lane::Live));
+        if !is_repeat && !self.awaits_witness(&ours.chain) {
+            let Some(theirs) = self.compare(way, group, None).await? else { return Some(false) };
+            // A home that only lacks a new record is about to be told, on a lane that gives way to joins.
+            if ours.chain.has(theirs.last) {
+                return Some(true);
+            }
+        }
+        if self.compare(way, group, Some(ours)).await?.is_some_and(|it| it.has(&ours.chain)) {
+            self.serve_stored_loss(&ours.chain).await.ok()?;
+        }
+        Some(true)
+    }
+
+    fn awaits_witness(&self, chain: &Chain) -> bool {
+        let view = || self.replica.shard(chain.group()).view();
+        chain.current().copied.is_some() && view().unwitnessed(chain.group()).is_some()
+    }
+
+    /// `server` has vouched for the chain, so it serves no rival. One that stops nothing needs no settling.
+    async fn drop_rivals_at(&self, server: PublicKey, known: &Known) -> Answer<()> {
+        for Known { chain, .. } in &known.rivals {
+            if chain.current().server == server && !known.chain.yields_to(chain) {
+                let (group, last) = (chain.group(), chain.last());
+                self.replica.shard(group).propose(&Command::DropRival { group, last }).await?;
+            }
+        }
+        Ok(())
+    }
+}

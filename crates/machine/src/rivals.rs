@@ -1,0 +1,115 @@
+//! The rival branches that are filed with a chain, and the tenures that they stop.
+
+use guildhall_protocol::limits::RIVALS_MAX;
+use guildhall_protocol::{Chain, Contest, GroupId, Hash};
+
+use crate::format::Rule;
+use crate::{Changes, Halt, Known, Outcome, Phase, TenureId, TenureState, View};
+
+impl Known {
+    /// What this and `other` add up to, if that is more than this.
+    pub fn improved_by(&self, other: &Self) -> Option<Self> {
+        let shown = || other.branches().chain(&self.rivals);
+        let moved = shown().fold(None, |moved: Option<Self>, branch| {
+            moved.as_ref().unwrap_or(self).moved_by(branch).or(moved)
+        });
+        let rivals = rivals_of(&moved.as_ref().unwrap_or(self).chain, shown());
+        let names = |it: &Self| (it.chain.last(), it.card.as_ref().map(|card| card.value.serial));
+        if moved.is_none() && rivals.iter().map(names).eq(self.rivals.iter().map(names)) {
+            return None;
+        }
+        Some(Self { rivals, ..moved.unwrap_or_else(|| self.clone()) })
+    }
+
+    /// This one, and then its rivals.
+    pub fn branches(&self) -> impl Iterator<Item = &Self> {
+        [self].into_iter().chain(&self.rivals)
+    }
+
+    /// How many all its branches have.
+    pub fn records(&self) -> usize {
+        self.branches().map(|it| it.chain.records().len()).sum()
+    }
+
+    /// Whether no server may serve the chain until its owner settles it.
+    pub fn is_disputed(&self) -> bool {
+        self.rivals.iter().any(|rival| self.chain.yields_to(&rival.chain))
+    }
+}
+
+/// The ends of those `branches` that are undecided rivals of `chain`. The ones that stop it come first,
+/// so no number of others can hide them.
+fn rivals_of<'a>(chain: &Chain, branches: impl Iterator<Item = &'a Known>) -> Vec<Known> {
+    let is_undecided = |one: &Chain, other: &Chain| one.contest(other) == Contest::Undecided;
+    let mut rivals = Vec::<Known>::new();
+    for branch in branches.filter(|it| is_undecided(chain, &it.chain)) {
+        let same = rivals.extract_if(.., |it| !is_undecided(&it.chain, &branch.chain));
+        let Known { chain, card, .. } =
+            same.fold(branch.clone(), |best, it| best.moved_by(&it).unwrap_or(best));
+        rivals.push(Known { card, ..chain.into() });
+    }
+    rivals.sort_by_cached_key(|it| (!chain.yields_to(&it.chain), it.chain.last()));
+    rivals.truncate(RIVALS_MAX);
+    rivals
+}
+
+impl TenureState {
+    /// Why it must stop once `known` is filed, if it must.
+    pub(crate) fn halt_for(&self, known: &Known) -> Option<Halt> {
+        let is_outdone = || self.chain.contest(&known.chain).is_better();
+        match &self.phase {
+            // A target that never heard of the release may have begun that tenure by a loss.
+            Phase::Released { attempt, .. } if !self.governs() => {
+                let next = known.chain.tenure(self.id.next().number).map(|it| it.server);
+                let has_left = self.chain.fork(&known.chain).is_some();
+                (has_left && next != Some(attempt.target.server)).then_some(Halt::LongerChain)
+            }
+            Phase::Halted(Halt::Disputed) => is_outdone().then_some(Halt::LongerChain),
+            _ if !self.governs() && !self.is_unwitnessed() => None,
+            _ if is_outdone() => Some(Halt::LongerChain),
+            _ => {
+                known.branches().any(|it| self.chain.yields_to(&it.chain)).then_some(Halt::Disputed)
+            }
+        }
+    }
+}
+
+impl View {
+    pub(crate) fn drop_rival(&mut self, group: GroupId, last: Hash) -> Option<Outcome> {
+        let mut known = Known::clone(self.directory.get(&group)?);
+        known.rivals.retain(|rival| rival.chain.last() != last);
+        self.directory.insert(group, known.into());
+        Some(Outcome::Done)
+    }
+
+    /// The branch that `known` takes the place of may have had more tenures. An offer that was taken
+    /// there must not bar the next handoff here.
+    pub(crate) fn forget_offers_on_left_branch(&mut self, known: &Known) {
+        let TenureId { group, number } = known.tenure();
+        let left = self.directory.get(&group).filter(|it| it.chain.fork(&known.chain).is_some());
+        let Some(last) = left.map(|it| it.tenure().number) else { return };
+        if self.offers.get(&group).is_some_and(|(offered, _)| (number + 1..=last).contains(offered))
+        {
+            self.offers.insert(group, (number, u64::MAX));
+        }
+    }
+
+    /// Stops the tenures that must not go on beside `known`.
+    pub(crate) fn halt_outdone(&mut self, known: &Known, changes: &mut Changes) {
+        let group = known.chain.group();
+        let halt_of = |held: &TenureState| match self.rules().has(Rule::Disputes) {
+            true => held.halt_for(known),
+            false => (held.governs() && held.chain.contest(&known.chain).is_better())
+                .then_some(Halt::LongerChain),
+        };
+        let halts = self.held(group).filter_map(|it| Some((it.id(), halt_of(&it.tenure)?)));
+        for (id, halt) in Vec::from_iter(halts) {
+            let why = match halt {
+                Halt::Disputed => "stopping the group: its owner must settle a rival branch",
+                _ => "standing down: this server's data is older than the group's chain",
+            };
+            tracing::error!(%group, "{why}");
+            self.set_phase(id, Phase::Halted(halt), changes);
+        }
+    }
+}
