@@ -1,6 +1,6 @@
 # K325: a damaged block of recent history stops a whole restore
 
-**Closed.** A checkpoint opens without reading a full block, and damage to a group's state costs that group alone. Found by a model on real processes.
+**Closed.** A checkpoint opens without reading a full block, and a backup keeps its state twice. Found by a model on real processes.
 
 **How it shows.** One byte of a message was changed in a backup that had been taken seconds after that message. `restore --accept-damage` refused it with "a block cannot be read", so none of the server's groups could be restored from it.
 The backup's own test lets the history age first, and passes.
@@ -21,3 +21,13 @@ A stream's unfinished block is state, since its head is computed from it, and so
 To cut that stream back to its last full block was rejected: its group would no longer be one cut, and a withheld slot could lose its purge.
 
 The tests are in `server/tests/server/damaged_backups.rs`.
+
+## The remainder
+
+**Found again by** the tester of the stated limits, a model: the case `limits/15`. One byte of a circle's newest message cost the whole group, and the next `backup` refused the directory although the server was whole.
+
+**Cause.** A stream's last block is state, which was stored once. `backup` never fetched anything again.
+
+**Fix.** State is kept in two files. `backup` reads all its files at its start, daily, and when it meets damage. It then fetches each lost block, group or log again, and rewrites damaged files. [The decision](../decisions/a-backup-is-one-cut.md) has the options.
+
+**Test.** `damaged_backups::the_next_run_mends_damage_to_any_file_to_both_copies_or_to_a_whole_log`.

@@ -48,6 +48,15 @@ impl View {
         terms.is_some_and(|terms| terms.used < terms.uses && now <= terms.expires)
     }
 
+    /// Has the same rulings on users as `first`, the view that lists go by.
+    pub fn take_users_rulings(&mut self, first: &Self) {
+        let is_on_user = |(it, _): &(Subject, Ruling)| {
+            matches!(it, Subject::BlockedUser(_) | Subject::Exempt(_))
+        };
+        let own = self.rulings.clone().into_iter().filter(|it| !is_on_user(it));
+        self.rulings = own.chain(first.rulings.clone().into_iter().filter(is_on_user)).collect();
+    }
+
     /// `None` if the token is not live. Only a new account uses it.
     pub(super) fn register_with_token(
         &mut self,

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use guildhall_protocol::{DecodeError, FORMAT_1, FORMAT_2, FORMAT_3, decode, encode};
 
 use super::legacy::format1;
-use super::{Command, View};
+use super::{Command, Process, View};
 
 /// The format that this release writes. It also reads every earlier one.
 pub const FORMAT: u8 = 5;
@@ -45,6 +45,8 @@ pub(crate) enum Rule {
     Ancestry,
     /// A promised copy folds only whole cuts.
     WholeCuts,
+    /// The lineage counts every command by its proposer, where it counted writes by their salts.
+    Proposers,
     /// A copy refuses no commit by a rate.
     CopiesHaveNoRates,
     /// No purge is counted without its slot, or takes the name that a group was founded with.
@@ -66,6 +68,7 @@ impl Rule {
             CountedRefusals | Limits | StrictImports => 2,
             Heirs | OffersEndWithStays | LinksSpentTogether | HomesAreTold | HaltsEnd | Dating => 3,
             Ancestry | EarlySeals | HomesInStream | Turns | WholeCuts => 4,
+            Proposers => 5,
             CopiesHaveNoRates | PurgesAreChecked => 5,
             AnyWholeCopy => 5,
             ContactsWithCommits => 5,
@@ -100,7 +103,18 @@ impl Rules {
 
 impl Command {
     pub fn encode(&self) -> Bytes {
-        encode(&(VERSIONED, FORMAT, self)).into()
+        self.encode_from(None)
+    }
+
+    /// The same with its `proposer`, for the log's [`Lineage`](crate::Lineage).
+    pub fn encode_from(&self, proposer: Option<Process>) -> Bytes {
+        encode(&(VERSIONED, FORMAT, proposer, self)).into()
+    }
+
+    /// The proposer that a logged command names.
+    pub fn proposer(bytes: &[u8]) -> Option<Process> {
+        let [VERSIONED, 5..=FORMAT, 1, rest @ ..] = bytes else { return None };
+        rest.first_chunk().copied()
     }
 
     /// The format of a logged command that a later release wrote.
@@ -115,7 +129,10 @@ impl Command {
     pub fn decode(bytes: &[u8]) -> Result<(u8, Self), DecodeError> {
         match bytes {
             // Later formats have only added variants to the commands of format 2.
-            [VERSIONED, format @ 2..=FORMAT, rest @ ..] => Ok((*format, decode(rest)?)),
+            [VERSIONED, format @ 2..5, rest @ ..] => Ok((*format, decode(rest)?)),
+            [VERSIONED, format @ 5..=FORMAT, rest @ ..] => {
+                decode::<(Option<Process>, Self)>(rest).map(|(_, command)| (*format, command))
+            }
             [VERSIONED, format, ..] => Err(DecodeError::Malformed(format!("format {format}"))),
             _ => Ok((1, decode::<format1::Command>(bytes)?.into())),
         }

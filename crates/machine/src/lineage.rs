@@ -1,30 +1,39 @@
 //! Shows whether one view of a log is an earlier state of another, as a version vector does.
 //!
 //! Disks go back only while no process of theirs lives, so each process proposes on one branch of a
-//! log's history. A view that has as many of each process's writes as another therefore has them all,
+//! log's history. A view that has as many of each process's commands as another therefore has them all,
 //! whatever it has erased or handed on since.
 
 use std::sync::Arc;
 
-use guildhall_protocol::{Salt, Tag, hash};
+use guildhall_protocol::{Tag, hash};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Group, Process, TenureId, diff, process_of};
+use crate::{Group, Process, TenureId, View, diff};
 
-/// How many commands of writes each process has had applied. No row ever goes: one that did could
+/// How many commands each process has had applied. No row ever goes: one that did could
 /// not be told from one that a rollback took. Each start of a replica adds at most one, of 16 bytes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage(OrdMap<Process, u64>);
 
-impl Lineage {
-    pub(crate) fn count_write(&mut self, salt: &Salt) {
-        *self.0.entry(process_of(salt)).or_default() += 1;
+impl View {
+    /// Counts a command that `process` proposed, before it is applied.
+    pub fn count_command_of(&mut self, process: Process) {
+        self.lineage = self.lineage.begun(&self.groups);
+        *self.lineage.0.entry(process).or_default() += 1;
     }
+}
 
-    /// Whether every write that `old` has counted is counted here too.
+impl Lineage {
+    /// Whether every command that `old` has counted is counted here too.
     pub(crate) fn descends_from(&self, old: &Self) -> bool {
         diff(&old.0, &self.0).all(|(_, old, new)| old <= new)
+    }
+
+    /// Whether the counts alone show a rollback since `old`. No later command can hide that.
+    pub fn has_lost_any_of(&self, old: &Self) -> bool {
+        diff(&old.0, &self.0).any(|(_, old, new)| old > new.max(Some(&0)))
     }
 
     /// Data of an earlier format, or that was laid out offline, has no counts. The heads of all its

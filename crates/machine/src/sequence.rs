@@ -76,8 +76,8 @@ impl View {
     ) -> Option<Outcome> {
         // Text that comes after its tenure was erased is in the log all the same.
         self.erasures += u64::from(!self.groups.contains_key(&id));
-        if self.rules().has(Rule::Ancestry) {
-            self.lineage.count_write(&salt);
+        if self.rules().has(Rule::Ancestry) && !self.rules().has(Rule::Proposers) {
+            self.count_command_of(process_of(&salt));
         }
         self.check_authors(id.group, &writes).ok()?;
         let tells_homes = self.rules().has(Rule::HomesAreTold);

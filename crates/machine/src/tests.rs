@@ -119,9 +119,12 @@ fn a_halt_that_comes_behind_a_release_leaves_the_seals_to_be_sent() {
 
 #[test]
 fn a_command_says_which_format_it_is_in() {
-    let mut bytes = Command::Tick.encode().to_vec();
     for (format, newer) in [(2, None), (FORMAT, None), (FORMAT + 1, Some(FORMAT + 1))] {
+        let mut bytes = Command::Tick.encode().to_vec();
         bytes[1] = format;
+        if format < 5 {
+            bytes.remove(2);
+        }
         assert_eq!(Command::newer_format(&bytes), newer);
         assert_eq!(Command::decode(&bytes).ok().map(|it| it.0), newer.is_none().then_some(format));
     }

@@ -62,6 +62,6 @@ impl Shard {
     }
 
     pub async fn propose(&self, command: &Command) -> Result<Outcome, Unavailable> {
-        self.log.propose(command.encode()).await
+        self.log.propose(command.encode_from(Some(self.state.process()))).await
     }
 }

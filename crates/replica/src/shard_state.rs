@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use guildhall_host::{Duties, Host};
 use guildhall_machine::footprint::Footprint;
 use guildhall_machine::history::{Archive, Reach, ReadError};
-use guildhall_machine::{Changes, Folded, Manifest, Process, TenureId, View, process_of};
+use guildhall_machine::{Changes, Folded, Manifest, Process, TenureId, View};
 use guildhall_protocol::{Hint, Salt};
 use guildhall_tail::{Fanout, Hub, Hubs, Wakes};
 use parking_lot::Mutex;
@@ -158,11 +158,14 @@ impl ShardState {
         Manifest { folded, ..Manifest::of(view) }
     }
 
+    pub(crate) fn process(&self) -> Process {
+        *self.process.get_or_init(|| self.host.random.bytes())
+    }
+
     /// For a command that commits: this process, and random bytes.
     pub fn salt(&self) -> Salt {
-        let mut salt: Salt = self.host.random.bytes();
-        let process = self.process.get_or_init(|| process_of(&salt));
-        salt[..process.len()].copy_from_slice(process);
+        let (mut salt, process): (Salt, _) = (self.host.random.bytes(), self.process());
+        salt[..process.len()].copy_from_slice(&process);
         salt
     }
 

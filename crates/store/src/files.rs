@@ -1,5 +1,7 @@
 //! The store's two directories, and a bounded cache of open packs.
 
+mod twins;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -8,11 +10,12 @@ use std::sync::Arc;
 use guildhall_host::{Disk, File, set_aside};
 use parking_lot::Mutex;
 
+pub use self::twins::Side;
 use crate::manifest::Manifest;
 use crate::pack::PackId;
 use crate::{Life, StoreError};
 
-const MANIFEST: &str = "manifest";
+pub const MANIFEST: &str = "manifest";
 const MANIFEST_DRAFT: &str = "manifest.draft";
 /// Begins the name of an empty file in a separate sealed directory. The rest is the `next_number` of
 /// the last manifest that added a pack there.
@@ -30,6 +33,8 @@ pub struct Files {
     listed: Mutex<Option<u64>>,
     /// Never held across a disk access.
     cache: Mutex<Cache>,
+    /// The files that have been found damaged. `None` unless packs have twins.
+    flaws: Option<Mutex<BTreeSet<(PackId, Side)>>>,
 }
 
 #[derive(Default)]
@@ -51,14 +56,17 @@ impl Files {
     ) -> io::Result<Self> {
         let mut directories = vec![directory.to_owned(), sealed_directory.to_owned()];
         directories.dedup();
-        directories.iter().try_for_each(|directory| disk.create_dir(directory))?;
-        Ok(Self {
-            disk,
-            directories,
-            open_files_max,
-            listed: Mutex::default(),
-            cache: Mutex::default(),
-        })
+        let files = Self::at(disk, directories, open_files_max);
+        files.create_directories().map(|()| files)
+    }
+
+    fn at(disk: Arc<dyn Disk>, directories: Vec<PathBuf>, open_files_max: usize) -> Self {
+        let (listed, cache) = Default::default();
+        Self { disk, directories, open_files_max, listed, cache, flaws: None }
+    }
+
+    pub fn create_directories(&self) -> io::Result<()> {
+        self.directories.iter().try_for_each(|directory| self.disk.create_dir(directory))
     }
 
     /// Where new packs of this life go.
@@ -187,6 +195,7 @@ impl Files {
         for directory in &self.directories {
             if_found(self.disk.remove(&directory.join(id.file_name())))?;
         }
+        self.remove_twin(id)?;
         let mut cache = self.cache.lock();
         cache.removals += 1;
         let file = cache.files.remove(&id);

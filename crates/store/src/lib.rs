@@ -82,6 +82,11 @@ pub enum StoreError {
 }
 
 impl StoreError {
+    /// Whether stored bytes are missing, wrong or unreadable.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::DamagedValue(_) | Self::Damaged(_) | Self::Unreadable { .. })
+    }
+
     /// Names the file that a device's error came from.
     fn in_file(self, name: &str) -> Self {
         match self {

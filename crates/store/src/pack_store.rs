@@ -1,5 +1,7 @@
 //! The store's operations, and the locks between them.
 
+mod backup;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::ops::{Bound, Range};
@@ -86,8 +88,12 @@ impl PackStore {
     ) -> Result<Self, StoreError> {
         let files = Files::new(disk, directory, sealed_directory, limits.open_files)?;
         let ledger = Ledger::open(&files)?;
-        let index = load_index(&files, ledger.manifest())?;
-        Ok(Self {
+        let index = load_index(&files, ledger.manifest(), |_, error| Err(error))?;
+        Ok(Self::of(files, ledger, index, limits))
+    }
+
+    fn of(files: Files, ledger: Ledger, index: Index, limits: Limits) -> Self {
+        Self {
             rewriting: Mutex::new(()),
             next_number: AtomicU64::new(ledger.first_free_number()),
             ledger: Mutex::new(ledger),
@@ -95,7 +101,7 @@ impl PackStore {
             damaged: Mutex::default(),
             files,
             pack_bytes: limits.pack_bytes,
-        })
+        }
     }
 
     /// Renames the files of a store that is not open, so that it opens empty. They stay until
@@ -132,27 +138,8 @@ impl PackStore {
         Ok(keys)
     }
 
-    /// Makes all later batches one: reads see each, but until [`Self::publish`] a crash undoes them
-    /// all. Only for a store in one directory.
-    pub fn stage(&self) {
-        self.ledger.lock().is_staged = true;
-    }
-
-    /// Makes what is staged durable, and ends the staging.
-    pub fn publish(&self) -> io::Result<()> {
-        let mut ledger = self.ledger.lock();
-        ledger.is_staged = false;
-        ledger.restate(&self.files).inspect_err(|_| ledger.is_staged = true)
-    }
-
     fn new_pack_id(&self, life: Life) -> PackId {
         PackId::new(self.next_number.fetch_add(1, Ordering::Relaxed), life)
-    }
-
-    fn read(&self, key: Key, place: Place) -> io::Result<Found> {
-        // The pack has been replaced, or its volume is away.
-        let Some(file) = self.files.cached_pack(place.pack)? else { return Ok(Found::Unreadable) };
-        pack::find_value(&*file, key, place)
     }
 
     /// Writes a batch's packs, and then lists them.
@@ -166,7 +153,10 @@ impl PackStore {
             let lengths: Vec<_> =
                 puts.iter().map(|(key, value)| (*key, value.len() as u32)).collect();
             let values = puts.iter().map(|(_, value)| Some(value.clone()));
-            written.push(pack::write(&*self.files.create_pack(id)?, id, &lengths, values)?);
+            let file = self.files.create_pack(id)?;
+            let pack = pack::write(&*file, id, &lengths, values)?;
+            self.files.write_twin(&*file, id, pack.shape)?;
+            written.push(pack);
         }
         let homes: BTreeSet<_> = packs.iter().map(|(id, _)| self.files.home(id.life())).collect();
         homes.into_iter().try_for_each(|home| self.files.sync_directory(home))?;
@@ -243,7 +233,7 @@ impl PackStore {
         let mut left_behind = None;
         let (mut entries, mut values) = (Vec::new(), Vec::new());
         for (key, place) in self.live_entries(group) {
-            let found = self.read(key, place)?;
+            let found = self.files.read_value(key, place)?;
             // A commit may have replaced it meanwhile, and removed its pack.
             let is_live = self.index.read().get(key) == Some(place);
             if is_live && !matches!(found, Found::Sound(_)) {
@@ -283,6 +273,7 @@ impl PackStore {
         if !is_whole {
             return Err(io::Error::other(format!("{} does not read back", id.file_name())));
         }
+        self.files.write_twin(&*file, id, written.shape)?;
         self.files.sync_directory(self.files.home(id.life()))?;
         Ok(written)
     }
@@ -329,13 +320,16 @@ impl PackStore {
     }
 }
 
-fn load_index(files: &Files, manifest: &Manifest) -> Result<Index, StoreError> {
+/// Leaves out each pack whose table cannot be read, if `excuse` passes over its error.
+fn load_index(
+    files: &Files,
+    manifest: &Manifest,
+    mut excuse: impl FnMut(PackId, StoreError) -> Result<(), StoreError>,
+) -> Result<Index, StoreError> {
     let mut builder = IndexBuilder::default();
     for (&id, listing) in &manifest.packs {
-        let missing = || StoreError::Damaged(format!("{} is missing", id.file_name()));
-        let read =
-            || pack::read_table(&*files.open_pack(id)?.ok_or_else(missing)?, id, listing.shape);
-        let mut entries = read().map_err(|error| error.in_file(&id.file_name()))?;
+        let table = files.read_table(id, listing.shape);
+        let mut entries = table.or_else(|error| excuse(id, error).map(|()| Vec::new()))?;
         let dead = BTreeSet::from_iter(&listing.dead_offsets);
         for (key, place) in entries.extract_if(.., |(_, place)| dead.contains(&place.offset)) {
             builder.note_dead(key.space, place);
@@ -367,7 +361,7 @@ impl Store for PackStore {
             if failed.replace(place) == Some(place) {
                 return Err(StoreError::DamagedValue(key));
             }
-            if let Found::Sound(value) = self.read(key, place)? {
+            if let Found::Sound(value) = self.files.read_value(key, place)? {
                 return Ok(Some(value));
             }
         }
@@ -394,7 +388,7 @@ impl Store for PackStore {
 
     fn is_spoilt(&self, key: Key) -> bool {
         let place = self.index.read().get(key);
-        place.is_some_and(|place| matches!(self.read(key, place), Ok(Found::Spoilt)))
+        place.is_some_and(|place| matches!(self.files.read_value(key, place), Ok(Found::Spoilt)))
     }
 
     fn spaces(&self) -> Vec<Space> {

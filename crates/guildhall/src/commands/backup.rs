@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use guildhall_flow::UPKEEP_PERIOD;
-use guildhall_host::{Host, ReadOnlyDisk};
+use guildhall_host::{Host, LockedDisk, ReadOnlyDisk};
 use guildhall_net::{Identity, NetOptions};
 use guildhall_server::backup::{self, BackupError, Progress, Summary};
 use serde_json::json;
@@ -46,7 +46,7 @@ pub struct Restore {
     /// The replica of this host, whose directories must be empty. Not needed for a server of one
     #[arg(long, value_name = "N")]
     replica: Option<usize>,
-    /// Restore a damaged backup, without the blocks and the groups that cannot be read
+    /// Restore a damaged backup, without what cannot be read
     #[arg(long)]
     accept_damage: bool,
 }
@@ -60,8 +60,8 @@ impl Backup {
         let only = self.replica.map(|replica| config.choose_replica(Some(replica))).transpose()?;
         let key = files::read_key(&config.key_file())?;
         let host = guildhall_net::system_host(NetOptions::server(Identity::new(key.seed())));
-        let host =
-            Host { disk: serve::lock([self.directory.clone()], "wait for it to end")?, ..host };
+        let disk = serve::lock([self.directory.clone()], "wait for it to end")?;
+        let host = Host { disk: disk.clone(), ..host };
         let (mut stop, config) = (Stop::catch()?, serve::server_config(&config, 0, key));
         let write = async {
             let mut backup = backup::Backup::open(&host, config, &self.directory, only).await?;
@@ -69,8 +69,16 @@ impl Backup {
             loop {
                 let progress = Arc::default();
                 let update = backup.update(patience, &progress);
-                match showing(output, "copied", &progress, update).await {
+                let updated = showing(output, "copied", &progress, update).await;
+                check_in_place(&disk)?;
+                match updated {
                     Ok(summary) => {
+                        for file in backup.take_mended() {
+                            output.warn(format_args!(
+                                "{} was damaged, and is mended; check its disk",
+                                file.display()
+                            ));
+                        }
                         if !std::mem::replace(&mut was_current, true) || output.json {
                             report(output, &host, "Backed up", &summary);
                         }
@@ -79,7 +87,10 @@ impl Backup {
                         was_current = false;
                         output.warn(format_args!("the backup is falling behind: {error}"));
                     }
-                    Err(error) => return Err(error.into()),
+                    Err(error) => {
+                        backup.abandon().await;
+                        return Err(error.into());
+                    }
                 }
                 if !self.follow {
                     return Ok(());
@@ -122,8 +133,9 @@ impl Restore {
         let disk = serve::lock(directories, "stop that replica, and move its directories aside")?;
         let config = serve::server_config(&config, replica, key);
         let from = (&host, &*self.directory);
-        let restore = backup::restore(from, (disk, &config), self.accept_damage, &progress);
+        let restore = backup::restore(from, (disk.clone(), &config), self.accept_damage, &progress);
         let summary = showing(output, "checked and copied", &progress, restore).await?;
+        check_in_place(&disk)?;
         report(output, &host, &format!("Restored replica {replica}"), &summary);
         output.note("All that the server saved after that time is lost: messages, joins, bans, purges and accounts.");
         output.note(match config.can_govern() {
@@ -134,6 +146,14 @@ impl Restore {
         output.note("Keep this backup as it is, and take the next one in a new directory.");
         Ok(())
     }
+}
+
+/// Fails unless what was written is under the path that the operator gave.
+fn check_in_place(disk: &LockedDisk) -> Outcome {
+    let Some(directory) = disk.displaced() else { return Ok(()) };
+    let cause = format!("{} was removed, moved or mounted over meanwhile", directory.display());
+    Err(Failure::local(cause)
+        .next("check that the right volume is mounted there, and run this again"))
 }
 
 /// A host that can only read, once no process is writing the backup in `directory`. None can begin
@@ -188,9 +208,7 @@ fn report(output: Output, host: &Host, done: &str, summary: &Summary) {
             bytes as f64 / 1e6
         ),
     );
-    for group in &summary.lost_groups {
-        output.warn(format_args!("the group {group} is left out: its state is damaged"));
-    }
+    summary.damage.lines().iter().for_each(|line| output.warn(line));
     if lost_blocks > 0 {
         output
             .warn(format_args!("{lost_blocks} blocks of 64 commits are lost, and cannot be read"));
@@ -210,9 +228,12 @@ impl From<BackupError> for Failure {
             BackupError::Damaged { .. } => {
                 "use another backup, and take the next in a new directory"
             }
-            BackupError::DamagedHistory { .. } | BackupError::DamagedGroups { .. } => {
-                "use another backup, and take the next in a new directory; if there is no other, \
-                 `guildhall restore --accept-damage` restores all the rest"
+            BackupError::PartlyDamaged(ref damage) if damage.has_cost() => {
+                "run `guildhall backup`, which mends it from the server; if that is gone and there \
+                 is no other backup, `guildhall restore --accept-damage` restores all the rest"
+            }
+            BackupError::PartlyDamaged(_) => {
+                "nothing is lost yet; check its disk, and run `guildhall backup`, which mends it"
             }
             BackupError::Foreign { .. } => {
                 "check the directory, and the config's key file and `logs`"

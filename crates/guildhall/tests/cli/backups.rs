@@ -66,3 +66,16 @@ fn a_home_of_one_replica_is_backed_up_while_it_runs() {
     start(&mut home);
     world.user("eve").fails(&format!("register {} ada", home.hint), Kind::Refused, "handle");
 }
+
+#[test]
+fn a_follower_ends_once_its_directory_is_no_longer_at_its_path() {
+    let world = World::new();
+    let home = world.server("home", 1);
+    let kept = home.config_file().with_file_name("kept");
+    let command = format!("backup {} --follow {}", kept.display(), config(&home));
+    let follower = world.user("op").spawn(&command);
+    follower.until(|line| line["groups"] == 0);
+    std::fs::rename(&kept, kept.with_extension("old")).unwrap();
+    std::fs::create_dir(&kept).unwrap();
+    assert_eq!(follower.wait().code(), Some(Kind::Local as i32));
+}

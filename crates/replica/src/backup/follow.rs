@@ -1,4 +1,4 @@
-//! Brings a backup up to date, in rounds. Each takes one cut of a log, and fetches what is new in it.
+//! Brings one log of a backup up to date, in rounds. Each takes one cut, and fetches what is new in it.
 //!
 //! A replica's store may have applied a purge that comes after the cut. A checkpoint with such a slot
 //! could never be verified, since a restored stream goes on without that purge. So a round's writes
@@ -6,38 +6,38 @@
 //! later round reads recent slots from the cut's own memory, where no later purge shows.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
-use guildhall_copy::{Copier, CopyError, Sink, own_start};
+use futures::future::try_join_all;
+use guildhall_copy::{Copier, CopyError, Found, Sink, Source, Wanted, own_start};
 use guildhall_flow::RETRY_MAX;
 use guildhall_host::Host;
 use guildhall_machine::history::{Archive, BlockWriter, Stream};
 use guildhall_machine::{Outline, TenureState, View};
 use guildhall_protocol::{Head, Time};
-use guildhall_store::{Space, Store, StoreError};
+use guildhall_store::{Key, Space, Store, StoreError};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::fetch::OpenCut;
-use super::stored::{Label, Part, count_logs, part_path, summarize};
-use super::{BackupError, Progress, Summary};
+use super::label::Label;
+use super::part::Part;
+use super::{BackupError, Progress};
 use crate::Config;
 
-/// A backup that is open for writing. Only one may be, in any process.
-pub struct Backup(Vec<Follower>);
+/// How many damaged blocks are fetched side by side.
+const BLOCKS_AT_ONCE: usize = 8;
 
 /// Follows one log.
-struct Follower {
+pub struct Follower {
     host: Host,
     config: Arc<Config>,
     log: u8,
     /// Those to try, the present one first.
     replicas: Vec<usize>,
     /// Its view and label are those of the last round, published or not.
-    part: Part,
+    pub part: Part,
     /// The last round, if it worked. Its cut is still open.
     last: Option<Arc<Round>>,
     fetched: Arc<Mutex<Fetched>>,
@@ -75,57 +75,25 @@ impl Sink for Staged {
     }
 }
 
-impl Backup {
-    /// Opens or begins the backup in `directory`, of the server of `config`. `host` must prove that
-    /// server's key. It reads from any replica that serves, or `only` from one.
-    pub async fn open(
-        host: &Host,
-        config: Config,
-        directory: &Path,
-        only: Option<usize>,
-    ) -> Result<Self, BackupError> {
-        let config = Arc::new(config);
-        count_logs(&*host.disk, directory, Some(config.logs))?;
-        let open = async |log| {
-            let (disk, path) = (host.disk.clone(), part_path(directory, log, config.logs));
-            let part = host.threads.bulk(move || Part::open(disk, path, log)).await?;
-            part.belongs_to(config.key.public())?;
-            part.check_groups()?;
-            // A log's leader has the most to do, and is at first the replica of its number.
-            let count = config.replicas.len();
-            let all = (1..=count).map(|step| (usize::from(log) + step) % count);
-            Ok::<_, BackupError>(Follower {
-                host: host.clone(),
-                config: config.clone(),
-                log,
-                replicas: only.map_or_else(|| all.collect(), |replica| vec![replica]),
-                part,
-                last: None,
-                fetched: Arc::default(),
-            })
-        };
-        try_join_all((0..config.logs).map(open)).await.map(Self)
-    }
-
-    /// Adds all that the server had saved when the call began, and erases what it had purged. A log
-    /// is given up once `patience` has passed with no progress. After that error it may be repeated,
-    /// but not after another, nor after it was dropped unfinished.
-    pub async fn update(
-        &mut self,
-        patience: Duration,
-        progress: &Arc<Progress>,
-    ) -> Result<Summary, BackupError> {
-        let updates = self.0.iter_mut().map(|follower| follower.update(patience, progress));
-        let errors = join_all(updates).await.into_iter().filter_map(Result::err);
-        match errors.min_by_key(|error| matches!(error, BackupError::Unreachable { .. })) {
-            Some(error) => Err(error),
-            None => summarize(self.0.iter().map(|follower| &follower.part)),
+impl Follower {
+    /// It reads from any replica that serves, or `only` from one.
+    pub fn new(host: &Host, config: &Arc<Config>, part: Part, only: Option<usize>) -> Self {
+        // A log's leader has the most to do, and is at first the replica of its number.
+        let (log, count) = (part.log, config.replicas.len());
+        let all = (1..=count).map(|step| (usize::from(log) + step) % count);
+        Self {
+            host: host.clone(),
+            config: config.clone(),
+            log,
+            replicas: only.map_or_else(|| all.collect(), |replica| vec![replica]),
+            part,
+            last: None,
+            fetched: Arc::default(),
         }
     }
-}
 
-impl Follower {
-    async fn update(
+    /// Stages a checkpoint that may be published. Gives up once `patience` has passed with no progress.
+    pub async fn stage(
         &mut self,
         patience: Duration,
         progress: &Arc<Progress>,
@@ -134,7 +102,7 @@ impl Follower {
         self.part.store.stage();
         loop {
             match self.round(progress).await {
-                Ok(true) => return self.publish().await,
+                Ok(true) => return Ok(()),
                 Ok(false) => continue,
                 Err(BackupError::Unreachable { reason, .. }) => {
                     reasons.insert(self.replicas[0], reason);
@@ -171,10 +139,13 @@ impl Follower {
         let round = Arc::new(Copier { source, sink, threads: self.host.threads.clone() });
         let outline = &update.manifest.outline;
         progress.expect(self.count_new(&round, outline)?);
-        let streams = round.streams(outline, &update.manifest.folded).await;
-        let streams = streams.map_err(|error| match error {
+        let streams = async {
+            self.fetch_lost_blocks(&round, outline).await?;
+            round.streams(outline, &update.manifest.folded).await
+        };
+        let streams = streams.await.map_err(|error| match error {
             CopyError::Store(error) => BackupError::at(&self.part.path)(error),
-            CopyError::Differs(reason) => self.parted(reason),
+            CopyError::Differs(reason) => self.parted(reason, false),
             CopyError::Unsent | CopyError::NoRoom => unreachable("it did not send history".into()),
         })?;
         // A copy that is arriving at the server may owe purges there too. Whole blocks are not read
@@ -184,37 +155,70 @@ impl Follower {
             && round.source.blocks.lock().is_empty();
         let (is_whole, last) = (update.is_whole(), self.part.view.clone());
         // An empty directory is no earlier state of data that was upgraded, or laid out offline.
-        let is_first = self.part.label.is_none();
+        // Nor is one that may lack some changes, for which the lineage has spoken.
+        let is_comparable = self.part.label.is_some() && self.part.lost_files.is_empty();
         let advance = move || {
             let view = update.apply(&last, streams);
-            view.first_loss_since(&last).filter(|_| !is_first).map_or(Ok(view), Err)
+            view.first_loss_since(&last).filter(|_| is_comparable).map_or(Ok(view), Err)
         };
         let view = self.host.threads.bulk(advance).await;
-        let view = view.map_err(|lost| self.parted(format!("it lacks {lost}")))?;
+        let view = view.map_err(|lost| self.parted(format!("it lacks {lost}"), true))?;
         self.save(&round, view, is_whole).await?;
         self.last = Some(round);
         Ok(is_settled)
     }
 
-    fn parted(&self, reason: impl Into<String>) -> BackupError {
-        BackupError::Parted { path: self.part.path.clone(), reason: reason.into() }
+    fn parted(&self, reason: impl Into<String>, may_pass: bool) -> BackupError {
+        BackupError::Parted { path: self.part.path.clone(), reason: reason.into(), may_pass }
+    }
+
+    /// Stages the server's copy of each block that the backup lacks, or a hole where it has none.
+    async fn fetch_lost_blocks(&self, round: &Round, outline: &Outline) -> Result<(), CopyError> {
+        for (tenure, head) in outline.streams().filter(|_| !self.part.lost_blocks.is_empty()) {
+            let space = tenure.space(head.stream);
+            let lost = self.part.lost_blocks.range(Key { space, index: 0 }..);
+            let lost = Vec::from_iter(lost.take_while(|key| key.space == space).copied());
+            let fetch = |key: Key| async move {
+                match round.source.read(tenure.id, head.stream, Wanted::Block(key.index)).await? {
+                    Found::Block(block) => Ok((key, Some(block))),
+                    Found::Hole => Ok((key, None)),
+                    Found::Slots(_) => Err(CopyError::Unsent),
+                }
+            };
+            for keys in lost.chunks(BLOCKS_AT_ONCE) {
+                let blocks = try_join_all(keys.iter().copied().map(fetch)).await?;
+                let archive = self.part.archive.clone();
+                let store = move || {
+                    let mut writer = archive.writer();
+                    blocks.into_iter().try_for_each(|(key, block)| writer.take(key, block))?;
+                    writer.commit()
+                };
+                self.host.threads.bulk(store).await?;
+            }
+        }
+        self.part.lost_blocks.iter().for_each(|key| self.part.archive.mended(*key));
+        Ok(())
     }
 
     /// How many commits the cut adds, if it can continue the backup.
     fn count_new(&self, round: &Round, outline: &Outline) -> Result<u64, BackupError> {
         match &self.part.label {
             Some(label) if label.history != round.source.cut.history => {
-                return Err(self.parted("its log has another history"));
+                return Err(self.parted("its log has another history", false));
+            }
+            Some(_) if outline.lineage.has_lost_any_of(&self.part.view.lineage) => {
+                return Err(self.parted("it lacks changes that the backup has", false));
             }
             // The time of the last command never falls.
             _ if outline.time < self.part.view.time => {
-                return Err(self.parted("its log is shorter"));
+                return Err(self.parted("its log is shorter", true));
             }
             _ => {}
         }
         let count = |(tenure, head): (&Arc<TenureState>, &Head)| {
             let held = round.sink.base(tenure, head, outline.time).map_or(0, |base| base.size());
-            let lacks = || self.parted(format!("it lacks commits of group {}", tenure.id.group));
+            let lacks =
+                || self.parted(format!("it lacks commits of group {}", tenure.id.group), true);
             (head.position + 1).checked_sub(held).ok_or_else(lacks)
         };
         outline.streams().map(count).sum()
@@ -238,15 +242,15 @@ impl Follower {
             time: cut.time.clone(),
             holes,
             to_erase,
+            is_single: false,
         };
         // The copier keeps no list of what it has purged in the blocks that it stored by itself.
         let stored = std::mem::take(&mut *self.fetched.lock()).into_keys();
         label.erase_also(stored.flat_map(guildhall_machine::spaces_of_stream));
-        let round = round.clone();
+        let (round, rewrite) = (round.clone(), self.part.needs_rewrite());
         let save = move || {
             let Staged { archive, view: last, .. } = &round.sink;
             label.note_holes(&view, &round.source.blocks.lock());
-            let rewrite = last.older_format.is_some();
             label.to_erase.take_if(|_| rewrite);
             let saved = guildhall_machine::save(archive, &view, last, label.encode(), rewrite)?;
             view.forget(&saved.streams);
@@ -265,24 +269,12 @@ impl Follower {
         let saved = self.host.threads.bulk(save).await;
         let (view, label) = saved.map_err(BackupError::at(&self.part.path))?;
         let is_damaged = self.part.archive.damaged().iter().any(|key| !label.has_hole(*key));
-        (self.part.view, self.part.label) = (view, Some(label));
+        self.part.move_to(view, label);
         match is_damaged {
             true => Err(BackupError::at(&self.part.path)(StoreError::Damaged(
                 "a block of history cannot be read".into(),
             ))),
             false => Ok(()),
         }
-    }
-
-    async fn publish(&mut self) -> Result<(), BackupError> {
-        let label = self.part.label.as_mut();
-        let to_erase = label.and_then(|label| label.to_erase.replace(BTreeSet::new()));
-        let store = self.part.store.clone();
-        let publish = move || {
-            store.publish()?;
-            to_erase.map_or_else(|| store.erase(), |spaces| store.erase_spaces(&spaces))?;
-            store.tidy()
-        };
-        self.host.threads.bulk(publish).await.map_err(BackupError::at(&self.part.path))
     }
 }

@@ -1,32 +1,39 @@
 //! A server's backup: a directory with one store for each log, which holds one checkpoint.
 //!
-//! A group lives in one log, so each checkpoint is a whole cut of its groups. It is replaced in one
-//! step, and only by one in which every withheld slot has its purge.
+//! A group lives in one log, so each checkpoint is a whole cut of its groups. All are replaced in one
+//! step, and only by ones in which every withheld slot has its purge.
 //!
 //! | Module | Job |
 //! |---|---|
 //! | `serve` | What a running replica gives a backup |
-//! | `fetch`, `follow` | Asking for that, and bringing a backup up to date with it |
-//! | `stored` | Its files, and checking them |
+//! | `fetch`, `follow` | Asking for that, and staging it for one log |
+//! | `write` | Publishing all logs, or none |
+//! | `directory`, `part`, `label` | Its files |
+//! | `damage` | What is wrong with them, and what that costs |
 //! | `restore` | Lays it out as a replica's data |
 
+mod damage;
+mod directory;
 mod fetch;
 mod follow;
+mod label;
+mod part;
 mod restore;
 mod serve;
-mod stored;
+mod write;
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use guildhall_protocol::{GroupId, PublicKey, Time};
+use guildhall_protocol::{PublicKey, Time};
 use guildhall_store::StoreError;
 use serde::Serialize;
 
-pub use self::follow::Backup;
+pub use self::damage::{Damage, LostCommits};
+pub use self::directory::check;
 pub use self::restore::restore;
 pub use self::serve::answer_cut;
-pub use self::stored::check;
+pub use self::write::Backup;
 
 /// What a backup holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -41,8 +48,8 @@ pub struct Summary {
     pub bytes: u64,
     /// Blocks of 64 commits that it lacks: those that the server had lost, and any damaged ones.
     pub lost_blocks: usize,
-    /// The groups whose state is damaged, which a restore leaves out.
-    pub lost_groups: Vec<GroupId>,
+    #[serde(flatten)]
+    pub damage: Damage,
 }
 
 /// How far the work has come, in commits. Another task may read it meanwhile.
@@ -76,16 +83,9 @@ pub enum BackupError {
     Partial(PathBuf),
     #[error("the backup is damaged: in {}, {damage}", path.display())]
     Damaged { path: PathBuf, damage: String },
-    /// Only history is damaged, so the rest could be restored.
-    #[error("the backup is damaged: in {}, {first} cannot be read; blocks of history like that: {count}", path.display())]
-    DamagedHistory { path: PathBuf, first: String, count: usize },
-    /// The other groups, and the accounts, could be restored.
-    #[error(
-        "the backup is damaged: in {}, the state of these groups cannot be read: {}",
-        path.display(),
-        Vec::from_iter(groups.iter().map(GroupId::to_string)).join(", ")
-    )]
-    DamagedGroups { path: PathBuf, groups: Vec<GroupId> },
+    /// All the rest can be restored.
+    #[error("the backup is damaged:\n  {}", .0.lines().join("\n  "))]
+    PartlyDamaged(Box<Damage>),
     #[error("the backup is foreign: {} is of {whose}", path.display())]
     Foreign { path: PathBuf, whose: String },
     #[error("{} was written by a later release", .0.display())]
@@ -96,7 +96,12 @@ pub enum BackupError {
          started on other disks since ({reason})",
         path.display()
     )]
-    Parted { path: PathBuf, reason: String },
+    Parted {
+        path: PathBuf,
+        reason: String,
+        /// The server's later commands could hide the reason.
+        may_pass: bool,
+    },
     #[error("no replica gave log {log}: {reason}")]
     Unreachable { log: u8, reason: String },
     #[error("{} is not empty", .0.display())]
@@ -106,6 +111,10 @@ pub enum BackupError {
 }
 
 impl BackupError {
+    fn disk(path: &std::path::Path) -> impl Fn(std::io::Error) -> Self + Copy {
+        move |source| Self::Disk { path: path.to_owned(), source }
+    }
+
     /// For a failure of the store in `path`.
     fn at(path: &std::path::Path) -> impl Fn(StoreError) -> Self {
         move |error| {

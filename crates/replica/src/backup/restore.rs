@@ -12,9 +12,10 @@ use guildhall_host::{Disk, Host};
 use guildhall_machine::history::Archive;
 use guildhall_machine::{Changes, View};
 use guildhall_protocol::{Tag, hash};
-use guildhall_store::{PackStore, StoreError};
+use guildhall_store::PackStore;
 
-use super::stored::{Part, check_history, list, open_whole, summarize};
+use super::directory::{list, read};
+use super::part::Part;
 use super::{BackupError, Progress, Summary};
 use crate::Config;
 
@@ -23,7 +24,7 @@ const HARMLESS: [&str; 2] = ["lock", "lost+found"];
 
 /// Checks the backup in `directory` of the host's disk, and then writes the replica of `config` to
 /// `disk`. Its directories must be empty, or hold a restore that was cut short. With `accepts_damage`,
-/// blocks of history that cannot be read are left out, and so are groups whose state cannot.
+/// whatever cannot be read is left out.
 pub async fn restore(
     (host, directory): (&Host, &Path),
     (disk, config): (Arc<dyn Disk>, &Config),
@@ -36,41 +37,48 @@ pub async fn restore(
             return Err(BackupError::NotEmpty(path.clone()));
         }
     }
-    let parts = open_whole(host, directory, Some((config.key.public(), config.logs))).await?;
-    // Each block is read twice.
-    parts.iter().for_each(|part| progress.expect(part.commits()));
-    match check_history(host, &parts, progress).await {
-        Err(BackupError::DamagedHistory { .. } | BackupError::DamagedGroups { .. })
-            if accepts_damage => {}
-        checked => checked?,
-    }
+    // A replica that started while the backup is being read would begin as an empty one.
     let (root, marker) = (&config.directory, config.directory.join(Config::RESTORING));
-    let failed = |source| BackupError::Disk { path: root.clone(), source };
+    let failed = BackupError::disk(root);
     if !is_repeated {
         disk.create_dir(root).and_then(|()| disk.create(&marker)).map_err(failed)?;
     }
     disk.sync_dir(root).map_err(failed)?;
+    let unmark = || disk.remove(&marker).and_then(|()| disk.sync_dir(root)).map_err(failed);
+    let check = async {
+        let owner = Some((config.key.public(), config.logs));
+        let (parts, summary) = read(host, directory, owner, progress).await?;
+        match summary.damage.has_cost() && !accepts_damage {
+            true => Err(BackupError::PartlyDamaged(summary.damage.into())),
+            false => Ok((parts, summary)),
+        }
+    };
+    let (parts, summary) = match check.await {
+        Err(error) if !is_repeated => return unmark().and(Err(error)),
+        checked => checked?,
+    };
+    let first = parts.iter().find(|part| part.label.is_some()).expect("a summary needs a label");
     let lay_out = |part: &Arc<Part>| {
-        let (part, progress) = (part.clone(), progress.clone());
+        let (part, first, progress) = (part.clone(), first.clone(), progress.clone());
         let (disk, config) = (disk.clone(), config.clone());
-        host.threads.bulk(move || lay_out(&part, disk, &config, &progress))
+        progress.expect(part.commits());
+        host.threads.bulk(move || lay_out((&part, &first), disk, &config, &progress))
     };
     join_all(parts.iter().map(lay_out)).await.into_iter().collect::<Result<(), _>>()?;
-    disk.remove(&marker).and_then(|()| disk.sync_dir(root)).map_err(failed)?;
-    summarize(parts.iter().map(Arc::as_ref))
+    unmark().map(|()| summary)
 }
 
-/// Blocks.
+/// `first` is the first log that is not lost, and lends its label to one that is. Blocks.
 fn lay_out(
-    part: &Part,
+    (part, first): (&Part, &Part),
     disk: Arc<dyn Disk>,
     config: &Config,
     progress: &Progress,
 ) -> Result<(), BackupError> {
-    let label = part.label()?;
+    let label = part.label().or(first.label())?;
     let (settings, [current, sealed]) =
-        (config.log_settings(label.log), config.store_directories(label.log));
-    let failed = |source| BackupError::Disk { path: config.directory.clone(), source };
+        (config.log_settings(part.log), config.store_directories(part.log));
+    let failed = BackupError::disk(&config.directory);
     for path in [&settings.directory, &current, &sealed] {
         list(&*disk, path)?
             .iter()
@@ -79,23 +87,21 @@ fn lay_out(
     }
     let mut view = part.view.clone();
     view.time = label.time.time;
+    // The cuts may have fallen between two logs that a ruling was passing through.
+    view.take_users_rulings(&first.view);
     view.hold_backup(&mut Changes::default());
     // A replica that lacks a group must not join one that has it from a sound copy of this backup.
-    let name = hash(Tag::Server, &("restored", label.name, &part.lost_groups));
+    let name =
+        hash(Tag::Server, &("restored", label.name, part.log, &part.lost_groups, &part.lost_files));
     let name = u64::from_le_bytes(std::array::from_fn(|index| name.0[index]));
     let mark =
         guildhall_log::lay_out(&*disk, &settings, label.time.clone(), name).map_err(failed)?;
-    let (known_lost, write) = (part.archive.damaged(), || {
+    let write = || {
         let archive = Archive::new(Arc::new(PackStore::open(disk, &current, &sealed)?));
         let mut writer = archive.writer();
         part.read_blocks(progress, |_, key, block| writer.take(key, block))?;
         writer.commit()?;
         guildhall_machine::save(&archive, &view, &View::default(), mark, true).map(drop)
-    });
-    write().map_err(BackupError::at(&current))?;
-    if part.archive.damaged() != known_lost {
-        let damage = StoreError::Damaged("a block could be read only once".into());
-        return Err(BackupError::at(&part.path)(damage));
-    }
-    Ok(())
+    };
+    write().map_err(BackupError::at(&current))
 }

@@ -74,6 +74,7 @@ impl Machine {
         self.state.checkpoints.refill.applied.fetch_add(1, Ordering::SeqCst);
         self.state.usage.note_applied(logged.len());
         let (format, command) = Command::decode(&logged).expect("a replica proposed the command");
+        Command::proposer(&logged).into_iter().for_each(|it| self.view.count_command_of(it));
         if may_defer && self.deferred.keep(&self.view, time, &command, &logged) {
             self.view.time = time;
             self.undo.reset();

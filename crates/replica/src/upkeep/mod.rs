@@ -12,6 +12,7 @@ use std::time::Duration;
 use guildhall_copy::Wanted;
 use guildhall_flow::UPKEEP_PERIOD;
 
+pub(crate) use self::repair::PATROL_PAUSE;
 use crate::Answer;
 use crate::Replica;
 use crate::peer::{PeerFrame, ReplicaRequest};

@@ -18,7 +18,7 @@ use crate::shard_state::ShardState;
 
 /// Every stored byte is read this long after a start or a check that failed, and then once a day.
 const FIRST_PATROL: Duration = Duration::from_secs(600);
-const PATROL_PAUSE: Duration = Duration::from_secs(24 * 3600);
+pub const PATROL_PAUSE: Duration = Duration::from_secs(24 * 3600);
 
 /// The log is not read but emptied into the store, and its files are made anew. That needs no
 /// fellow, where a log that is found damaged must wait for both.

@@ -69,9 +69,11 @@ impl Keeper {
         files.filter_map(|(path, bytes)| Some((path, place(&bytes)?))).collect()
     }
 
-    /// Flips a bit of `text`.
+    /// Flips a bit of `text`, in each file that holds it.
     pub fn rot(&self, text: &[u8]) {
-        let (path, at) = self.find(text).remove(0);
-        self.node.disk().flip_bit(&path, at as u64 * 8);
+        assert_ne!(self.find(text), []);
+        self.find(text)
+            .iter()
+            .for_each(|(path, at)| self.node.disk().flip_bit(path, *at as u64 * 8));
     }
 }

@@ -116,7 +116,8 @@ fn a_later_backup_fetches_only_what_is_new_and_drops_what_was_purged_or_handed_a
         scene.repeat(scene.stream, &"long ".repeat(400), 1000).await;
         let recent = scene.say("NEW SECRET").await;
         let first = keeper.back_up().await.unwrap();
-        assert!(bytes_sent(&scene) > 2_000_000 && keeper.find(b"SECRET").len() == 2);
+        // A block that is not full is kept twice.
+        assert!(bytes_sent(&scene) > 2_000_000 && keeper.find(b"SECRET").len() == 3);
         for position in [old, recent] {
             scene.owner.retract(scene.stream, position).await.unwrap();
         }
@@ -297,16 +298,20 @@ fn a_damaged_partial_or_foreign_backup_is_refused_and_changes_nothing() {
             let mut less = whole.clone();
             less.files.remove(path);
             disk.restore(&less);
-            let error = refusal(&site).await;
-            assert!(error.contains("damaged") || error.contains("partial"), "{path:?}: {error}");
+            let name = path.to_str().unwrap();
+            assert!(keeper.check().await.unwrap_err().to_string().contains(name), "{name}");
             less.files.insert(path.clone(), bytes[..bytes.len() - 1].to_vec());
             disk.restore(&less);
-            assert!(refusal(&site).await.contains("damaged"), "{path:?}");
+            assert!(keeper.check().await.unwrap_err().to_string().contains(name), "{name}");
+            // Of every other file there is a copy.
+            if name.ends_with("sealed.pack") {
+                assert!(refusal(&site).await.contains("damaged"), "{name}");
+            }
         }
         let mut half = whole.clone();
         half.files.retain(|path, _| !path.starts_with("/backup/backup-1-of-2"));
         disk.restore(&half);
-        assert!(refusal(&site).await.contains("partial: /backup/backup-1-of-2"));
+        assert!(refusal(&site).await.contains("lost: all groups of log 1"));
         keeper.rot(b"a message");
         assert!(refusal(&site).await.contains("commits 0 to 63"));
         keeper.rot(b"a message");

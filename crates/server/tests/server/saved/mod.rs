@@ -23,5 +23,6 @@ pub mod standbys;
 pub mod stored_losses;
 mod superseded;
 pub mod swept_history;
+mod whole_backups;
 pub mod writers;
 pub mod wrong_directories;
