@@ -20,16 +20,23 @@ pub struct FailingDuty {
     pub age_s: u64,
 }
 
-/// The duties whose last try failed, each with the time of its first failure and the latest cause.
+struct Failures {
+    first: Instant,
+    last: Instant,
+    cause: String,
+}
+
+/// The duties whose last try failed.
 #[derive(Clone, Default)]
-pub struct Duties(Arc<Mutex<BTreeMap<String, (Instant, String)>>>);
+pub struct Duties(Arc<Mutex<BTreeMap<String, Failures>>>);
 
 impl Duties {
     /// Notes how a try ended. One that failed must be made again, until it works or is needless.
     pub fn note(&self, duty: &str, error: Option<impl Display>) {
         let rows = &mut *self.0.lock();
-        let since = rows.remove(duty).map_or_else(Instant::now, |(since, _)| since);
-        rows.extend(error.map(|error| (duty.into(), (since, error.to_string()))));
+        let last = Instant::now();
+        let first = rows.remove(duty).map_or(last, |it| it.first);
+        rows.extend(error.map(|it| (duty.into(), Failures { first, last, cause: it.to_string() })));
     }
 
     /// For a duty that may end without having worked, as a leader's does.
@@ -37,14 +44,15 @@ impl Duties {
         Duty { duties: self.clone(), name: duty.into() }
     }
 
-    /// Those that have failed for longer than a call may take. A restart or an election is shorter.
+    /// Those that have failed again after longer than a call may take. An election is shorter, and a
+    /// long try after one failure may be going well.
     pub fn failing(&self) -> Vec<FailingDuty> {
         let rows = self.0.lock();
-        let lasting = rows.iter().filter(|(_, (since, _))| since.elapsed() >= CALL_LIMIT);
-        Vec::from_iter(lasting.map(|(duty, (since, cause))| FailingDuty {
+        let lasting = rows.iter().filter(|(_, it)| it.last - it.first >= CALL_LIMIT);
+        Vec::from_iter(lasting.map(|(duty, Failures { first, cause, .. })| FailingDuty {
             duty: duty.clone(),
             cause: cause.clone(),
-            age_s: since.elapsed().as_secs(),
+            age_s: first.elapsed().as_secs(),
         }))
     }
 }
@@ -71,4 +79,23 @@ impl Drop for Duty {
     fn drop(&mut self) {
         self.worked();
     }
+}
+
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn a_duty_is_listed_from_a_late_second_failure_until_it_works_or_ends() {
+    let duties = Duties::default();
+    let [works, ends] = ["work", "end"].map(|name| duties.take_on(name));
+    for cause in ["first", "second"] {
+        assert_eq!(duties.failing(), []);
+        [&works, &ends].iter().for_each(|duty| duty.failed(cause));
+        tokio::time::sleep(CALL_LIMIT).await;
+    }
+    drop(ends);
+    assert_eq!(
+        duties.failing(),
+        [FailingDuty { duty: "work".into(), cause: "second".into(), age_s: 20 }]
+    );
+    works.worked();
+    assert_eq!(duties.failing(), []);
 }

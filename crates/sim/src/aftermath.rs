@@ -92,6 +92,6 @@ pub async fn no_duty_fails(cast: &Cast) -> Settled {
         statuses.find_map(|it| Some(format!("{} has {:?}", it.address, it.failing_duties.first()?)))
     };
     // One that has just begun to fail is not listed yet.
-    sleep(seconds(11)).await;
+    sleep(seconds(20)).await;
     until(Rule::Live, seconds(60), seconds(1), failing).await
 }

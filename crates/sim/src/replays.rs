@@ -192,7 +192,9 @@ impl<'a> Plot<'a> {
         member.retract(hall, first).await?;
         let is_first = Arc::ptr_eq(self.authority().await?, &self.cast.operators[0]);
         self.owner.hand_off(&self.cast.operators[usize::from(is_first)].hint()).await?;
-        member.send_text(hall, "second").await.map(drop)
+        member.send_text(hall, "second").await?;
+        self.judge(aftermath::no_duty_fails(self.cast).await);
+        Ok(())
     }
 
     /// No purge of what is recent may count against a moderator, since no replay counts it.

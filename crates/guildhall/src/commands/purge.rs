@@ -37,6 +37,10 @@ pub async fn positions(account: &mut Account, place: &Place, named: Vec<Position
             Err(error @ Error::PastHead { .. }) => {
                 return Err(Failure::from(error).next(format!("name positions up to {head}")));
             }
+            Err(Error::Refused(Refusal::NoSuchTarget)) => {
+                let cause = "nothing was purged: a declared loss has taken those positions";
+                return Err(Failure::new(Kind::Refused, cause).next("there is nothing to do"));
+            }
             purged => purged?,
         };
         saved(account.output, "Purged", receipt);

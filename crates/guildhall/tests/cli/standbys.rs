@@ -87,3 +87,23 @@ fn a_rescue_that_races_a_change_of_owner_stops_until_the_new_owner_settles_it() 
     ada.ok(&format!("server drop {} {}", group.as_str().unwrap(), configs[1]));
     configs.iter().for_each(|config| _ = ada.ok(&format!("status --wait 20s {config}")));
 }
+
+#[test]
+fn status_fails_and_says_why_while_a_standby_is_not_fed() {
+    let world = World::new();
+    let (ember, mut frost) = (world.server("ember", 3), world.server("frost", 3));
+    let (ada, _) = world.guild(&ember);
+    let status = format!("status --config {}", ember.config_file().display());
+    ada.ok(&format!("standby name Guild {}", frost.hint));
+    frost.destroy().unwrap();
+    ada.ok("send Guild unfed");
+    eventually("status fails", || ada.run(&status, b"").0 != 0);
+    let (_, lines, verdict) = ada.run(&status, b"");
+    assert!(
+        lines.contains("KEEPS FAILING") && lines.contains("cannot feed the standby"),
+        "{lines}"
+    );
+    assert!(verdict.contains("keeps failing"), "{verdict}");
+    ada.ok("standby dismiss Guild");
+    eventually("status passes", || ada.run(&status, b"").0 == 0);
+}

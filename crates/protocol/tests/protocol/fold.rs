@@ -298,3 +298,14 @@ fn an_audit_catches_what_a_reader_cannot() {
         assert_eq!(audit(&group, &censored), Err(ReplayError::Unjustified(8)));
     }
 }
+
+/// As a replica of 0.5.0 stored, if the purge came by its log after a refill.
+#[test]
+fn a_stored_state_awaits_no_purge_that_has_come() {
+    let group = early();
+    let (tip, mut state) = (group.wide().tip().clone(), group.wide().state().clone());
+    let (past, next) = ((tip.size() - 1, 2), (tip.size(), 3));
+    state.names.awaited.extend([(past, ()), (next, ())]);
+    let ledger = Ledger::restore(tip, state).unwrap();
+    assert_eq!(Vec::from_iter(ledger.state().names.awaited.keys()), [&next]);
+}

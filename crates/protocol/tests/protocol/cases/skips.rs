@@ -49,7 +49,8 @@ fn undone_settings(cases: &mut Cases) {
         };
         group.force(group.main(), group.entry(&key(author), group.main(), content), |_| {});
         group.post("olga", retention(None));
-        let last = group.post("olga", Content::Set(Setting::History(Policy::Full))).position;
+        let same = group.wide().state().settings.policy();
+        let last = group.post("olga", Content::Set(Setting::History(same))).position;
         let mut exchange = group.window(Window::newest_messages(1));
         *exchange.page() = group.wide().page_of(&[first, last]);
         exchange.sign_pages();
