@@ -4,32 +4,13 @@
 //! The command is undone, and its group is held. A replica that alone has met the fault thus signs
 //! nothing that its fellows do not, and is then found to differ from them.
 
-use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use bytes::Bytes;
 use guildhall_protocol::{GroupId, Time};
 
+use crate::panics::marked;
 use crate::{Changes, Command, Outcome, View};
-
-thread_local!(static IS_CONTAINED: Cell<bool> = const { Cell::new(false) });
-
-/// Whether a panic on this thread will be caught, and must be left to unwind.
-pub fn is_panic_contained() -> bool {
-    IS_CONTAINED.get()
-}
-
-/// Runs `job` with that answer for [`is_panic_contained`].
-pub(crate) fn marked<T>(is_contained: bool, job: impl FnOnce() -> T) -> T {
-    struct Restore(bool);
-    impl Drop for Restore {
-        fn drop(&mut self) {
-            IS_CONTAINED.set(self.0);
-        }
-    }
-    let _restore = Restore(IS_CONTAINED.replace(is_contained));
-    job()
-}
 
 /// An earlier view, and the commands since. A clone for each command would have each copy all that it changes.
 #[derive(Default)]

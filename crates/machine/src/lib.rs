@@ -45,6 +45,7 @@ mod mandates;
 mod manifest;
 mod newcomers;
 mod offers;
+mod panics;
 mod parallel;
 #[cfg(feature = "planted")]
 pub mod planted;
@@ -80,7 +81,7 @@ pub use checkpoint::{Saved, load, remove_unused, salvage, save, spaces_of_stream
 pub use command::{
     Command, Foretold, HomeStep, NextStep, Outcome, SourceStep, TargetStep, Write, Written,
 };
-pub use contain::{Undo, is_panic_contained};
+pub use contain::Undo;
 pub use cuts::BACKLOG_BYTES_MAX;
 pub use dating::{Dating, MISDATED_MAX, Misdated};
 pub use diff::diff;
@@ -96,6 +97,7 @@ pub use lag::{LastCut, Taken};
 pub use lineage::Lineage;
 pub use mandates::{Awaited, Demands, Mandates};
 pub use manifest::{Folded, Manifest, Outline};
+pub use panics::is_panic_contained;
 pub use refusals::{Refusals, Refused};
 pub use reopen::NoCopy;
 pub use rulings::{AdminStep, Ruling, Rulings, Subject, TokenTerms, token_digest};

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-use crate::contain::{is_panic_contained, marked};
+use crate::panics::{is_panic_contained, marked};
 
 /// Fewer rows are not worth a thread.
 const ROWS_MIN: usize = 1 << 12;
