@@ -7,6 +7,7 @@ All three replicas ran out of memory, and again when they replayed the log.
 
 **Fix.** Each commit of a tenure's own counts towards a checkpoint, and past a bound the log applies nothing until one has been saved, in a replay too.
 [The decision](../decisions/cost-by-commits.md) has the options and the cost. The case now peaks at 70 MiB.
+The files on which all three replicas of 0.5.0 died at their start were then given to the new program. All three started, and another group took a message.
 
 **Tests.** `new_keys_in_many_circles_reach_the_disk_although_the_log_has_hardly_grown` in `bounded/caused_commits.rs`, which found 77 kB stored without the fix,
 and `a_backlog_waits_for_the_checkpoints_that_the_machine_needs` in the log's `checkpoints.rs`.
