@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use crate::Authority;
 use crate::peers::Peer;
+use crate::showing::Shown;
 
 /// Between two comparisons of a chain on which two servers differ.
 pub const COMPARE_PERIOD: Duration = Duration::from_secs(20);
@@ -93,7 +94,7 @@ impl Comparisons {
     /// Compares those of `chains` that are due, the longest waiting first. Safe to cancel.
     pub async fn make(
         &mut self,
-        authority: &Authority,
+        authority: &Arc<Authority>,
         link: &Peer,
         (chains, vouched): (&[Arc<Chain>], &VouchTree),
     ) -> Option<()> {
@@ -122,10 +123,23 @@ impl Comparisons {
 
 impl Authority {
     /// Hears the server at `link`, and shows it `ours` if need be. Returns whether it may know the group.
-    async fn reconcile(&self, link: &Peer, ours: &Known, is_repeat: bool) -> Option<bool> {
+    async fn reconcile(
+        self: &Arc<Self>,
+        link: &Peer,
+        ours: &Known,
+        is_repeat: bool,
+    ) -> Option<bool> {
         let (group, way) = (ours.chain.group(), (link, Lane::Live));
         if !is_repeat && !self.awaits_witness(&ours.chain) {
-            let Some(theirs) = self.compare(way, group, None).await? else { return Some(false) };
+            let Some(theirs) = self.compare(way, group, None).await? else {
+                // A home that has filed the chain, and now lacks it, was put back from a backup.
+                let local = self.tenure(ours.tenure());
+                let was_told =
+                    local.glance().is_some_and(|it| it.group.homes.is_told(&link.server()));
+                return Some(
+                    was_told && local.show_chain(&ours.chain, link).await? == Shown::Filed,
+                );
+            };
             // A home that only lacks a new record is about to be told, on a lane that gives way to joins.
             if ours.chain.has(theirs.last) {
                 return Some(true);

@@ -187,6 +187,7 @@ impl Authority {
             PeerRequest::Fits { tenure, attempt, bytes, footprint } => {
                 handoff::fits(&self.tenure(tenure), caller, attempt, (bytes, footprint)).await?
             }
+            PeerRequest::Addresses { card } => self.take_addresses(caller, card).await?,
             PeerRequest::Card { tenure, card } => {
                 self.tenure(tenure).take_card(caller, card).await?
             }

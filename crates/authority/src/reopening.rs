@@ -57,6 +57,8 @@ pub enum Reopening {
     Unsaved,
     /// Its chain yields to a rival branch, which only its owner can settle.
     Disputed,
+    /// The server has one replica, and so could not keep what it confirms.
+    OneReplica,
 }
 
 /// A server that is asked, about any number of groups.
@@ -158,7 +160,8 @@ impl Authority {
             }
             let (owner, owner_key) = due.giver(&known.chain);
             let claim = order.claim(owner_key);
-            if !copy.may_declare_loss(&branch, own, true)
+            if !replica.config.can_govern()
+                || !copy.may_declare_loss(&branch, own, true)
                 || !replica.signatures.holds(group, claim).await
                 || claim.key == owner
                     && !has_present_key(copy, claim.key, claim.digest, cosignature)
@@ -235,7 +238,7 @@ impl Authority {
     /// Lets the tenure that ends `chain` serve, if it waits for a witness.
     pub(crate) async fn serve_stored_loss(&self, chain: &Chain) -> Answer<()> {
         let (shard, tenure) = (self.replica.shard(chain.group()), TenureId::current(chain));
-        if shard.view().unwitnessed(tenure.group).is_some() {
+        if shard.view().unwitnessed(tenure.group).is_some() && self.replica.config.can_govern() {
             // The witness may have shown a rival too, which must be in the log first.
             if let Some(known) = self.replica.known(tenure.group).filter(|it| it.is_disputed()) {
                 self.replica.file(&known).await?;
@@ -254,11 +257,26 @@ impl Authority {
         let _ticket = replica.admission.admit(vec![Load::Errands])?;
         if let Some(chain) = self.chain_before(&amendment).await? {
             let tenure = TenureId::current(&chain);
-            let _booking = replica.space.book(Floor::Additions, COMMAND_BYTES).await?;
+            let _booking = self.book_amendment(&chain, amendment.value.change).await?;
             replica.shard(group).propose(&Command::Amend { tenure, amendment }).await?;
         }
         let known = replica.known(group).ok_or(Problem::UnknownGroup)?;
         Ok(Frame::Chain(replica.chain_part(&known, 0)))
+    }
+
+    /// Like a removal, one that takes a right away goes on when the disk is full.
+    pub(crate) async fn book_amendment(
+        self: &Arc<Self>,
+        chain: &Chain,
+        change: Provision,
+    ) -> Answer<Option<impl Sized + use<'_>>> {
+        let space = &self.replica.space;
+        if matches!(change, Provision::StandingOrder(true) | Provision::Standby(Some(_))) {
+            return Ok(Some(space.book(Floor::Additions, COMMAND_BYTES).await?));
+        }
+        let cut = self.tenure(TenureId::current(chain)).recent().await?;
+        space.admit_member(&cut.group, chain.owner(), COMMAND_BYTES)?;
+        Ok(None)
     }
 
     /// The chain that is served here, if `amendment` follows it. Ends the request unless it is the owner's.
@@ -288,7 +306,7 @@ fn lacks_settlement(known: &Known) -> bool {
 fn answer_owner(outcome: Reopening) -> Answer<()> {
     match outcome {
         Reopening::NoAnswer | Reopening::Objections => Err(Problem::Stopped)?,
-        Reopening::OtherBranch | Reopening::Torn | Reopening::ChainFull => {
+        Reopening::OtherBranch | Reopening::Torn | Reopening::ChainFull | Reopening::OneReplica => {
             Err(Problem::NotAllowed)?
         }
         Reopening::Unsaved => Err(Problem::Unavailable)?,
@@ -305,6 +323,9 @@ fn answer_owner(outcome: Reopening) -> Answer<()> {
 impl Run<'_> {
     /// `None` if the group is not stopped here.
     async fn reopen(&self, group: GroupId) -> Option<Reopening> {
+        if !self.authority.replica.config.can_govern() {
+            return Some(Reopening::OneReplica);
+        }
         let shard = self.authority.replica.shard(group);
         let waiting = || shard.view().unwitnessed(group).cloned();
         let outcome = if waiting().is_none() { self.store(group).await } else { None };

@@ -83,6 +83,10 @@ impl Authority {
             {
                 Some(Heard::Peer(PeerFrame::Dependents(dependents))) => return Ok(dependents),
                 Some(Heard::Client(Frame::Chain(part))) => replica.learn(group, &part),
+                // Only a deleted group answers so.
+                Some(Heard::Client(Frame::Problem(Problem::Blocked(_)))) => {
+                    return Ok(Dependents::default());
+                }
                 Some(_) => {}
                 None => drop(silent.lock().insert(hint.clone())),
             }

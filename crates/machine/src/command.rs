@@ -176,6 +176,8 @@ pub enum HomeStep {
     Commit { card: Signed<Card>, salt: Salt },
     /// A former server has said that it holds no copy.
     Erased { server: PublicKey },
+    /// Commits the standby's own word on its addresses.
+    StandbyMoved { hint: Hint, salt: Salt },
 }
 
 /// The outgoing server's steps. `tenure` is the one that ends.

@@ -13,8 +13,8 @@ use guildhall_protocol::{
 };
 
 use super::{
-    Awaited, Changes, Following, Group, Keeper, Known, LastCut, NextStep, Outcome, Phase, TenureId,
-    TenureState, View,
+    Awaited, Caused, Changes, Following, Group, Keeper, Known, LastCut, NextStep, Outcome, Phase,
+    TenureId, TenureState, View,
 };
 use crate::history::Stream;
 
@@ -48,6 +48,16 @@ impl Group {
 impl TenureState {
     pub(super) fn of_standby(id: TenureId, arrival: u64, chain: Arc<Chain>) -> Self {
         Self::new(id, arrival, chain, SecretKey::from_seed([0; 32]), Phase::Standby)
+    }
+
+    /// Whether `new` is a step on from where the standby is called. With no address in common it may be
+    /// a trial of that server's backup, or the owner may have named another way to it.
+    pub fn has_standby_moved(&self, new: &Hint) -> bool {
+        let old = self.standby().filter(|old| self.governs() && old.server == new.server);
+        old.is_some_and(|old| {
+            let kept = new.addresses.iter().filter(|it| old.addresses.contains(it)).count();
+            (1..new.addresses.len()).contains(&kept)
+        })
     }
 
     /// The appointment is about to end, and the standby erases its copy once it hears that.
@@ -89,6 +99,25 @@ impl View {
         changes.homes.insert(id);
         changes.phases.insert(id);
         Some(self.learn(chain.into(), changes))
+    }
+
+    pub(super) fn move_standby(
+        &mut self,
+        id: TenureId,
+        hint: Hint,
+        salt: Salt,
+        changes: &mut Changes,
+    ) -> Option<()> {
+        let server = hint.server;
+        let mut sequencer =
+            self.sequencer(id, salt, changes).filter(|it| it.group.tenure.takes_writes())?;
+        if sequencer.group.tenure.has_standby_moved(&hint) {
+            sequencer.author(id.group.stream(), Content::Standby(Some(hint.clone())), None).ok()?;
+            Arc::make_mut(&mut sequencer.group.tenure).noticed_standby = Some(hint);
+            changes.phases.insert(id);
+            changes.caused.push(Caused::card(id.group, server));
+        }
+        Some(())
     }
 
     /// `None` unless `known` is the best chain here, or while a handoff from it has the copy.

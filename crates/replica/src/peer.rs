@@ -74,6 +74,8 @@ pub enum PeerRequest {
     Spent { tenure: TenureId, attempt: u64, circles: Vec<StreamId> },
     /// By a source, before it takes a cut: what is the standby's time?
     Time { tenure: TenureId, attempt: u64 },
+    /// By a server that the answerer may have to call, as an authority or a standby: where it is.
+    Addresses { card: Signed<Card> },
 }
 
 #[doc(hidden)]

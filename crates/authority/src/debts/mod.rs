@@ -6,6 +6,7 @@
 //!
 //! A log's leader pays those of its groups. They follow from its view, so a new leader starts again.
 
+mod addresses;
 mod certificates;
 mod owed;
 mod payment;
@@ -59,6 +60,8 @@ enum Kind {
     News,
     /// This server, as a home, owes the tenure that user's certificate.
     Certificate(guildhall_protocol::PublicKey),
+    /// This server owes its card to one that depends on it for the tenure, and perhaps for others.
+    Addresses,
 }
 
 pub async fn pay(authority: Arc<Authority>, shard: Shard) {
@@ -101,6 +104,8 @@ async fn lead(authority: Arc<Authority>, shard: Shard) {
         (round, payments)
     };
     let (mut queues, mut rounds) = (Queues::default(), FuturesUnordered::new());
+    addresses::owe_sources(&shard.view(), &mut queues);
+    let mut told_serial = None;
     loop {
         tenures.sort_unstable();
         tenures.dedup();
@@ -125,6 +130,10 @@ async fn lead(authority: Arc<Authority>, shard: Shard) {
                 report(&shard, &queues, creditor);
             }
             _ = sweeps.tick() => {
+                let serial = replica.card().value.serial;
+                if told_serial.replace(serial) != Some(serial) {
+                    addresses::owe_dependents(&authority, &shard.view(), &mut queues);
+                }
                 unannounced.sweep(replica, &mut queues);
                 submitted.sweep(replica, &shard.view().directory, &mut queues);
             }

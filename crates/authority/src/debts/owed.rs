@@ -24,11 +24,11 @@ pub fn chains(group: &Group, queues: &mut Queues<Debt>) {
     }
 }
 
-/// Owes homes the chains of groups that have moved once more. One that is put back from a backup
+/// Owes homes their groups' chains once more. One that is put back from a backup
 /// has forgotten them, and cannot know whom to ask.
 pub fn reminders(view: &View, round: usize, queues: &mut Queues<Debt>) {
     let mut told = BTreeMap::<&Hint, Vec<TenureId>>::new();
-    for group in view.groups.values().filter(|it| it.tenure.governs() && it.id().number > 0) {
+    for group in view.groups.values().filter(|it| it.tenure.governs()) {
         for kept in group.homes.contacts().filter(|kept| kept.is_told) {
             told.entry(kept.hint()).or_default().push(group.id());
         }

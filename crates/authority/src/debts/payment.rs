@@ -9,7 +9,7 @@ use guildhall_protocol::{Frame, Hint, Problem};
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
 
 use super::queues::Payment;
-use super::{Debt, Kind, certificates, owed};
+use super::{Debt, Kind, addresses, certificates, owed};
 use crate::peers::Peer;
 use crate::showing::Shown;
 use crate::{Authority, LocalTenure};
@@ -27,6 +27,7 @@ impl Debt {
             Kind::Chain => tell_chain(&local, creditor, link).await,
             Kind::Card => announce_card(&local, creditor, link).await,
             Kind::Certificate(user) => certificates::submit(&local, user, creditor, link).await,
+            Kind::Addresses => addresses::tell(authority, link).await,
             Kind::News => bring_news(&local, creditor, link).await,
         };
         payment.unwrap_or(Payment::Failed)

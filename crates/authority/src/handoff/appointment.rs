@@ -46,7 +46,7 @@ impl Authority {
                 None => None,
             };
             if consent.is_some() == hint.is_some() {
-                let _booking = replica.space.book(Floor::Additions, COMMAND_BYTES).await?;
+                let _booking = self.book_amendment(&chain, amendment.value.change).await?;
                 let (tenure, shard) = (TenureId::current(&chain), replica.shard(group));
                 let (standby, salt) = (hint.zip(consent), shard.state.salt());
                 shard.propose(&Command::Appoint { tenure, amendment, standby, salt }).await?;

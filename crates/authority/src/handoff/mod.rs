@@ -58,9 +58,9 @@ pub async fn supervise(authority: Arc<Authority>, shard: Shard) {
             if let Some(hint) =
                 tenure.standby().filter(|it| tenure.governs() && target != Some(it.server))
             {
-                let key = tenure.chain.last();
+                let key = (tenure.chain.last(), hint.clone());
                 let start = || Task::spawn(feed::feed(local(), tenure.chain.clone(), hint.clone()));
-                feeds.insert(key, feeding.remove(&key).unwrap_or_else(start));
+                feeds.insert(key.clone(), feeding.remove(&key).unwrap_or_else(start));
             }
             let is_stopped = matches!(tenure.phase, Phase::Halted(_));
             let key = (tenure.id, tenure.arrival, tenure.attempt, is_stopped);

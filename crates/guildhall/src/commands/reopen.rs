@@ -95,6 +95,9 @@ fn explain(outcome: &Reopening) -> (String, Option<&'static str>) {
             "reopen the group at the server that it came from",
         ),
         Reopening::ChainFull => held("its chain is full", "have its owner found a new group"),
+        Reopening::OneReplica => {
+            held("this server has one replica", "grow it to three, and repeat this")
+        }
         Reopening::Unsaved => held("the log may not have taken it", "repeat this"),
     }
 }

@@ -139,6 +139,7 @@ impl View {
                 let tenure = Arc::make_mut(&mut self.group_mut(id)?.tenure);
                 tenure.ancestry.keepers.retain(|keeper| keeper.hint.server != server);
             }
+            HomeStep::StandbyMoved { hint, salt } => self.move_standby(id, hint, salt, changes)?,
             HomeStep::Commit { card, salt } => {
                 let (home, contact) = (card.value.hint.server, Contact::Card(card));
                 let sequencer = self.sequencer(id, salt, changes);

@@ -65,6 +65,7 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
     match request {
         PeerRequest::Offer { order, .. } => Some(order.value.group),
         PeerRequest::Consent { amendment, .. } => Some(amendment.value.group),
+        PeerRequest::Addresses { .. } => None,
         PeerRequest::Follow { group, .. } => Some(*group),
         PeerRequest::Copy { tenure, .. }
         | PeerRequest::Erased { tenure, .. }

@@ -336,3 +336,56 @@ fn a_home_is_told_of_a_handoff_whichever_replica_took_its_request() {
         });
     }
 }
+
+/// A group that was handed to a server which then moved while nobody used it. Also a member's
+/// home, and the former server.
+async fn moved_while_quiet() -> (Scene, User, [Site; 2]) {
+    let mut scene = Scene::new(Policy::Full).await;
+    let home = scene.home("home").await;
+    let member = scene.resident(&home).await;
+    drop(scene.join(&member).await);
+    let second = scene.hand_off("second").await;
+    let former = std::mem::replace(&mut scene.first, second);
+    // By then the home has closed its trunk.
+    sleep(seconds(200)).await;
+    move_server(&mut scene, async |_| {}).await;
+    sleep(seconds(30)).await;
+    (scene, member, [home, former])
+}
+
+#[test]
+fn a_home_follows_an_authority_that_moves_while_its_group_is_quiet() {
+    run(async {
+        let (scene, member, [home, _former]) = moved_while_quiet().await;
+        let (device, group) = restored(&scene, &member, Some(&home));
+        confine(&scene, &device);
+        group.send_text(scene.stream, "found").await.unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "K902: an old link leads only to dead addresses")]
+fn a_former_server_follows_an_authority_whose_replicas_all_stop_for_each_move() {
+    run(async {
+        let (scene, _, _sites) = moved_while_quiet().await;
+        let joined = scene.user().group.join(&scene.link, &<_>::default()).await;
+        assert!(joined.is_ok(), "K902: an old link leads only to dead addresses");
+    });
+}
+
+#[test]
+fn a_standby_that_moves_is_still_fed() {
+    run(async {
+        let mut it = crate::saved::standbys::Guarded::new().await;
+        for replica in 0..3 {
+            it.standby = move_replica(&it.scene, &it.standby, replica).await;
+            sleep(seconds(3)).await;
+        }
+        it.scene.say("after the move").await;
+        sleep(seconds(10)).await;
+        it.scene.first.crash_all();
+        it.scene.owner.rescue(Some(&it.standby.hint())).await.unwrap();
+        let kept = texts(&history(&it.scene.owner, it.scene.stream).await);
+        assert_eq!(kept.last().unwrap(), "after the move");
+    });
+}

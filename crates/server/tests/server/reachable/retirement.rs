@@ -104,3 +104,33 @@ fn a_former_authority_hears_only_of_homes_that_it_knew_and_a_stranger_of_none() 
         assert_eq!(answer, PeerFrame::Dependents(Dependents::default()).to_bytes());
     });
 }
+
+#[test]
+fn a_restored_home_hears_again_of_a_group_that_was_joined_after_its_backup() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        let (member, keeper) =
+            (scene.resident(&home).await, Keeper::new(&scene.world, "kept", &home));
+        keeper.back_up().await.unwrap();
+        drop(scene.join(&member).await);
+        sleep(seconds(30)).await;
+        keeper.restore(&home, &[0]).await;
+        sleep(seconds(10)).await;
+        assert_eq!(retirement(&home).await, needing(&scene, 1, &[]));
+    });
+}
+
+#[test]
+fn a_group_that_its_next_server_has_deleted_needs_nobody() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let second = scene.hand_off("second").await;
+        sleep(seconds(10)).await;
+        let server = second.server(0);
+        let admin = async || server.admin().await.unwrap();
+        admin().await.block_group("Guild", Some(String::new())).await.unwrap();
+        admin().await.delete_group("Guild", false).await.unwrap();
+        assert_eq!(retirement(&scene.first).await, Retirement::default());
+    });
+}

@@ -323,3 +323,19 @@ fn a_server_whose_volumes_can_take_no_more_files_is_full_and_can_be_read_and_pur
         scene.say("there is room again").await;
     });
 }
+
+#[test]
+fn a_full_server_lets_an_owner_dismiss_the_standby_and_withdraw_the_standing_order() {
+    run(async {
+        let scene = scene("/data", [64; 3]).await;
+        let (standby, owner) = (scene.site("standby").await, &scene.owner);
+        owner.set_standby(Some(&standby.hint())).await.unwrap();
+        fill(owner, scene.stream, 4).await;
+        scene.first.each(|node| node.disk().set_capacity("/data", 56 * MIB));
+        within(seconds(20), "it is full", || scene.first.status(0).disk.is_full).await;
+        sleep(seconds(2)).await;
+        owner.set_standby(None).await.unwrap();
+        owner.set_standing_order(false).await.unwrap();
+        assert!(owner.set_standing_order(true).await.is_err());
+    });
+}

@@ -137,3 +137,25 @@ fn a_standby_that_was_never_fed_rescues_nothing_from_an_older_copy() {
         assert!(has_text(scene, "rescued").await && scene.first.status(0).groups == 0);
     });
 }
+
+#[test]
+fn a_backup_on_one_replica_is_reopened_only_once_there_are_three() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let keeper = Keeper::new(&scene.world, "kept", &scene.first);
+        keeper.back_up().await.unwrap();
+        scene.first.crash_all();
+        scene.first.each(|node| node.disk().wipe());
+        let alone = scene.site_with(config("first", 1)).await;
+        keeper.restore(&alone, &[0]).await;
+        alone.server(0).reopen(true).await.unwrap();
+        assert!(scene.owner.reopen(Some(&alone.hint())).await.is_err());
+        alone.server(0).reopen(true).await.unwrap();
+        assert!(scene.owner.send_text(scene.stream, "on one disk").await.is_err());
+
+        alone.crash_all();
+        keeper.restore(&scene.first, &[0]).await;
+        scene.first.server(0).reopen(true).await.unwrap();
+        scene.say("on three").await;
+    });
+}

@@ -1,0 +1,81 @@
+//! A server tells its addresses to those that must find it while nobody is online: the homes, the
+//! standby and the last former server of each of its groups, and the sources that it is a standby for.
+//!
+//! It cannot tell whether they have changed since those last heard. So each new leader owes them again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use guildhall_machine::{Caused, Command, Group, HomeStep, Outcome, View};
+use guildhall_protocol::{Card, Hint, Problem, PublicKey, Signed};
+use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
+use guildhall_replica::{Answer, Load, bad_request};
+
+use super::queues::{Payment, Queues};
+use super::{Debt, Kind};
+use crate::Authority;
+use crate::peers::Peer;
+use crate::witnesses::predecessor_of;
+
+/// One debt to each server, however many groups name it.
+fn owe(view: &View, creditors: impl Fn(&Group) -> Vec<Hint>, queues: &mut Queues<Debt>) {
+    let groups = view.groups.iter();
+    let owed = groups.flat_map(|(id, group)| creditors(group).into_iter().map(|it| (it, *id)));
+    for (hint, tenure) in BTreeMap::from_iter(owed) {
+        queues.owe(hint, Debt { tenure, kind: Kind::Addresses });
+    }
+}
+
+/// A source follows only one step of a move at a time, so it is told before the next.
+pub fn owe_sources(view: &View, queues: &mut Queues<Debt>) {
+    let source =
+        |group: &Group| group.tenure.following.iter().map(|it| it.source.clone()).collect();
+    owe(view, source, queues);
+}
+
+pub fn owe_dependents(authority: &Authority, view: &View, queues: &mut Queues<Debt>) {
+    let dependents = |group: &Group| {
+        let homes = group.homes.contacts().filter(|kept| kept.is_told).map(|kept| kept.hint());
+        let former = predecessor_of(group, |server| authority.vouches.hint(server));
+        let all = homes.chain(group.tenure.standby()).cloned().chain(former);
+        all.filter(|_| group.tenure.governs()).collect()
+    };
+    owe(view, dependents, queues);
+}
+
+pub async fn tell(authority: &Arc<Authority>, link: &Peer) -> Option<Payment> {
+    let request = PeerRequest::Addresses { card: authority.replica.card() };
+    Some(match authority.call_peer(link, request).await? {
+        Heard::Peer(PeerFrame::Yes) => Payment::Settled,
+        _ => Payment::Refused,
+    })
+}
+
+impl Authority {
+    /// Files `card` for the groups that `caller` governs, and for those whose standby it is.
+    pub(crate) async fn take_addresses(
+        &self,
+        caller: PublicKey,
+        card: Signed<Card>,
+    ) -> Answer<PeerFrame> {
+        let (replica, hint) = (&self.replica, card.value.hint.clone());
+        let _ticket = replica.admission.admit(vec![Load::Errands])?;
+        if hint.server != caller || !card.is_valid() {
+            return Err(bad_request("the card is not valid, or not the caller's own"));
+        }
+        for shard in &replica.shards {
+            let view = shard.confirmed_view().await?;
+            for group in view.groups.values().filter(|it| it.tenure.has_standby_moved(&hint)) {
+                let (tenure, time) = (group.id(), group.time(shard.log.now()));
+                let caused = Caused::card(tenure.group, caller);
+                let _allowed = replica.book_caused((group, time), caused, None)?;
+                let step = HomeStep::StandbyMoved { hint: hint.clone(), salt: shard.state.salt() };
+                let Outcome::Done = shard.propose(&Command::Homes { tenure, step }).await? else {
+                    return Err(Problem::Unavailable.into());
+                };
+            }
+        }
+        replica.spread_card(card);
+        Ok(PeerFrame::Yes)
+    }
+}
