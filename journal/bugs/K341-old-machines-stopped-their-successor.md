@@ -20,3 +20,8 @@ The test is `old_machines_that_come_back_from_a_cut_do_not_stop_the_copy_that_ha
 
 **A second reading**, by a model, found a corner that this gives up. Disks go back to before their line's first tick, and the clocks go back to between the lost line's first and last ticks.
 Those ticks then pass for a replaced server's, where they held this one before. With true clocks that rollback was missed already. No test shows it.
+
+## Open: a rollback to before the first tick
+
+The tester of limits, a model, showed that a witness which answers misses such a rollback (the case `limits/04`). A log with no runs ignores every tick, and its first new one settles all earlier ones (`machine/src/ticks.rs`).
+Only a hold or a restore should do that. No fix has been tried yet. The expected failure is in `crates/server/tests/known/two_histories.rs`.

@@ -85,3 +85,8 @@ The tester of the disks' fixes, a model, let the arguments for snapshots stand, 
 By a model that did not write the argument.
 **It stands where no witness answers, and its tests are kept.** The clause on disks that go back by less than 13 s goes further, since a witness is then in reach. It is true, follows from ticks on a fixed timer, and a shorter timer
 would only shrink it. It had no test, and now has `disks_that_go_back_by_less_than_a_tick_…` in `rollbacks.rs`.
+
+## Open again: a reverted server uses a position twice
+
+The manual called this a limit. The tester of limits, a model, showed it on real processes (the case `limits/03`). No design can detect the rollback from the disks, but the fork can be prevented:
+after a stop of all three replicas, wait for a witness, or begin new positions. Neither has been tried yet. The expected failure is in `crates/server/tests/known/two_histories.rs`.

@@ -45,3 +45,8 @@ The expected failure, of the fourth row, is `a_hint_that_was_asked_just_before_a
 By a model that did not write the argument.
 **It stands, and its test is kept.** By reading, a vouch counts from its own time, so its 10 s and a question's do not add up, and a witness signs only its last record, whichever servers are named.
 A fast witness's clock widens the window, as the manual says. The stories `formerAuthority`, `staleHome`, `keptOrder`, `twoReleases` and `sulking` of `checks/` hold on real processes.
+
+## Open again: a reverted source serves beside its successor
+
+The tester of limits, a model, showed it on real processes (the case `limits/06`), and it still fails now that servers compare branches. A start waits for nobody, and the successor keeps the
+addresses of a former server that has erased its copy only in memory. No fix has been tried yet. The expected failure is in `crates/server/tests/known/two_histories.rs`.

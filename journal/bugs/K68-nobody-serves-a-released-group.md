@@ -139,3 +139,7 @@ If the source had released unheard, the loss is a rival of that release, and bot
 **A copy between two cuts** was refused as torn if anyone was in a circle and not in the group. That is a join or half a removal that was lost, and in both cases the reopening now removes them from their circles.
 
 **Still refused:** a copy with a withheld slot whose purge has not come, which needs a pass of several requests after the promise. So is one with only some of its seals whose release nobody has seen, which needs over a thousand circles.
+
+## Open again
+
+The tester of limits, a model, showed that a member who reaches both servers is not served (the case `limits/14`). Only the owner may carry the seals. No fix has been tried yet. The expected failure is in `crates/server/tests/known/two_histories.rs`.

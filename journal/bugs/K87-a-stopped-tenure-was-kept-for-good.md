@@ -84,3 +84,8 @@ with the clocks rolled back too and the entry sent again. In 3 of 16 groups the 
 | Compare with the latest head of any circle | A circle's time can be ahead of its group's |
 | Ask the authority what it has purged, and withhold only that | The slots would lack their purges, so what may be the only copy of a branch could no longer be verified |
 | Have the authority remember erased circles | The backup may end at any commit, so it would keep an id for each, for good |
+
+## Open again: a stopped copy keeps purged text
+
+The tester of limits, a model, showed it after a rescue in which the old server took one write (the case `limits/19`). Such a copy is kept or erased whole. It could lose all text up to where the histories part.
+No fix has been tried yet. The expected failure is in `crates/server/tests/known/two_histories.rs`.

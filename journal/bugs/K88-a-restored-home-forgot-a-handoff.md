@@ -19,3 +19,7 @@ until a user comes.
 
 Both tests were seen to fail without the fix.
 The tester's script passes with a wait of 310 s in place of its 20 s, and with its control.
+
+## A restored home called a healthy group stopped
+
+The tester of limits, a model, saw that last 210 s (the case `limits/23`). An authority compared its chain with a witness only once. It now does every 20 s while they differ, for K715, and the case passes. This has no test of its own.

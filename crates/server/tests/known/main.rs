@@ -13,4 +13,5 @@ mod leaving;
 mod slow_phones;
 #[allow(dead_code)]
 mod stage;
+mod two_histories;
 mod wrong_clocks;
