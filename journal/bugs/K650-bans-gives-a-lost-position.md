@@ -1,16 +1,25 @@
 # K650: after a declared loss, `bans` gives a position that was lost
 
-**Open.** The ban itself holds. Only the position that is listed is wrong.
+**Fixed** for rows and for all that the command line prints. It was found by [following the manual](../runs/the-manual-word-for-word.md).
 
-1. Back up a group of 46 commits, write more, restore the backup and run `server reopen`.
-2. Have `lost GROUP --repeat` repeat a ban. Its receipt says position 1099511627823, which is 2⁴⁰ + 47.
-3. `bans GROUP` says `banned at position 47`. That was the position of a commit that the loss took.
+After a restore a ban's receipt said position 2⁴⁰ + 47, and `bans` said 47, the position of a commit that the loss took.
 
-After a second restore the receipt said 2⁴¹ + 47, and `bans` again said 47. It should give the receipt's position.
+**Cause.** Rows hold indexes, since they are hashed so, and both libraries handed them out as they were: `joined`, `floor`, `demoted`, `naming`, a ban's value and an invite's origin.
+`purge --author` made the opposite mistake, and took a late circle's first position for a floor.
 
-`bans` in `crates/guildhall/src/commands/members.rs` prints the map's value as it is. That looks like the slot's number without the losses' jumps, but it was not traced.
-Other rows that hold a position, and the libraries' listings, were not checked.
+**Options.**
 
-It has no expected failure yet: it was found by [following the manual](../runs/the-manual-word-for-word.md), which built no tests.
+| Option | Why not |
+|---|---|
+| Convert in `bans` | Each application would have to remember the same. |
+| `Index` and `Position` as two number types everywhere | It is the whole cure, but changes most files of the server, which many other fixes were changing. |
+| Two types of row | Chosen. |
 
-Rows hold indexes, as [the protocol](../../docs/protocol.md#positions) says. So the mend is to pass each row's ban, `joined` and `floor` through the stream's `Numbering` wherever it is shown, in both libraries and the command line.
+**Fix.** A bare `Member` or `Invite` has indexes. `Placed<T>` has positions, and only a stream's numbering makes one. Snapshots, `member`, `members`, `list` and `roster` hand out only that.
+`Numbering::position` leaves a position as it is, so a program that converted rows itself still works.
+
+**Left.** Signed headers, heads and settings still hold indexes under the name `position`, as the manual says.
+
+**Costs.** A listing that is the first call after a loss makes one more request. A roster after a loss is hashed twice.
+
+**Tests.** `rows_have_the_positions_of_the_receipts`, `listings_give_the_positions_of_the_receipts` and `lost-stays.test.ts`.

@@ -1,13 +1,15 @@
 // The way in: from the URL's fragment, or the form, to an open group.
 
-import { type Client, Forked, type InviteLink, parseLink, Refused, Stopped, Unreachable } from "guildhall";
+import { type Client, Forked, type Group, type InviteLink, parseLink, Refused, Stopped, Unreachable } from "guildhall";
 import { Checks } from "./checks.js";
 import { ask, labelled } from "./dialog.js";
 import { byId, element, ignoreRepeatedClicks, nameField, quoted, short } from "./dom.js";
 import { Hall } from "./hall.js";
 import { Account, type Home, reloadOnOtherKey } from "./keyring.js";
 import { Keys } from "./keys.js";
+import { LostCommits, listed } from "./lost.js";
 import { showMe } from "./me.js";
+import { describeLoss, lastCopied } from "./notices.js";
 import { clearProblem, needsToken, showProblem } from "./problems.js";
 import { outlast } from "./retry.js";
 import { askToKeep, KeptGroup, loadGroup, loadGroups, loadName, saveName } from "./storage.js";
@@ -46,11 +48,16 @@ async function enter(account: Account, keys: Keys, id: string, link: InviteLink 
   };
   try {
     const session = await outlast(open, (error) =>
-      showProblem(error instanceof Stopped ? error : "this group cannot be reached. The page keeps trying"),
+      showProblem(
+        error instanceof Stopped ? error : "this group cannot be reached. The page keeps trying",
+        ...waitingIn(group),
+      ),
     );
     clearProblem();
     askToKeep();
     kept.name = session.snapshot.streams[0]?.state.settings.name;
+    // A browser that was restored from the phrase has no name yet.
+    if (!loadName()) saveName(session.snapshot.streams[0]?.member.profile.name ?? "");
     await kept.setEnd(null);
     // The next visit tries again.
     account.list(client, group).catch(() => {});
@@ -66,9 +73,33 @@ async function enter(account: Account, keys: Keys, id: string, link: InviteLink 
     if (link || !(error instanceof Refused && error.refusal === "NoAccess")) throw error;
     // The authority gives all outsiders one answer, so only this browser can know of a ban.
     if (kept.end === "banned") throw new Refused("Banned");
+    const [lost, copied] = [new LostCommits(group, () => kept.save()), lastCopied(group.chain)];
+    if (lost.hasJoin && copied) throw new JoinLost(lost, copied);
     await kept.setEnd("out");
     throw error;
   }
+}
+
+/** The refusal of a user whose join a loss may have taken. */
+class JoinLost extends Refused {
+  constructor(
+    private readonly lost: LostCommits,
+    private readonly copied: number,
+  ) {
+    super("NoAccess");
+  }
+
+  show(): void {
+    this.lost.draw();
+    showProblem("you are not a member here", ` ${describeLoss(this.copied)}`);
+    byId("groups").before(this.lost.root);
+  }
+}
+
+/** Names what waits in the outbox, for as long as the group is not on screen. */
+function waitingIn({ outbox }: Group): (Node | string)[] {
+  const waiting = outbox.items().flatMap(({ status, content }) => (status === "Waiting" && content ? [content] : []));
+  return waiting.length > 0 ? [" Waiting to be sent: ", ...listed(waiting)] : [];
 }
 
 function askForToken(account: Account, client: Client): Promise<boolean> {
@@ -171,7 +202,8 @@ async function start(): Promise<void> {
   } catch (error) {
     if (!(error instanceof Refused && byId("hall").hidden)) throw error;
     checks.set("snapshot", "waiting", "Refused");
-    showProblem(error);
+    if (error instanceof JoinLost) error.show();
+    else showProblem(error);
     welcome(account, keys, "");
   }
 }

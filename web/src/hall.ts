@@ -19,7 +19,7 @@ import { byId, count, inOrder, nextTask, quoted } from "./dom.js";
 import type { Account } from "./keyring.js";
 import { Liveness } from "./liveness.js";
 import { LostCommits } from "./lost.js";
-import { describeLoss, describeMove, Notices } from "./notices.js";
+import { describeLoss, describeMove, lastCopied, Notices } from "./notices.js";
 import { Offers } from "./offers.js";
 import { Pending } from "./pending.js";
 import { People } from "./people.js";
@@ -80,7 +80,7 @@ export class Hall {
       serverOf: (tenure) => group.chain?.tenures[tenure]?.server,
       retract: (commit) => this.pending.retract(commit),
     };
-    this.composer = new Composer(group.id, (stream, text) => this.send(stream, text));
+    this.composer = new Composer(me, group.id, (stream, text) => this.send(stream, text));
     this.liveness = new Liveness(checks, () => account.register(client));
     this.pending = new Pending(group.outbox, {
       stream: (id) => {
@@ -106,7 +106,7 @@ export class Hall {
       this.notices.show("invite", "Part of this invite is no longer good.");
     }
     const { chain } = this.group;
-    const copied = chain?.tenures.findLast((tenure) => tenure.copied !== null)?.copied;
+    const copied = lastCopied(chain);
     if (lastTenure && copied && !chain?.continues(lastTenure)) this.notices.show("handoff", describeLoss(copied));
     const offers = new Offers(this.group, this.people);
     const lost = new LostCommits(this.group, () => this.kept.save());
@@ -133,6 +133,9 @@ export class Hall {
     }
     this.composer.close();
     offers.root.remove();
+    lost.draw();
+    if (lost.hasJoin && !this.isBanned)
+      return this.notices.show(this.group.id, "You are no longer a member of this group. Your join may be lost.");
     await this.kept.setEnd(this.isBanned ? "banned" : "out");
     this.notices.show(
       this.group.id,
@@ -174,15 +177,14 @@ export class Hall {
     }
   }
 
-  private open({ state, member: row, numbering }: StreamView): void {
+  private open({ state, member, numbering }: StreamView): void {
     const id = state.head.stream;
-    const member = { ...row, floor: numbering.position(row.floor), joined: numbering.position(row.joined) };
     const known = this.streams.get(id);
     const isRenumbered = known !== undefined && known.numbering.parting(numbering) !== null;
     if (id === this.group.id) {
       this.people.holdTo(state.edits);
       if (isRenumbered) this.people.refresh();
-      this.people.setRow(this.context.me, row);
+      this.people.setRow(this.context.me, member);
     }
     if (known?.timeline.member.joined === member.joined) {
       this.setState(known, state);

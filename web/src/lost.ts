@@ -1,17 +1,43 @@
 // The user's own commits that a declared loss has taken, with the offer to repeat them.
 
-import type { Group, Lost } from "guildhall";
+import { type Content, type Group, type Lost, OutcomeUnknown, Refused } from "guildhall";
 import { button, count, element, quoted } from "./dom.js";
-import { once } from "./problems.js";
+import { once, showProblem } from "./problems.js";
 
 /** So many are named, and the rest counted. */
 const NAMED_MAX = 5;
 
-function named({ addressed }: Lost): Node | string {
-  const { content } = addressed.entry;
-  if (content.kind === "SetName") return "a change of name";
-  const isText = content.kind === "Message" && /^text\//i.test(content.content_type);
-  return isText ? quoted(new TextDecoder().decode(content.body).slice(0, 80)) : `a ${content.kind.toLowerCase()}`;
+const KINDS: Partial<Record<Content["kind"], string>> = {
+  Join: "your join",
+  Accept: "your entry into a circle",
+  Decline: "your refusal of an offer",
+  Leave: "your leaving",
+  SetName: "a change of name",
+  SetHome: "a change of home",
+  SetRole: "a change of role",
+  Set: "a change of settings",
+  PassOwnership: "a change of owner",
+  Invite: "an invite",
+  Offer: "an offer",
+  Retract: "a retraction",
+  Purge: "a purge",
+  Kick: "a kick",
+  Ban: "a ban",
+};
+
+/** What the user wrote, in a few words. */
+function named(content: Content): Node | string {
+  if (content.kind === "Create") return element("span", "", "the circle ", quoted(content.name));
+  if (content.kind !== "Message") return KINDS[content.kind] ?? "a change";
+  return /^text\//i.test(content.content_type)
+    ? quoted(new TextDecoder().decode(content.body).slice(0, 80))
+    : "a message";
+}
+
+/** The first few of `contents`, to end a sentence. */
+export function listed(contents: readonly Content[]): (Node | string)[] {
+  const names = contents.slice(0, NAMED_MAX).flatMap((content, at) => [at > 0 ? ", " : "", named(content)]);
+  return [...names, contents.length > NAMED_MAX ? ", and more. " : ". "];
 }
 
 export class LostCommits {
@@ -20,28 +46,48 @@ export class LostCommits {
   constructor(
     private readonly group: Group,
     /** Stores the group, so that what is settled is not offered again. */
-    private readonly keep: () => void,
+    private readonly keep: () => Promise<void>,
   ) {}
+
+  /** Whether the user's way into the group is among them. */
+  get hasJoin(): boolean {
+    return this.group
+      .lost()
+      .some(({ addressed }) => addressed.stream === this.group.id && addressed.entry.content.kind === "Join");
+  }
 
   draw(): void {
     const all = this.group.lost();
     this.root.hidden = all.length === 0;
-    const names = all.slice(0, NAMED_MAX).flatMap((lost, at) => [at > 0 ? ", " : "", named(lost)]);
-    const again = button("link", () => once(again, () => this.each(all, (it) => this.group.repeat(it))), "Send again");
+    const names = listed(all.map(({ addressed }) => addressed.entry.content));
+    const again = button("link", () => once(again, () => this.each(all, (it) => this.repeat(it))), "Send again");
     const dismiss = button("link", () => this.each(all, (it) => this.group.dismiss(it)), "Dismiss");
     const has = all.every(({ isCertain }) => isCertain) ? "has" : "may have";
     const words = [`The server ${has} lost ${count(all.length, "commit")} of yours: `, ...names];
-    this.root.replaceChildren(
-      element("p", "", ...words, all.length > NAMED_MAX ? ", and more. " : ". ", again, " ", dismiss),
-    );
+    this.root.replaceChildren(element("p", "", ...words, again, " ", dismiss));
+  }
+
+  private async repeat(lost: Lost): Promise<void> {
+    await this.group.repeat(lost).catch((error: unknown) => {
+      const isTooLate =
+        error instanceof OutcomeUnknown
+          ? error.cause instanceof Refused
+          : error instanceof Refused && error.refusal === "NoAccess";
+      if (!isTooLate || lost.addressed.entry.content.kind !== "Create") throw error;
+      this.group.dismiss(lost);
+      showProblem("it is too late to bring that circle back. Make a new one");
+    });
   }
 
   private async each(all: readonly Lost[], act: (lost: Lost) => unknown): Promise<void> {
+    const wasOut = this.hasJoin;
     try {
       for (const lost of all) await act(lost);
     } finally {
-      this.keep();
       this.draw();
+      await this.keep();
+      // The session ended with the user's place.
+      if (wasOut && !this.hasJoin) location.reload();
     }
   }
 }

@@ -21,6 +21,11 @@ export class Notices {
   }
 }
 
+/** The time of the copy that the group last went on from. */
+export function lastCopied(chain: Chain | null): number | null {
+  return chain?.tenures.findLast(({ copied }) => copied !== null)?.copied ?? null;
+}
+
 export function describeLoss(copied: number): string {
   return `The group has gone on from a copy. What was saved after ${new Date(copied * 1000).toLocaleString()} may be lost.`;
 }

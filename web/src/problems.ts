@@ -5,11 +5,10 @@ import { lieIn } from "./retry.js";
 
 const OUTAGE = "No server could answer for this group. Try again in a moment.";
 const REFUSALS: Partial<Record<Refusal, string>> = {
-  InviteInvalid:
-    "This invite has expired, is used up or was revoked, or its circle has banned you or is holding it back. Ask for a new one.",
+  InviteInvalid: "This invite has expired, is used up or was revoked, or is closed to you for now. Ask for a new one.",
   WrongKey: "The key in this browser has been replaced. Restore from your recovery phrase to go on.",
   Banned: "You are banned from this group.",
-  NoAccess: "You are not a member here. To come in, you need an invite.",
+  NoAccess: "You are not a member here. Unless you are banned, an invite lets you in.",
 };
 
 /** Whether one of the servers that were tried in vain answered with this kind of problem. */
@@ -56,10 +55,10 @@ export function needsToken(error: unknown): boolean {
   return error instanceof Declined && error.problem.kind === "NotAllowed";
 }
 
-export function showProblem(error: unknown): void {
+export function showProblem(error: unknown, ...more: (Node | string)[]): void {
   const evidence = error instanceof Forked && error.evidence;
   const save = evidence ? button("link", () => download(evidence), "Save the evidence") : "";
-  byId("problem").replaceChildren(banner(explain(error), save && " ", save));
+  byId("problem").replaceChildren(banner(explain(error), save && " ", save, ...more));
 }
 
 /** Runs a write for the buttons in `controls`, which take no other press unless it fails. */

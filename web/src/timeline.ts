@@ -1,6 +1,6 @@
 // One stream's commits on screen, from the floor or the oldest that was loaded.
 
-import { type Commit, indexOf, type Member, type Numbering, textOf, withholds } from "guildhall";
+import { type Commit, indexOf, type Member, type Numbering, type Placed, textOf, withholds } from "guildhall";
 import { button, count, element } from "./dom.js";
 import { showProblem } from "./problems.js";
 import { commitRow, continues, dayOf, type RowContext, withheldRow } from "./rows.js";
@@ -14,6 +14,8 @@ const SLACK_PX = 80;
 interface Row {
   readonly commit: Commit;
   shown: HTMLElement;
+  /** The commit that has withheld its text. */
+  purge: bigint | null;
 }
 
 export class Timeline {
@@ -32,7 +34,7 @@ export class Timeline {
   private firstNew: bigint | null = null;
 
   constructor(
-    readonly member: Member,
+    readonly member: Placed<Member>,
     private readonly context: RowContext,
     private readonly readBefore: (end: bigint) => Promise<readonly Commit[]>,
     /** Told of the last row whenever the reader is there. */
@@ -117,7 +119,15 @@ export class Timeline {
     this.end = numbering.keptBefore(this.end);
     for (const { commit, shown } of this.rows) if (!survives(commit.position)) shown.remove();
     this.rows = this.rows.filter(({ commit }) => survives(commit.position));
+    // A text whose purge is lost is back, and is read again.
+    const outdated = this.rows.splice(
+      0,
+      this.rows.findLastIndex(({ purge }) => purge !== null && !survives(purge)) + 1,
+    );
+    for (const { shown } of outdated) shown.remove();
     this.drawTop();
+    const last = outdated.at(-1);
+    if (last) void this.loadOlder(last.commit.position + 1n);
   }
 
   scrollToEnd(): void {
@@ -127,7 +137,7 @@ export class Timeline {
   }
 
   private rowsOf(commits: readonly Commit[]): Row[] {
-    return commits.map((commit) => ({ commit, shown: commitRow(commit, this.context) }));
+    return commits.map((commit) => ({ commit, shown: commitRow(commit, this.context), purge: commit.purge }));
   }
 
   /** Gives each row in `start..end` what depends on the one before it: the line that begins a day, and its heading. */
@@ -151,7 +161,7 @@ export class Timeline {
       if (!purge) continue;
       const shown = withheldRow(row.commit, purge.position);
       row.shown.replaceWith(shown);
-      row.shown = shown;
+      [row.shown, row.purge] = [shown, purge.position];
       this.divide(at, at + 2);
     }
   }
@@ -161,6 +171,8 @@ export class Timeline {
     this.purgesWhileLoading = purges;
     this.drawTop();
     const commits = await this.readBefore(end).catch((error) => showProblem(error));
+    // A loss has had the rows read anew.
+    if (this.purgesWhileLoading !== purges) return;
     const belowPx = this.root.scrollHeight - this.root.scrollTop;
     const rows = this.rowsOf(commits ?? []);
     this.list.prepend(...rows.map(({ shown }) => shown));

@@ -20,13 +20,28 @@ for (const [way, group, prepare] of [
     await sees(page, "#groups a", group);
     await page.goBack();
     await sees(page, "#check-tail.passed");
-    assert.equal(await page.getByLabel("Message").inputValue(), "");
+    await sees(page, "#title", "Hidden");
+    assert.equal(await page.getByLabel("Message").inputValue(), "for the circle only");
     await page.getByRole("button", { name: group }).click();
+    assert.equal(await page.getByLabel("Message").inputValue(), "");
     await page.getByLabel("Message").press("Enter");
     await say(page, "for everyone");
     assert.deepEqual(await messages(group), ["for everyone"]);
   });
 }
+
+test("a reload during an outage shows the messages that wait", async (context) => {
+  const page = await member(context, "Waiting");
+  await page.route("**/v1/client", (route) => route.abort());
+  await page.getByLabel("Message").fill("in a while");
+  await page.getByLabel("Message").press("Enter");
+  await sees(page, "#outbox .held", "in a while");
+  await page.reload();
+  await sees(page, "#problem", "in a while");
+  await page.unrouteAll();
+  await sees(page, ".text", "in a while");
+  assert.deepEqual([await messages("Waiting"), await page.getByLabel("Message").inputValue()], [["in a while"], ""]);
+});
 
 test("the browser is asked to keep the key for good", async (context) => {
   const script = "navigator.storage.persist = async () => { window.wasAsked = true; return false; }";

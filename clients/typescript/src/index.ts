@@ -42,6 +42,7 @@ export { SecretKey } from "./rules/keys.js";
 export { LIMITS } from "./rules/limits.js";
 export { formatLink, type InviteLink, LinkError, parseHint, parseLink } from "./rules/link.js";
 export { Phrase, PhraseError } from "./rules/phrase.js";
+export type { Placed } from "./rules/placed.js";
 export { indexOf, type Numbering } from "./rules/positions.js";
 export type { Chain, Tenure } from "./verify/chain.js";
 export { type Finding, verifyEvidence } from "./verify/evidence.js";

@@ -89,7 +89,7 @@ class Exchange {
     return {
       time: statement.value.time,
       refusals,
-      streams: streams.map(({ state, member, rows, seal, page }) => ({
+      streams: streams.map(({ state, storedMember: member, rows, seal, page }) => ({
         ...stateShown(state),
         member,
         rows,

@@ -44,6 +44,15 @@ for (const stepMs of [3_600_000, -3_600_000]) {
   });
 }
 
+test("a write is saved after both of an idle user's clocks have gained ten minutes", limit, async ({ mock }) => {
+  const group = await member();
+  for (const clock of [Date, performance]) {
+    const now = clock.now.bind(clock);
+    mock.method(clock, "now", () => now() + 600_000);
+  }
+  await group.sendText(group.id, "after the gain");
+});
+
 test("a user whose clock is before 1970 can join and write", limit, async (context) => {
   context.mock.method(Date, "now", () => -3_600_000);
   const group = await member();

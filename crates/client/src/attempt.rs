@@ -36,6 +36,8 @@ pub(crate) struct Signs {
     /// `None` for an errand.
     routing: Option<Routing>,
     pub may_have_arrived: bool,
+    /// Whether just one copy was sent, which has been answered.
+    pub is_sole: bool,
     pub has_spoken: bool,
     /// Of long replies.
     pub bytes_heard: u64,
@@ -114,7 +116,7 @@ impl<'a> Attempt<'a> {
         self.ask_sources();
         let had_arrived = {
             let mut signs = self.signs.lock();
-            (signs.link, signs.doubt) = (Some(link.clone()), None);
+            (signs.link, signs.doubt, signs.is_sole) = (Some(link.clone()), None, false);
             std::mem::replace(&mut signs.may_have_arrived, true)
         };
         let called = tokio::select! {
@@ -125,6 +127,7 @@ impl<'a> Attempt<'a> {
         self.signs.lock().may_have_arrived =
             had_arrived || !called.as_ref().is_err_and(CallError::is_unsent);
         let (bytes, reply) = called.map_err(Fault::from)?;
+        self.signs.lock().is_sole = !had_arrived && reply.is_sole;
         link.close(Some(reply.replica));
         let (frame, staples) = group.decode_stapled(&bytes)?;
         if let Frame::Chain(part) = &frame {

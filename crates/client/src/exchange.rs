@@ -39,6 +39,11 @@ impl<'a> Exchange<'a> {
         self.home.signs.lock().may_have_arrived || self.direct.signs.lock().may_have_arrived
     }
 
+    /// Whether the authority itself has answered the only copy of the request.
+    pub fn was_sole(&self) -> bool {
+        !self.home.signs.lock().may_have_arrived && self.direct.signs.lock().is_sole
+    }
+
     pub fn bytes_heard(&self) -> u64 {
         self.home.signs.lock().bytes_heard + self.direct.signs.lock().bytes_heard
     }

@@ -44,15 +44,16 @@ pub struct Account {
 
 impl Account {
     pub fn new(output: Output, store: Store, options: Options) -> Self {
+        let store = store.within(options.time_limit);
         let options = Options { joins: Arc::new(SavedJoins(store.clone(), output)), ..options };
         Self { output, store, options, opened: Vec::new(), home_lock: None, phrase: None }
     }
 
-    /// Waits for its turn, which lasts until all is saved. A profile that cannot be locked cannot
-    /// be written either, so its home stays as it is.
-    pub fn hold_home(&mut self, hold: Hold) {
+    /// Waits for its turn, which lasts until all is saved.
+    pub fn hold_home(&mut self, hold: Hold) -> Outcome {
         let waiting = || self.output.note("Waiting for another command that uses this profile.");
-        self.home_lock = self.store.hold_home(hold, waiting).ok();
+        self.home_lock = self.store.hold_home(hold, waiting)?;
+        Ok(())
     }
 
     /// Ends that turn early.
@@ -231,6 +232,10 @@ impl Account {
         self.opened.last_mut().into_iter().for_each(|it| it.is_located = true);
         self.saw(&snapshot);
         Ok(Visit { group, snapshot, stream: id.stream() })
+    }
+
+    pub fn last_opened(&self) -> Option<Group> {
+        self.opened.last().map(|opened| opened.group.clone())
     }
 
     /// Has an open group count as the one that was opened last.

@@ -69,8 +69,7 @@ impl Store {
         change: impl FnOnce(Option<SavedKeys>) -> Outcome<SavedKeys>,
     ) -> Outcome<SavedKeys> {
         let (path, rest) = (self.key_file(), self.key_file().with_file_name(KEYS_FILE));
-        let lock = files::lock_file(files::directory_of(&path))?;
-        lock.lock().at("lock", &path)?;
+        let _lock = self.lock()?;
         let keys = change(self.keys()?)?;
         // In this order, a crash between the two loses nothing.
         save(&rest, &keys)?;

@@ -22,6 +22,7 @@ mod joins;
 mod keys;
 mod legacy;
 pub mod local;
+mod locks;
 mod names;
 mod output;
 mod people;

@@ -58,11 +58,6 @@ impl<'a, Id: Display + PartialEq> Search<'a, Id> {
         }
     }
 
-    /// Whether nothing has matched in any way.
-    pub fn is_empty(&self) -> bool {
-        self.count == 0
-    }
-
     /// The one match. `list` is the command that shows what there is.
     pub fn finish(self, list: &str) -> Outcome<Id> {
         self.finish_with_name(list).map(|(id, _)| id)

@@ -21,6 +21,8 @@ pub struct Names {
     edits: u64,
     /// Those whom the next lookup finds too.
     expected: BTreeSet<PublicKey>,
+    /// Whether the reader skips changes of name, so that one in a commit may be out of date.
+    pub skips: bool,
 }
 
 impl Names {
@@ -32,8 +34,8 @@ impl Names {
 
     /// Knows nobody yet.
     pub fn new(group: &Group) -> Self {
-        let (known, doubted, edits, expected) = Default::default();
-        Self { group: group.clone(), known, doubted, edits, expected }
+        let (known, doubted, edits, expected, skips) = Default::default();
+        Self { group: group.clone(), known, doubted, edits, expected, skips }
     }
 
     /// Has the next lookup find `users` too.
@@ -49,7 +51,7 @@ impl Names {
         let mut rows = self.group.members(self.group.id().stream(), &missing).await?;
         for user in missing {
             self.doubted.remove(&user);
-            self.known.insert(user, rows.remove(&user).map(|member| member.profile.name));
+            self.known.insert(user, rows.remove(&user).map(|member| member.profile.name.clone()));
         }
         Ok(())
     }
@@ -72,8 +74,14 @@ impl Names {
         stream == self.group.id().stream()
     }
 
-    /// Remembers a member's name.
+    /// Remembers the name that a commit gives a member.
     pub fn learn(&mut self, user: PublicKey, name: &str) {
+        if self.skips {
+            if self.get(&user).is_some() && !self.doubted.contains(&user) {
+                return;
+            }
+            self.doubted.insert(user);
+        }
         self.known.insert(user, Some(name.into()));
     }
 

@@ -1,9 +1,11 @@
 //! What the program sets up about its own process: panics, threads, logs and signals.
 
 use std::num::NonZero;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
@@ -119,5 +121,49 @@ fn is_ignored(kind: SignalKind) -> bool {
         let mut action: libc::sigaction = std::mem::zeroed();
         libc::sigaction(kind.as_raw_value(), std::ptr::null(), &mut action);
         action.sa_sigaction == libc::SIG_IGN
+    }
+}
+
+/// Puts Ctrl-Z off for as long as any of these lives.
+pub struct Unstoppable(());
+
+/// How many there are, and what SIGTSTP did before the first.
+static UNSTOPPABLE: Mutex<(usize, libc::sighandler_t)> = Mutex::new((0, libc::SIG_DFL));
+static IS_STOP_OWED: AtomicBool = AtomicBool::new(false);
+
+extern "C" fn owe_stop(_: libc::c_int) {
+    IS_STOP_OWED.store(true, Ordering::SeqCst);
+}
+
+impl Unstoppable {
+    /// See the type.
+    #[allow(unsafe_code, reason = "no safe call gives a signal its former action back")]
+    pub fn begin() -> Self {
+        let (count, former) = &mut *UNSTOPPABLE.lock();
+        if *count == 0 {
+            // SAFETY: the handler only stores to an atomic.
+            *former =
+                unsafe { libc::signal(libc::SIGTSTP, owe_stop as *const () as libc::sighandler_t) };
+        }
+        *count += 1;
+        Self(())
+    }
+}
+
+impl Drop for Unstoppable {
+    #[allow(unsafe_code, reason = "no safe call gives a signal its former action back")]
+    fn drop(&mut self) {
+        let (count, former) = &mut *UNSTOPPABLE.lock();
+        *count -= 1;
+        if *count == 0 {
+            // SAFETY: it is the action that the process began with, so the default or to ignore.
+            unsafe { libc::signal(libc::SIGTSTP, *former) };
+            if IS_STOP_OWED.swap(false, Ordering::SeqCst) {
+                let _ = rustix::process::kill_process(
+                    rustix::process::getpid(),
+                    rustix::process::Signal::TSTP,
+                );
+            }
+        }
     }
 }

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use guildhall_client::{Cursor, GroupState};
 use guildhall_host::{Disk, SystemDisk};
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::failure::{Failure, OrFail, Outcome};
 use crate::files;
+use crate::locks::{Lock, Patience};
 use crate::names::short;
 
 const FORMAT_VERSION: u32 = 1;
@@ -84,7 +86,10 @@ struct Versioned<T> {
 
 /// See the module.
 #[derive(Clone)]
-pub struct Store(PathBuf);
+pub struct Store {
+    directory: PathBuf,
+    patience: Patience,
+}
 
 impl Store {
     /// The profile in `directory`, or else in the usual place for a user's data.
@@ -92,22 +97,33 @@ impl Store {
         let data = std::env::var_os("XDG_DATA_HOME").map(PathBuf::from);
         let data = data.filter(|path| path.is_absolute());
         let data = data.or_else(|| Some(std::env::home_dir()?.join(".local/share")));
-        directory.or(data.map(|data| data.join("guildhall"))).map(Self).ok_or_else(|| {
+        let at = |directory| Self { directory, patience: Patience::new(Duration::MAX) };
+        directory.or(data.map(|data| data.join("guildhall"))).map(at).ok_or_else(|| {
             Failure::usage("there is no home directory to keep a profile in")
                 .next("use --profile DIR")
         })
     }
 
+    /// Has it wait no longer than `limit` for another command.
+    pub fn within(self, limit: Duration) -> Self {
+        Self { patience: Patience::new(limit), ..self }
+    }
+
+    /// Keeps other commands from changing its files.
+    pub fn lock(&self) -> Outcome<Lock> {
+        self.patience.lock(&self.directory)
+    }
+
     pub fn key_file(&self) -> PathBuf {
-        self.0.join("user.key")
+        self.directory.join("user.key")
     }
 
     fn home_file(&self) -> PathBuf {
-        self.0.join("home.json")
+        self.directory.join("home.json")
     }
 
     fn group_file(&self, group: GroupId) -> PathBuf {
-        self.0.join("groups").join(format!("{group}.json"))
+        self.directory.join("groups").join(format!("{group}.json"))
     }
 
     pub fn home(&self) -> Outcome<Option<Home>> {
@@ -119,15 +135,13 @@ impl Store {
     }
 
     pub fn set_home(&self, home: Option<&Home>) -> Outcome {
-        let lock = files::lock_file(&self.0)?;
-        lock.lock().at("lock", &self.0)?;
+        let _lock = self.lock()?;
         save(&self.home_file(), home)
     }
 
     /// Gives the home other addresses, unless another command has changed it from `read`.
     pub fn readdress_home(&self, read: &Hint, addresses: Vec<String>) -> Outcome {
-        let lock = files::lock_file(&self.0)?;
-        lock.lock().at("lock", &self.0)?;
+        let _lock = self.lock()?;
         let Some(mut home) = self.home()?.filter(|home| home.server == *read) else {
             return Ok(());
         };
@@ -135,22 +149,26 @@ impl Store {
         save(&self.home_file(), Some(home))
     }
 
-    /// Lasts until the file is closed. Calls `waiting` if another command is in the way.
-    pub fn hold_home(&self, hold: Hold, waiting: impl FnOnce()) -> std::io::Result<File> {
-        let path = self.0.join("home.lock");
-        let file = File::options().create(true).read(true).append(true).open(path)?;
-        let tried = match hold {
-            Hold::Keep => file.try_lock_shared(),
-            Hold::Change => file.try_lock(),
+    /// Lasts until the file is closed. Calls `waiting` if another command is in the way. A profile
+    /// that cannot be locked cannot be written either, so its home stays as it is.
+    pub fn hold_home(&self, hold: Hold, waiting: impl FnOnce()) -> Outcome<Option<File>> {
+        let (path, mut waiting) = (self.directory.join("home.lock"), Some(waiting));
+        let Ok(file) = File::options().create(true).read(true).append(true).open(path) else {
+            return Ok(None);
         };
-        if let Err(TryLockError::WouldBlock) = tried {
-            waiting();
-        }
-        match hold {
-            Hold::Keep => file.lock_shared()?,
-            Hold::Change => file.lock()?,
-        }
-        Ok(file)
+        let take = || {
+            let tried = match hold {
+                Hold::Keep => file.try_lock_shared(),
+                Hold::Change => file.try_lock(),
+            };
+            if let Some(waiting) =
+                waiting.take_if(|_| matches!(tried, Err(TryLockError::WouldBlock)))
+            {
+                waiting();
+            }
+            tried
+        };
+        Ok(self.patience.wait(take)?.ok().map(|()| file))
     }
 
     pub fn group(&self, group: GroupId) -> Outcome<Option<SavedGroup>> {
@@ -167,7 +185,7 @@ impl Store {
         struct Named {
             name: String,
         }
-        let directory = self.0.join("groups");
+        let directory = self.directory.join("groups");
         if !directory.exists() {
             return Ok(Vec::new());
         }
@@ -186,16 +204,14 @@ impl Store {
         group: GroupId,
         change: impl FnOnce(Option<SavedGroup>) -> SavedGroup,
     ) -> Outcome {
-        let lock = files::lock_file(&self.0)?;
-        lock.lock().at("lock", &self.0)?;
+        let _lock = self.lock()?;
         save(&self.group_file(group), change(self.group(group)?))
     }
 
     /// Gives the addresses in `state` to the other groups at its server. One whose file cannot be
     /// read is left as it is.
     pub fn follow_move(&self, state: &GroupState) -> Outcome {
-        let lock = files::lock_file(&self.0)?;
-        lock.lock().at("lock", &self.0)?;
+        let _lock = self.lock()?;
         for (id, _) in self.groups()? {
             if let Ok(Some(mut saved)) = self.group(id)
                 && saved.state.follow_move(state)
@@ -212,9 +228,8 @@ impl Store {
         name: &str,
         change: impl FnOnce(&mut Vec<T>) -> R,
     ) -> Outcome<R> {
-        let lock = files::lock_file(&self.0)?;
-        lock.lock().at("lock", &self.0)?;
-        let path = self.0.join("unanswered").join(format!("{name}.json"));
+        let _lock = self.lock()?;
+        let path = self.directory.join("unanswered").join(format!("{name}.json"));
         let before: Vec<T> = load(&path)?.unwrap_or_default();
         let mut after = before.clone();
         let result = change(&mut after);
@@ -228,7 +243,7 @@ impl Store {
 
     /// The groups that have such a list, named `prefix` and their id.
     pub fn unanswered_groups(&self, prefix: &str) -> Outcome<Vec<GroupId>> {
-        let directory = self.0.join("unanswered");
+        let directory = self.directory.join("unanswered");
         if !directory.exists() {
             return Ok(Vec::new());
         }
@@ -239,7 +254,7 @@ impl Store {
 
     /// Marks something unanswered as this command's for as long as it runs, unless another has it.
     pub fn claim(&self, name: impl Display) -> Outcome<Option<Claim>> {
-        let directory = self.0.join("unanswered").join(name.to_string());
+        let directory = self.directory.join("unanswered").join(name.to_string());
         let lock = files::lock_file(&directory)?;
         match lock.try_lock() {
             Ok(()) => Ok(Some(Claim { directory, _lock: lock })),
@@ -258,7 +273,7 @@ impl Store {
         // A dispute is met again by each command, and proven by another statement.
         let finding = hash(Tag::Witness, &evidence.check().ok());
         let name = [short(evidence.chain().group()), short(finding)].join("-");
-        let path = self.0.join("evidence").join(name + ".json");
+        let path = self.directory.join("evidence").join(name + ".json");
         save(&path, evidence).map(|()| path)
     }
 }

@@ -87,40 +87,29 @@ impl Visit {
         self.find("member", wanted, self.group.id().stream(), MapName::Roster, "roster GROUP").await
     }
 
-    /// As [`Self::find_user`], or else someone who has been in the group.
+    /// The one user, present or former, who has ever gone by `wanted`. A member must not be taken
+    /// for one who used their name and left.
     pub async fn find_user_or_former(&self, wanted: &str) -> Outcome<Found> {
-        self.find_anyone(wanted, false).await
-    }
-
-    /// The one user, present or former, who has ever gone by `wanted`. A purge cannot be undone, so
-    /// a member must not be taken for one who used their name and left.
-    pub async fn find_author(&self, wanted: &str) -> Outcome<Found> {
-        self.find_anyone(wanted, true).await
-    }
-
-    async fn find_anyone(&self, wanted: &str, is_thorough: bool) -> Outcome<Found> {
         if let Ok(key) = wanted.parse() {
             return Ok(Found { key, name: None });
         }
         let (mut search, wide) = (Search::new("user", wanted), self.group.id().stream());
         self.search_map(&mut search, wide, MapName::Roster).await?;
-        if is_thorough || search.is_empty() {
-            let offer = |_, entry: &Entry| {
-                let mut profile = Profile::default();
-                profile.take_on(&entry.content);
-                if !entry.content.is_by_authority() {
-                    search.offer(entry.author, &profile.name);
-                }
-            };
-            self.group.scan(wide, 0, offer).await?;
-        }
+        let offer = |_, entry: &Entry| {
+            let mut profile = Profile::default();
+            profile.take_on(&entry.content);
+            if !entry.content.is_by_authority() {
+                search.offer(entry.author, &profile.name);
+            }
+        };
+        self.group.scan(wide, 0, offer).await?;
         found(search, "history GROUP")
     }
 
     /// Says so if commits from the time `since` on may lie below the user's floor.
     pub fn warn_of_floor(&self, output: Output, since: Time) {
         let (member, floor) = (self.state().member(), self.state().readable().start);
-        if floor > 0 && since <= member.joined_at {
+        if self.state().indexes().start > 0 && since <= member.joined_at {
             output.warn(format_args!(
                 "your history starts at position {floor}, and nothing before that is looked at"
             ));

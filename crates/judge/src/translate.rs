@@ -264,8 +264,8 @@ pub fn view(reader: &PublicKey, number: StreamNumber, stream: &VerifiedStream) -
         stream: number,
         head: head.position,
         head_id: digest(&head.id.0),
-        floor: stream.member().floor,
-        row: row(stream.member()).digest(&reader.0),
+        floor: stream.stored_member().floor,
+        row: row(stream.stored_member()).digest(&reader.0),
         values: Values {
             members: roots.members as u32,
             settings: settings(stream.settings()).digest(),

@@ -89,6 +89,8 @@ pub(crate) struct Calling<'a> {
     waiting: AtomicU32,
     /// The same, for those that are late.
     late: AtomicU32,
+    /// How many copies of the request may have been sent.
+    copies: AtomicU32,
     /// The replica that has shown most since the last one was asked.
     lead: watch::Sender<Option<(usize, Lead)>>,
 }
@@ -100,8 +102,18 @@ impl<'a> Calling<'a> {
         frame_bytes_max: usize,
         observer: &'a dyn Observer,
     ) -> Self {
-        let (waiting, late, lead) = Default::default();
-        Self { link, call, frame_bytes_max, observer, meter: Meter::new(), waiting, late, lead }
+        let (waiting, late, copies, lead) = Default::default();
+        Self {
+            link,
+            call,
+            frame_bytes_max,
+            observer,
+            meter: Meter::new(),
+            waiting,
+            late,
+            copies,
+            lead,
+        }
     }
 
     pub async fn run(self, hedge: Hedge) -> Result<(Bytes, Reply), CallError> {
@@ -110,7 +122,8 @@ impl<'a> Calling<'a> {
             answer = self.ask_replicas(hedge) => answer?,
             never = self.report() => match never {},
         };
-        Ok((frame, Reply::new(self.link, replica, frames, &self.meter)))
+        let is_sole = self.copies.load(Ordering::Relaxed) == 1;
+        Ok((frame, Reply::new(self.link, replica, frames, &self.meter, is_sole)))
     }
 
     fn progress(&self) -> u64 {
@@ -167,6 +180,7 @@ impl<'a> Calling<'a> {
             let first = match latest {
                 Some(replica) => {
                     asked[replica] = Asked::Waiting;
+                    self.copies.fetch_add(1, Ordering::Relaxed);
                     attempts.push(self.attempt_unless_outrun(replica));
                     match (lane, hedge) {
                         (Lane::Live, Hedge::Late) if link.is_new() => Duration::ZERO,
@@ -220,6 +234,7 @@ impl<'a> Calling<'a> {
                     }
                     Err(error) => {
                         asked[replica] = Asked::Failed;
+                        self.copies.fetch_sub(error.is_unsent().into(), Ordering::Relaxed);
                         link.avoid(replica);
                         let is_last = hedge == Hedge::Never && !error.is_unsent()
                             || error == CallError::Unavailable

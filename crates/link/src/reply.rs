@@ -15,17 +15,25 @@ pub struct Reply {
     pub frames: Frames,
     /// The replica's index.
     pub replica: usize,
+    /// Whether no other copy of the request can have reached any replica.
+    pub is_sole: bool,
     meter: Meter,
     silence: Silence,
     deserted: watch::Receiver<()>,
 }
 
 impl Reply {
-    pub(crate) fn new(link: &Link, replica: usize, frames: Frames, meter: &Meter) -> Self {
+    pub(crate) fn new(
+        link: &Link,
+        replica: usize,
+        frames: Frames,
+        meter: &Meter,
+        is_sole: bool,
+    ) -> Self {
         let first = SILENT_AFTER;
         let silence = Silence::new(meter, link.progress(replica), first, SILENT_AFTER);
         let deserted = link.deserted[replica].subscribe();
-        Self { frames, replica, meter: meter.clone(), silence, deserted }
+        Self { frames, replica, is_sole, meter: meter.clone(), silence, deserted }
     }
 
     /// Notes that the last frame promised another within `period`.

@@ -45,6 +45,7 @@ mod owed;
 mod parcel;
 mod past;
 mod phrase;
+mod placed;
 mod policy;
 mod positions;
 mod refusal;
@@ -116,8 +117,9 @@ pub use owed::Owed;
 pub use parcel::{Delivery, Parcel};
 pub use past::Past;
 pub use phrase::{Phrase, PhraseError};
+pub use placed::{Indexed, Placed};
 pub use policy::{Block, Blocked, Quota};
-pub use positions::{Numbering, index_of};
+pub use positions::{Numbering, index_of, loss_of};
 pub use refusal::Refusal;
 pub use request::{
     Ask, Lookup, MapName, Nonce, Open, Operation, Registration, Relayed, Request, Secret, Submit,

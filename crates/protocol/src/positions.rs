@@ -16,6 +16,11 @@ pub fn index_of(position: u64) -> u64 {
     position & INDEX_MAX
 }
 
+/// The loss number of the tenure that made the commit at `position`.
+pub fn loss_of(position: u64) -> u32 {
+    (position >> INDEX_BITS) as u32
+}
+
 /// The position of index 0 under the loss number of `position`.
 fn base_of(position: u64) -> u64 {
     position & !INDEX_MAX
@@ -79,8 +84,11 @@ impl Numbering {
         starts.zip(ends).map(|(start, end)| base_of(end) + start..end)
     }
 
-    /// The position of the commit at `index`, or of the one that will be there.
+    /// The position of the commit at `index`, or of the one that will be there. A position stays as it is.
     pub fn position(&self, index: u64) -> u64 {
+        if index > INDEX_MAX {
+            return index;
+        }
         let run = self.losses.partition_point(|lost| index_of(*lost) <= index);
         self.losses.get(run).map_or(self.base, |lost| base_of(*lost)).saturating_add(index)
     }

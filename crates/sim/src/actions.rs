@@ -412,7 +412,11 @@ impl<'a> Actor<'a> {
         let began = self.cast.stage.record.tick();
         let roster = self.handle.roster(stream).await?;
         let members = roster.members.iter().map(|(user, member)| (*user, member.clone())).collect();
-        self.cast.stage.record.see(self.handle, began, Seen::Roster { head: roster.head, members });
+        self.cast.stage.record.see(
+            self.handle,
+            began,
+            Seen::Roster { head: *roster.head, members },
+        );
         Ok(())
     }
 

@@ -146,7 +146,7 @@ impl App {
                 record.count("session: removed from a stream");
                 // After a rejoin the cursor stays, and nothing from the new floor on may come again.
                 let back = self.handle.cursor(stream).and(session.snapshot().stream(stream));
-                match back.map(|stream| stream.member().floor) {
+                match back.map(|stream| stream.stored_member().floor) {
                     Some(floor) => {
                         self.cursors.entry(stream).and_modify(|next| *next = floor.max(*next));
                         self.delivered.entry(stream).and_modify(|got| got.raise_to(floor));
@@ -161,7 +161,7 @@ impl App {
                 record.count("session: added to a stream");
                 let shown = session.snapshot().stream(stream);
                 if let Some((mut got, shown)) = self.left.remove(&stream).zip(shown) {
-                    got.raise_to(shown.member().floor);
+                    got.raise_to(shown.stored_member().floor);
                     self.cursors.insert(stream, got.start(mode));
                     self.delivered.insert(stream, got);
                 }

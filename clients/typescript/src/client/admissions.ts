@@ -20,7 +20,7 @@ export async function admitterTo(
   requester: Requester,
   signal: AbortSignal,
 ): Promise<Key> {
-  const [{ head }, { joined }] = [view.state, view.member];
+  const [{ head }, { joined }] = [view.state, view.storedMember];
   const find = (page: readonly Commit[]) => page.find(({ index }) => index === joined);
   const [paged, { stream }] = [find(view.page), head];
   const known = paged && admitterOf(paged, requester.userKey);

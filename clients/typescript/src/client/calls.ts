@@ -4,6 +4,7 @@ import { circleOf, markedPolicy } from "../rules/entry.js";
 import { SecretKey } from "../rules/keys.js";
 import { LIMITS } from "../rules/limits.js";
 import { formatLink, type InviteLink, isValidHint } from "../rules/link.js";
+import type { Placed } from "../rules/placed.js";
 import type { Range } from "../rules/positions.js";
 import type { Chain } from "../verify/chain.js";
 import type { Receipt } from "../verify/statement.js";
@@ -49,13 +50,13 @@ export abstract class MemberCalls {
   }
 
   /** One member's row, or null if they are proven not to be in the stream. Names are in the group-wide stream's. */
-  async member(this: Group, stream: Hash, user: Key): Promise<Member | null> {
+  async member(this: Group, stream: Hash, user: Key): Promise<Placed<Member> | null> {
     return (await this.members(stream, [user])).get(user) ?? null;
   }
 
   /** All members at one head, checked as a whole against its root. Throws `Refused` if the user rejoins meanwhile, or a loss comes. */
   roster(this: Group, stream: Hash): Promise<Roster> {
-    return rosterOf(this, stream);
+    return rosterOf(this, this.parts.reader, stream);
   }
 
   /** Makes the first commit of a group that is `chartered`, with its charter's history policy, unless an earlier call has. */

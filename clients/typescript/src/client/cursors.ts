@@ -1,8 +1,10 @@
 // How far each of a group's streams has been handed to the application. A session has cursors of its own. The group's,
 // which are the ones that are saved, follow those and whatever other processes have saved.
 
+import type { Commit } from "../verify/slots.js";
 import type { Hash } from "../wire/state.js";
-import { type Cursor, left, merged, type Progress, rewound, smaller } from "./progress.js";
+import { type Cursor, left, merged, type Progress, rewound } from "./progress.js";
+import { type SavedTrail, Trail } from "./trail.js";
 
 /** How many streams that the user has left are remembered. The one that was left first makes way. */
 const LEFT_STREAMS_MAX = 1024;
@@ -10,12 +12,14 @@ const LEFT_STREAMS_MAX = 1024;
 export interface SavedCursors {
   readonly cursors: readonly (readonly [Hash, Cursor])[];
   readonly left: readonly (readonly [Hash, Cursor])[];
+  readonly trails: readonly (readonly [Hash, SavedTrail])[];
 }
 
 export class Cursors {
   private readonly streams = new Map<Hash, Cursor>();
   /** In the order of leaving. */
   private readonly left = new Map<Hash, NonNullable<Progress>>();
+  readonly trails = new Map<Hash, Trail>();
 
   /** Whether the group has been read before, so that a stream with no cursor is a new one. It outlasts a removal. */
   get isResumed(): boolean {
@@ -43,15 +47,20 @@ export class Cursors {
     if (!progress?.isLeft) return;
     this.left.set(stream, progress);
     const [first] = this.left.keys();
-    if (first && this.left.size > LEFT_STREAMS_MAX) this.left.delete(first);
+    if (first && this.left.size > LEFT_STREAMS_MAX) for (const kept of [this.left, this.trails]) kept.delete(first);
   }
 
-  rewind(stream: Hash, position: bigint): void {
-    this.set(stream, rewound(this.progress(stream), position));
+  rewind(stream: Hash, position: bigint, commits: bigint): void {
+    this.set(stream, rewound(this.progress(stream), position, commits));
+  }
+
+  mergeTrails(others: Iterable<readonly [Hash, SavedTrail]>): void {
+    for (const [stream, other] of others)
+      this.trails.set(stream, this.trails.get(stream)?.merged(other) ?? new Trail(other));
   }
 
   saved(): SavedCursors {
-    return { cursors: [...this.streams], left: [...this.left] };
+    return { cursors: [...this.streams], left: [...this.left], trails: [...this.trails] };
   }
 }
 
@@ -61,11 +70,33 @@ export class SessionCursors extends Cursors {
   private readonly bases = new Map<Hash, Progress>();
   /** The commit that the application has got to within an event. The group's cursor stays before it. */
   handling: { readonly stream: Hash; readonly position: bigint } | null = null;
+  /** The loss number of the last snapshot. */
+  loss = 0;
 
   constructor(private readonly kept: Cursors) {
     super();
     const saved = kept.saved();
     for (const [stream, progress] of [...saved.left, ...saved.cursors]) this.set(stream, progress);
+    this.mergeTrails(saved.trails);
+  }
+
+  /** Its own trail of `stream`, and the group's. A new one begins at `start`. */
+  trailsOf(stream: Hash, start: bigint): Trail[] {
+    return [this.trails, this.kept.trails].map((trails) => {
+      const trail = trails.get(stream) ?? new Trail({ loss: this.loss, start });
+      trails.set(stream, trail);
+      return trail;
+    });
+  }
+
+  noteDelivery(stream: Hash, commits: readonly Commit[]): void {
+    for (const trail of commits[0] ? this.trailsOf(stream, commits[0].position) : [])
+      for (const { position, header } of commits) trail.noteDelivery(position, header.time);
+  }
+
+  /** Has the group's trails follow a loss too, once the application has handled its events. */
+  confirmLosses(): void {
+    this.kept.mergeTrails(this.trails);
   }
 
   move(stream: Hash, after: Progress): void {
@@ -84,9 +115,9 @@ export class SessionCursors extends Cursors {
     }
   }
 
-  override rewind(stream: Hash, position: bigint): void {
-    super.rewind(stream, position);
-    if (this.bases.has(stream)) this.bases.set(stream, rewound(this.bases.get(stream), position));
+  override rewind(stream: Hash, position: bigint, commits: bigint): void {
+    super.rewind(stream, position, commits);
+    if (this.bases.has(stream)) this.bases.set(stream, rewound(this.bases.get(stream), position, commits));
   }
 }
 
@@ -96,7 +127,7 @@ export class GroupCursors {
   /** Whether they are cleared for the next session, so that no merge may fill them before it. */
   private isCleared = false;
   /** From where each stream's history was given up. Another process may still have read on in it. */
-  private readonly rewinds = new Map<Hash, bigint>();
+  private readonly rewinds = new Map<Hash, Progress>();
 
   openSession(): SessionCursors {
     this.confirm();
@@ -115,10 +146,10 @@ export class GroupCursors {
     [this.kept, this.isCleared] = [new Cursors(), true];
   }
 
-  /** Has `stream` delivered again from `position`. */
-  rewind(stream: Hash, position: bigint): void {
-    this.rewinds.set(stream, smaller(position, this.rewinds.get(stream) ?? position));
-    for (const cursors of [this.kept, this.session]) cursors?.rewind(stream, position);
+  /** Has `stream` delivered again from `position`, and to a full session what a light one skipped from `commits`. */
+  rewind(stream: Hash, position: bigint, commits = position): void {
+    this.rewinds.set(stream, rewound(this.rewinds.get(stream), position, commits) ?? { commits, messages: position });
+    for (const cursors of [this.kept, this.session]) cursors?.rewind(stream, position, commits);
   }
 
   /** Takes on what another process has read. */
@@ -127,8 +158,16 @@ export class GroupCursors {
     const { kept } = this;
     for (const [stream, read] of [...saved.left.map(([id, at]) => [id, left(at)] as const), ...saved.cursors]) {
       const limit = this.rewinds.get(stream);
-      kept.set(stream, merged(undefined, kept.progress(stream), limit === undefined ? read : rewound(read, limit)));
+      kept.set(
+        stream,
+        merged(
+          undefined,
+          kept.progress(stream),
+          limit === undefined ? read : rewound(read, limit.messages, limit.commits),
+        ),
+      );
     }
+    kept.mergeTrails(saved.trails);
   }
 
   saved(): SavedCursors & { readonly isResumed: boolean } {

@@ -3,8 +3,8 @@ import { SecretKey } from "../rules/keys.js";
 import type { InviteLink } from "../rules/link.js";
 import type { Row } from "../rules/map.js";
 import { type Marker, mergeMarkers, prefixOf } from "../rules/markers.js";
+import { PLACERS, type Placed, type PlacedValues } from "../rules/placed.js";
 import type { Chain } from "../verify/chain.js";
-import type { MapValues } from "../verify/listing.js";
 import { verifyOwn } from "../verify/own.js";
 import type { Commit } from "../verify/slots.js";
 import type { Snapshot, StreamView } from "../verify/snapshot.js";
@@ -227,7 +227,10 @@ export class Group extends OwnerCalls {
     return this.follow(view, joins);
   }
 
-  /** Follows the user's streams from where the last session stopped. */
+  /**
+   * Follows the user's streams from where the last session stopped. A user who is out of the group is refused. If they
+   * have yet to be told of a loss, they first get one session with no streams, which tells it and ends.
+   */
   resume(view: View = {}): Promise<Session> {
     return this.follow(view, []);
   }
@@ -271,17 +274,18 @@ export class Group extends OwnerCalls {
    * The rows of those `users` who are in `stream`. The others are proven not to be. Names are in the group-wide
    * stream's. It takes one request for each 1,024.
    */
-  async members(stream: Hash, users: readonly Key[]): Promise<Map<Key, Member>> {
+  async members(stream: Hash, users: readonly Key[]): Promise<Map<Key, Placed<Member>>> {
     for (const user of users) encode(Key, user);
     return this.parts.reader.members(stream, users, never());
   }
 
   /** Every row of a map. Each page of it is proven complete under the head of its moment. */
-  list<Name extends MapName>(stream: Hash, map: Name): AsyncIterable<Row<MapValues[Name]>> {
-    return this.parts.reader.list(stream, map, never());
+  async *list<Name extends MapName>(stream: Hash, map: Name): AsyncIterable<Row<PlacedValues[Name]>> {
+    for await (const { rows, numbering } of this.parts.reader.list(stream, map, never()))
+      for (const [key, value] of rows) yield [key, PLACERS[map](value, numbering)];
   }
 
-  /** The index and salt hash of the user's own messages and names among 1,024 slots, also below their floor. See `retractAll`. */
+  /** @internal The index and salt hash of the user's own messages and names among 1,024 slots, also below their floor. See `retractAll`. */
   async own(stream: Hash, from: bigint): Promise<readonly (readonly [bigint, Hash])[]> {
     const { value, hangUp } = await this.parts.requester.ask({ kind: "Own", stream, from }, verifyOwn, {
       signal: never(),
@@ -404,7 +408,7 @@ export class Group extends OwnerCalls {
         opened = await open(sent);
       }
       const { streams, refusals } = opened.value.answer;
-      if (streams.length === 0)
+      if (streams.length === 0 && (sent[0] || !follower.lost.hasUntold(opened.value.chain)))
         throw sent[0] && refusals[0] ? errorForEntry(sent[0], refusals[0]) : new Refused("NoAccess");
       await keepKeys(this.parts, opened.value.answer);
       return follower.session(opened);

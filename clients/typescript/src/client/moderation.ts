@@ -86,8 +86,8 @@ export async function retractAll(group: Group, stream: Hash): Promise<number> {
 }
 
 async function* scan(group: Group, stream: Hash, since: number): AsyncGenerator<[bigint, Entry], void> {
-  const { state, member, numbering } = await group.read(stream, NO_SLOTS);
-  let [start, end] = [member.floor, state.head.position + 1n];
+  const { state, storedMember, numbering } = await group.read(stream, NO_SLOTS);
+  let [start, end] = [storedMember.floor, state.head.position + 1n];
   // A stream's time never falls.
   while (since > 0 && start < end) {
     const middle = (start + end) / 2n;

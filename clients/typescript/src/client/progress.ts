@@ -74,9 +74,9 @@ export function raised({ commits, messages }: Cursor, position: bigint): Cursor 
   return { commits: larger(commits, position), messages: larger(messages, position) };
 }
 
-/** `progress`, with nothing delivered from `position` on. */
-export function rewound(progress: Progress, position: bigint): Progress {
-  return progress && { ...progress, ...capped(progress, position) };
+/** `progress`, with nothing delivered from `position` on, and only messages and purges from `commits` on. */
+export function rewound(progress: Progress, position: bigint, commits = position): Progress {
+  return progress && { ...progress, ...capped({ ...progress, commits: smaller(progress.commits, commits) }, position) };
 }
 
 /** `progress`, with each lost position moved on to its loss slot. */

@@ -25,11 +25,10 @@ async function mayBeInUse({ reader }: GroupParts, stream: Hash, position: bigint
     page: [commit],
     state,
     member,
-    numbering,
   } = await reader.read(stream, { kind: "From", start: position, count: 1 }, never());
-  if (commit?.position !== position) return position < numbering.position(member.floor);
+  if (commit?.position !== position) return position < member.floor;
   if (!commit.entry?.annex.covers.some(Boolean)) return false;
   const { author } = commit.entry;
   const row = (await reader.members(stream, [author], never())).get(author);
-  return [...state.settings.namings, row?.naming].some((naming) => naming?.position === commit.index);
+  return row?.naming?.position === position || state.settings.namings.some((it) => it?.position === commit.index);
 }

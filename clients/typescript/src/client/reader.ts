@@ -3,10 +3,11 @@
 import { check, Lie } from "../lie.js";
 import { LIMITS } from "../rules/limits.js";
 import type { Row } from "../rules/map.js";
-import { positionIn } from "../rules/positions.js";
+import type { MapValues, Placed } from "../rules/placed.js";
+import { type Numbering, positionIn } from "../rules/positions.js";
 import { isForwards, mapBounds, newest, windowRange } from "../rules/window.js";
 import type { Chain } from "../verify/chain.js";
-import { type Listing, type MapValues, verifyListing } from "../verify/listing.js";
+import { type Listing, verifyListing } from "../verify/listing.js";
 import { type Offers, verifyOffers } from "../verify/offers.js";
 import { verifySeal } from "../verify/seal.js";
 import type { Commit } from "../verify/slots.js";
@@ -248,7 +249,7 @@ export class GroupReader {
 
   /** Throws if the view's floor keeps the user from some of `window`, and the commit that it goes by is not their admission. */
   private async checkFloor(view: StreamView, breaks: number, window: Window, signal: AbortSignal): Promise<void> {
-    const [{ stream, position }, { floor, joined }] = [view.state.head, view.member];
+    const [{ stream, position }, { floor, joined }] = [view.state.head, view.storedMember];
     // One that goes back for messages has no start of its own, and if the floor stops it, its page has the commit there.
     if (window.kind === "MessagesBefore" && view.page.length > 0) return;
     if (floor <= windowRange(window, 0n, position + 1n).start || this.admitted.get(stream) === joined) return;
@@ -277,8 +278,8 @@ export class GroupReader {
   }
 
   /** Throws unless every receipt from the view's floor to its head is part of its history. */
-  private checkReceipts({ state: { head }, member }: StreamView, signal: AbortSignal): Promise<void> {
-    return this.checkReceiptsIn(head.stream, member.floor, head.position, signal);
+  private checkReceipts({ state: { head }, storedMember }: StreamView, signal: AbortSignal): Promise<void> {
+    return this.checkReceiptsIn(head.stream, storedMember.floor, head.position, signal);
   }
 
   /**
@@ -303,8 +304,8 @@ export class GroupReader {
     since?: number,
   ): Promise<boolean> {
     const check = (window: Window) => async (signal: AbortSignal) => {
-      const { member } = await this.readPage(stream, window, signal);
-      if (this.requester.ledger.receipts.within(stream, due, member.floor).length > 0) throw new Refused("NoAccess");
+      const { floor } = (await this.readPage(stream, window, signal)).storedMember;
+      if (this.requester.ledger.receipts.within(stream, due, floor).length > 0) throw new Refused("NoAccess");
     };
     const nextCheck = () => {
       const window = next();
@@ -357,8 +358,8 @@ export class GroupReader {
     return pagesOf(read, [start, end], signal, { isGap, ofMessages });
   }
 
-  async members(stream: Hash, all: readonly Key[], signal: AbortSignal): Promise<Map<Key, Member>> {
-    const rows = new Map<Key, Member>();
+  async members(stream: Hash, all: readonly Key[], signal: AbortSignal): Promise<Map<Key, Placed<Member>>> {
+    const rows = new Map<Key, Placed<Member>>();
     for (let start = 0; start < all.length; start += LIMITS.namedUsers) {
       const users = all.slice(start, start + LIMITS.namedUsers);
       const ask = (): Operation => ({ kind: "Members", want: this.want(stream, NO_SLOTS), users });
@@ -371,11 +372,12 @@ export class GroupReader {
     return rows;
   }
 
+  /** Pages of rows as they are stored, each with the numbering of its moment. */
   async *list<Name extends MapName>(
     stream: Hash,
     map: Name,
     signal: AbortSignal,
-  ): AsyncGenerator<Row<MapValues[Name]>, void> {
+  ): AsyncGenerator<{ rows: readonly Row<MapValues[Name]>[]; numbering: Numbering }, void> {
     let next: Hash | null = ZERO;
     while (next !== null) {
       const operation: Operation = { kind: "List", stream, map, from: next, rows: LISTING_ROWS };
@@ -395,7 +397,12 @@ export class GroupReader {
       const head = { ...value.answer.head, tenure: value.chain.current.number, statement: value.answer.statement };
       if (head.id !== this.heads.get(stream)?.id) this.requester.ledger.receipts.add(head);
       await this.checkReceiptsIn(stream, head.position, head.position + 1n, signal);
-      yield* value.answer.rows;
+      let numbering = this.requester.losses.numbering(stream);
+      if (numbering.base !== positionIn(value.chain.current, 0n))
+        ({ numbering } = await this.read(stream, NO_SLOTS, signal));
+      // Rows from before a loss have no place in a later numbering.
+      if (value.breaks !== this.requester.breaks) continue;
+      yield { rows: value.answer.rows, numbering };
       next = value.answer.next;
     }
   }
@@ -476,7 +483,10 @@ export class GroupReader {
   /** Takes the disputed circles out of a snapshot of all streams. A dispute ends once the user has left, or has a floor above it. */
   private withoutDisputed(all: Snapshot): Snapshot {
     const { disputed } = this.requester.ledger;
-    const snapshot = setAside(all, ({ state, member }) => member.floor <= (disputed.get(state.head.stream) ?? -1n));
+    const snapshot = setAside(
+      all,
+      ({ state, storedMember }) => storedMember.floor <= (disputed.get(state.head.stream) ?? -1n),
+    );
     for (const circle of disputed.keys()) if (!snapshot.disputed.includes(circle)) disputed.delete(circle);
     for (const circle of snapshot.disputed) this.hide(circle, LEFT);
     return snapshot;
@@ -586,18 +596,18 @@ export class GroupReader {
       throw error;
     }
     const hasRoom = operation.kind !== "Open" || this.hasRoomFor(statement.value.heads);
-    for (const { state, member, page, numbering } of answer.streams) {
+    for (const { state, storedMember, page, numbering } of answer.streams) {
       const { survivors, rewind } = this.requester.losses.follow(chain, state.head.stream, numbering);
       for (const head of survivors) receipts.add(head);
       if (rewind !== null) this.cursors.rewind(state.head.stream, rewind);
       // Its head waits for `admit`.
       if (!hasRoom && state.head.stream !== chain.group && !this.has(state.head.stream)) continue;
       const from = held.get(state.head.stream);
-      this.hide(state.head.stream, member.floor);
+      this.hide(state.head.stream, storedMember.floor);
       receipts.trees.set(state.head.stream, state.tip.tree);
       this.hold(
         { ...state.head, tenure: chain.current.number, statement },
-        from && from.position >= member.floor ? from : undefined,
+        from && from.position >= storedMember.floor ? from : undefined,
         page,
       );
     }

@@ -41,7 +41,7 @@ export async function retraction(
   const repeat = requester.fates.moved(stream, position, numbering);
   if (repeat !== undefined) return retraction(group, requester, stream, repeat);
   const refusal = (reason: NotRetracted["reason"]) => new NotRetracted(position, reason);
-  if (position < numbering.position(member.floor)) {
+  if (position < member.floor) {
     const [first] = await group.own(stream, numbering.index(position));
     if (!first || numbering.position(first[0]) !== position) throw refusal("BelowFloor");
     return { kind: "Retract", position, salt_hash: first[1] };

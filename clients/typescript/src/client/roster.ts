@@ -1,6 +1,7 @@
 // A stream's whole roster at one head, even while people come and go.
 
 import { Lie } from "../lie.js";
+import { type Placed, placedMember } from "../rules/placed.js";
 import { replayAll, rosterRoot } from "../rules/roster.js";
 import { newest } from "../rules/window.js";
 import type { Commit } from "../verify/slots.js";
@@ -8,16 +9,19 @@ import type { Head } from "../wire/entries.js";
 import type { Hash, Key, Member } from "../wire/state.js";
 import { CallFailed, Refused, Unreachable } from "./errors.js";
 import type { Group } from "./group.js";
+import type { GroupReader } from "./reader.js";
+import { never } from "./timing.js";
 
 export interface Roster {
+  /** With its position. */
   readonly head: Head;
-  readonly members: Map<Key, Member>;
+  readonly members: Map<Key, Placed<Member>>;
 }
 
 /** The pages belong to different heads. Replaying the commits made meanwhile brings them all to a later one. */
-export async function rosterOf(group: Group, stream: Hash): Promise<Roster> {
+export async function rosterOf(group: Group, reader: GroupReader, stream: Hash): Promise<Roster> {
   const [first, members, commits] = [await group.read(stream, newest(0)), new Map<Key, Member>(), [] as Commit[]];
-  for await (const [user, row] of group.list(stream, "Roster")) members.set(user, row);
+  for await (const { rows } of reader.list(stream, "Roster", never())) for (const row of rows) members.set(...row);
   const { state, numbering } = await group.read(stream, newest(0));
   // Rows from before a loss may be of commits that no replay has.
   if (numbering.parting(first.numbering) !== null) throw new Refused("StaleChain");
@@ -29,5 +33,6 @@ export async function rosterOf(group: Group, stream: Hash): Promise<Roster> {
   replayAll(members, first.state.settings, commits);
   if (rosterRoot(members) !== state.tip.roots.roster)
     throw new Unreachable([new CallFailed("the group's authority", new Lie("Rows"))]);
-  return { head: state.head, members };
+  const head = { ...state.head, position: numbering.position(state.head.position) };
+  return { head, members: new Map([...members].map(([user, row]) => [user, placedMember(row, numbering)])) };
 }

@@ -14,6 +14,7 @@ import { Cursor, cursorAt } from "./progress.js";
 import { Held } from "./receipts.js";
 import { SavedRecord } from "./record/record.js";
 import { ReleasedLists, recordOf } from "./record/released.js";
+import { SavedTrail } from "./trail.js";
 
 const VERSION = 6;
 const common = { group: Hash, chain: ChainPart, hints: list(Hint) };
@@ -29,7 +30,7 @@ const proven = {
   silences: list(pair(Key, Silence)),
 };
 const numbered = { ...proven, left: list(pair(Hash, Cursor)), losses: SavedLosses };
-const Saved = struct({ ...numbered, record: SavedRecord, markers: list(Marker) });
+const Saved = struct({ ...numbered, record: SavedRecord, markers: list(Marker), trails: list(pair(Hash, SavedTrail)) });
 /** Written by release 0.5.0. */
 const Version5 = struct({ ...numbered, lists: ReleasedLists, markers: list(Marker) });
 /** Written by release 0.4.0. */
@@ -61,7 +62,7 @@ export function readSaved(text: string): Saved {
     if (bytes[0] === VERSION) return decode(Saved, bytes.subarray(1));
     if (bytes[0] === 5) {
       const { lists, ...old } = decode(Version5, bytes.subarray(1));
-      return { ...old, record: recordOf(lists) };
+      return { ...old, record: recordOf(lists), trails: [] };
     }
     if (bytes[0] === 4) return fromVersion4(decode(Version4, bytes.subarray(1)));
     if (bytes[0] === 3) return withoutStatements(decode(Version3, bytes.subarray(1)));
@@ -88,7 +89,14 @@ function withoutStatements(old: Infer<typeof Version3>): Saved {
 }
 
 function fromVersion4(old: Infer<typeof Version4>): Saved {
-  return { ...old, left: cursorsAt(old.left), losses: NO_LOSSES, record: { items: [], madeWay: 0n }, markers: [] };
+  return {
+    ...old,
+    left: cursorsAt(old.left),
+    losses: NO_LOSSES,
+    record: { items: [], madeWay: 0n },
+    markers: [],
+    trails: [],
+  };
 }
 
 function cursorsAt(positions: readonly (readonly [Hash, bigint])[]): [Hash, Cursor][] {

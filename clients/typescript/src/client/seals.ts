@@ -42,7 +42,7 @@ export class Unsealed extends Error {}
  * Throws `Unsealed` if there is none.
  */
 export async function sealWithout(old: Held, { readAt, sealOf }: History): Promise<Seal | null> {
-  const { state, member, page } = await readAt(old.position);
+  const { state, storedMember: member, page } = await readAt(old.position);
   if (old.position < member.floor || page.some(({ id }) => id === old.id)) return null;
   const commitAt = async (start: bigint) => (await readAt(start)).page.find(({ index }) => index === start);
   let [low, high] = [member.floor, state.head.position];

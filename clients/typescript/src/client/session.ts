@@ -4,7 +4,7 @@ import type { Kind } from "../routing/step.js";
 import { shutOutBy } from "../rules/entry.js";
 import { LIMITS } from "../rules/limits.js";
 import { indexOf, positionIn } from "../rules/positions.js";
-import { isForwards, leftAfter, NO_END, newest, newestMessages, skips, windowRange } from "../rules/window.js";
+import { isForwards, NO_END, newest, newestMessages, skips, windowRange } from "../rules/window.js";
 import type { Chain } from "../verify/chain.js";
 import { admitterOf, type Commit, headOfCommit, lastAfterCounted } from "../verify/slots.js";
 import type { Snapshot, StreamState, StreamView } from "../verify/snapshot.js";
@@ -17,11 +17,13 @@ import type { GroupCursors, SessionCursors } from "./cursors.js";
 import type { Directory, User } from "./directory.js";
 import { Blocked, Declined, Forked, Full, Incompatible, Refused, Unreachable } from "./errors.js";
 import type { Terms, Won } from "./exchange.js";
+import { LostRanges } from "./lost-ranges.js";
 import { newestOf } from "./newest.js";
-import { type Cursor, cursorAfter, cursorAt, isDue, left, pageMode, renumbered, smaller } from "./progress.js";
+import { type Cursor, cursorAfter, cursorAt, isDue, left, pageMode, renumbered } from "./progress.js";
 import type { GroupReader } from "./reader.js";
 import { noteCommits } from "./record/notes.js";
 import type { Reply, Requester } from "./requester.js";
+import { lacking, trimmed } from "./screens.js";
 import { SpotChecks } from "./spot-check.js";
 import { type Start, startOf } from "./start.js";
 import type { Keeper } from "./store.js";
@@ -142,8 +144,7 @@ export class Follower {
   private readonly screens = new Map<Hash, readonly Commit[]>();
   /** The directory's `breaks` at the last snapshot that was told. */
   private breaks: number | null = null;
-  /** For each stream, the position after the last that was delivered. No rewind sets it back. */
-  private readonly delivered = new Map<Hash, bigint>();
+  readonly lost: LostRanges;
   private announcedTenure: number | null = null;
 
   constructor(
@@ -154,7 +155,7 @@ export class Follower {
     if (reader.tailing) throw new Error("this group already has an open session");
     view.signal?.throwIfAborted();
     this.cursors = parts.cursors.openSession();
-    for (const [stream, { messages }] of this.cursors.saved().cursors) this.delivered.set(stream, messages);
+    this.lost = new LostRanges(this.cursors, parts.cursors);
     this.mode = view.mode ?? "Full";
     this.screen = (this.mode === "Full" ? newest : newestMessages)(view.screen ?? 50);
     this.isNewestFirst = (view.newestFirst ?? false) && this.mode !== "Heads";
@@ -207,10 +208,9 @@ export class Follower {
 
   /** Reads what `view` lacks of a screen of messages, since only the whole shows where it starts. */
   private async wholeScreen(view: StreamView): Promise<readonly Commit[]> {
-    const [{ stream }, start] = [view.state.head, view.numbering.position(view.member.floor)];
+    const [{ stream }, start] = [view.state.head, view.member.floor];
     for (let { page } = view; ; ) {
-      const countOf = (wanted: string) => page.filter(({ header }) => header.class === wanted).length;
-      const count = leftAfter(this.screen, page.length - countOf("Purge"), countOf("Message"));
+      const count = lacking(this.screen, page);
       const end = page[0]?.position ?? endOf(view);
       if (count === 0 || end <= start) return page;
       const window = { kind: "MessagesBefore", start, end, count } as const;
@@ -219,7 +219,7 @@ export class Follower {
       });
       // The user has been removed since, or there has been a loss. The tail will show that.
       if (earlier?.page.at(-1)?.index !== indexOf(end) - 1n) return page;
-      page = [...earlier.page, ...page];
+      page = trimmed(this.screen, [...earlier.page, ...page]);
     }
   }
 
@@ -276,28 +276,25 @@ export class Follower {
     const untold = new Set(own.map(({ addressed }) => addressed.stream));
     // A branch that wins may have fewer tenures.
     if (isFirst) this.announcedTenure = Math.min(this.announcedTenure ?? 0, chain.current.number);
-    const hasLoss = breaks > 0 || chain.current.loss > 0 || [...this.delivered.values()].some((it) => it > indexOf(it));
+    const hasLoss = breaks > 0 || chain.current.loss > 0 || this.lost.hasMetLoss;
     // A later copy may bring back what the application is about to drop. Only a state that has this loss would then deliver it again.
     if (hasLoss && isFirst) await this.parts.keeper.persist();
-    this.breaks = breaks;
-    for (const { state, numbering } of hasLoss && this.cursors.isResumed ? snapshot.streams : []) {
-      const { stream } = state.head;
-      const cursor = this.cursors.get(stream)?.messages;
-      const end = this.delivered.get(stream) ?? cursor ?? 0n;
-      const next = smaller(end, cursor ?? end);
-      this.delivered.set(stream, numbering.renumbered(next));
-      for (const range of isFirst || next < end ? numbering.lostSince(next, end) : []) {
-        untold.delete(stream);
-        yield { kind: "Lost", stream, ...range };
-      }
+    [this.breaks, this.cursors.loss] = [breaks, chain.current.loss];
+    for (const lost of hasLoss ? this.lost.settle(snapshot, chain, isFirst) : []) {
+      untold.delete(lost.stream);
+      yield { kind: "Lost", ...lost };
     }
+    if (hasLoss) this.cursors.confirmLosses();
     for (const stream of untold) yield { kind: "Lost", stream, start: 0n, end: 0n };
   }
 
   private async *handOver(events: AsyncIterable<Pending>): AsyncGenerator<Event, void> {
     for await (const pending of events) {
       if (this.closed.signal.aborted) return;
-      yield typeof pending === "function" ? pending() : pending;
+      const event = typeof pending === "function" ? pending() : pending;
+      if ("commits" in event) this.cursors.noteDelivery(event.stream, event.commits);
+      if ("notices" in event) this.cursors.noteDelivery(event.stream, event.notices);
+      yield event;
       this.cursors.confirm();
     }
   }
@@ -382,7 +379,10 @@ export class Follower {
     const rejoined = new Set([...this.followed.keys()].filter((stream) => cursors.progress(stream)?.isLeft));
     // The cursor is taken as it is by then, since another call may set it back.
     const place = ({ view, cursor }: (typeof starts)[number]) => {
-      const { stream } = view.state.head;
+      const [{ stream }, { floor }] = [view.state.head, view.member];
+      const before = cursors.progress(stream) ?? cursorAt(0n);
+      if (before.commits < floor)
+        for (const trail of cursors.trailsOf(stream, cursor.commits)) trail.noteRise(floor, before);
       if (cursors.progress(stream) === undefined) cursors.move(stream, cursor);
       else if (breaks === this.parts.directory.breaks) cursors.move(stream, this.start(view).cursor);
     };
@@ -405,7 +405,7 @@ export class Follower {
       if (this.mode === "Heads" && !(screen?.[0] && screen[0].position <= next)) continue;
       // A screen skips purges. Those before the reader's time are owed to no session, and any other takes a gap's read.
       const parted = mode === "Full" ? undefined : lastAfterCounted(screen ?? []);
-      const isShort = parted && (rejoined.has(parted.stream) || parted.index > view.firstJoined);
+      const isShort = parted && (rejoined.has(parted.stream) || parted.position > view.firstJoined);
       for await (let commits of this.backlog(view, isShort ? [] : (screen ?? view.page), next)) {
         const [unowed, from] = [commits.slice(0, parted ? commits.indexOf(parted) + 1 : 0), next];
         if (parted && unowed.length > 0) {
@@ -427,16 +427,10 @@ export class Follower {
 
   private start(view: StreamView): Start {
     const [{ cursors }, { member, numbering }, { stream, position }] = [this, view, view.state.head];
-    const at = (index: bigint) => numbering.position(index);
     const screen = skips(this.screen)
       ? (this.screens.get(stream)?.[0]?.position ?? endOf(view))
-      : at(windowRange(this.screen, member.floor, position + 1n).start);
-    const admission = {
-      floor: at(member.floor),
-      first: at(view.firstJoined),
-      joined: at(member.joined),
-      end: endOf(view),
-    };
+      : numbering.position(windowRange(this.screen, view.storedMember.floor, position + 1n).start);
+    const admission = { floor: member.floor, first: view.firstJoined, joined: member.joined, end: endOf(view) };
     return startOf(admission, renumbered(cursors.progress(stream), numbering), cursors.isResumed, screen);
   }
 
@@ -479,7 +473,7 @@ export class Follower {
     const before = this.cursors.get(stream) ?? cursorAt(start);
     const after = cursorAfter(before, mode, start, position + 1n, commits);
     this.cursors.move(stream, after);
-    this.delivered.set(stream, after.messages);
+    this.lost.delivered.set(stream, after.messages);
     const { record, chain, breaks } = this.parts.requester;
     noteCommits(record, user, this.breaks === breaks ? chain : null, commits);
     const isCounted = ({ header }: Commit) => header.class === "Message" || header.class === "Purge";

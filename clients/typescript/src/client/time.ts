@@ -2,6 +2,8 @@
 
 /** The machine's clocks may part by this much before neither is trusted. */
 const DRIFT_MAX_MS = 10_000;
+/** How long a signed time may be counted forward from. */
+const FRESH_MS = 60_000;
 
 export class AuthorityTime {
   /** The last signed time, and when it arrived by each clock. */
@@ -14,7 +16,9 @@ export class AuthorityTime {
   /** The wall clock jumps when it is set, and the steady one stands still in a suspend. Both look the same from here. */
   get isKnown(): boolean {
     const { last } = this;
-    return last !== null && Math.abs(Date.now() - last.wallMs - (performance.now() - last.steadyMs)) < DRIFT_MAX_MS;
+    if (!last) return false;
+    const [wallMs, steadyMs] = [Date.now() - last.wallMs, performance.now() - last.steadyMs];
+    return steadyMs < FRESH_MS && Math.abs(wallMs - steadyMs) < DRIFT_MAX_MS;
   }
 
   /** In seconds. Until a time has been signed it is the wall clock's. */

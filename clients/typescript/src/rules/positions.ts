@@ -16,6 +16,11 @@ export function indexOf(position: bigint): bigint {
   return position & INDEX_MAX;
 }
 
+/** The loss number of the tenure that made the commit at `position`. */
+export function lossOf(position: bigint): number {
+  return Number(position >> 40n);
+}
+
 /** The position of a commit that `tenure` makes at `index`. */
 export function positionIn(tenure: { readonly loss: number }, index: bigint): bigint {
   return (BigInt(tenure.loss) << 40n) + index;
@@ -47,8 +52,9 @@ export class Numbering {
     return ends.map((end, at) => ({ start: baseOf(end) + indexOf(ends[at - 1] ?? 0n), end }));
   }
 
-  /** The position of the commit at `index`, or of the one that will be there. */
+  /** The position of the commit at `index`, or of the one that will be there. A position stays as it is. */
   position(index: bigint): bigint {
+    if (index > INDEX_MAX) return index;
     return baseOf(this.losses.find((lost) => index < indexOf(lost)) ?? this.base) + index;
   }
 

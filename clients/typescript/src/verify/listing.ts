@@ -1,6 +1,7 @@
 import { check } from "../lie.js";
 import { hash } from "../rules/hashes.js";
 import { LAST_PATH, pathAfter, provenRows, type Row } from "../rules/map.js";
+import type { MapValues } from "../rules/placed.js";
 import { isWhole, strippedRow } from "../rules/text.js";
 import { headNamedBy, sameHead } from "../rules/tip.js";
 import { u64 } from "../wire/bcs.js";
@@ -11,13 +12,6 @@ import { type Hash, Invite, Member } from "../wire/state.js";
 import type { Chain } from "./chain.js";
 import { type Answer, verifyAnswers } from "./statement.js";
 import { type Verified, verified } from "./verified.js";
-
-/** What each map holds for a key. A ban's value is its position. */
-export interface MapValues {
-  Roster: Member;
-  Bans: bigint;
-  Invites: Invite;
-}
 
 /** Every row in a range of paths. `next` is where the next range starts, or null after the last. */
 export type Listing<Name extends MapName> = Verified<

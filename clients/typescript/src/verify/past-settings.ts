@@ -12,7 +12,7 @@ const EDGES_MAX = 4096;
 /** A page, with the signed state that it came under. */
 export interface Shown {
   readonly state: { readonly tip: Tip; readonly settings: Settings };
-  readonly member: Member;
+  readonly storedMember: Member;
   readonly page: readonly Linked[];
 }
 
@@ -74,7 +74,7 @@ export class PastSettings {
   private readonly edges = new Map<Hash, Edge>();
 
   /** Checks the page, and remembers its ends. */
-  check(chain: Chain, { state: { tip, settings }, member: { floor, joined }, page }: Shown): void {
+  check(chain: Chain, { state: { tip, settings }, storedMember: { floor, joined }, page }: Shown): void {
     const [first, last] = [page[0], page.at(-1)];
     if (!first || !last) return;
     if (this.tenure !== chain.current.number) this.edges.clear();

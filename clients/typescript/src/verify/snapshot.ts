@@ -3,6 +3,7 @@ import { countOfAll } from "../rules/counts.js";
 import { hash } from "../rules/hashes.js";
 import { LIMITS } from "../rules/limits.js";
 import { provenRows, type Row } from "../rules/map.js";
+import { type Placed, placedMember } from "../rules/placed.js";
 import { indexOf, Numbering, positionIn } from "../rules/positions.js";
 import { isWhole, settingsHash, strippedRow } from "../rules/text.js";
 import { headNamedBy, headOf, nextTenure, sameHead, type Tip, tipAfter } from "../rules/tip.js";
@@ -42,12 +43,14 @@ export type StreamState = Verified<{
 export type StreamView = Verified<{
   readonly state: StreamState;
   /** The reader's own row, with their role and floor. */
-  readonly member: Member;
+  readonly member: Placed<Member>;
+  /** The same as it is stored and hashed, by index. */
+  readonly storedMember: Member;
   /** The rows of those who were asked for, and are members. */
-  readonly rows: readonly Row<Member>[];
+  readonly rows: readonly Row<Placed<Member>>[];
   /** Where their first stay began, or their floor if that is later. Only an open tells of an earlier stay. */
   readonly firstJoined: bigint;
-  /** The position of each index that the head, the settings or a row names. */
+  /** The position of each index that the head or the settings name. */
   readonly numbering: Numbering;
   /** The commit that ended the previous tenure. A circle's comes only to a reader who held one of its heads. */
   readonly seal: Commit | null;
@@ -142,7 +145,7 @@ export async function verifySnapshot(
     const page = commits ?? (claimed.page ? linker.span(tip, claimed.page.span, claimed.page.skips, passesPurges) : []);
     const sent = [...page];
     const purges = claimed.page ? linker.justify(tip, claimed.settings, claimed.page, page) : [];
-    new Hindsight().checkPage(chain, { state: { tip, settings: claimed.settings }, member, page });
+    new Hindsight().checkPage(chain, { state: { tip, settings: claimed.settings }, storedMember: member, page });
     for (const commit of page) {
       checkAgainstState(chain, commit, ask.user, member, claimed.settings);
       check(commit.position === numbering.position(commit.index), "Seal");
@@ -160,10 +163,11 @@ export async function verifySnapshot(
   const streams = checked.map(({ tip, settings, member, rows, numbering, seal, page }) =>
     verified({
       state: streamState(tip, settings),
-      member,
-      rows,
+      member: placedMember(member, numbering),
+      storedMember: member,
+      rows: rows.map(([user, row]) => [user, placedMember(row, numbering)] as const),
       numbering,
-      firstJoined: returns.get(tip.stream) ?? member.joined,
+      firstJoined: numbering.position(returns.get(tip.stream) ?? member.joined),
       seal: seal && pass(seal),
       page: page.map((commit) => pass(withPurge(commit, numbering))),
     }),

@@ -49,13 +49,14 @@ pub async fn order(local: LocalTenure, ask: Signed<Ask>, relay: Option<PublicKey
         let attempt = match *named {
             // A late copy of a request must not begin again what the owner was told had failed.
             Some(attempt) if attempt <= tenure.attempt => break attempt,
-            Some(attempt) if attempt == number => attempt,
-            _ => return Err(cut.verdict(claim.digest, Verdict::Attempt(number))),
+            named => named.filter(|attempt| *attempt == number),
         };
         // A block lets the group go. A renewal only commits in each of its streams.
         if target.server == local.replica().config.key.public() {
             local.check_blocks(user)?;
         }
+        // Only now, since no unsigned refusal is final for an owner who has been given a number.
+        let attempt = attempt.ok_or_else(|| cut.verdict(claim.digest, Verdict::Attempt(number)))?;
         local.replica().space.admit_member(&cut.group, user, ATTEMPT_BYTES)?;
         let step = SourceStep::Begin { order: order.clone(), target: target.clone() };
         match local.shard().propose(&Command::Source { tenure: local.id, attempt, step }).await? {

@@ -102,6 +102,7 @@ impl Group {
         let persist = move || {
             group.persist_as(|base| {
                 let mut state = GroupState { cursors: base.cursors.clone(), ..group.state() };
+                state.losses.trails.clone_from(&base.losses.trails);
                 for &(stream, position) in state.rewinds.iter().skip(base.rewinds.len()) {
                     state.cursors.rewind(stream, position);
                 }

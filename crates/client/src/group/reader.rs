@@ -85,6 +85,7 @@ impl Group {
     pub fn clear_cursors(&self) {
         let reader = &mut *self.reader();
         reader.cursors = Cursors::default();
+        reader.losses.trails.clear();
         reader.clearings += 1;
     }
 }

@@ -3,13 +3,18 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use guildhall_protocol::{Markers, Positions, StreamId, TailMode, Window};
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 use super::rules::{messages_before, of_others, unread_range};
 use super::{Shared, Unread};
 use crate::{Error, Event, Group, Session, View};
+
+/// How often a user who is out of a group asks whether another device has joined it. Outsiders have no tail.
+const RETURN_PERIOD: Duration = Duration::from_secs(60);
 
 pub struct Counter {
     shared: Arc<Shared>,
@@ -40,7 +45,7 @@ impl Counter {
                 Err(Error::NotMember) => {
                     self.drop_streams(|_| true);
                     self.shared.board.lock().problems.remove(&copy.id());
-                    let _ = acted.changed().await;
+                    let _ = timeout(RETURN_PERIOD, acted.changed()).await;
                     continue;
                 }
                 Err(error) => _ = self.shared.board.lock().problems.insert(copy.id(), error),
@@ -98,7 +103,7 @@ impl Counter {
             own.first_unread(stream)
         };
         let Positions { start, end } =
-            unread_range(numbering, marked, shown.member().joined, follower.tip().size());
+            unread_range(numbering, marked, shown.stored_member().joined, follower.tip().size());
         let (tally, copy) = (self.streams.entry(stream).or_default(), session.group().clone());
         tally.name.clone_from(&follower.settings().name);
         let before = match tally.base {

@@ -78,7 +78,7 @@ impl Group {
         page: &[Commit],
         start: u64,
     ) -> Result<(), Error> {
-        let (stream, &Member { floor, joined, .. }) = (shown.id(), shown.member());
+        let (stream, &Member { floor, joined, .. }) = (shown.id(), shown.stored_member());
         let head = {
             let Reader { heads, losses, .. } = &*self.reader();
             if floor <= start || heads.admitted.get(&stream) == Some(&joined) {
@@ -103,7 +103,7 @@ impl Group {
         page: &[Commit],
         head: SignedHead,
     ) -> Result<PublicKey, Error> {
-        let joined = shown.member().joined;
+        let joined = shown.stored_member().joined;
         let find = |page: &[Commit]| page.iter().find(|it| it.index() == joined).cloned();
         let commit = match find(page) {
             Some(commit) => commit,

@@ -128,7 +128,7 @@ impl Anchors {
         let is_open = matches!(ask.operation, Operation::Open(_));
         let has_room = !is_open || knowledge.reader.heads.has_room_for(&kept.value.heads);
         for stream in snapshot.streams() {
-            let (id, floor) = (stream.id(), stream.member().floor);
+            let (id, floor) = (stream.id(), stream.stored_member().floor);
             knowledge.reader.follow_numbering(verifier.chain, stream);
             if !has_room && id != group.id().stream() && !knowledge.reader.heads.has(id) {
                 // Its head waits for `Group::admit_circles`.

@@ -15,7 +15,7 @@ impl Heads {
     /// Takes the disputed circles out of a snapshot of all streams. A dispute is over once the user
     /// has left the circle, or has a floor above it.
     pub fn set_aside(&mut self, snapshot: &mut VerifiedSnapshot) {
-        let shows = |stream: &VerifiedStream, at: &u64| stream.member().floor <= *at;
+        let shows = |stream: &VerifiedStream, at: &u64| stream.stored_member().floor <= *at;
         snapshot.set_aside(|it| self.disputed.get(&it.id()).is_some_and(|at| shows(it, at)));
         self.disputed.retain(|stream, _| snapshot.disputed().contains(stream));
         snapshot.disputed().iter().for_each(|&stream| self.hide(stream, LEFT));

@@ -7,8 +7,8 @@ use futures::Stream;
 use guildhall_protocol::limits::{MESSAGE_BYTES_MAX, NAMED_USERS_MAX, PAGE_SLOTS_MAX, READS_MAX};
 use guildhall_protocol::verify::{AuthorCheck, Commit, Lie, VerifiedStream, Verifier};
 use guildhall_protocol::{
-    Ask, Frame, Member, Numbering, Operation, Positions, PublicKey, Refusal, Request, StreamId,
-    Want, Window,
+    Ask, Frame, Member, Numbering, Operation, Placed, Positions, PublicKey, Refusal, Request,
+    StreamId, Want, Window,
 };
 use tokio::time::Instant;
 
@@ -265,7 +265,7 @@ impl Group {
         &self,
         stream: StreamId,
         users: &[PublicKey],
-    ) -> Result<BTreeMap<PublicKey, Member>, Error> {
+    ) -> Result<BTreeMap<PublicKey, Placed<Member>>, Error> {
         let (mut rows, authors) = (BTreeMap::new(), &*self.client().options().authors);
         for users in users.chunks(NAMED_USERS_MAX) {
             let (window, (under, asker)) = (Window::NONE, Default::default());

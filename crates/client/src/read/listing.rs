@@ -8,8 +8,8 @@ use futures::{StreamExt, stream};
 use guildhall_protocol::limits::{LISTING_ROWS_MAX, PAGE_SLOTS_MAX, READS_MAX};
 use guildhall_protocol::verify::{Commit, Lie, Rows, VerifiedListing, Verifier};
 use guildhall_protocol::{
-    Ask, Content, Frame, Hash, Head, MapName, Member, MerkleMap, Operation, Profile, PublicKey,
-    Request, Role, Settings, StreamId, Window,
+    Ask, Content, Frame, Hash, Head, MapName, Member, MerkleMap, Operation, Placed, Profile,
+    PublicKey, Request, Role, Settings, StreamId, Window,
 };
 
 use crate::ask::Asker;
@@ -38,35 +38,51 @@ pub struct Listings {
 #[derive(Clone, Debug)]
 pub struct Roster {
     /// The head.
-    pub head: Head,
+    pub head: Placed<Head>,
     /// The members.
-    pub members: MerkleMap<Member>,
+    pub members: Placed<MerkleMap<Member>>,
 }
 
 impl Listings {
     /// The next page, or `None` after the last. Safe to cancel.
-    pub async fn next(&mut self) -> Result<Option<VerifiedListing>, Error> {
+    pub async fn next(&mut self) -> Result<Option<Placed<VerifiedListing>>, Error> {
+        let group = &self.group;
+        loop {
+            let breaks = group.reader().breaks;
+            let Some(listing) = self.stored_page().await? else { return Ok(None) };
+            let mut numbering = group.reader().losses.numbering(self.stream);
+            if !group.chain().is_some_and(|chain| numbering.is_under(chain.current())) {
+                numbering = group.read(self.stream, Window::NONE).await?.stream.numbering().clone();
+            }
+            // Rows from before a loss have no place in a later numbering.
+            if breaks == group.reader().breaks {
+                self.from = listing.next();
+                return Ok(Some(numbering.place(listing)));
+            }
+        }
+    }
+
+    /// The page that is next, with its rows as they are stored.
+    async fn stored_page(&self) -> Result<Option<VerifiedListing>, Error> {
         let Self { stream, map, rows, from: Some(from), .. } = *self else { return Ok(None) };
-        let known = self.group.reader().heads.latest(stream);
         let operation = Operation::List { stream, map, from, rows };
-        let mut list = List { operation, known, asker: Asker::default() };
+        let mut list = List { operation, stream, asker: Asker::default() };
         let listing = self.group.exchange(&mut list).await;
         let listing = listing.map_err(|error| self.group.or_disputed(stream, error))?;
         let position = listing.head().position;
         self.group.check_receipts_in(stream, position..position + 1).await?;
-        self.from = listing.next();
         Ok(Some(listing))
     }
 }
 
 struct List {
     operation: Operation,
-    known: Option<Head>,
+    stream: StreamId,
     asker: Asker,
 }
 
 impl Question for List {
-    type Sent = Ask;
+    type Sent = (Ask, Option<Head>);
     type Answer = VerifiedListing;
 
     fn routing(&self) -> Routing {
@@ -78,22 +94,25 @@ impl Question for List {
         group: &Group,
         tenure: u32,
         via: Option<PublicKey>,
-    ) -> Result<(Request, Ask), Error> {
-        Ok(self.asker.sign(group, tenure, via, self.operation.clone()))
+    ) -> Result<(Request, Self::Sent), Error> {
+        // Anew for each try, since a loss may have set the last one's aside.
+        let known = group.reader().heads.latest(self.stream);
+        let (request, ask) = self.asker.sign(group, tenure, via, self.operation.clone());
+        Ok((request, (ask, known)))
     }
 
     fn check(
         &mut self,
         group: &Group,
         verifier: Verifier<'_>,
-        ask: Ask,
+        (ask, known): Self::Sent,
         frame: Frame,
     ) -> Result<VerifiedListing, Setback> {
         let Frame::Listing { statement, header, .. } = &frame else {
             return Err(self.asker.other(group, verifier, &ask, frame));
         };
         let listing = verifier.listing(&ask, &frame)?;
-        if self.known.is_some_and(|known| header.position < known.position) {
+        if known.is_some_and(|known| header.position < known.position) {
             return Err(Lie::Rollback.into());
         }
         // A listing has no proof of descent, so its head is checked as a receipt is.
@@ -110,7 +129,11 @@ impl Group {
     }
 
     /// One member's row at a current head, or `None` if they are proven not to be in the stream.
-    pub async fn member(&self, stream: StreamId, user: PublicKey) -> Result<Option<Member>, Error> {
+    pub async fn member(
+        &self,
+        stream: StreamId,
+        user: PublicKey,
+    ) -> Result<Option<Placed<Member>>, Error> {
         Ok(self.members(stream, &[user]).await?.remove(&user))
     }
 
@@ -149,7 +172,10 @@ impl Group {
         if members.root() != root {
             return Err(self.authority_lied(Lie::Rows));
         }
-        Ok(Roster { head, members })
+        Ok(Roster {
+            head: start.numbering().place(head),
+            members: start.numbering().place(members),
+        })
     }
 
     /// The rows in one of `parts` equal ranges of hashed keys, and a few after it. Also the latest
@@ -170,7 +196,8 @@ impl Group {
         let first = self.list(stream, MapName::Roster, rows as u32);
         let mut listings = Listings { from: Some(start(index)), ..first };
         let (mut members, mut latest) = (MerkleMap::default(), None::<(Head, Hash)>);
-        while let Some(listing) = listings.next().await? {
+        while let Some(listing) = listings.stored_page().await? {
+            listings.from = listing.next();
             if let Rows::Roster(rows) = listing.rows() {
                 members.merge(rows.iter().cloned().collect());
             }

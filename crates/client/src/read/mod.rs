@@ -11,3 +11,4 @@ pub mod open;
 mod proofs;
 pub mod read_ahead;
 mod receipt_checks;
+mod screens;

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use guildhall_protocol::limits::{MESSAGE_BYTES_MAX, SNAPSHOT_STREAMS_MAX};
-use guildhall_protocol::verify::{Commit, VerifiedSnapshot, VerifiedStream, Verifier};
+use guildhall_protocol::verify::{Commit, VerifiedSnapshot, Verifier};
 use guildhall_protocol::{
-    Addressed, Ask, Class, Content, Frame, Open, Operation, PublicKey, Refusal, Request, SecretKey,
+    Addressed, Ask, Content, Frame, Open, Operation, PublicKey, Refusal, Request, SecretKey,
     StreamId, TailMode, Want, Window, index_of,
 };
 
@@ -16,6 +16,7 @@ use crate::exchange::Exchange;
 use crate::question::{Question, Routing, Setback};
 use crate::read::admissions::wanted_from;
 use crate::read::anchors::Anchors;
+use crate::read::screens;
 use crate::{Error, Fault, Group};
 
 /// The least and the most slots of each stream's gap that are asked for with the snapshot. The rest
@@ -185,7 +186,7 @@ impl Opener {
             let screen = self.windows.get(&stream.id()).filter(|window| !window.is_forwards());
             // Only the whole of a screen of messages shows where it starts.
             if let Some(&screen) = screen.filter(|it| self.has_whole_screens || it.skips()) {
-                match complete_screen(&group, stream, screen, &mut page).await {
+                match screens::complete(&group, stream, screen, &mut page).await {
                     // The user has been removed since, which the tail will show.
                     Ok(()) | Err(Error::Refused(Refusal::NoAccess)) => {}
                     Err(error) => return Err(error),
@@ -230,38 +231,6 @@ impl Opener {
             None | Some(Refusal::AlreadyMember) => Some(Error::NotMember),
             Some(refusal) => Some(refused(join, refusal)),
         }
-    }
-}
-
-/// Reads what `page`, which came with `stream`, lacks of the first `screen`.
-async fn complete_screen(
-    group: &Group,
-    stream: &VerifiedStream,
-    screen: Window,
-    page: &mut Vec<Commit>,
-) -> Result<(), Error> {
-    let wanted = screen.within(stream.indexes());
-    loop {
-        let count = |class| page.iter().filter(|commit| commit.header().class == class).count();
-        let uncounted = if screen.skips_purges() { count(Class::Purge) } else { 0 };
-        let count = screen.left_after(page.len() - uncounted, count(Class::Message));
-        let missing = [wanted.start, page.first().map_or(wanted.end, Commit::index)];
-        let [start, end] = missing.map(|index| stream.numbering().position(index));
-        if count == 0 || start >= end {
-            return Ok(());
-        }
-        let window = match screen.skips() {
-            true => Window::MessagesBefore { start, end, count },
-            false => Window::Before { end, count },
-        };
-        // Boxed, because few screens get this far.
-        let mut earlier = Box::pin(group.read(stream.id(), window)).await?.page;
-        earlier.retain(|commit| (start..end).contains(&commit.position()));
-        // Only a loss, or leaving and coming back, can move it meanwhile.
-        if earlier.last().is_none_or(|last| last.index() + 1 != missing[1]) {
-            return Ok(());
-        }
-        page.splice(..0, earlier);
     }
 }
 

@@ -12,7 +12,7 @@ const RECEIPTS_MAX: usize = 32;
 impl Group {
     /// Fails unless every receipt from the floor of `shown` to its head is part of its history.
     pub(crate) async fn check_receipts(&self, shown: &VerifiedStream) -> Result<(), Error> {
-        self.check_receipts_in(shown.id(), shown.member().floor..shown.head().position).await
+        self.check_receipts_in(shown.id(), shown.stored_member().floor..shown.head().position).await
     }
 
     /// The same for those at `positions`, and any before them that are not hidden. It fails with
@@ -62,7 +62,7 @@ impl Group {
             let (group, authors) = (self.clone(), options.authors.clone());
             let check = async move {
                 let Some(window) = next(&group) else { return Ok(due) };
-                Ok(group.read_page(stream, window, &*authors).await?.stream.member().floor)
+                Ok(group.read_page(stream, window, &*authors).await?.stream.stored_member().floor)
             };
             let floor = self.receipt_checks().take(options.time_limit, check).await?;
             if floor > due && !self.reader().heads.receipts.within(stream, due..floor).is_empty() {

@@ -79,7 +79,7 @@ impl Record {
     pub fn note_joins(&mut self, chain: &Chain, joins: &[Addressed], snapshot: &VerifiedSnapshot) {
         for (join, refusal) in joins.iter().zip(snapshot.refusals()) {
             let Some(shown) = snapshot.stream(join.stream) else { continue };
-            let Member { joined, joined_at: time, .. } = *shown.member();
+            let Member { joined, joined_at: time, .. } = *shown.stored_member();
             let (record, position) = (chain.current().record, shown.numbering().position(joined));
             match refusal {
                 None => {

@@ -6,11 +6,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{Entry, Head, Numbering, StreamId, TailMode};
+use guildhall_protocol::{Chain, Entry, Head, Numbering, StreamId, TailMode};
 
 use crate::session::start::{Admission, Start};
 use crate::state::cursor::Cursors;
 use crate::state::progress::Progress;
+use crate::state::trail::{self, Trail, Trails};
 use crate::{Cursor, Event, Group, Origin, Selection};
 
 /// What taking an event does to its stream's cursor.
@@ -40,6 +41,12 @@ pub(crate) struct Delivery {
     unconfirmed: VecDeque<Option<Step>>,
     /// The group's when the session began, moved by this session alone.
     cursors: Cursors,
+    /// Likewise.
+    pub trails: Trails,
+    /// The loss number of the last snapshot.
+    pub loss: u32,
+    /// Whether the group's trails are to follow a loss too, once its events are confirmed.
+    pub is_settling: bool,
     /// Whether the group had never been read, and its first snapshot is still to be placed.
     is_first: bool,
     /// How many of the group's rewinds those have followed.
@@ -52,11 +59,32 @@ impl Delivery {
     pub fn new(group: Group, mode: TailMode, selection: Selection) -> Self {
         let (kept, rewinds, clearings) = {
             let reader = group.reader();
-            (reader.cursors.clone(), reader.rewinds.len(), reader.clearings)
+            let kept = (reader.cursors.clone(), reader.losses.trails.clone());
+            (kept, reader.rewinds.len(), reader.clearings)
         };
-        let (is_first, (events, unconfirmed)) = (!kept.is_resumed(), Default::default());
-        let cursors = if selection.skips_backlog { Cursors::default() } else { kept };
-        Self { group, mode, selection, events, unconfirmed, cursors, is_first, rewinds, clearings }
+        let is_first = !kept.0.is_resumed();
+        let (events, unconfirmed, loss, is_settling) = Default::default();
+        let (cursors, trails) = if selection.skips_backlog { Default::default() } else { kept };
+        Self {
+            group,
+            mode,
+            selection,
+            events,
+            unconfirmed,
+            cursors,
+            trails,
+            loss,
+            is_settling,
+            is_first,
+            rewinds,
+            clearings,
+        }
+    }
+
+    /// Whether the last loss of `chain` may have taken something from a user who is in no stream.
+    pub fn has_untold_loss(&self, chain: &Chain) -> bool {
+        let mut read = self.trails.iter().filter(|(stream, _)| self.reads(**stream));
+        read.any(|(_, it)| it.clone().settle_unseen(&trail::copies(chain)).is_some())
     }
 
     pub fn reads(&self, stream: StreamId) -> bool {
@@ -76,10 +104,14 @@ impl Delivery {
         self.cursors.is_resumed()
     }
 
-    /// For each stream that is read, the position after the last that was delivered.
+    /// The position after the last that was delivered, also of a stream that the user has left.
+    pub fn end(&self, stream: StreamId) -> u64 {
+        self.cursors.progress(stream).position().map_or(0, |it| it.messages)
+    }
+
+    /// The same for each stream that is read.
     pub fn ends(&self) -> BTreeMap<StreamId, u64> {
-        let read = self.cursors.iter().filter(|(stream, _)| self.reads(*stream));
-        read.map(|(stream, cursor)| (stream, cursor.messages)).collect()
+        self.cursors.known().filter(|it| self.reads(*it)).map(|it| (it, self.end(it))).collect()
     }
 
     /// The next position that is wanted of each stream.
@@ -101,6 +133,22 @@ impl Delivery {
         new
     }
 
+    /// Has a full session deliver what a light one has skipped of `stream` from `position` on.
+    pub fn owe_commits(&mut self, stream: StreamId, position: u64) {
+        for cursors in [&mut self.cursors, &mut self.group.reader().cursors] {
+            cursors.set(stream, cursors.progress(stream).owing(position));
+        }
+    }
+
+    /// Adds to the session's trail of `stream` and to the group's. A new one begins at `start`.
+    fn note(&mut self, stream: StreamId, start: u64, add: impl Fn(&mut Trail)) {
+        let reader = &mut *self.group.reader();
+        let kept = (reader.clearings == self.clearings).then_some(&mut reader.losses.trails);
+        for trails in kept.into_iter().chain([&mut self.trails]) {
+            add(trails.entry(stream).or_insert_with(|| Trail::new(self.loss, start)));
+        }
+    }
+
     /// Queues an event that moves no cursor.
     pub fn tell(&mut self, event: Event) {
         self.events.push_back((event, None));
@@ -119,13 +167,13 @@ impl Delivery {
         is_resumed: bool,
         screen: u64,
     ) -> u64 {
-        let start = Start::of(
-            admission,
-            self.cursors.progress(stream).renumbered(numbering),
-            is_resumed,
-            screen,
-        );
+        let progress = self.cursors.progress(stream);
+        let start = Start::of(admission, progress.renumbered(numbering), is_resumed, screen);
         let (cursor, is_read) = (start.cursor(), self.reads(stream));
+        let before = progress.position().unwrap_or(Cursor::at(0));
+        if is_read && is_resumed && before.commits < admission.floor {
+            self.note(stream, cursor.commits, |it| it.note_rise(admission.floor, before));
+        }
         let is_its_loss =
             |event: &Event| matches!(event, Event::Lost { stream: id, .. } if *id == stream);
         let loss = self.events.iter_mut().rfind(|(event, _)| is_its_loss(event));
@@ -208,12 +256,41 @@ impl Delivery {
             Some(self.step(stream, after))
         });
         self.unconfirmed.push_back(step);
+        match &event {
+            Event::Commits { stream, commits, notices, .. } => {
+                [commits, notices].iter().for_each(|it| self.note_delivery(*stream, it));
+            }
+            Event::Newest { stream, commits } => self.note_delivery(*stream, commits),
+            Event::CaughtUp => {
+                let reader = &mut *self.group.reader();
+                self.cursors.trim(&mut self.trails);
+                self.cursors.trim(&mut reader.losses.trails);
+            }
+            _ => {}
+        }
         Some(event)
+    }
+
+    fn note_delivery(&mut self, stream: StreamId, commits: &[Commit]) {
+        let Some(first) = commits.first() else { return };
+        self.note(stream, first.position(), |trail| {
+            commits.iter().for_each(|it| trail.note_delivery(it.position(), it.header().time));
+        });
     }
 
     /// Has the group's cursors pass the oldest event that they have not. Says whether there was one.
     pub fn confirm(&mut self) -> bool {
-        self.unconfirmed.pop_front().map(|step| step.map(|step| self.keep(step))).is_some()
+        let Some(step) = self.unconfirmed.pop_front() else { return false };
+        step.into_iter().for_each(|step| self.keep(step));
+        let is_loss = |(event, _): &(Event, _)| matches!(event, Event::Lost { .. });
+        if self.is_settling && self.unconfirmed.is_empty() && !self.events.iter().any(is_loss) {
+            self.is_settling = false;
+            let reader = &mut *self.group.reader();
+            if reader.clearings == self.clearings {
+                trail::merge(&mut reader.losses.trails, &self.trails);
+            }
+        }
+        true
     }
 
     /// The same for only the part of that event which lies before `position`.

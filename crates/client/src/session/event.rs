@@ -47,6 +47,8 @@ pub enum Event {
     StreamRemoved(StreamId),
     /// The group has gone on from a copy, by a declared loss. Whatever this stream has delivered at
     /// `positions`, if anything, is no longer part of it. [`crate::Group::lost`] lists the user's own.
+    /// In a stream that the user is out of, the range may start early. What has survived of it comes
+    /// again if they may read it once more.
     Lost {
         /// The stream.
         stream: StreamId,

@@ -77,6 +77,9 @@ impl Group {
 
     /// Starts a session as a member. Streams that were read before continue from where they were
     /// left, under heads proven to descend from those verified then.
+    ///
+    /// A user who is out of the group gets [`Error::NotMember`]. If they have yet to be told of a
+    /// loss, they first get one session with no streams, which tells it and ends.
     pub async fn resume(&self, view: &View) -> Result<Session, Error> {
         self.start(view, None, Vec::new()).await
     }
@@ -118,7 +121,8 @@ impl Group {
         opener.has_whole_screens = has_whole_screens;
         opener.invites = invites;
         let opened = opener.run(self.clone()).await?;
-        if opened.snapshot.streams().is_empty() {
+        let has_news = || self.chain().is_some_and(|chain| delivery.has_untold_loss(&chain));
+        if opened.snapshot.streams().is_empty() && !has_news() {
             return Err(Error::NotMember);
         }
         Ok(Session::new(self.clone(), view.tail, delivery, opened, &screens))

@@ -4,6 +4,7 @@ mod delivery;
 pub mod event;
 mod gaps;
 pub mod join;
+mod losses;
 mod newest;
 pub mod selection;
 mod spot_check;
@@ -12,7 +13,7 @@ pub mod stored_event;
 pub mod texts;
 
 use std::cell::LazyCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::RemoteHandle;
@@ -254,38 +255,6 @@ impl Session {
         self.breaks != self.group.reader().breaks
     }
 
-    /// Goes before a new snapshot's events. Tells what it shows to be lost of all that may have been
-    /// delivered, and each stream that has lost a commit of the user's. Unless the snapshot `is_first`
-    /// since a loss, only a cursor that is set back has anything to be told.
-    fn tell_lost(&mut self, is_first: bool) {
-        let Some(chain) = self.group.chain() else { return };
-        let ends = self.delivery.ends();
-        let own = if is_first { self.group.lost() } else { Vec::new() };
-        let mut untold = BTreeSet::from_iter(own.iter().map(|it| it.addressed.stream));
-        let is_plain = |end: &u64| index_of(*end) == *end;
-        if chain.current().loss > 0 || self.breaks > 0 || !ends.values().all(is_plain) {
-            // A snapshot from before the latest loss would move a cursor that it has set back.
-            if !self.has_crossed_loss() {
-                self.follow_rewinds();
-            }
-            for shown in self.snapshot.streams() {
-                let stream = shown.id();
-                let end = ends.get(&stream).copied().unwrap_or(0);
-                let next = self.delivery.cursor(stream).map_or(0, |it| it.messages);
-                let is_read = self.delivery.is_resumed() && self.delivery.reads(stream);
-                if is_read && (is_first || next < end) {
-                    for positions in shown.numbering().lost_since(next, end) {
-                        untold.remove(&stream);
-                        self.delivery.tell(Event::Lost { stream, positions });
-                    }
-                }
-            }
-        }
-        for stream in untold {
-            self.delivery.tell(Event::Lost { stream, positions: 0..0 });
-        }
-    }
-
     fn follow_rewinds(&mut self) {
         for (stream, position) in self.delivery.follow_rewinds() {
             self.cursors.entry(stream).and_modify(|next| *next = position.min(*next));
@@ -347,8 +316,7 @@ impl Session {
     ) {
         let (id, head, numbering) = (stream.id(), stream.head(), stream.numbering());
         let Positions { start: floor, end } = stream.readable();
-        let [first, joined] =
-            [stream.first_joined(), stream.member().joined].map(|it| numbering.position(it));
+        let (first, joined) = (stream.first_joined(), stream.member().joined);
         let admission = Admission { floor, first, joined, end };
         let start =
             self.delivery.begin((id, numbering), admission, is_resumed, screen.unwrap_or(end));

@@ -2,7 +2,7 @@
 
 use guildhall_protocol::verify::{Commit, VerifiedStream};
 use guildhall_protocol::{
-    CommitId, Entry, Head, Member, Positions, PublicKey, Settings, StreamId, Time,
+    CommitId, Entry, Head, Member, Placed, Positions, PublicKey, Settings, StreamId, Time,
 };
 use serde::{Deserialize, Serialize};
 
@@ -31,7 +31,7 @@ pub struct StoredStream {
     pub id: StreamId,
     pub readable: Positions,
     pub settings: Settings,
-    pub member: Member,
+    pub member: Placed<Member>,
 }
 
 /// See [`Commit`].

@@ -1,11 +1,12 @@
 //! How far each of a group's streams has been handed to the application.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use guildhall_protocol::StreamId;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::state::progress::{Cursor, Progress};
+use crate::state::trail::Trails;
 
 /// How many streams that the user has left are remembered. The one that was left first makes way.
 pub const LEFT_STREAMS_MAX: usize = 1024;
@@ -73,6 +74,14 @@ impl Cursors {
     pub fn merge(&mut self, base: &Self, theirs: &Self) {
         for stream in theirs.known().chain(base.known()) {
             self.follow(stream, base.progress(stream), theirs.progress(stream));
+        }
+    }
+
+    /// Drops the trails of the streams that have made way.
+    pub fn trim(&self, trails: &mut Trails) {
+        if self.left.len() == LEFT_STREAMS_MAX {
+            let known = BTreeSet::from_iter(self.known());
+            trails.retain(|stream, _| known.contains(stream));
         }
     }
 

@@ -17,6 +17,7 @@ use super::GroupState;
 use super::cursor::Cursors;
 use super::heads::StoredHeads;
 use super::losses::{Aside, Losses};
+use super::trail::Trails;
 use crate::Silence;
 use crate::record::{Record, released};
 
@@ -76,6 +77,8 @@ struct Stored {
 #[derive(Default, Deserialize)]
 struct StoredLosses {
     numberings: BTreeMap<StreamId, Numbering>,
+    #[serde(default)]
+    trails: Trails,
     aside: Vec<Aside>,
     #[serde(default)]
     own: Vec<released::Own>,
@@ -84,7 +87,7 @@ struct StoredLosses {
 impl From<Stored> for GroupState {
     fn from(stored: Stored) -> Self {
         let Stored { id, chain, card, hints, heads, cursors, markers, silences, .. } = stored;
-        let StoredLosses { numberings, aside, own } = stored.losses;
+        let StoredLosses { numberings, trails, aside, own } = stored.losses;
         let is_released = !(own.is_empty() && stored.outbox.is_empty());
         Self {
             id,
@@ -94,7 +97,7 @@ impl From<Stored> for GroupState {
             hints,
             heads,
             cursors,
-            losses: Losses { numberings, aside },
+            losses: Losses { numberings, trails, aside },
             record: if is_released { released::record(&own, stored.outbox) } else { stored.record },
             markers,
             silences,
@@ -141,10 +144,11 @@ impl<'de> Visitor<'de> for Fields {
             heads: next(&mut fields)?,
             cursors: next(&mut fields)?,
             losses: if has_record {
-                let Losses { numberings, aside } = next(&mut fields)?;
-                StoredLosses { numberings, aside, own: Vec::new() }
+                let Losses { numberings, trails, aside } = next(&mut fields)?;
+                StoredLosses { numberings, trails, aside, own: Vec::new() }
             } else {
-                next_if(&mut fields, has_lists)?
+                let (numberings, aside, own) = next_if(&mut fields, has_lists)?;
+                StoredLosses { numberings, trails: Trails::new(), aside, own }
             },
             outbox: next_if(&mut fields, has_lists)?,
             record: next_if(&mut fields, has_record)?,

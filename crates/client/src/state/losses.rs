@@ -8,6 +8,7 @@ use guildhall_protocol::{Chain, Hash, Head, Numbering, Signed, Statement, Stream
 use serde::{Deserialize, Serialize};
 
 use crate::state::heads::{Heads, SignedHead};
+use crate::state::trail::{self, Trails};
 
 /// The most heads that are kept aside. The oldest make way.
 const ASIDE_MAX: usize = 4096;
@@ -37,6 +38,9 @@ pub(crate) type Aside = (Place, Head, Arc<Signed<Statement>>);
 pub(crate) struct Losses {
     /// As each stream's last snapshot had it, unless that is plain.
     pub numberings: BTreeMap<StreamId, Numbering>,
+    /// Those of the streams that have been read.
+    #[serde(default)]
+    pub trails: Trails,
     /// Heads that a loss may have taken. Each binds again once a snapshot shows that it did not, so
     /// one that is lost stays, in case its branch wins after all.
     pub aside: Vec<Aside>,
@@ -70,5 +74,6 @@ impl Losses {
         self.aside.extend(Vec::from_iter(other.aside.into_iter().filter(is_new)));
         let changed = other.numberings.into_iter().filter(|(id, it)| *it != base.numbering(*id));
         self.numberings.extend(changed);
+        trail::merge(&mut self.trails, &other.trails);
     }
 }

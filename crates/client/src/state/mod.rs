@@ -8,6 +8,7 @@ pub mod progress;
 pub mod receipts;
 pub mod store;
 pub mod time;
+pub mod trail;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -158,6 +159,7 @@ impl GroupState {
         // The other's position in those streams may lie in the history that was given up.
         rewinds.iter().for_each(|&(stream, position)| other.cursors.rewind(stream, position));
         self.cursors.merge(&base.cursors, &other.cursors);
+        self.cursors.trim(&mut self.losses.trails);
     }
 
     /// Keeps the heads from binding, if a loss lies between this chain and that of `later`.

@@ -106,6 +106,14 @@ impl Progress {
         self.map(|next| next.min(position))
     }
 
+    /// With only messages and purges delivered from `position` on.
+    pub fn owing(mut self, position: u64) -> Self {
+        if let Self::At(cursor) | Self::Left(cursor) = &mut self {
+            cursor.commits = cursor.commits.min(position);
+        }
+        self
+    }
+
     /// With each lost position moved on to its loss slot.
     pub fn renumbered(self, numbering: &Numbering) -> Self {
         self.map(|next| numbering.position(numbering.index(next)))
@@ -138,7 +146,7 @@ impl Progress {
         }
     }
 
-    fn position(self) -> Option<Cursor> {
+    pub fn position(self) -> Option<Cursor> {
         match self {
             Self::Unread => None,
             Self::At(cursor) | Self::Left(cursor) => Some(cursor),

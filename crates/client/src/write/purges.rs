@@ -61,13 +61,12 @@ impl Group {
         let Some(commit) = read.page.first().filter(|it| it.position() == position) else {
             return Ok(position < read.stream.readable().start);
         };
-        let is_its =
-            |naming: &Option<Naming>| naming.is_some_and(|it| it.position == commit.index());
+        let is_at = |naming: Option<Naming>, at| naming.is_some_and(|it| it.position == at);
         let author = match commit.entry().filter(|it| it.content.names_author()) {
             Some(entry) => self.member(stream, entry.author).await?,
             None => None,
         };
-        Ok(read.stream.settings().namings.iter().any(is_its)
-            || author.is_some_and(|it| is_its(&it.naming)))
+        Ok(read.stream.settings().namings.iter().any(|it| is_at(*it, commit.index()))
+            || author.is_some_and(|it| is_at(it.naming, position)))
     }
 }

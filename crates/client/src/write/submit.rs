@@ -166,6 +166,12 @@ impl Group {
         match result {
             Ok((verdicts, _)) => Ok((verdicts, entries)),
             Err(error @ Error::Forked(_)) => Err(error),
+            // These are not signed, so they speak for no copy that a home or another replica has.
+            Err(error @ (Error::Blocked { .. } | Error::OverQuota { .. }))
+                if exchange.was_sole() =>
+            {
+                Err(error)
+            }
             Err(error) if delivered => Err(Error::OutcomeUnknown { entries, cause: error.into() }),
             Err(error) => Err(error),
         }

@@ -161,3 +161,19 @@ fn devices_agree_although_a_restored_home_gives_a_version_out_again() {
         assert_eq!(news(&here).await, [(stream, Some(2))].into());
     });
 }
+
+#[test]
+fn a_return_by_another_device_is_noticed() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (user, session) = world.member(false).await;
+        let inbox = user.client.inbox(std::slice::from_ref(session.group()));
+        assert_eq!(news(&inbox).await, [(world.stream, Some(0))].into());
+        world.owner.kick(world.stream, user.client.user()).await.unwrap();
+        assert_eq!(news(&inbox).await, [(world.stream, None)].into());
+        user.client.join(&world.link, &View::default()).await.unwrap();
+        world.post(2).await;
+        tokio::time::sleep(HOUR / 60).await;
+        assert_eq!(news(&inbox).await, [(world.stream, Some(2))].into());
+    });
+}

@@ -108,7 +108,7 @@ impl GroupCommand {
                     || Failure::usage("you have no home").next("add --server KEY@HOST:PORT");
                 let server = server.ok_or_else(missing)?;
                 account.ensure_key()?;
-                account.hold_home(Hold::Keep);
+                account.hold_home(Hold::Keep)?;
                 let client = account.client(own_name)?;
                 let id = found(account, &client, &server, &name, history.into()).await?;
                 output.done(

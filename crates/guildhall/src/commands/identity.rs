@@ -78,13 +78,13 @@ impl IdentityCommand {
             Self::Key(command) => command.run(account).await,
             Self::Register { server, handle, token } => {
                 account.ensure_key()?;
-                account.hold_home(Hold::Change);
+                account.hold_home(Hold::Change)?;
                 settle(account, Some(Home { server, handle }), token)
                     .await
                     .map(|()| account.prompt())
             }
             Self::Unregister => {
-                account.hold_home(Hold::Change);
+                account.hold_home(Hold::Change)?;
                 let home = account.store.home()?.ok_or(Error::NoHome)?;
                 account.client(None)?.unregister(&home.handle).await?;
                 settle(account, None, None).await.map_err(|it| {
@@ -98,7 +98,7 @@ impl IdentityCommand {
                 account.output.emit(value, line)
             }
             Self::Home(HomeCommand::Change { server, handle, token, .. }) => {
-                account.hold_home(Hold::Change);
+                account.hold_home(Hold::Change)?;
                 let handle = handle.or(account.store.home()?.map(|home| home.handle));
                 let missing =
                     || Failure::usage("you have no handle yet").next("add --handle HANDLE");
@@ -106,7 +106,7 @@ impl IdentityCommand {
                 settle(account, Some(home), token).await
             }
             Self::Home(HomeCommand::Clear) => {
-                account.hold_home(Hold::Change);
+                account.hold_home(Hold::Change)?;
                 settle(account, None, None).await
             }
             Self::Name { group, name } => {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use guildhall_client::{Diagnosis, Error, Selection, SourceReport, View};
+use guildhall_protocol::verify::VerifiedSnapshot;
 use guildhall_protocol::{Content, InviteLink, MapName, PublicKey, Refusal, Role, StreamId};
 use serde_json::json;
 
@@ -47,7 +48,7 @@ impl Join {
     pub async fn run(self, account: &mut Account) -> Outcome {
         let (link, output) = (self.link.parse()?, account.output);
         account.ensure_key()?;
-        account.hold_home(Hold::Keep);
+        account.hold_home(Hold::Keep)?;
         let client = account.client(self.name)?;
         let group = account.open(&client, link.group, || client.invited(&link))?;
         // In a group that has been read before, the link's streams go on where they stopped, and
@@ -77,12 +78,9 @@ impl Join {
             failure => failure.next("`guildhall invite diagnose LINK` shows what each source says"),
         })?;
         let snapshot = session.snapshot().clone();
-        for (stream, _) in link.invites.iter().filter(|(id, _)| snapshot.stream(*id).is_none()) {
-            output.warn(format_args!(
-                "the link has not put you in circle {}: that invite is not valid for you, or you are \
-                 in too many circles",
-                short(stream)
-            ));
+        let refused = refused_circles(&link, &snapshot);
+        if snapshot.refusals().all(|refusal| refusal.is_some()) && refused.is_err() {
+            return refused;
         }
         let tenure = snapshot.statement().value.tenure;
         let streams = snapshot.streams().iter();
@@ -107,8 +105,24 @@ impl Join {
         }
         account.deposit().await;
         account.prompt();
-        Ok(())
+        refused.map_err(|failure| Failure { kind: Kind::PartlyDone, ..failure.after_change() })
     }
+}
+
+/// Fails if the join has left the user out of any of the link's circles.
+fn refused_circles(link: &InviteLink, snapshot: &VerifiedSnapshot) -> Outcome {
+    let verdicts = link.invites.iter().map(|(stream, _)| *stream).zip(snapshot.refusals());
+    let (circles, refusals): (Vec<_>, Vec<_>) = verdicts
+        .filter(|(stream, it)| {
+            snapshot.stream(*stream).is_none() && *it != Some(Refusal::AlreadyMember)
+        })
+        .filter_map(|(stream, refusal)| Some((short(stream), refusal?)))
+        .unzip();
+    let Some(&refusal) = refusals.first() else { return Ok(()) };
+    let failure = Failure::from(Error::from(refusal));
+    let cause =
+        format!("the link has not put you in circle {}: {}", circles.join(" or "), failure.cause);
+    Err(Failure { cause, ..failure })
 }
 
 #[derive(clap::Subcommand)]

@@ -123,7 +123,7 @@ async fn restore(account: &mut Account, home: Option<Hint>) -> Outcome<String> {
     let Recovered { client, groups, handle } =
         Client::recover(&phrase, environment(), options).await?;
     keep(account, client.keyring())?;
-    account.hold_home(Hold::Change);
+    account.hold_home(Hold::Change)?;
     let handle = handle.or(saved_handle).unwrap_or_default();
     account.store.set_home(home.map(|server| Home { server, handle }).as_ref())?;
     if client.options().home.is_none() {
@@ -168,7 +168,7 @@ async fn replace(account: &mut Account) -> Outcome<String> {
         account.output.warn("your phrase was still in this profile, so whoever has copied that can replace your key too");
     }
     account.ask_for_phrase()?;
-    account.hold_home(Hold::Keep);
+    account.hold_home(Hold::Keep)?;
     let client = account.client(None)?;
     let Recovered { client, mut groups, .. } =
         client.replacement(&account.saved_groups(&client)?).await?;
@@ -184,7 +184,7 @@ async fn replace(account: &mut Account) -> Outcome<String> {
 }
 
 async fn sync(account: &mut Account) -> Outcome {
-    account.hold_home(Hold::Keep);
+    account.hold_home(Hold::Keep)?;
     let client = account.client(None)?;
     announce(account, &client, &account.saved_groups(&client)?).await
 }

@@ -102,7 +102,7 @@ async fn purge_authors(
     }
     let since = since.map(|it| it.at(visit.snapshot.time(), account.output)).transpose()?;
     for user in named {
-        authors.insert(visit.find_author(user).await?.key);
+        authors.insert(visit.find_user_or_former(user).await?.key);
     }
     visit.warn_of_floor(account.output, since.unwrap_or(0));
     let count = visit.group.purge_authors(visit.stream, &authors, since.unwrap_or(0)).await;

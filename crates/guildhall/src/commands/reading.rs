@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 use crate::account::Account;
 use crate::commits;
-use crate::failure::{Failure, Outcome};
+use crate::failure::{Failure, Kind, Outcome};
 use crate::names::short;
 use crate::output::{self, Output, quoted};
 use crate::people::Names;
@@ -58,7 +58,8 @@ struct Screen {
 
 impl Screen {
     fn new(output: Output, group: &Group, selection: Selection) -> Self {
-        let (names, group) = (Names::new(group), group.clone());
+        let (mut names, group) = (Names::new(group), group.clone());
+        names.skips = selection.skips_movements;
         let (streams, floors, disputed, current, ahead) = Default::default();
         Self { output, group, names, streams, floors, disputed, selection, current, ahead }
     }
@@ -231,7 +232,12 @@ pub struct Tail {
 
 impl Tail {
     pub async fn run(self, account: &mut Account) -> Outcome {
-        let visit = account.visit(&self.place).await?;
+        let visit = match account.visit(&self.place).await {
+            Err(refusal) if self.resume && refusal.kind == Kind::Refused => {
+                return tell_outsider(account).await.and(Err(refusal));
+            }
+            visit => visit?,
+        };
         let mut selection = Selection {
             only: self.place.circle.as_ref().map(|_| vec![visit.stream]),
             skips_backlog: !self.resume,
@@ -261,6 +267,18 @@ impl Tail {
         }
         Ok(())
     }
+}
+
+/// Shows what a loss has taken from a user who is out of the group, unless they have been told.
+async fn tell_outsider(account: &mut Account) -> Outcome {
+    let view = View { tail: None, ..View::default() };
+    if let Some(group) = account.last_opened()
+        && let Ok(session) = group.resume(&view).await
+        && session.snapshot().streams().is_empty()
+    {
+        follow(account, session, Selection::default(), Until::Ended).await?;
+    }
+    Ok(())
 }
 
 /// Goes on from where this run has got to, by way of the profile's home. Outages are waited out.
@@ -403,7 +421,8 @@ impl History {
         let start = self.from.unwrap_or(0).max(readable.start);
         let end = self.to.map_or(u64::MAX, |to| to.saturating_add(1)).min(readable.end);
         let (group, tasks) = (&visit.group, process::cores()?.max(2));
-        let mut screen = Screen::new(account.output, group, Selection::default());
+        let selection = Selection { skips_movements: self.light, ..Selection::default() };
+        let mut screen = Screen::new(account.output, group, selection);
         let is_json = account.output.json || !self.text;
         if self.light {
             let pages = group.pages(visit.stream, start..end, Direction::Forwards, u32::MAX);

@@ -82,7 +82,7 @@ fn a_blocked_groups_members_are_told_and_its_owner_can_hand_it_away() {
         bob.fails("history Guild", Kind::Refused, told);
         bob.fails("send Guild refused", Kind::Refused, told);
         world.user("eve").fails(&format!("join {link} --as eve"), Kind::Refused, told);
-        ada.fails("send Guild refused", Kind::OutcomeUnknown, told);
+        ada.is_turned_away("send Guild refused", told);
     };
     all_are_told();
     stop_all(&mut server, Signal::KILL);

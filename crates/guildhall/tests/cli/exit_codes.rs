@@ -135,6 +135,6 @@ fn a_link_that_admits_to_one_of_its_circles_is_not_refused() {
     let first = made["invites"][0]["stream"].as_str().unwrap();
     ada.ok(&format!("ban Guild/{first} bob"));
     let (code, _, errors) = bob.run(&format!("join {}", made["link"].as_str().unwrap()), b"");
-    assert!(code == 0 && errors.contains("is not valid"), "{code}: {errors}");
+    assert!(code == Kind::PartlyDone as i32 && errors.contains("is not valid"), "{code}: {errors}");
     assert_eq!(bob.json("circle list Guild").len(), 1);
 }

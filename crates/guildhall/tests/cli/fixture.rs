@@ -158,6 +158,19 @@ impl User {
         output + &errors
     }
 
+    /// For a write that meets a block or a quota. On a busy machine a second replica is sent it too,
+    /// and the first one's no is then not final.
+    #[track_caller]
+    pub fn is_turned_away(&self, line: &str, cause: &str) {
+        let (code, _, errors) = self.run(line, b"");
+        let kind =
+            if errors.contains("got no receipt") { Kind::OutcomeUnknown } else { Kind::Refused };
+        assert!(
+            code == kind as i32 && errors.contains(cause) && errors.contains("\nnext:  "),
+            "{code}: {errors}"
+        );
+    }
+
     pub fn invite(&self, arguments: &str) -> String {
         self.ok(&format!("invite create {arguments}")).trim().into()
     }

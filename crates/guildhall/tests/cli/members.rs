@@ -301,8 +301,8 @@ fn whoever_a_link_admits_to_any_of_its_streams_spends_one_of_its_uses() {
 
     ada.ok(&format!("ban Guild/Inner {}", eve.key()));
     let join = format!("join {}", ada.invite("Guild --with Inner --uses 1"));
-    for user in [eve, bob] {
-        user.ok(&join);
+    for (user, kind) in [(eve, Kind::PartlyDone), (bob, Kind::InviteNotValid)] {
+        user.fails(&join, kind, "not put you in");
         assert_eq!(user.json("circle list Guild").len(), 0);
     }
     ada.ok("audit Guild");

@@ -20,11 +20,11 @@ fn a_members_quotas_hold_through_a_failover_until_they_are_exempt() {
     let ((ada, link), long) = (world.guild(&server), format!("send Guild {}", "x".repeat(60_000)));
     let bot = world.member("bot", &link);
     bot.ok("circle create Guild One");
-    bot.fails("circle create Guild Two", Kind::OutcomeUnknown, "as many circles as you may");
+    bot.is_turned_away("circle create Guild Two", "as many circles as you may");
     let sent = (0..25).take_while(|_| bot.run(&long, b"").0 == 0).count();
     assert!((17..20).contains(&sent), "{sent}");
     server.stop(0, Signal::KILL).unwrap();
-    bot.fails(&long, Kind::OutcomeUnknown, "written all that you may");
+    bot.is_turned_away(&long, "written all that you may");
     bot.ok("retract Guild --all");
     ada.ok(&long);
     admin(&world, &server, &format!("account exempt {}", bot.key()));

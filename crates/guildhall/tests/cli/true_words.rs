@@ -69,3 +69,32 @@ fn a_purge_of_more_ranges_than_an_entry_holds_is_made_in_parts() {
     assert_eq!(ada.json(&format!("purge Guild {spam}")).len(), 2);
     assert_eq!(ada.messages("Guild"), ["honest"].repeat(PURGE_RANGES_MAX + 1));
 }
+
+#[test]
+fn a_join_that_is_refused_a_circle_does_not_exit_0() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, link) = world.guild(&server);
+    let (bob, cyd) = (world.member("bob", &link), world.user("cyd"));
+    ada.ok("circle create Guild Finals");
+    let both = ada.invite("Guild --with Finals");
+    cyd.ok("key new");
+    ada.ok(&format!("ban Guild/Finals {}", cyd.key()));
+    assert!(
+        cyd.fails(&format!("join {both}"), Kind::PartlyDone, "not put you in").contains("Joined")
+    );
+    ada.ok(&format!("invite pause Guild {both}"));
+    assert!(
+        !bob.fails(&format!("join {both}"), Kind::InviteNotValid, "not put you in")
+            .contains("Joined")
+    );
+}
+
+#[test]
+fn what_a_block_refuses_at_once_is_not_said_to_be_in_doubt() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, _) = world.guild(&server);
+    crate::administration::admin(&world, &server, "group block Guild --reason unpaid");
+    ada.fails("handoff Guild --renew", Kind::Refused, "unpaid");
+}

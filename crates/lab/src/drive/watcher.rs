@@ -273,7 +273,7 @@ impl Watcher {
             });
             return None;
         };
-        let (head, row) = (stream.head(), stream.member());
+        let (head, row) = (stream.head(), stream.stored_member());
         let numbering = stream.numbering();
         world.note_saved(number, numbering.position(head.position));
         world.note_claims(number, [(numbering.position(head.position), head.id)]);

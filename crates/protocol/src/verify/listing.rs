@@ -2,8 +2,8 @@
 
 use super::{Lie, Verifier, ensure};
 use crate::{
-    Ask, Frame, Hash, Head, Invite, LinkFault, Listing, MapName, Member, Operation, PublicKey,
-    Roots, Tagged,
+    Ask, Frame, Hash, Head, Indexed, Invite, LinkFault, Listing, MapName, Member, Numbering,
+    Operation, PublicKey, Roots, Tagged,
 };
 
 /// Rows in the order of their keys' hashes.
@@ -54,6 +54,17 @@ impl VerifiedListing {
     /// Where the next page starts, or `None` after the last.
     pub fn next(&self) -> Option<Hash> {
         self.next
+    }
+}
+
+impl Indexed for VerifiedListing {
+    fn renumber(&mut self, numbering: &Numbering) {
+        self.head.renumber(numbering);
+        match &mut self.rows {
+            Rows::Roster(rows) => rows.iter_mut().for_each(|it| it.1.renumber(numbering)),
+            Rows::Bans(rows) => rows.iter_mut().for_each(|it| it.1.renumber(numbering)),
+            Rows::Invites(rows) => rows.iter_mut().for_each(|it| it.1.renumber(numbering)),
+        }
     }
 }
 

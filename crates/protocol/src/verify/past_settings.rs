@@ -72,7 +72,8 @@ impl PastSettings {
     pub fn check(&mut self, chain: &Chain, stream: &VerifiedStream) -> Result<(), Lie> {
         let (page, signed) = (stream.page(), stream.settings());
         let Some((first, last)) = page.first().zip(page.last()) else { return Ok(()) };
-        let (&Member { floor, joined, .. }, tenure) = (stream.member(), chain.current().number);
+        let (&Member { floor, joined, .. }, tenure) =
+            (stream.stored_member(), chain.current().number);
         if std::mem::replace(&mut self.tenure, tenure) != tenure {
             self.edges.clear();
         }

@@ -9,7 +9,7 @@ use crate::limits::{SNAPSHOT_PAGES_WEIGHT, SNAPSHOT_STREAMS_MAX};
 use crate::tree::Frontier;
 use crate::{
     Ask, Claim, Class, Content, Due, Head, HeadProof, Header, Inclusion, LinkFault, Member,
-    Numbering, Operation, Policy, Positions, PublicKey, Refusal, Setting, Settings, Signed,
+    Numbering, Operation, Placed, Policy, Positions, PublicKey, Refusal, Setting, Settings, Signed,
     Statement, StreamId, StreamSnapshot, Tagged, Time, Tip, Verdict, Want, Window,
 };
 
@@ -21,7 +21,8 @@ pub struct VerifiedStream {
     settings: Arc<Settings>,
     numbering: Numbering,
     member: Member,
-    rows: Vec<(PublicKey, Member)>,
+    placed_member: Placed<Member>,
+    rows: Vec<(PublicKey, Placed<Member>)>,
     first_joined: u64,
     seal: Option<Commit>,
     page: Vec<Commit>,
@@ -36,7 +37,7 @@ impl VerifiedStream {
     /// Where the reader's first stay began, or their floor if that is later. Of an earlier stay than
     /// the present one it is the authority's word, which only an open brings.
     pub fn first_joined(&self) -> u64 {
-        self.first_joined
+        self.numbering.position(self.first_joined)
     }
 
     /// The head.
@@ -60,16 +61,21 @@ impl VerifiedStream {
     }
 
     /// The reader's own row.
-    pub fn member(&self) -> &Member {
+    pub fn member(&self) -> &Placed<Member> {
+        &self.placed_member
+    }
+
+    /// The same as it is stored and hashed, by index.
+    pub fn stored_member(&self) -> &Member {
         &self.member
     }
 
     /// The rows of those who [were asked for](Operation::Members), and are members.
-    pub fn rows(&self) -> &[(PublicKey, Member)] {
+    pub fn rows(&self) -> &[(PublicKey, Placed<Member>)] {
         &self.rows
     }
 
-    /// The position of each index that the head, the settings or a row names.
+    /// The position of each index that the head or the settings name.
     pub fn numbering(&self) -> &Numbering {
         &self.numbering
     }
@@ -306,10 +312,11 @@ impl Verifier<'_> {
             header,
             tip,
             settings,
+            placed_member: numbering.place(member.clone()),
+            rows: rows.into_iter().map(|(user, row)| (user, numbering.place(row))).collect(),
             numbering,
             first_joined: member.joined,
             member,
-            rows,
             seal: None,
             page,
         })

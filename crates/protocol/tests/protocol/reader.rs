@@ -112,7 +112,7 @@ fn stream(stream: &VerifiedStream) -> Value {
         "head": stream.head(),
         "members": stream.tip().roots().members,
         "settings": plain(stream.settings()),
-        "member": plain(stream.member()),
+        "member": plain(stream.stored_member()),
         "rows": plain(&stream.rows()),
         "edits": stream.tip().edits(),
         "seal": stream.seal().map(Commit::position),

@@ -253,7 +253,7 @@ async fn rebuild(cast: &Cast, group: usize, handle: &Group, blank: &Group) -> Op
     let swapped = *earlier.get(cast.stage.dice.index(earlier.len().max(1)))?;
     let covers = [Cover::Seals, Cover::Removal, Cover::Graft(held)];
     let cover = covers[cast.stage.dice.index(if swapped < held.position { 3 } else { 2 })];
-    Rebuilt::new(key, answer, now.member().floor, &commits, (swapped, cover))
+    Rebuilt::new(key, answer, now.stored_member().floor, &commits, (swapped, cover))
 }
 
 impl Adversary {

@@ -28,8 +28,8 @@ function viewOf({ streams }: Snapshot, stream: Hash): StreamView | undefined {
 }
 
 /** Whether the user may read all from `position` on. */
-function shows({ member, numbering }: StreamView, position: bigint): boolean {
-  return member.floor <= numbering.index(position);
+function shows({ storedMember, numbering }: StreamView, position: bigint): boolean {
+  return storedMember.floor <= numbering.index(position);
 }
 
 export class Reviewer {

@@ -8,8 +8,11 @@ import type { Hash } from "../../wire/state.js";
 import { Refused } from "../errors.js";
 import type { Group } from "../group.js";
 import { larger } from "../progress.js";
-import { pause } from "../timing.js";
+import { pause, within } from "../timing.js";
 import { messagesBefore, ofOthers, unreadRange } from "./rules.js";
+
+/** How often a user who is out of a group asks whether another device has joined it. Outsiders have no tail. */
+const RETURN_PERIOD_MS = 60_000;
 
 export interface Unread {
   readonly group: Hash;
@@ -68,7 +71,10 @@ export class Counter {
       const wasMember = await this.follow(signal).catch((error) => this.round.abort(error));
       this.problem = this.round.signal.reason ?? null;
       if (!this.round.signal.aborted) this.drop([...this.streams.keys()]);
-      await (wasMember === false ? mayBeBack : pause(failures, AbortSignal.any([board.signal])));
+      const closed = AbortSignal.any([board.signal]);
+      await (wasMember === false
+        ? within(mayBeBack, RETURN_PERIOD_MS, closed).catch(() => {})
+        : pause(failures, closed));
     }
     group.onActed.delete(this.acted);
   }
@@ -114,8 +120,8 @@ export class Counter {
     const isIts = (marker: Marker) => marker.stream === prefixOf(stream);
     const [own, shared] = [group.markers.find(isIts)?.next ?? 0n, board.held().find(isIts)];
     if (shared && shared.next > own) group.markers = mergeMarkers(group.markers, [shared]);
-    const [{ numbering, member }, { tip, settings }] = [tally.view, tally.state];
-    const { start, end } = unreadRange(numbering, larger(own, shared?.next ?? 0n), member.joined, tip.tree.size);
+    const [{ numbering, storedMember }, { tip, settings }] = [tally.view, tally.state];
+    const { start, end } = unreadRange(numbering, larger(own, shared?.next ?? 0n), storedMember.joined, tip.tree.size);
     const total = countLessPurges(tip.messages);
     const known = start >= end ? total : tally.base?.[0] === start ? tally.base[1] : null;
     const before = known ?? (await this.messagesBefore(stream, start)) ?? total;

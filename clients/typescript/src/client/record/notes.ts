@@ -71,7 +71,7 @@ export function noteJoins(
     const { stream } = join;
     const view = streams.find(({ state }) => state.head.stream === stream);
     if (!view) continue;
-    const [position, time] = [view.numbering.position(view.member.joined), view.member.joined_at];
+    const [position, time] = [view.member.joined, view.member.joined_at];
     if (refusals[at] === null) noteReceipt(record, join, { position, time, stream, record: chain.current.record });
     // A member's join commits nothing, but is their latest word.
     else record.changeAll((it) => it.stream === stream && meant(it)?.kind === "Leave" && { isMoot: true });

@@ -288,7 +288,7 @@ fn an_old_link_whose_maker_was_banned_admits_nobody(released: Released) {
     }
     user.fails(&join("banned-maker"), Kind::InviteNotValid, "not valid");
     user.ok(&join("after-handoff"));
-    user.ok(&join("banned-maker"));
+    user.fails(&join("banned-maker"), Kind::InviteNotValid, "not put you in");
     assert!(user.json("circle list Guild").is_empty());
     released.audit();
 }

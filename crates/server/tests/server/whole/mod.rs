@@ -10,6 +10,7 @@ pub mod held_heads;
 pub mod late_tails;
 pub mod leaps;
 pub mod light_tails;
+mod lost_stays;
 pub mod moderation;
 pub mod ordering;
 pub mod paging;

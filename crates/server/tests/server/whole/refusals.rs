@@ -145,3 +145,20 @@ fn a_refusal_that_cannot_be_made_final_is_not_called_one() {
         assert_eq!(user.group.write(scene.stream, topic()).await, refused);
     });
 }
+
+#[test]
+fn a_block_is_final_for_a_write_only_if_no_home_has_had_it() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        let (direct, resident) = (scene.member().await, scene.resident(&home).await);
+        scene.join(&resident).await;
+        let server = scene.first.server(0);
+        server.admin().await.unwrap().block_group("Guild", Some(String::new())).await.unwrap();
+        scene.first.settle().await;
+        let refused = direct.group.send_text(scene.stream, "direct").await;
+        assert!(matches!(refused, Err(Error::Blocked { .. })), "{refused:?}");
+        let unknown = resident.group.send_text(scene.stream, "by a home").await;
+        assert!(matches!(unknown, Err(Error::OutcomeUnknown { .. })), "{unknown:?}");
+    });
+}

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use guildhall_client::{Direction, Options, Session, View};
+use guildhall_client::{Direction, Event, Options, Session, View};
 use guildhall_protocol::verify::Commit;
 use guildhall_protocol::{
     Addressed, Class, Content, Entry, Operation, Policy, Profile, Setting, TailMode, Window,
@@ -295,4 +295,26 @@ fn a_home_fills_in_screens_and_gaps_of_messages_but_not_what_is_purged() {
         // The last came down the trunk, which is older than the meter.
         assert_eq!(["<3>", "<120>", "<141>"].map(|it| meter.times_sent(home.key(), it)), [1, 1, 0]);
     });
+}
+
+#[test]
+fn a_first_screen_reads_on_past_a_cleared_raid() {
+    for (kept, purged, shown) in [(5, 60, 5), (200, 120, 50), (200, 10, 40), (5, 900, 0)] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let raid = scene.chatter(kept).await + 1..scene.chatter(purged).await + 1;
+            scene.owner.purge(scene.stream, Vec::from([raid])).await.unwrap();
+            let group = scene.member().await.group;
+            group.clear_cursors();
+            let view = View { tail: Some(TailMode::Messages), ..View::default() };
+            let (mut session, mut count) = (group.resume(&view).await.unwrap(), 0);
+            loop {
+                match session.next().await.unwrap().unwrap() {
+                    Event::Commits { commits, .. } => count += texts(&commits).len(),
+                    Event::CaughtUp => break assert_eq!(count, shown),
+                    _ => {}
+                }
+            }
+        });
+    }
 }

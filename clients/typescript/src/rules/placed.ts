@@ -1,0 +1,46 @@
+// Rows as an application is given them. As it is stored and hashed, a row names commits by index.
+
+import type { MapName } from "../wire/requests.js";
+import type { Invite, Member } from "../wire/state.js";
+import type { Numbering } from "./positions.js";
+
+declare const hasPositions: unique symbol;
+
+/** A row that names each commit by its position. */
+export type Placed<Row> = Row & { readonly [hasPositions]: true };
+
+export function placedMember(row: Member, numbering: Numbering): Placed<Member> {
+  const { joined, floor, demoted, naming } = row;
+  return {
+    ...row,
+    joined: numbering.position(joined),
+    floor: numbering.position(floor),
+    demoted: demoted === null ? null : numbering.position(demoted),
+    naming: naming && { ...naming, position: numbering.position(naming.position) },
+  } as Placed<Member>;
+}
+
+function placedInvite(row: Invite, numbering: Numbering): Placed<Invite> {
+  const { origin } = row;
+  return { ...row, origin: origin && { ...origin, position: numbering.position(origin.position) } } as Placed<Invite>;
+}
+
+/** What each map holds for a key. A ban's value is its position. */
+export interface PlacedValues {
+  Roster: Placed<Member>;
+  Bans: bigint;
+  Invites: Placed<Invite>;
+}
+
+/** The same by index. */
+export interface MapValues {
+  Roster: Member;
+  Bans: bigint;
+  Invites: Invite;
+}
+
+export const PLACERS: { [Name in MapName]: (value: MapValues[Name], numbering: Numbering) => PlacedValues[Name] } = {
+  Roster: placedMember,
+  Bans: (index, numbering) => numbering.position(index),
+  Invites: placedInvite,
+};

@@ -1,0 +1,17 @@
+# K797: wrong exit codes
+
+**Fixed.** Found by the testers of a season's use and of the guards, both models: the cases `season/12` and `season/13`.
+
+| What showed | Cause | Now |
+|---|---|---|
+| `join` exits 0 though a circle refused it | It only warned. | The refusal's own code if nothing was done, and else 8 |
+| A renewal that a block refuses "may or may not go on" | The authority gave out the attempt's number first, after which no unsigned no is final. | It checks the block first: 6 |
+| A write over a quota, or the owner's under a block, exits 7 | Any request that had left counted as in doubt. | 6 if the authority answered the only copy |
+| The manual promised 7 for a member's blocked write | The snapshot before it is refused. | The manual says 6. |
+
+**What stays 7.** A block or a quota is not signed. If a home or a second replica was sent the write, that copy may land, and may even be what used the quota up. So 7 is the true code there.
+Signing these refusals would not help, since a signed refusal promises that the entry never lands, and keeping that promise would put each refused write in the log.
+TypeScript does not count copies, and gives `OutcomeUnknown` with the cause.
+
+**Tests.** Two in `true_words.rs`, and `a_block_is_final_for_a_write_only_if_no_home_has_had_it`. Three older tests expected 0 of such a join, and now expect 4 or 8.
+Two that expected 7 on real processes now take the code that fits the message, since load decides whether a second replica is asked.
