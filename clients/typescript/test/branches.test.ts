@@ -21,6 +21,7 @@ import {
   verifyEvidence,
 } from "../src/index.js";
 import { Chain } from "../src/verify/chain.js";
+import { plainLossOrder } from "../src/verify/records.js";
 import { decodeMessage, encode } from "../src/wire/bcs.js";
 import { Frame } from "../src/wire/frames.js";
 import type { ChainRecord } from "../src/wire/records.js";
@@ -161,4 +162,16 @@ test("an answer to what was asked on a branch that is left is no lie", () => {
   assert.throws(late, Lie);
   directory.learn(truth.part, target.public);
   assert.throws(late, (error) => !(error instanceof Lie));
+});
+
+test("the end of a branch with a loss is no lie, although it leaves out where that parts from the reader's", () => {
+  const other = branchTo(source).chain;
+  const order = owner.signed(hash.lossOrder, plainLossOrder(other, source.public));
+  const names = { version: 1, group: id, previous: other.last, tenure: 2, server: source.public, key: source.public };
+  const loss = source.signed(hash.loss, { ...names, number: 1, copied: 0, order, entrustment: null });
+  const directory = new Directory({ cards: new Map() } as User, id);
+  directory.learn(truth.part);
+  const learn = () => directory.learn({ skipped: 2, records: [{ kind: "Loss", ...loss }], card: null });
+  assert.throws(learn, (error) => !(error instanceof Lie));
+  assert.equal(directory.chain?.last, truth.chain.last);
 });

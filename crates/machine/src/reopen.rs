@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use guildhall_protocol::{
-    Amendment, Chain, Content, GroupId, Hash, PublicKey, Record, Salt, SecretKey, Signature,
-    Signed, StreamId, Time,
+    Amendment, Chain, Content, Contest, GroupId, Hash, PublicKey, Record, Salt, SecretKey,
+    Signature, Signed, StreamId, Time,
 };
 
 use super::format::Rule;
@@ -97,7 +97,14 @@ impl View {
             Phase::Incoming(copy) if copy.ready.is_some() => true,
             _ => held.tenure.following.is_some(),
         };
-        let rank = |held: &&Arc<Group>| (takes_any && !held.is_unfinished_copy(), held.id());
+        // A branch that was left may have had more tenures.
+        let filed = self.directory.get(&group).filter(|_| self.rules().has(Rule::Disputes));
+        let is_left = |held: &Group| {
+            filed.is_some_and(|it| held.tenure.chain.contest(&it.chain) == Contest::Wins)
+        };
+        let rank = |held: &&Arc<Group>| {
+            (takes_any && !held.is_unfinished_copy(), !is_left(held), held.id())
+        };
         let best = held().filter(has_stopped).max_by_key(rank);
         best.filter(|_| !held().any(|held| held.tenure.governs()))
     }

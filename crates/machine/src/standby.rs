@@ -8,10 +8,11 @@ use std::sync::Arc;
 
 use guildhall_protocol::limits::LINK_HOMES_MAX;
 use guildhall_protocol::{
-    Amendment, Chain, Content, GroupId, Hint, Move, Provision, PublicKey, Record, Salt, SecretKey,
-    Signature, Signed, StreamId, Time,
+    Amendment, Chain, Content, Contest, GroupId, Hint, Move, Provision, PublicKey, Record, Salt,
+    SecretKey, Signature, Signed, StreamId, Time,
 };
 
+use super::format::Rule;
 use super::{
     Awaited, Caused, Changes, Following, Group, Keeper, Known, LastCut, NextStep, Outcome, Phase,
     TenureId, TenureState, View,
@@ -278,10 +279,16 @@ impl View {
         };
         let is_dismissed = |it: &&Arc<Group>| {
             let own = it.tenure.chain.provisions().standby;
+            let has_ended = match it.tenure.chain.contest(chain) {
+                Contest::Longer => {
+                    own != chain.provisions().standby || has_had_other(&it.tenure.chain)
+                }
+                Contest::Wins => self.rules().has(Rule::Disputes),
+                _ => false,
+            };
             matches!(it.tenure.phase, Phase::Standby)
-                && chain.has(it.tenure.chain.last())
                 && own != Some(chain.current().server)
-                && (own != chain.provisions().standby || has_had_other(&it.tenure.chain))
+                && has_ended
         };
         for id in Vec::from_iter(self.held(group).filter(is_dismissed).map(|it| it.id())) {
             self.erase(id, changes);

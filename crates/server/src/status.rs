@@ -53,6 +53,9 @@ pub struct Status {
     /// Groups that it released over a minute ago, to a target that has not said that it serves them.
     #[serde(default)]
     pub stranded_groups: Vec<GroupId>,
+    /// Groups whose owner has ordered a rescue or a reopening here that has not been carried out.
+    #[serde(default)]
+    pub kept_orders: Vec<GroupId>,
     /// What its memory takes no more of.
     #[serde(default)]
     pub lacks_room_for: Vec<String>,
@@ -246,6 +249,9 @@ impl Server {
             superseded_groups: with(Stop::Superseded),
             disputed_groups: with(Stop::Disputed),
             stranded_groups: with(Stop::Stranded),
+            kept_orders: (groups().map(|group| group.id().group))
+                .filter(|group| self.replica.filed(*group).is_some_and(|it| it.order.is_some()))
+                .collect(),
             lacks_room_for: self
                 .replica
                 .memory

@@ -1,11 +1,12 @@
 //! A server is restored from its backups again and again while users write, and reopens its group.
-//! Or the group goes from standby to standby.
+//! Or the group goes from standby to standby, or the sites are split.
 //!
 //! The shared checker holds every commit to be for ever, so these runs have a checker of their own:
 //! no position has two commits, each app ends up with the final history, and whatever had a receipt
 //! is there once after its author has repeated what the library calls lost.
 
 mod hostile_source;
+mod partitions;
 mod standbys;
 
 use std::collections::BTreeMap;
@@ -30,11 +31,20 @@ use crate::{Cast, Report, Rule, Stage};
 
 const ROUNDS: usize = 4;
 
+/// What happens in each round.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Rounds {
+    Restores,
+    Standbys,
+    Partitions,
+}
+
 struct Run {
+    rounds: Rounds,
     cast: Cast,
     bots: Vec<Bot>,
-    /// Whether a backup may be restored after an earlier one, which brings lost commits back. Their
-    /// authors may have repeated them, and only the loss slot tells an app what to drop.
+    /// Whether a later backup or a settlement may bring lost commits back. Their authors may have
+    /// repeated them, and only the loss slot tells an app what to drop.
     goes_forward: bool,
     /// The machines that have had the authority's key. The last is the one that its operator means.
     sites: Mutex<Vec<Arc<Operator>>>,
@@ -45,25 +55,31 @@ struct Run {
     views: Mutex<Vec<BTreeMap<u64, CommitId>>>,
 }
 
-pub async fn simulate(seed: u64, has_standbys: bool, has_bots: bool) -> Report {
+pub async fn simulate(seed: u64, rounds: Rounds, has_bots: bool) -> Report {
     let dice = Dice::new(seed);
     let delay_max = ms(dice.pick(&[1, 8, 25]));
     let plan = Plan { authorities: 1, circles: 0, delay_max, ..Plan::calm(&dice) };
-    let plan = if has_standbys { standbys::plan(&dice, plan) } else { plan };
+    let plan = match rounds {
+        Rounds::Restores => plan,
+        Rounds::Standbys => standbys::plan(&dice, plan),
+        Rounds::Partitions => Plan { authorities: 3, ..plan },
+    };
     let mut cast = Cast::new(&Stage::new(dice, plan));
     cast.populate().await.expect("nothing has failed yet");
     let bots = if has_bots { Bot::join_two(&cast).await } else { Ok(Vec::new()) };
     let run = Arc::new(Run {
         bots: bots.expect("nothing has failed yet"),
         sites: Mutex::new(vec![cast.operators[0].clone()]),
-        goes_forward: !has_standbys && cast.stage.dice.one_in(3),
+        goes_forward: rounds == Rounds::Partitions
+            || rounds == Rounds::Restores && cast.stage.dice.one_in(3),
+        rounds,
         cast,
         commits: Mutex::default(),
         receipted: Mutex::default(),
         views: Mutex::default(),
     });
     let record = &run.cast.stage.record;
-    match timeout(seconds(3600), run.clone().play(has_standbys)).await {
+    match timeout(seconds(3600), run.clone().play()).await {
         Ok(Ok(())) => {}
         Ok(Err(error)) => record.violate(Rule::Live, error.to_string()),
         Err(_) => record.violate(Rule::Live, "the run did not end".into()),
@@ -76,7 +92,7 @@ pub async fn simulate(seed: u64, has_standbys: bool, has_bots: bool) -> Report {
 }
 
 impl Run {
-    async fn play(self: Arc<Self>, has_standbys: bool) -> Result<(), Error> {
+    async fn play(self: Arc<Self>) -> Result<(), Error> {
         let (cast, guild) = (&self.cast, &self.cast.groups[0]);
         let Stage { dice, record, .. } = &*cast.stage;
         // Its home is the witness without which numbers could be used twice.
@@ -98,8 +114,12 @@ impl Run {
         let mut backups = Vec::new();
         for _ in 0..ROUNDS {
             dice.pause(1000..3000).await;
-            if has_standbys {
+            if self.rounds == Rounds::Standbys {
                 self.standby_round(&handles).await;
+                continue;
+            }
+            if self.rounds == Rounds::Partitions {
+                self.partition_round(&handles).await;
                 continue;
             }
             if backups.is_empty() || dice.one_in(2) {
@@ -116,7 +136,7 @@ impl Run {
         cast.stage.set_stormy(false);
         futures::future::join_all(writers).await;
         bots.await.expect("no bot panics")?;
-        if has_standbys {
+        if self.rounds == Rounds::Standbys {
             self.outlive_a_hostile_source().await;
         }
         sleep(seconds(120)).await;
@@ -245,7 +265,10 @@ impl Run {
         let stage = &self.cast.stage;
         // The library keeps 256 of a user's commits.
         for number in (0..120).take_while(|_| stage.is_stormy()) {
-            stage.dice.pause(0..1500).await;
+            stage
+                .dice
+                .pause(0..if self.rounds == Rounds::Partitions { 10_000 } else { 1500 })
+                .await;
             let text = format!("{user}/{number}");
             let sent = handle.send_text(handle.id().stream(), &text).await;
             if let Ok(receipt) = stage.vet(&handle, sent) {

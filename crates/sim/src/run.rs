@@ -10,6 +10,7 @@ use tokio::time::sleep;
 
 use crate::dice::{Dice, ms};
 use crate::plan::Plan;
+use crate::restores::{self, Rounds};
 use crate::story::story;
 use crate::tails::Progress;
 use crate::{
@@ -51,13 +52,17 @@ pub fn run_with(seed: u64, focus: Option<&str>) -> Report {
 }
 
 async fn simulate(seed: u64, focus: Option<&str>) -> Report {
-    if let Some(kind @ ("Restores" | "Standbys")) = focus {
-        return crate::restores::simulate(seed, kind == "Standbys", false).await;
+    match focus {
+        Some("Restores") => return restores::simulate(seed, Rounds::Restores, false).await,
+        Some("Standbys") => return restores::simulate(seed, Rounds::Standbys, false).await,
+        Some("Partitions") => return restores::simulate(seed, Rounds::Partitions, false).await,
+        _ => {}
     }
     if focus == Some("Outboxes") {
         return match seed % 3 {
             0 => story(seed, crate::outboxes::play).await,
-            kind => crate::restores::simulate(seed, kind == 2, true).await,
+            1 => restores::simulate(seed, Rounds::Restores, true).await,
+            _ => restores::simulate(seed, Rounds::Standbys, true).await,
         };
     }
     if focus == Some("Replays") {

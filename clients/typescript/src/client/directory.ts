@@ -142,7 +142,11 @@ export class Directory {
       return Chain.merge(this.group, this.chain, part);
     } catch (error) {
       const isAstray = error instanceof Lie && ["Chain.Link", "Chain.Conflict"].includes(error.failure);
-      throw isAstray && this.hasChangedBranch ? new Error("its chain continues a branch that has been left") : error;
+      // A loss can race any record, and a tail's server goes by tenure numbers. So it may honestly leave out where its
+      // branch parts from this one.
+      const hasLoss = part.records.some(({ kind }) => kind === "Loss") || (this.chain?.current.loss ?? 0) > 0;
+      const mayBe = this.hasChangedBranch || (hasLoss && part.skipped > 1);
+      throw isAstray && mayBe ? new Error("its chain continues another branch") : error;
     }
   }
 

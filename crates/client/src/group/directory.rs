@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
-    Card, Chain, ChainError, ChainPart, Contest, GroupId, Hash, Hint, Request, Signed,
+    Card, Chain, ChainError, ChainPart, Contest, GroupId, Hash, Hint, Record, Request, Signed,
 };
 
 use crate::error::Fault;
@@ -140,10 +140,13 @@ impl Directory {
             Some(chain) => chain.merged(part.skipped, &part.records),
             None => Chain::verify(group, &part.records).map(Some),
         };
+        // A loss can race any record, and a tail's server goes by tenure numbers. So it may honestly leave
+        // out where its branch parts from this one.
+        let has_loss = part.records.iter().any(|it| matches!(it, Record::Loss(_)))
+            || self.chain.as_ref().is_some_and(|chain| chain.current().loss > 0);
+        let may_be_astray = self.has_changed_branch || has_loss && part.skipped > 1;
         longer.map_err(|error| match error {
-            ChainError::Link(_) | ChainError::Conflict(_) if self.has_changed_branch => {
-                Fault::Behind
-            }
+            ChainError::Link(_) | ChainError::Conflict(_) if may_be_astray => Fault::Behind,
             error => Lie::from(error).into(),
         })
     }

@@ -168,6 +168,9 @@ fn describe(status: &Status) -> Vec<String> {
     lines.extend(status.stranded_groups.iter().map(|group| {
         format!("  GROUP {group} IS STRANDED: it was released to a server that has not begun")
     }));
+    lines.extend(status.kept_orders.iter().map(|group| {
+        format!("  group {group} has an order of its owner's to go on here, which `server reopen --anyway` uses if no other server answers")
+    }));
     let disk_fault = status.unfit.filter(|unfit| *unfit != Unfit::Behind);
     lines.extend(disk_fault.map(|fault| format!("  UNFIT: {fault}")));
     lines.extend(status.logs.iter().map(describe_log));

@@ -28,3 +28,15 @@ fn a_group_goes_from_standby_to_standby_with_no_position_used_twice() {
         assert!(coverage.contains_key(&format!("standby: {name}")), "{name}");
     }
 }
+
+#[test]
+fn one_server_governs_after_a_partition_in_which_the_owner_has_acted_on_both_sides() {
+    let mut coverage = Coverage::new();
+    sweep(0..4, Some("Partitions"), 1, |seed, report| {
+        assert_eq!(report.violations, [], "seed {seed}");
+        coverage.extend(report.coverage);
+    });
+    for name in ["partition: branches: 2", "partition: the stopped branch is kept", "repeated"] {
+        assert!(coverage.contains_key(name), "{name}");
+    }
+}

@@ -278,7 +278,9 @@ fn one_users_link_to_a_rival_moves_no_other_user_of_their_home() {
         scene.join(&resident).await;
         scene.join(&absent).await;
         let (_second, rival) = serve_a_rival(&scene, async |_| {}).await;
-        crate::stage::part(&scene, &scene.first, &home);
+        deafen(&home, |it| {
+            matches!(it, Request::Compare { .. } | Request::Tell { .. } | Request::Chain { .. })
+        });
         let mut session = resident.group.resume(&View::default()).await.unwrap();
         catch_up(&mut session).await;
         let link = rival.invite(&[scene.stream], HOUR, None).await.unwrap();

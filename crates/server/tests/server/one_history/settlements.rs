@@ -262,3 +262,27 @@ fn a_copy_that_was_reopened_after_the_group_had_left_can_be_dropped() {
         scene.first.server(0).drop_stopped(scene.owner.id()).await.unwrap();
     });
 }
+
+#[test]
+fn copies_of_the_branch_that_was_left_neither_follow_it_nor_hide_a_standbys_new_copy() {
+    run(async {
+        let it = Guarded::new().await;
+        let (scene, other) = (&it.scene, it.scene.site("other").await);
+        let device = it.split(&[&scene.first, &other]);
+        device.set_standby(Some(&other.hint())).await.unwrap();
+        for _ in 0..5 {
+            device.hand_off(&scene.first.hint()).await.unwrap();
+        }
+        scene.owner.rescue(None).await.unwrap();
+        scene.world.heal();
+        sleep(MINUTE).await;
+        assert!(other.is_in_phase("standby: following"));
+        device.settle(&it.standby.hint()).await.unwrap();
+
+        device.set_standby(Some(&scene.first.hint())).await.unwrap();
+        sleep(seconds(5)).await;
+        it.standby.crash_all();
+        assert_eq!(device.rescue(None).await.unwrap().number, 3);
+        assert!(!other.is_in_phase(""), "the other branch's standby keeps its copy");
+    });
+}

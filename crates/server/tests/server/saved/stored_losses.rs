@@ -98,6 +98,7 @@ fn the_operator_takes_no_working_group_by_the_order_of_a_rescue_that_failed() {
         others.iter().for_each(|site| part(&it.scene, &it.standby, site));
         assert!(matches!(it.scene.owner.rescue(None).await, Err(Error::Stopped { .. })));
         assert_eq!(it.standby.server(0).reopen(false).await, Ok(vec![]));
+        assert_eq!(it.standby.status(0).kept_orders, [it.scene.owner.id()]);
         it.scene.world.heal();
         part(&it.scene, &it.standby, &it.scene.first);
         it.scene.say("confirmed").await;

@@ -1,0 +1,10 @@
+# K721: one backup, restored twice, uses positions twice
+
+**Narrowed from always to once in 897.** Found by the tester of the stated limits, a model, in the case `limits/05`. With no witness both reopenings took loss number 1. If a member then showed the first and it outranked the second, the group stood down with no way back.
+
+**Fix.** [The number is random](../decisions/store-a-loss-then-show-it.md). The two restores are the same bytes and hear from nobody, so only chance or a clock can tell them apart, and a position has 13 bits for that.
+A tenure that its own server's earlier reopening outranks now fails `status`, and `server reopen --anyway` takes it on above that one. Doing so unasked would have two live copies take turns for ever.
+
+**Cost.** Positions jump by a multiple of 2⁴⁰. Tests that expected the numbers 1 and 2 now read them from the chain.
+
+**Test.** `one_backup_that_is_restored_again_and_again_with_no_witness_shares_no_position_and_goes_on`.
