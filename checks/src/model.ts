@@ -40,6 +40,7 @@ export const BY_TENURE = [
   "Home",
   "Certify",
   "Standby",
+  "Missing",
 ];
 
 /** Why a user's entry would be refused in this state, or null. */

@@ -49,6 +49,7 @@ function deedOfContent(content: Content): Deed {
     case "Retract":
       return { kind, ranges: [[Number(content.position), Number(content.position) + 1]] };
     case "Purge":
+    case "Missing":
       return { kind, ranges: content.ranges.map(({ start, end }) => [Number(start), Number(end)]) };
     case "Expire":
       return { kind, ranges: [[0, Number(content.before)]] };

@@ -8,7 +8,7 @@ import { only, type StreamValues } from "./record.js";
 const SLACK_MS = 1500;
 /** How soon a tail's next frame is promised. */
 const AFTER_MS = { status: 30_000, other: 1000 };
-const NEVER_SKIPPED = ["Message", "Retract", "Purge", "Expire"];
+const NEVER_SKIPPED = ["Message", "Retract", "Purge", "Expire", "Missing"];
 
 /** The readers who were still following at the end, once for each stream that they were in. */
 function lastReaders(model: Model) {

@@ -134,10 +134,9 @@ function describe(
     case "Retract":
       return [author, ` retracted #${content.position}`];
     case "Purge":
-      return [
-        author,
-        ` purged ${content.ranges.map(({ start, end }) => (end > start + 1n ? `#${start} to #${end - 1n}` : `#${start}`)).join(", ")}`,
-      ];
+      return [author, ` purged ${listRanges(content.ranges)}`];
+    case "Missing":
+      return [`The copy lacked the texts of ${listRanges(content.ranges)}`];
     case "PassOwnership":
       return [people.label(content.user), " is now the owner"];
     case "Removal":
@@ -154,6 +153,10 @@ function describe(
     case "HandoffAborted":
       return ["A handoff to ", checks.server(content.server), " was given up. That server may have read a copy."];
   }
+}
+
+function listRanges(ranges: readonly { start: bigint; end: bigint }[]): string {
+  return ranges.map(({ start, end }) => (end > start + 1n ? `#${start} to #${end - 1n}` : `#${start}`)).join(", ");
 }
 
 function describeRule({ kind, value }: Rule): string {

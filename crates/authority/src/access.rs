@@ -221,7 +221,7 @@ impl Grant {
         let [start, end] =
             [from, from.saturating_add(OWN_SLOTS as u64)].map(|it| it.min(self.stream.size()));
         let (mut own, mut indexes) = (Vec::new(), start..end);
-        for piece in Reader::new(&self.stream, archive, Reach::Bulk).pieces(start..end) {
+        for piece in Reader::new(&self.stream, archive, Reach::Bulk).bare_pieces(start..end) {
             for (slot, index) in piece?.iter().zip(&mut indexes) {
                 let slot = slot.or(Err(ReadError::Unreadable))?;
                 let entry =

@@ -59,6 +59,8 @@ pub enum Reopening {
     Disputed,
     /// The server has one replica, and so could not keep what it confirms.
     OneReplica,
+    /// A disk does not give some of its history, or no fellow has said yet whether it has that.
+    Unreadable,
 }
 
 /// A server that is asked, about any number of groups.
@@ -223,10 +225,10 @@ impl Authority {
             return Reopening::ChainFull;
         };
         let known = Known { rivals: known.rivals, ..Arc::new(chain).into() };
-        let command = match serves {
-            true => Command::Reopen { known, key, salt },
-            false => Command::StoreLoss { known, key, salt },
+        let Ok(missing) = replica.shard(group).state.missing_texts(copy).await else {
+            return Reopening::Unreadable;
         };
+        let command = Command::StoreLoss { known, key, salt, missing, serves };
         if !matches!(replica.shard(group).propose(&command).await, Ok(Outcome::Done)) {
             return Reopening::Unsaved;
         }
@@ -309,7 +311,7 @@ fn answer_owner(outcome: Reopening) -> Answer<()> {
         Reopening::OtherBranch | Reopening::Torn | Reopening::ChainFull | Reopening::OneReplica => {
             Err(Problem::NotAllowed)?
         }
-        Reopening::Unsaved => Err(Problem::Unavailable)?,
+        Reopening::Unsaved | Reopening::Unreadable => Err(Problem::Unavailable)?,
         Reopening::Disputed => {
             Err(bad_request("the group has a rival branch, which its owner must settle"))
         }

@@ -15,5 +15,5 @@ mod pass;
 mod read;
 
 pub use copier::{Copier, CopyError, Sink, Source, own_start};
-pub use pass::{CHUNK_BYTES, Pass, RUN_BYTES, Sizes, weight};
-pub use read::{Found, Part, Wanted, part};
+pub use pass::{CHUNK_BYTES, Pass, Sizes};
+pub use read::{Found, Part, RUN_BYTES, Stretch, Wanted, first_parts, part, weight};

@@ -9,19 +9,10 @@ use guildhall_machine::history::{Archive, Reach, ReadError, Reader};
 use guildhall_machine::{Group, Phase, diff};
 use guildhall_protocol::{Positions, StreamId};
 
-use crate::{Part, part};
+use crate::{Part, part, weight};
 
 /// The slots in one request. The target applies them in one step, while other groups wait.
 pub const CHUNK_BYTES: usize = 512 << 10;
-/// What a run costs beside its slots.
-pub const RUN_BYTES: usize = 64;
-const OPENING_BYTES: usize = 2 << 10;
-
-/// Roughly the bytes that `parts` take on the wire.
-pub fn weight(parts: &[Part]) -> usize {
-    let opening = |opening: &Option<_>| opening.as_ref().map_or(0, |_| OPENING_BYTES);
-    parts.iter().map(|part| part.0.slots.0.len() + RUN_BYTES + opening(&part.1)).sum()
-}
 
 /// How much of each stream the target has been sent.
 pub type Sizes = BTreeMap<StreamId, u64>;

@@ -106,6 +106,7 @@ pub fn content_json(content: &Content) -> (&'static str, Value) {
         }
         Content::Retract { position, .. } => ("retract", json!({ "target": position })),
         Content::Purge { ranges } => ("purge", json!({ "ranges": ranges })),
+        Content::Missing { ranges } => ("missing", json!({ "ranges": ranges })),
         Content::PassOwnership { user, .. } => about("ownership", user),
         Content::Removal { user } => about("removal", user),
         Content::Expire { before, retention_s } => {
@@ -133,6 +134,11 @@ pub fn content_json(content: &Content) -> (&'static str, Value) {
             ("loss", json!({ "first_lost": first_lost, "owner": owner.map(|it| it.user) }))
         }
     }
+}
+
+fn list_ranges(ranges: &[guildhall_protocol::Positions]) -> String {
+    let ranges = ranges.iter().map(|it| format!("{}-{}", it.start, it.end.saturating_sub(1)));
+    Vec::from_iter(ranges).join(", ")
 }
 
 fn setting_json(setting: &Setting) -> Value {
@@ -285,11 +291,9 @@ impl Names {
                 format!("let the invite {} admit {most} a minute", short(key))
             }
             Content::Retract { position, .. } => format!("retracted their text at {position}"),
-            Content::Purge { ranges } => {
-                let ranges = ranges
-                    .iter()
-                    .map(|range| format!("{}-{}", range.start, range.end.saturating_sub(1)));
-                format!("purged the messages at {}", ranges.collect::<Vec<_>>().join(", "))
+            Content::Purge { ranges } => format!("purged the messages at {}", list_ranges(ranges)),
+            Content::Missing { ranges } => {
+                format!("went on from a copy that lacks the texts at {}", list_ranges(ranges))
             }
             Content::PassOwnership { user, .. } => format!("made {} the owner", self.of(user)),
             Content::Removal { user } => {

@@ -152,7 +152,9 @@ fn content_fact(users: &mut impl Numbering, entry: Option<&Entry>) -> Fact {
             Fact::Invite(Invite { key, maker, expires: terms.expires, uses: terms.uses }.into())
         }
         Content::Revoke { key } => Fact::Revoke(digest(&key.0)),
-        Content::Retract { .. } | Content::Purge { .. } => Fact::Purge(content.purged().into()),
+        Content::Retract { .. } | Content::Purge { .. } | Content::Missing { .. } => {
+            Fact::Purge(content.purged().into())
+        }
         Content::Expire { before, .. } => Fact::Expire { before: protocol::index_of(*before) },
         Content::Certify { user, certificate } => {
             let recovery = protocol::recovery_id(*user, certificate.recovery);

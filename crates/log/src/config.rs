@@ -6,6 +6,9 @@ use std::sync::Arc;
 
 use guildhall_host::{ServerKey, is_device_error};
 
+use crate::entry::Mark;
+use crate::history::History;
+
 /// Which replica of which log this is.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -24,6 +27,24 @@ pub struct Config {
 }
 
 impl Config {
+    pub(crate) fn read_mark(
+        &self,
+        bytes: Option<Vec<u8>>,
+    ) -> Result<(Mark, Option<History>), OpenError> {
+        let Some(bytes) = bytes else { return Ok((Mark::default(), None)) };
+        let directory = self.directory.clone();
+        Mark::decode(&bytes).ok_or_else(|| match bytes.first() {
+            Some(&version) if version > Mark::VERSION => {
+                OpenError::NewerFormat { path: directory, version: version.into() }
+            }
+            Some(1 | 2) => OpenError::Older { directory },
+            _ => OpenError::Damaged {
+                directory,
+                damage: "the checkpoint's mark is unreadable".into(),
+            },
+        })
+    }
+
     pub(crate) fn check(&self) -> Result<(), OpenError> {
         match self.addresses.len() {
             count @ (1 | 3) if self.replica < count => Ok(()),

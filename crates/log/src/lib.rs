@@ -77,4 +77,4 @@ pub use status::{FollowerStatus, Phase, Role, Status};
 pub use strangers::Difference;
 pub use time::{FOREIGN_LEAD_S_MAX, SavedTime};
 pub use verdict::{Doubt, may_refill};
-pub use wal::{inspect, lay_out, seed, set_aside};
+pub use wal::{Salvaged, inspect, lay_out, salvage, seed, set_aside};

@@ -15,7 +15,6 @@ use tokio::time::timeout;
 use guildhall_flow::Unavailable;
 
 use crate::applier::Applier;
-use crate::entry::Mark;
 use crate::gate::{Stage, Standing};
 use crate::history::History;
 use crate::orders::Order;
@@ -63,7 +62,7 @@ impl<M: Machine> Log<M> {
         last: Option<History>,
     ) -> Result<Self, OpenError> {
         config.check()?;
-        let (mark, saved) = read_mark(&config, machine.opened_mark())?;
+        let (mark, saved) = config.read_mark(machine.opened_mark())?;
         let history = saved.map(|saved| last.filter(|it| it.root == saved.root).unwrap_or(saved));
         let Opened { wal, writer, time } = Wal::open(&host, &config, mark, history).await?;
         if let Some(version) = wal.last_command().await.and_then(|it| M::newer_format(&it)) {
@@ -333,19 +332,4 @@ impl<M: Machine> Log<M> {
     fn admit(&self) -> Result<(), Unavailable> {
         if self.0.replica.service() == Service::Refusing { Err(Unavailable) } else { Ok(()) }
     }
-}
-
-fn read_mark(
-    config: &Config,
-    bytes: Option<Vec<u8>>,
-) -> Result<(Mark, Option<History>), OpenError> {
-    let Some(bytes) = bytes else { return Ok((Mark::default(), None)) };
-    let directory = config.directory.clone();
-    Mark::decode(&bytes).ok_or_else(|| match bytes.first() {
-        Some(&version) if version > Mark::VERSION => {
-            OpenError::NewerFormat { path: directory, version: version.into() }
-        }
-        Some(1 | 2) => OpenError::Older { directory },
-        _ => OpenError::Damaged { directory, damage: "the checkpoint's mark is unreadable".into() },
-    })
 }

@@ -137,7 +137,8 @@ impl fmt::Display for Phase {
             Self::Starting { waiting_for } => write!(formatter, "starting{}", waiting(waiting_for)),
             Self::Damaged { damage, waiting_for } => write!(
                 formatter,
-                "damaged ({damage}); shut until both others are whole{}",
+                "damaged ({damage}); shut until both others are whole{}. If their disks are lost, \
+                 stop it and run `guildhall server salvage`",
                 waiting(waiting_for)
             ),
             Self::Copies { replicas } => {

@@ -46,8 +46,15 @@ impl View {
             Command::WentBack { since, shown } => Some(self.went_back(since, shown, changes)),
             Command::Learn(known) => Some(self.learn(known, changes)),
             Command::ChangeBranch { known, left } => self.change_branch(known, left, changes),
-            Command::Reopen { known, key, salt } => self.reopen(known, key, salt, changes),
-            Command::StoreLoss { known, key, salt } => self.store_loss(known, key, salt, changes),
+            Command::Reopen { known, key, salt } => {
+                self.reopen(known, (key, salt), <_>::default(), changes)
+            }
+            Command::StoreLoss { known, key, salt, missing, serves: true } => {
+                self.reopen(known, (key, salt), missing, changes)
+            }
+            Command::StoreLoss { known, key, salt, missing, .. } => {
+                self.store_loss(known, (key, salt), missing, changes)
+            }
             Command::Serve { tenure, record } => self.serve(tenure, record, changes),
             Command::DropRival { group, last } => self.drop_rival(group, last),
             Command::Amend { tenure, amendment } => self.amend(tenure, amendment, changes),

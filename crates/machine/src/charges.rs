@@ -1,7 +1,7 @@
 //! What an entry counts for against its author's quota. No replicated decision depends on it.
 
 use guildhall_protocol::{
-    Addressed, Content, Entry, GroupId, PublicKey, Role, Rule, Setting, encode,
+    Addressed, Content, Entry, GroupId, PublicKey, Role, Rule, Setting, Slot, encode,
 };
 
 use crate::row_bytes::STREAM_BYTES;
@@ -76,6 +76,26 @@ pub fn content_bytes(content: &Content) -> usize {
     match content {
         Content::Message { body, .. } => body.len(),
         content => encode(content).len(),
+    }
+}
+
+impl crate::Command {
+    /// About what the skeletons of its commits take on disk. A write's own hashes, which are logged and
+    /// not stored, already stand for that of a message.
+    pub fn skeleton_bytes(&self) -> usize {
+        const WITHHELD_BYTES: usize = 80;
+        match self {
+            Self::Write { writes, .. } => {
+                let entries = writes.iter().map(|write| &write.addressed.entry);
+                let whole = entries.filter(|it| !matches!(it.content, Content::Message { .. }));
+                whole.map(|entry| encode(entry).len()).sum()
+            }
+            Self::Target { step: crate::TargetStep::Import { runs, .. }, .. } => {
+                let slots = runs.iter().flat_map(|it| it.run.slots.encoded());
+                slots.map(|it| Slot::message_time(it).map_or(it.len(), |_| WITHHELD_BYTES)).sum()
+            }
+            _ => 0,
+        }
     }
 }
 

@@ -12,6 +12,7 @@
 mod names;
 mod retries;
 mod save;
+mod seconds;
 mod table;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,7 +30,7 @@ pub use self::save::{Saved, save};
 use self::table::{Rows, fold};
 use super::homes::{HomeRow, HomeRows};
 use super::{FORMAT, Group, Known, Mandates, Refused, TenureId, TenureState, Ticks, View};
-use crate::history::{Archive, Leaves, Retries, SavedStream, Stream};
+use crate::history::{Archive, Leaves, Retries, SavedStream, Stream, skeleton_space};
 use crate::legacy::{cards, format1, format2, format3};
 use crate::parallel;
 use crate::restore::{damaged, restore};
@@ -82,9 +83,10 @@ fn spaces_of_tenure(id: TenureId, arrival: u64) -> [Space; 2] {
     [0, 16].map(|start| std::array::from_fn(|index| digest.0[start + index]))
 }
 
-/// Those of its blocks, its table and its names.
-pub fn spaces_of_stream(blocks: Space) -> [Space; 3] {
-    [0, 0xff, 0x0f].map(|mask| blocks.map(|byte| byte ^ mask))
+/// Those of its blocks, its table, its names and its blocks' skeletons.
+pub fn spaces_of_stream(blocks: Space) -> [Space; 4] {
+    let [table, names] = [0xff, 0x0f].map(|mask| blocks.map(|byte| byte ^ mask));
+    [blocks, table, names, skeleton_space(blocks)]
 }
 
 fn spaces(view: &View) -> BTreeSet<Space> {
@@ -92,7 +94,7 @@ fn spaces(view: &View) -> BTreeSet<Space> {
         view.groups.values().flat_map(|group| spaces_of_tenure(group.id(), group.tenure.arrival));
     let streams = view.groups.values().flat_map(|group| group.streams.values());
     let streams = streams.flat_map(|stream| spaces_of_stream(stream.space));
-    streams.chain(tenures).chain([ROOT.space]).collect()
+    streams.chain(tenures).chain([ROOT.space]).flat_map(|it| [it, seconds::second(it)]).collect()
 }
 
 /// The last checkpoint with its mark, or an empty view.
@@ -105,7 +107,7 @@ pub fn salvage(
     archive: &Archive,
     excuse: impl FnMut(TenureId, StoreError) -> Result<(), StoreError>,
 ) -> Result<(View, Option<Vec<u8>>), StoreError> {
-    match archive.store.get(ROOT)? {
+    match seconds::get(&*archive.store, ROOT)? {
         Some(root) => load_from(archive, &root, excuse).map(|(view, mark)| (view, Some(mark))),
         None => Ok((View::default(), None)),
     }
@@ -231,7 +233,7 @@ fn load_stream(
     (id, mut retries): (StreamId, Option<Retries>),
     (format, time): (u32, Time),
 ) -> Result<Stream, StoreError> {
-    let (store, [_, space, names]) = (&*archive.store, spaces_of_stream(tenure.space(id)));
+    let (store, [_, space, names, _]) = (&*archive.store, spaces_of_stream(tenure.space(id)));
     let (header, changes): (StreamHeader, Vec<(StreamChanges, IndexChanges)>) = match format {
         ..4 => table::load(store, space).map(|(saved, changes): (_, Vec<StreamChanges>)| {
             let header = (saved, Leaves::default(), Makers::default());

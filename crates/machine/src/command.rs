@@ -139,11 +139,14 @@ pub enum Command {
         tenure: TenureId,
         circles: Vec<StreamId>,
     },
-    /// [`Self::Reopen`], but the new tenure waits for [`Self::Serve`].
+    /// [`Self::Reopen`], which also purges the texts that the copy lacks. Unless it `serves`, the new
+    /// tenure waits for [`Self::Serve`].
     StoreLoss {
         known: Known,
         key: SecretKey,
         salt: Salt,
+        missing: crate::history::MissingTexts,
+        serves: bool,
     },
     /// Another server has filed the loss `record`, which began the tenure, or the operator does without.
     Serve {

@@ -11,6 +11,7 @@ use guildhall_protocol::{
 
 use super::format::Rule;
 use super::{Awaited, Changes, Group, Halt, Keeper, Known, Outcome, Phase, TenureId, View};
+use crate::history::MissingTexts;
 
 /// Why a server cannot go on from what it holds of a group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -145,12 +146,12 @@ impl View {
     pub(super) fn store_loss(
         &mut self,
         known: Known,
-        key: SecretKey,
-        salt: Salt,
+        (key, salt): (SecretKey, Salt),
+        missing: MissingTexts,
         changes: &mut Changes,
     ) -> Option<Outcome> {
         let id = known.tenure();
-        self.reopen(known, key, salt, changes)?;
+        self.reopen(known, (key, salt), missing, changes)?;
         self.set_phase(id, Phase::Halted(Halt::Unwitnessed), changes)
     }
 
@@ -172,8 +173,8 @@ impl View {
     pub(super) fn reopen(
         &mut self,
         known: Known,
-        key: SecretKey,
-        salt: Salt,
+        (key, salt): (SecretKey, Salt),
+        missing: MissingTexts,
         changes: &mut Changes,
     ) -> Option<Outcome> {
         let (id, chain) = (known.tenure(), known.chain.clone());
@@ -233,6 +234,11 @@ impl View {
         for (stream, loss) in slots {
             let format = sequencer.group.streams[&stream].state().settings.format;
             sequencer.author(stream, loss, None).expect("every stream is in an earlier tenure");
+            if let Some(ranges) = missing.get(&stream).cloned()
+                && let Err(refusal) = sequencer.author(stream, Content::Missing { ranges }, None)
+            {
+                tracing::error!(group = %id.group, %refusal, "cannot purge the missing texts");
+            }
             if format < guildhall_protocol::FORMAT_3 {
                 sequencer.after_upgrade(stream);
             }

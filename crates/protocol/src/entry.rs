@@ -98,6 +98,9 @@ pub enum Content {
     /// By the authority: from here on this server, or none, is the standby, and reads every circle.
     /// Group-wide stream only.
     Standby(Option<crate::Hint>),
+    /// By the authority, as the commit after a loss slot: the copy that it went on from lacks the
+    /// texts in these ascending, disjoint ranges, so they are purged.
+    Missing { ranges: Vec<Positions> },
 }
 
 /// The part of an entry's kind that its commit id shows even after a purge.
@@ -125,7 +128,10 @@ impl Content {
     pub fn class(&self) -> Class {
         match self {
             Self::Message { .. } => Class::Message,
-            Self::Retract { .. } | Self::Purge { .. } | Self::Expire { .. } => Class::Purge,
+            Self::Retract { .. }
+            | Self::Purge { .. }
+            | Self::Expire { .. }
+            | Self::Missing { .. } => Class::Purge,
             Self::Seal { .. } => Class::Seal,
             _ => Class::State,
         }
@@ -145,6 +151,7 @@ impl Content {
                 | Self::Loss { .. }
                 | Self::Certify { .. }
                 | Self::Standby(_)
+                | Self::Missing { .. }
         )
     }
 
@@ -190,7 +197,7 @@ impl Content {
         match self {
             Self::Retract { position, .. } => one(*position..position.saturating_add(1)),
             Self::Expire { before, .. } => one(0..*before),
-            Self::Purge { ranges } => ranges.into(),
+            Self::Purge { ranges } | Self::Missing { ranges } => ranges.into(),
             _ => (&[]).into(),
         }
     }

@@ -57,6 +57,14 @@ impl Content {
     }
 }
 
+impl Settings {
+    /// Whether `index` follows one of their loss slots, and ascending `ranges` lie before that.
+    pub(crate) fn admit_missing(&self, ranges: &[Positions], index: u64) -> bool {
+        let lost = self.losses.iter().find(|lost| crate::index_of(**lost) + 1 == index);
+        lost.zip(ranges.last()).is_some_and(|(lost, last)| last.end <= *lost)
+    }
+}
+
 impl crate::Member {
     pub(crate) fn has_first_key(&self) -> bool {
         self.keys.number == 0
@@ -341,6 +349,11 @@ impl State {
                     && contacts.iter().all(|it| it.hint().server == home && it.within_limits())
             }
             Content::Loss { owner, .. } => owner == self.new_owner(tip, place.tenure),
+            Content::Missing { ref ranges } => {
+                self.settings.admit_missing(ranges, place.position)
+                    && ascending(ranges)
+                    && ranges.iter().all(|range| self.holds(range.clone(), place))
+            }
             Content::Standby(Some(ref hint)) => tip.is_group_wide() && hint.within_limits(),
             Content::Close(closing) => {
                 let is_due = match self.settings.format < crate::FORMAT_3 {

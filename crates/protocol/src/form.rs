@@ -21,7 +21,9 @@ impl Content {
             Self::Home { .. } | Self::SetName(_) | Self::SetHome(_) | Self::Loss { .. } => {
                 FORMAT_3..=FORMAT_VERSION
             }
-            Self::Certify { .. } | Self::Standby(_) => FORMAT_3..=FORMAT_VERSION,
+            Self::Certify { .. } | Self::Standby(_) | Self::Missing { .. } => {
+                FORMAT_3..=FORMAT_VERSION
+            }
             Self::Set(Setting::Rule(_)) | Self::PauseInvite { .. } | Self::RateInvite { .. } => {
                 FORMAT_3..=FORMAT_VERSION
             }
@@ -50,6 +52,7 @@ impl Content {
             }
             Self::Set(Setting::Rule(crate::Rule::SlowS(seconds))) => *seconds <= SLOW_S_MAX,
             Self::Purge { ranges } => ranges.len() <= PURGE_RANGES_MAX,
+            Self::Missing { ranges } => ranges.len() <= MISSING_RANGES_MAX,
             _ => true,
         };
         require(fits, Refusal::TooLarge)

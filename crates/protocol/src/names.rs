@@ -70,7 +70,8 @@ fn removed<V>(item: DiffItem<'_, '_, u64, V>) -> Option<u64> {
 }
 
 impl State {
-    fn uses_text_at(&self, position: u64) -> bool {
+    /// Whether a row or the settings show the text of the slot at `position`.
+    pub fn uses_text_at(&self, position: u64) -> bool {
         self.names.users.contains_key(&position) || self.settings.is_named_at(position)
     }
 

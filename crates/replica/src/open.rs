@@ -26,7 +26,8 @@ const PEER_WAIT_S: u32 = 60;
 const READS_MAX: u32 = 5;
 const LAST_RESORT: &str = "If this is the only replica that does not start, and it cannot be \
     mended, move its directories aside, keep them, and start it empty. Never do that to a second \
-    one: the server would lose its groups";
+    one: the server would lose its groups. If the other two disks are lost for good, run \
+    `guildhall server salvage`";
 
 /// Why a replica cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -108,7 +109,7 @@ pub async fn survey(host: &Host, config: &Arc<Config>) -> Result<Vec<Survey>, Op
     host.threads.blocking(all).await
 }
 
-fn survey_log(host: &Host, config: &Config, number: u8) -> Result<Survey, OpenError> {
+pub(crate) fn survey_log(host: &Host, config: &Config, number: u8) -> Result<Survey, OpenError> {
     let settings = config.log_settings(number);
     let mut history = guildhall_log::inspect(host, &settings)?;
     let (directories, mut stamped) = (config.store_directories(number), None);

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use guildhall_copy::{Found, Part, Wanted};
+use guildhall_copy::{Found, Part, Stretch, Wanted};
 use guildhall_flow::CALL_LIMIT;
 use guildhall_host::{Call, Frames, Host, Lane, NetError, Reply, Route};
 pub use guildhall_log::FOREIGN_LEAD_S_MAX;
@@ -98,6 +98,8 @@ pub type Digests = BTreeMap<u32, Hash>;
 pub enum ReplicaRequest {
     /// Part of a stream, for a replica that is catching up. A backup names the `cut` to read it from.
     Read { tenure: TenureId, stream: StreamId, wanted: Wanted, cut: Option<u64> },
+    /// The same for many short streams of one log.
+    FirstParts(Vec<Stretch>),
     /// A current copy of a block, for a replica whose own is damaged.
     Block { tenure: TenureId, stream: StreamId, index: u64 },
     /// Has this replica activated the tenure?
@@ -158,6 +160,7 @@ pub enum PeerFrame {
         signature: Signature,
     },
     Found(Found),
+    Parts(Vec<Option<Part>>),
     Digests(Digests),
     Space(Reading),
     Memory(u64),

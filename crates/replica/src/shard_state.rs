@@ -1,14 +1,15 @@
 //! What one log's machine shares with the rest of the replica.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use guildhall_host::{Duties, Host};
 use guildhall_machine::footprint::Footprint;
-use guildhall_machine::history::{Archive, Reach, ReadError};
+use guildhall_machine::history::{Archive, Reach, ReadError, Search};
 use guildhall_machine::{Changes, Folded, Manifest, Process, TenureId, View};
 use guildhall_protocol::{Hint, Salt};
+use guildhall_store::Space;
 use guildhall_tail::{Fanout, Hub, Hubs, Wakes};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -35,6 +36,8 @@ pub struct Comparison {
     pub digests: Mutex<Digests>,
     pub has_diverged: AtomicBool,
 }
+
+type Searches = Arc<Mutex<BTreeMap<Space, Search>>>;
 
 /// See the module.
 pub struct ShardState {
@@ -69,6 +72,8 @@ pub struct ShardState {
     pub is_unmended: AtomicBool,
     /// Damaged values of which no fellow gave a copy when they were last asked.
     pub uncopied_values: AtomicUsize,
+    /// The groups that are being read through for [missing texts](Self::missing_texts).
+    pub(crate) searches: Mutex<BTreeMap<TenureId, Searches>>,
     are_reads_given_up: watch::Sender<bool>,
     /// Drawn with the first salt.
     process: OnceLock<Process>,
@@ -107,6 +112,7 @@ impl ShardState {
             duties,
             is_unmended: AtomicBool::new(false),
             uncopied_values: AtomicUsize::new(0),
+            searches: Mutex::default(),
             are_reads_given_up: watch::Sender::new(false),
         }
     }

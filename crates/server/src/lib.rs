@@ -41,8 +41,8 @@ pub use guildhall_machine::planted;
 pub use guildhall_replica::fuzzing;
 pub use guildhall_replica::peer::Dependents;
 pub use guildhall_replica::{
-    Allow, Build, Config, DiskStatus, MemberQuotas, Mismatches, OpenError, Unfit, backup, legacy,
-    seed,
+    Allow, Build, Config, DiskStatus, MemberQuotas, Mismatches, OpenError, Salvaged, Unfit, backup,
+    legacy, salvage, seed,
 };
 pub use operate::ConfirmTimeError;
 pub use server::Server;

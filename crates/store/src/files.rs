@@ -73,7 +73,7 @@ impl Files {
     pub fn home(&self, life: Life) -> &Path {
         match life {
             Life::Changing => &self.directories[0],
-            Life::Sealed => &self.directories[self.directories.len() - 1],
+            Life::Sealed | Life::Apart => &self.directories[self.directories.len() - 1],
         }
     }
 
@@ -146,7 +146,7 @@ impl Files {
     }
 
     pub fn create_pack(&self, id: PackId) -> io::Result<Arc<dyn File>> {
-        if id.life() == Life::Sealed {
+        if id.life() != Life::Changing {
             self.note_listed(0)?;
         }
         self.disk.create(&self.home(id.life()).join(id.file_name()))
@@ -259,7 +259,7 @@ pub fn is_note(name: &str) -> bool {
     name.starts_with(LISTED)
 }
 
-fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+pub fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         other => other.map(Some),

@@ -116,7 +116,7 @@ impl Ledger {
             self.in_doubt = false;
         }
         let is_new =
-            |id: &PackId| id.life() == Life::Sealed && !self.manifest.packs.contains_key(id);
+            |id: &PackId| id.life() != Life::Changing && !self.manifest.packs.contains_key(id);
         if next.packs.keys().any(is_new) {
             // The change is made whatever becomes of this, and the next note covers it too.
             let _ = files.note_listed(next.next_number);

@@ -8,6 +8,7 @@ mod files;
 mod index;
 mod ledger;
 mod manifest;
+mod mend;
 mod pack;
 mod pack_store;
 mod plan;
@@ -38,12 +39,18 @@ pub struct Key {
 }
 
 /// How long a value is expected to stay as it is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Life {
     /// Replaced soon, such as current state.
     Changing,
     /// Rarely replaced. Kept in the directory for sealed history.
     Sealed,
+    /// The same, but never in a file with those, so that it outlasts the loss of one.
+    Apart,
+}
+
+impl Life {
+    const ALL: [Self; 3] = [Self::Sealed, Self::Apart, Self::Changing];
 }
 
 /// Changes that become durable together or not at all. Removals apply before `puts`.

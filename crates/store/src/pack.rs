@@ -16,27 +16,32 @@ const WRITE_BUFFER_BYTES: usize = 1 << 20;
 /// What a value takes in a pack beyond its own length and its line in the table.
 pub const CHECKSUM_BYTES: u32 = 4;
 
-/// Names a pack: a serial number, with the life of its values in the lowest bit.
+/// Names a pack: a serial number, with the life of its values in the lowest and the highest bit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PackId(u64);
 
 impl PackId {
     pub fn new(number: u64, life: Life) -> Self {
-        Self(number << 1 | u64::from(life == Life::Sealed))
+        Self(u64::from(life == Life::Apart) << 63 | number << 1 | u64::from(life != Life::Changing))
     }
 
     pub fn number(self) -> u64 {
-        self.0 >> 1
+        self.0 << 1 >> 2
     }
 
     pub fn life(self) -> Life {
-        if self.0 & 1 == 1 { Life::Sealed } else { Life::Changing }
+        match (self.0 >> 63, self.0 & 1) {
+            (1, _) => Life::Apart,
+            (_, 1) => Life::Sealed,
+            _ => Life::Changing,
+        }
     }
 
     pub fn file_name(self) -> String {
         let life = match self.life() {
             Life::Changing => "changing",
             Life::Sealed => "sealed",
+            Life::Apart => "apart",
         };
         format!("{:012}-{life}.pack", self.number())
     }
@@ -44,7 +49,7 @@ impl PackId {
     /// The pack that a file name stands for, unless the file is someone else's.
     pub fn from_file_name(name: &str) -> Option<Self> {
         let number = name.split_once('-')?.0.parse().ok()?;
-        let candidates = [Life::Changing, Life::Sealed].map(|life| Self::new(number, life));
+        let candidates = Life::ALL.map(|life| Self::new(number, life));
         candidates.into_iter().find(|id| id.file_name() == name)
     }
 }

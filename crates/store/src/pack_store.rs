@@ -340,12 +340,12 @@ fn load_index(
 }
 
 /// The last put of each key, sorted by key and parted by life.
-fn sort_puts(puts: Vec<(Key, Life, Bytes)>) -> [(Life, Vec<(Key, Bytes)>); 2] {
+fn sort_puts(puts: Vec<(Key, Life, Bytes)>) -> [(Life, Vec<(Key, Bytes)>); 3] {
     let mut last = BTreeMap::new();
     for (key, life, value) in puts {
         last.insert(key, (life, value));
     }
-    [Life::Sealed, Life::Changing].map(|wanted| {
+    Life::ALL.map(|wanted| {
         let puts = last.iter().filter(|(_, (life, _))| *life == wanted);
         (wanted, puts.map(|(key, (_, value))| (*key, value.clone())).collect())
     })

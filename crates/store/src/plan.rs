@@ -43,7 +43,7 @@ pub fn tidy(manifest: &Manifest, pack_bytes: u32) -> Vec<Vec<PackId>> {
     let class = |id: PackId, listing: &Listing| {
         let times_smaller = (pack_bytes / 2).checked_div(listing.live_bytes)?;
         let size = times_smaller.checked_ilog(MERGE_WIDTH as u32)?.min(SIZE_CLASSES - 1);
-        Some((id.life() == Life::Sealed, size))
+        Some((id.life(), size))
     };
     let mut counts = BTreeMap::new();
     for (&id, listing) in &manifest.packs {
@@ -68,7 +68,7 @@ fn groups(
         u64::from(listing.live_bytes).max(u64::from(listing.shape.values_bytes) / REMOVED_PACKS_MAX)
     };
     let mut groups = Vec::new();
-    for life in [Life::Sealed, Life::Changing] {
+    for life in Life::ALL {
         let packs = manifest
             .packs
             .iter()

@@ -79,7 +79,7 @@ export function signEntry(
 
 export function classOf({ kind }: Content): Class {
   if (kind === "Message" || kind === "Seal") return kind;
-  return kind === "Retract" || kind === "Purge" || kind === "Expire" ? "Purge" : "State";
+  return ["Retract", "Purge", "Expire", "Missing"].includes(kind) ? "Purge" : "State";
 }
 
 export function isByAuthority({ kind }: Content): boolean {
@@ -94,6 +94,7 @@ export function isByAuthority({ kind }: Content): boolean {
     "Loss",
     "Certify",
     "Standby",
+    "Missing",
   ].includes(kind);
 }
 
@@ -120,7 +121,7 @@ function isInFormat({ version, content, annex }: Entry): boolean {
   if (annex.turn === null && version >= FORMAT_3 && takesTurn(content)) return false;
   if (
     version < FORMAT_3 &&
-    ["Home", "SetName", "SetHome", "Loss", "Certify", "PauseInvite", "RateInvite", "Standby"].includes(kind)
+    ["Home", "SetName", "SetHome", "Loss", "Certify", "PauseInvite", "RateInvite", "Standby", "Missing"].includes(kind)
   )
     return false;
   if (version < FORMAT_3 && kind === "Set" && content.value.kind === "Rule") return false;
@@ -143,7 +144,7 @@ export function isWellFormed(group: Hash, entry: Entry, at: { stream: Hash; posi
   if (!isInFormat(entry) || !coversFit(entry) || !signerFits(entry) || !contentFits(content, entry.version))
     return false;
   if (deadline < at.time || deadline > at.time + LIMITS.deadlineS) return false;
-  if (content.kind === "Purge") {
+  if (content.kind === "Purge" || content.kind === "Missing") {
     const indexes = content.ranges.map(({ start, end }) => ({ start: indexOf(start), end: indexOf(end) }));
     return isOrderly(content.ranges) && isOrderly(indexes);
   }

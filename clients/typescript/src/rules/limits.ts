@@ -16,6 +16,7 @@ export const LIMITS = {
   keys: 128,
   keysBytes: 8 << 10,
   purgeRanges: 256,
+  missingRanges: 2048,
   /** In one purge by a moderator, in a guarded stream. */
   purgePositions: 1024,
   slowS: 86_400,
@@ -73,6 +74,8 @@ export function contentFits(content: Content, format = FORMAT_VERSION): boolean 
       return settingFits(content.value);
     case "Purge":
       return content.ranges.length <= LIMITS.purgeRanges;
+    case "Missing":
+      return content.ranges.length <= LIMITS.missingRanges;
     default:
       return true;
   }

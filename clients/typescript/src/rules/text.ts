@@ -86,7 +86,7 @@ export function isWhole(...namings: readonly (Naming | null)[]): boolean {
 /** The indexes that `purge` names each by itself. A name that is in use goes only so. */
 export function singles(purge: Content): bigint[] {
   if (purge.kind === "Retract") return [indexOf(purge.position)];
-  const ranges = purge.kind === "Purge" ? purge.ranges : [];
+  const ranges = purge.kind === "Purge" || purge.kind === "Missing" ? purge.ranges : [];
   return ranges.filter(({ start, end }) => end === start + 1n).map(({ start }) => indexOf(start));
 }
 

@@ -7,7 +7,7 @@ import { entryDigest, isByAuthority, isWellFormed } from "../rules/entry.js";
 import { hash } from "../rules/hashes.js";
 import { allHold } from "../rules/keys.js";
 import { LIMITS } from "../rules/limits.js";
-import { positionIn } from "../rules/positions.js";
+import { indexOf, positionIn } from "../rules/positions.js";
 import { append, openTip, type Tip, tipPast } from "../rules/tip.js";
 import { decode, Reader } from "../wire/bcs.js";
 import { type Entry, type Head, type Header, Slot } from "../wire/entries.js";
@@ -62,6 +62,13 @@ function changesSettings(slot: Slot): boolean {
 /** Refuses an expiry by another retention than that of `settings`, which are those of its time. */
 export function checkExpiry({ entry }: Linked, settings: Settings): void {
   check(entry?.content.kind !== "Expire" || entry.content.retention_s === settings.retention_s, "Entry");
+}
+
+/** Refuses a list of missing texts that does not follow a loss of `settings`, which are no earlier. */
+export function checkMissing({ entry, index }: Linked, { losses }: Settings): void {
+  if (entry?.content.kind !== "Missing") return;
+  const lost = losses.find((lost) => indexOf(lost) + 1n === index);
+  check(lost !== undefined && entry.content.ranges.every(({ end }) => end <= lost), "Entry");
 }
 
 /** Links the slots of one frame. Their authors' signatures, the costly part, wait for `finish`. */
@@ -184,6 +191,7 @@ export class Linker {
     check(page.purges.length <= commits.length, "Shape");
     const purges = page.purges.map((span) => this.single(head, span));
     checkWithheld(commits, purges);
+    for (const commit of [...commits, ...purges]) checkMissing(commit, settings);
     for (const purge of purges) if (purge.settingsRoot === head.roots.settings) checkExpiry(purge, settings);
     const [first, last] = [page.span.opening.position, commits.at(-1)?.index ?? 0n];
     const isWithin = ({ index }: Linked) => first <= index && index < last;
@@ -261,6 +269,7 @@ function covers(purge: Linked, target: Linked): boolean {
     case "Retract":
       return content.position === position && hash.author([entry.author, content.salt_hash]) === header.author;
     case "Purge":
+    case "Missing":
       return content.ranges.some(({ start, end }) => start <= position && position < end);
     case "Expire":
       if (header.class !== "Message") return false;

@@ -8,7 +8,7 @@ import type { TailMode } from "../wire/requests.js";
 import type { Hash } from "../wire/state.js";
 import type { Chain } from "./chain.js";
 import { Hindsight } from "./hindsight.js";
-import { applyPurges, type Commit, checkExpiry, checkWithheld, type Linked, Linker } from "./slots.js";
+import { applyPurges, type Commit, checkExpiry, checkMissing, checkWithheld, type Linked, Linker } from "./slots.js";
 import { type StreamState, streamState } from "./snapshot.js";
 import { type Answer, verifySigned } from "./statement.js";
 import { type Verified, verified } from "./verified.js";
@@ -38,6 +38,7 @@ export async function verifyTail(
       const linked = linker.link(tip, step.value, LIMITS.slots - commits.length);
       for (const commit of linked.commits) {
         checkExpiry(commit, settings);
+        checkMissing(commit, settings);
         if (commit.entry) settings = settingsAfter(settings, commit.entry, commit.index);
         lastTenure = commit.header.tenure;
         commits.push(commit);

@@ -90,6 +90,7 @@ export const Content = variants({
   PauseInvite: { key: Key, is_paused: bool },
   RateInvite: { key: Key, per_minute: option(u32) },
   Standby: { value: option(Hint) },
+  Missing: { ranges: list(struct({ start: u64, end: u64 })) },
 });
 export type Content = Infer<typeof Content>;
 

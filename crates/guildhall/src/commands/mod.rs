@@ -21,6 +21,7 @@ mod raids;
 mod reading;
 mod reopen;
 mod retire;
+mod salvage;
 mod server;
 mod settings;
 mod settle;

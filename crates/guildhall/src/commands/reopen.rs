@@ -98,6 +98,10 @@ fn explain(outcome: &Reopening) -> (String, Option<&'static str>) {
         Reopening::OneReplica => {
             held("this server has one replica", "grow it to three, and repeat this")
         }
+        Reopening::Unreadable => held(
+            "some of its history cannot be read, and may not be lost",
+            "repeat this once all three replicas serve, and `guildhall status` shows no failing disk",
+        ),
         Reopening::Unsaved => held("the log may not have taken it", "repeat this"),
     }
 }

@@ -33,6 +33,8 @@ pub enum ServerCommand {
     Begin(Recipient),
     /// Have a server go on from its one disk, and hold its groups. Only if the other two are lost
     ConfirmLoss(Recipient),
+    /// Make a stopped replica's damaged files open again, and say what is lost. Only for a last disk
+    Salvage(super::salvage::Salvage),
     /// Have the groups that a restored server holds go on. What its copy lacks is declared lost
     Reopen(super::reopen::Reopen),
     /// Say whether a server is safe to switch off for good, and who still needs it. Changes nothing
@@ -109,6 +111,7 @@ impl ServerCommand {
             Self::ConfirmCopies(recipient) => recipient.settle(Doubt::Copies, output),
             Self::Begin(recipient) => recipient.settle(Doubt::New, output),
             Self::ConfirmLoss(recipient) => recipient.settle(Doubt::Loss, output),
+            Self::Salvage(salvage) => salvage.run(output),
             Self::Reopen(reopen) => reopen.run(output),
             Self::Retire(retire) => retire.run(output),
             Self::Drop(drop) => drop.run(output),

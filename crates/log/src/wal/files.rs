@@ -177,6 +177,14 @@ impl Files {
         self.adopt(segments, trimmed).map(|()| Ok(moved))
     }
 
+    /// Makes `records` all that follows `trimmed`, in one step.
+    pub fn replace_all(&mut self, trimmed: Option<Position>, records: &[Record]) -> io::Result<()> {
+        let (mut segment, _) = self.prepare(&[])?;
+        segment.append(records)?;
+        segment.flush()?;
+        self.adopt(vec![segment], trimmed)
+    }
+
     /// Notes the last segment's size in the index, so that cutting it shorter would show.
     pub fn pin(&mut self) -> io::Result<()> {
         if self.index == IndexState::Damaged || self.is_blank() {

@@ -162,7 +162,7 @@ impl Files {
         Ok(index)
     }
 
-    fn read_segment(
+    pub(super) fn read_segment(
         &mut self,
         number: u64,
         synced_size: u64,

@@ -9,7 +9,7 @@ use guildhall_protocol::{Cover, MapValue, Member, Names, PublicKey, State, decod
 use guildhall_store::{Batch, Key, Life, Space, Store, StoreError};
 use serde::{Serialize, Serializer};
 
-use super::damaged;
+use super::{damaged, seconds};
 use crate::parallel;
 
 const PAGE_POSITIONS: u64 = 1024;
@@ -65,7 +65,7 @@ impl Pages {
             .into_iter()
             .for_each(|some| indexes.extend(some));
         let read = |&index: &u64| {
-            let page = store.get(Key { space, index })?.unwrap_or_default();
+            let page = seconds::get(store, Key { space, index })?.unwrap_or_default();
             let names: Vec<(u64, _, _)> = decode(&page).map_err(damaged)?;
             let mut places = vec![u16::MAX; PAGE_POSITIONS as usize];
             names.iter().zip(0..u16::MAX).for_each(|(name, place)| places[offset(name.0)] = place);

@@ -10,7 +10,7 @@ use imbl::OrdMap;
 
 use super::names::{self, Nameless};
 use super::table::{self, rows};
-use super::{ROOT, Root, retries, spaces_of_stream, spaces_of_tenure};
+use super::{ROOT, Root, retries, seconds, spaces_of_stream, spaces_of_tenure};
 use crate::history::{Archive, BlockWriter, Purges, Stream};
 use crate::{FORMAT, Group, Refusals, TenureId, TenureState, View, diff};
 
@@ -30,6 +30,8 @@ struct Saver<'a> {
     blocks: BlockWriter<'a>,
     /// Committed with the last of the blocks, all at once.
     tables: Batch,
+    /// Likewise. The history gives them too, so they are stored once.
+    retries: Batch,
     saved: Saved,
 }
 
@@ -43,7 +45,7 @@ pub fn save(
     rewrite: bool,
 ) -> Result<Saved, StoreError> {
     let (blocks, tables, saved) = (archive.writer(), Batch::default(), Saved::default());
-    let mut saver = Saver { archive, blocks, tables, saved };
+    let mut saver = Saver { archive, blocks, tables, retries: Batch::default(), saved };
     for (_, old, new) in diff(&last.groups, &view.groups) {
         if let Some(old) = old {
             let is_heir = |it: &&Arc<Group>| it.tenure.stored_as == old.tenure.stored_as;
@@ -68,7 +70,11 @@ pub fn save(
     );
     table::save(saver.output(), ROOT.space, &root, last, |old| root_changes(old, view));
 
-    let Saver { mut blocks, tables, mut saved, .. } = saver;
+    let Saver { mut blocks, mut tables, retries, mut saved, .. } = saver;
+    seconds::double(&mut tables);
+    saved.to_erase.extend(saved.to_erase.clone().into_iter().map(seconds::second));
+    tables.removals.extend(retries.removals);
+    tables.puts.extend(retries.puts);
     saved.state_bytes = tables.puts.iter().map(|(_, _, value)| value.len()).sum();
     blocks.batch.removals = tables.removals;
     blocks.batch.puts.extend(tables.puts);
@@ -119,7 +125,12 @@ impl Saver<'_> {
             }
         }
         let [space, retries] = spaces_of_tenure(new.id(), new.tenure.arrival);
-        retries::save(self.output(), retries, (old.map(Arc::as_ref), new), now);
+        retries::save(
+            (&*self.archive.store, &mut self.retries),
+            retries,
+            (old.map(Arc::as_ref), new),
+            now,
+        );
         if is_changed {
             let header = TenureState { refusals: Refusals::default(), ..(*new.tenure).clone() };
             table::save(self.output(), space, &header, old, |old| tenure_changes(old, new));
@@ -136,7 +147,7 @@ impl Saver<'_> {
         if !new.has_unsaved() && old.is_some_and(|old| old.head() == new.head()) {
             return Ok(());
         }
-        let spaces @ [_, space, names] = spaces_of_stream(new.space);
+        let spaces @ [_, space, names, _] = spaces_of_stream(new.space);
         self.archive.save_blocks(new, &mut self.blocks)?;
         self.saved.streams.push((tenure, new.clone()));
         // Pending purges do not tell, since a copier stores the blocks and forgets those by itself.

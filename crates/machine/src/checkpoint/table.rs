@@ -13,7 +13,7 @@ use imbl::OrdMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{STORED_ROW_BYTES, damaged};
+use super::{STORED_ROW_BYTES, damaged, seconds};
 use crate::{diff, parallel};
 
 /// What a value weighs beyond its length, so that many tiny ones also lead to a new base.
@@ -69,7 +69,9 @@ pub fn load<Header: DeserializeOwned, Changes: DeserializeOwned + Send>(
     space: Space,
 ) -> Result<(Header, Vec<Changes>), StoreError> {
     let count = store.lengths(space, 0..u64::MAX).len().max(2) as u64;
-    let values = store.get_run(space, 0..count)?.into_iter().collect::<Option<Vec<_>>>();
+    let each = |_| (0..count).map(|index| seconds::get(store, Key { space, index })).collect();
+    let values: Result<_, StoreError> = store.get_run(space, 0..count).or_else(each);
+    let values = values?.into_iter().collect::<Option<Vec<_>>>();
     let values = values.ok_or_else(|| damaged("a part of the checkpoint is missing"))?;
     let rows = values.iter().map(|value| value.len() / STORED_ROW_BYTES).sum();
     let changes = parallel::map(rows, &values[1..], |value| decode(value).map_err(damaged));

@@ -5,19 +5,19 @@ use std::future::poll_fn;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::Poll;
 
 use futures::task::AtomicWaker;
 use guildhall_protocol::tree::Node;
-use guildhall_protocol::{Hash, Slots, Span, decode, encode};
-use guildhall_store::{Batch, Key, Life, Space, Store, StoreError};
+use guildhall_protocol::{Hash, Slots, Span, decode};
+use guildhall_store::{Key, Space, Store, StoreError};
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
 use super::messages::{Hop, Tally};
-use super::{BLOCK_SLOTS, Block, Stream};
+use super::{BLOCK_SLOTS, Block, BlockWriter, Stream, skeleton_key, skeleton_space};
 
 const BLOCK_CACHE_BYTES: u64 = 32 << 20;
 const SPAN_CACHE_BYTES: u64 = 16 << 20;
@@ -82,11 +82,13 @@ pub struct Archive {
     /// Seals and purges, by position and the end of their closing.
     pub(super) spans: Cache<(Space, u64, u64), Span, BySize>,
     /// Held by whoever writes blocks, so that none changes between being read and being replaced.
-    writing: Mutex<()>,
-    batch_bytes: usize,
+    pub(super) writing: Mutex<()>,
+    pub(super) batch_bytes: usize,
     damaged: Mutex<BTreeSet<Key>>,
     damage_found: AtomicWaker,
-    holes_written: AtomicU64,
+    pub(super) holes_written: AtomicU64,
+    /// A catch-up has stored blocks that it may still need.
+    pub(super) may_be_ahead: AtomicBool,
 }
 
 impl Archive {
@@ -111,6 +113,7 @@ impl Archive {
             damaged: Mutex::default(),
             damage_found: AtomicWaker::new(),
             holes_written: AtomicU64::new(0),
+            may_be_ahead: AtomicBool::new(false),
         }
     }
 
@@ -129,6 +132,38 @@ impl Archive {
                 Err(damaged())
             }
         }
+    }
+
+    /// The stored block, or its skeleton if it is lost.
+    pub fn remains(&self, key: Key) -> Result<Block, ReadError> {
+        match self.load(key) {
+            // A backup that has lost a whole file does not list its blocks.
+            Err(error) if error == ReadError::Stale || self.is_lost(key) => {
+                let skeleton = self.store.get(skeleton_key(key)).ok().flatten();
+                skeleton.and_then(|bytes| decode(&bytes).ok()).ok_or(error)
+            }
+            loaded => loaded,
+        }
+    }
+
+    /// Whether no later read will give even [`Self::remains`]. Blocks.
+    pub fn has_no_remains(&self, key: Key) -> bool {
+        self.is_lost(key) && (!self.has(skeleton_key(key)) || self.is_lost(skeleton_key(key)))
+    }
+
+    fn has(&self, key: Key) -> bool {
+        !self.store.lengths(key.space, key.index..key.index + 1).is_empty()
+    }
+
+    /// The blocks of `stream` that have no skeleton, as before data format 5. Reads no file.
+    pub fn without_skeletons<'a>(&'a self, stream: &'a Stream) -> impl Iterator<Item = Key> {
+        let keys = (0..stream.stored_blocks()).map(|index| Key { space: stream.space, index });
+        keys.filter(|key| !self.has(skeleton_key(*key)))
+    }
+
+    /// No catch-up needs what it has stored any more. After a loss that may be of another history.
+    pub fn end_catch_ups(&self) {
+        self.may_be_ahead.store(false, Ordering::SeqCst);
     }
 
     /// Those of some adjacent blocks that can be read. [`Self::load`] says why another cannot.
@@ -156,7 +191,7 @@ impl Archive {
 
     /// Reports the holes that a refill has left in `stream`. Reads no file.
     pub fn report_holes(&self, stream: &Stream) {
-        let lengths = self.store.lengths(stream.space, 0..stream.size() / BLOCK_SLOTS);
+        let lengths = self.store.lengths(stream.space, 0..stream.stored_blocks());
         for (index, _) in (0..).zip(lengths).filter(|(_, length)| *length == 0) {
             self.report_damage(Key { space: stream.space, index });
         }
@@ -215,7 +250,7 @@ impl Archive {
     /// large, and each block that the store holds unpurged.
     ///
     /// A catch-up and the machine that it will replace store the same blocks, each as of its own
-    /// place in the log and in either order. So a stored block only ever grows and withholds more.
+    /// place in the log and in either order. So meanwhile a stored block only grows and withholds more.
     pub fn save_blocks(
         &self,
         stream: &Stream,
@@ -224,37 +259,32 @@ impl Archive {
         let (group, id) = (stream.tip().group(), stream.tip().stream());
         let key = |index| Key { space: stream.space, index };
         let load = |index| {
-            self.load(key(index)).map(Arc::new).or(Err(StoreError::DamagedValue(key(index))))
+            self.remains(key(index)).map(Arc::new).or(Err(StoreError::DamagedValue(key(index))))
         };
         let last = stream.size() / BLOCK_SLOTS;
-        let has = |index| !self.store.lengths(stream.space, index..index + 1).is_empty();
-        let has_last = has(last);
+        let has_last = self.has(key(last));
+        let merges = !writer.is_newest && self.may_be_ahead.load(Ordering::SeqCst);
         let mut unsaved = stream.unsaved.clone();
-        // A catch-up, or a checkpoint that a crash cut short, may have stored more of it.
-        if stream.open.is_large()
-            && (!has_last || load(last)?.slots.count() < stream.size() % BLOCK_SLOTS)
-        {
+        if stream.open.is_large() {
             unsaved.insert(last, Arc::new(stream.open.block()));
         }
         let is_stored = |index: &u64| (*index < last || has_last) && !unsaved.contains_key(index);
         for index in stream.purges.pending_blocks().filter(is_stored) {
             match load(index).map(|block| block.purged(group, id, &stream.purges)) {
-                Ok(Some(block)) => writer.put(key(index), &block)?,
+                Ok(Some(block)) => writer.put(key(index), (group, id), &block)?,
                 Ok(None) => {}
                 // Its bytes may still show the text. If a fellow has the block, a repair brings it back.
-                Err(_) if self.is_lost(key(index)) => writer.put_hole(key(index)),
+                Err(_) if self.has_no_remains(key(index)) => writer.put_hole(key(index)),
                 Err(error) => return Err(error),
             }
         }
         for (index, block) in unsaved {
-            let stored = match has(index).then(|| load(index)).transpose() {
-                Err(_) if writer.is_newest => None,
-                stored => stored?,
-            };
+            let stored = (merges && self.has(key(index))).then(|| load(index)).transpose()?;
             let block = Self::complete(block, || stored.clone().map_or_else(|| load(index), Ok))?;
             let block = stored.map(|stored| Arc::new(block.merged(&stored))).unwrap_or(block);
             writer.put(
                 key(index),
+                (group, id),
                 block.purged(group, id, &stream.purges).as_ref().unwrap_or(&block),
             )?;
         }
@@ -268,6 +298,7 @@ impl Archive {
         mut writer: BlockWriter<'_>,
     ) -> Result<(), StoreError> {
         writer.is_newest = true;
+        self.may_be_ahead.store(true, Ordering::SeqCst);
         self.save_blocks(stream, &mut writer)?;
         writer.commit()?;
         stream.forget(&stream.clone());
@@ -291,7 +322,7 @@ impl Archive {
             if let Some(block) =
                 self.load(key).ok().and_then(|it| it.purged(group, id, &stream.purges))
             {
-                writer.put(key, &block)?;
+                writer.put(key, (group, id), &block)?;
             }
         }
         Ok(())
@@ -299,82 +330,8 @@ impl Archive {
 
     /// The bytes of a stream's blocks, stored or not. Reads no file.
     pub fn size_of(&self, stream: &Stream) -> u64 {
-        let open = (stream.size() / BLOCK_SLOTS, stream.open.left_out);
-        let (first, left_out) =
-            stream.unsaved.get_min().map_or(open, |(at, it)| (*at, it.left_out));
-        let stored = self.store.lengths(stream.space, 0..first + u64::from(left_out > 0));
-        stored.into_iter().map(u64::from).sum::<u64>() + stream.unsaved_bytes() as u64
-    }
-
-    /// Waits for any other writer of blocks to finish.
-    pub fn writer(&self) -> BlockWriter<'_> {
-        let _only = self.writing.lock();
-        let batch = Batch::default();
-        BlockWriter { archive: self, batch, bytes: 0, has_copy: false, is_newest: false, _only }
-    }
-}
-
-/// Writes blocks in bounded memory. A block is safe to store before the checkpoint that counts
-/// it, because every replica makes the same one, and a purge is committed before it is applied.
-pub struct BlockWriter<'a> {
-    archive: &'a Archive,
-    pub batch: Batch,
-    bytes: usize,
-    /// Some of the blocks belong to a copy that may yet be dropped.
-    pub has_copy: bool,
-    /// No view here is further on than these blocks, so they may replace what cannot be read.
-    is_newest: bool,
-    _only: parking_lot::MutexGuard<'a, ()>,
-}
-
-impl BlockWriter<'_> {
-    pub fn put(&mut self, key: Key, block: &Block) -> Result<(), StoreError> {
-        assert_eq!(block.start(), key.index * BLOCK_SLOTS, "a block is stored under its own index");
-        let step_bytes = self.archive.volumes.as_ref().map_or(usize::MAX, |it| it.step_bytes());
-        if self.bytes >= self.archive.batch_bytes.min(step_bytes) {
-            self.write()?;
-        }
-        self.bytes += block.slots.0.len();
-        let life = if block.slots.count() == BLOCK_SLOTS { Life::Sealed } else { Life::Changing };
-        self.batch.puts.push((key, life, encode(block).into_boxed_slice().into()));
-        Ok(())
-    }
-
-    /// Adds a fellow's copy of a block to what is stored of it. Where the fellow has lost it, an empty
-    /// value takes its place, which reads as damaged. That never replaces a copy that may be sound.
-    pub fn take(&mut self, key: Key, block: Option<Block>) -> Result<(), StoreError> {
-        let stored = match self.archive.load(key) {
-            Err(ReadError::Unreadable) if !self.archive.is_lost(key) && block.is_none() => {
-                return Err(StoreError::DamagedValue(key));
-            }
-            stored => stored.ok(),
-        };
-        match (block, stored) {
-            (Some(block), Some(stored)) => self.put(key, &block.merged(&stored)),
-            (Some(block), None) => self.put(key, &block),
-            (None, Some(_)) => Err(StoreError::DamagedValue(key)),
-            (None, None) => {
-                self.put_hole(key);
-                Ok(())
-            }
-        }
-    }
-
-    fn put_hole(&mut self, key: Key) {
-        self.archive.holes_written.fetch_add(1, Ordering::SeqCst);
-        self.batch.puts.push((key, Life::Sealed, <_>::default()));
-    }
-
-    pub fn commit(mut self) -> Result<(), StoreError> {
-        self.write()
-    }
-
-    fn write(&mut self) -> Result<(), StoreError> {
-        let (Archive { store, volumes, .. }, bytes) =
-            (self.archive, std::mem::take(&mut self.bytes));
-        if let Some(volumes) = volumes.as_ref().filter(|_| bytes > 0) {
-            self.archive.rewrite(|store| volumes.make_room(store, bytes, self.has_copy))?;
-        }
-        store.commit(std::mem::take(&mut self.batch))
+        let spaces = [stream.space, skeleton_space(stream.space)].into_iter();
+        let stored = spaces.flat_map(|space| self.store.lengths(space, 0..stream.stored_blocks()));
+        stored.map(u64::from).sum::<u64>() + stream.unsaved_bytes() as u64
     }
 }

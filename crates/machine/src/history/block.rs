@@ -10,6 +10,7 @@ use guildhall_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::Purges;
+use super::skeleton::is_lost;
 
 /// The height of the subtree that a block is.
 pub const BLOCK_LEVEL: u32 = 6;
@@ -171,8 +172,9 @@ impl Block {
         let (longer, shorter) = if is_longer { (self, other) } else { (other, self) };
         let (mut others, mut packed) = (shorter.slots.encoded(), Vec::new());
         for own in longer.slots.encoded() {
-            let withheld = others.next().filter(|other| Slot::purge_of(other).is_some());
-            Slots::pack(&mut packed, &stored_slot(withheld.unwrap_or(own)));
+            let is_better =
+                |it: &&[u8]| !is_lost(it) && (is_lost(own) || Slot::purge_of(it).is_some());
+            Slots::pack(&mut packed, &stored_slot(others.next().filter(is_better).unwrap_or(own)));
         }
         longer.with_slots(0, Slots(packed.into()))
     }
@@ -183,11 +185,18 @@ impl Block {
         if !purges.meet(positions.clone()) {
             return None;
         }
-        let withhold = |(position, encoded): (u64, &[u8])| match purges.stripped().get(&position) {
-            Some(&purge) => stored_slot(encoded).stripped(purge),
-            None => purges
-                .pending_at(position)
-                .and_then(|purge| stored_slot(encoded).withheld(group, stream, purge)),
+        let withhold = |(position, encoded): (u64, &[u8])| {
+            let stripper = purges.stripped().get(&position).copied();
+            let purge = stripper.or_else(|| purges.pending_at(position))?;
+            let mut slot = stored_slot(encoded);
+            match &mut slot {
+                Slot::Full { .. } if stripper.is_some() => slot.stripped(purge),
+                Slot::Full { .. } => slot.withheld(group, stream, purge),
+                Slot::Withheld { purge: named, .. } | Slot::Stripped { purge: named, .. } => {
+                    let is_other = std::mem::replace(named, purge) != purge;
+                    (is_other && (is_lost(encoded) || purges.lists_missing(purge))).then_some(slot)
+                }
+            }
         };
         let withheld: Vec<_> = positions.zip(self.slots.encoded()).map(withhold).collect();
         withheld.iter().find(|slot| slot.is_some())?;

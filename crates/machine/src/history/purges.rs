@@ -17,6 +17,8 @@ pub struct Purges {
     pending: OrdMap<u64, (u64, u64)>,
     /// The slots whose names or topic stored blocks may still hold, each with its purge.
     stripped: OrdMap<u64, u64>,
+    /// The pending purges that list missing texts. A slot that they cover names them, and no other.
+    missing: OrdMap<u64, ()>,
     /// No later purge has covered anything new.
     latest: u64,
 }
@@ -48,6 +50,14 @@ impl Purges {
     pub fn strip(&mut self, slots: OrdMap<u64, u64>) {
         self.latest = slots.values().copied().fold(self.latest, u64::max);
         self.stripped.extend(slots);
+    }
+
+    pub fn note_missing(&mut self, purge: u64) {
+        self.missing.insert(purge, ());
+    }
+
+    pub fn lists_missing(&self, purge: u64) -> bool {
+        self.missing.contains_key(&purge)
     }
 
     pub fn stripped(&self) -> &OrdMap<u64, u64> {
@@ -112,6 +122,7 @@ impl Purges {
     /// Lets go of what `saved`, an earlier version, has put in the store.
     pub fn forget(&mut self, saved: &Self) {
         saved.stripped.keys().for_each(|slot| _ = self.stripped.remove(slot));
+        saved.missing.keys().for_each(|purge| _ = self.missing.remove(purge));
         for start in saved.pending.keys() {
             self.pending.remove(start);
             // A range that has grown since holds a later purge, which is still pending.

@@ -7,12 +7,12 @@ use std::sync::Arc;
 
 use guildhall_protocol::tree::{self, Node, subtree};
 use guildhall_protocol::{
-    CommitId, Facts, GroupId, Hash, Header, Inclusion, Opening, Positions, Slot, Slots, Span,
-    StreamId, Tip,
+    CommitId, Facts, Hash, Header, Inclusion, Opening, Positions, Slot, Slots, Span, Tip,
 };
 use guildhall_store::Key;
 
 use super::block::{BLOCK_LEVEL, stored_slot};
+use super::skeleton::is_lost;
 use super::{Archive, BLOCK_SLOTS, Block, ReadError, Stream};
 
 /// How far a reader may go for a block.
@@ -47,16 +47,17 @@ pub fn blocks_of(&Positions { start, end }: &Positions) -> Range<u64> {
     if start < end { start / BLOCK_SLOTS..end.div_ceil(BLOCK_SLOTS) } else { 0..0 }
 }
 
+fn with_every_text(slots: Slots) -> Result<Slots, ReadError> {
+    let is_whole = !slots.encoded().any(is_lost);
+    is_whole.then_some(slots).ok_or(ReadError::Unreadable)
+}
+
 impl<'a> Reader<'a> {
     pub fn new(stream: &'a Stream, archive: &'a Archive, reach: Reach) -> Self {
         Self { stream, archive, reach, held: RefCell::default(), ahead: RefCell::default() }
     }
 
-    fn names(&self) -> (GroupId, StreamId) {
-        (self.stream.tip().group(), self.stream.tip().stream())
-    }
-
-    /// A block as of this version: with its purges applied, and no later ones.
+    /// A block as of this version: with its purges applied, and no later ones. It may have lost texts.
     pub fn block(&self, index: u64) -> Result<Arc<Block>, ReadError> {
         let stream = self.stream;
         let is_open = index == stream.size() / BLOCK_SLOTS;
@@ -75,7 +76,7 @@ impl<'a> Reader<'a> {
             Some(block) => Archive::complete(block.clone(), || self.stored(index, block.left_out))?,
             None => self.stored(index, BLOCK_SLOTS)?,
         };
-        let (group, id) = self.names();
+        let (group, id) = self.stream.names();
         let purged = block.purged(group, id, &stream.purges);
         let block = purged.map_or(block, Arc::new);
         let (held, bytes) = &mut *self.held.borrow_mut();
@@ -96,8 +97,10 @@ impl<'a> Reader<'a> {
         if self.reach == Reach::Memory {
             return Err(ReadError::NotInMemory);
         }
-        let block = Arc::new(self.read_ahead(index).map_or_else(|| self.archive.load(key.0), Ok)?);
-        if self.reach == Reach::Disk {
+        let block =
+            Arc::new(self.read_ahead(index).map_or_else(|| self.archive.remains(key.0), Ok)?);
+        // A repair may bring lost texts back.
+        if self.reach == Reach::Disk && block.lost_texts() == 0 {
             self.archive.blocks.insert(key, block.clone());
         }
         Ok(block)
@@ -118,9 +121,17 @@ impl<'a> Reader<'a> {
         &self,
         positions: Positions,
     ) -> impl DoubleEndedIterator<Item = Result<Slots, ReadError>> {
+        self.bare_pieces(positions).map(|piece| piece.and_then(with_every_text))
+    }
+
+    /// The same, for a caller who needs no message's text. A lost one looks withheld.
+    pub fn bare_pieces(
+        &self,
+        positions: Positions,
+    ) -> impl DoubleEndedIterator<Item = Result<Slots, ReadError>> {
         let blocks = blocks_of(&positions);
         self.expect(blocks.clone());
-        blocks.map(move |index| self.piece(index, &positions))
+        blocks.map(move |index| self.bare_piece(index, &positions))
     }
 
     /// Notes that `blocks` are about to be read through.
@@ -130,6 +141,10 @@ impl<'a> Reader<'a> {
 
     /// The part of `positions` that lies in one block.
     pub(super) fn piece(&self, index: u64, positions: &Positions) -> Result<Slots, ReadError> {
+        self.bare_piece(index, positions).and_then(with_every_text)
+    }
+
+    fn bare_piece(&self, index: u64, positions: &Positions) -> Result<Slots, ReadError> {
         // A feed asks for the last few slots of each version, which need not be made into a block.
         if index == self.stream.size() / BLOCK_SLOTS
             && let Some(slots) = self.stream.open.newest(self.stream.size() - positions.start)
@@ -200,8 +215,22 @@ impl<'a> Reader<'a> {
         Ok((purges, positions.start + slots.count()))
     }
 
+    /// If its text is lost, it looks withheld.
     pub fn slot(&self, position: u64) -> Result<Slot, ReadError> {
-        Ok(stored_slot(&self.slots(position..position + 1, 0)?.0[2..]))
+        let piece = self.bare_piece(position / BLOCK_SLOTS, &(position..position + 1))?;
+        Ok(stored_slot(&piece.0[2..]))
+    }
+
+    /// The first slot of `positions` of which anything remains, with its position.
+    pub fn first_remaining(&self, positions: Positions) -> Result<Option<(u64, Slot)>, ReadError> {
+        for index in blocks_of(&positions) {
+            let position = positions.start.max(index * BLOCK_SLOTS);
+            match self.slot(position) {
+                Err(_) if self.archive.has_no_remains(Key { space: self.stream.space, index }) => {}
+                slot => return Ok(Some((position, slot?))),
+            }
+        }
+        Ok(None)
     }
 
     pub fn id(&self, position: u64) -> Result<CommitId, ReadError> {
@@ -210,7 +239,7 @@ impl<'a> Reader<'a> {
 
     /// The id of each of `positions`.
     pub fn ids(&self, positions: Positions) -> Result<Vec<Hash>, ReadError> {
-        let ((group, id), mut ids) = (self.names(), Vec::new());
+        let ((group, id), mut ids) = (self.stream.names(), Vec::new());
         for index in blocks_of(&positions) {
             let offset = |at: u64| at.saturating_sub(index * BLOCK_SLOTS).min(BLOCK_SLOTS) as usize;
             let within = offset(positions.start)..offset(positions.end);
@@ -228,7 +257,7 @@ impl<'a> Reader<'a> {
 
     /// It hashes that slot alone. The block remembers the ids before it.
     fn header_after(&self, opening: &Opening) -> Result<Header, ReadError> {
-        let (group, id) = self.names();
+        let (group, id) = self.stream.names();
         let mut tip = Tip::open(group, id, opening).expect("a stored opening opens");
         Ok(tip.append(&self.slot(opening.position)?).expect("a stored slot links").0)
     }
@@ -281,7 +310,7 @@ impl<'a> Reader<'a> {
             if last == self.stream.size() / BLOCK_SLOTS {
                 return Ok(subtree(&self.stream.open.ids[under]));
             }
-            let ((group, id), block) = (self.names(), self.block(last)?);
+            let ((group, id), block) = (self.stream.names(), self.block(last)?);
             return Ok(subtree(&block.ids(group, id)[under]));
         }
         let key = (self.stream.space, node);

@@ -112,6 +112,16 @@ impl Commit {
         }
     }
 
+    /// Refuses a list of missing texts that does not follow a loss of `settings`, which are no earlier.
+    pub(super) fn check_missing(&self, settings: &Settings) -> Result<(), Lie> {
+        match self.entry().map(|entry| &entry.content) {
+            Some(Content::Missing { ranges }) => {
+                ensure(settings.admit_missing(ranges, self.index()), Lie::Entry)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Whether `purge` is a good reason for this commit to be withheld.
     fn is_purged_by(&self, purge: &Self) -> bool {
         let Some(entry) = purge.entry() else { return false };
@@ -260,7 +270,9 @@ impl Verifier<'_> {
                 header.position == 0
                     && (header.stream == group.stream() || header.stream == entry.circle(group))
             }
-            Content::Purge { ranges } => ascending(ranges) && ascending(&entry.content.purged()),
+            Content::Purge { ranges } | Content::Missing { ranges } => {
+                ascending(ranges) && ascending(&entry.content.purged())
+            }
             Content::Loss { owner, .. } => {
                 owner.is_none_or(|it| it.user == tenure.owner && header.stream == group.stream())
             }
@@ -339,6 +351,7 @@ impl Verifier<'_> {
         let mut purges = purges.collect::<Result<Vec<_>, _>>()?;
         purges.sort_unstable_by_key(Commit::index);
         check_withheld(commits, &purges)?;
+        commits.iter().chain(&purges).try_for_each(|it| it.check_missing(settings))?;
         let mut recent = purges.iter().filter(|it| it.settings_root == head.roots().settings);
         recent.try_for_each(|purge| purge.check_expiry(settings))?;
         let within = page.span.opening.position..commits.last().map_or(0, Commit::index);

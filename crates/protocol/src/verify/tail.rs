@@ -148,6 +148,7 @@ impl Follower {
                 for commit in &linked.commits[first..] {
                     tenure = commit.header().tenure;
                     commit.check_expiry(&self.settings)?;
+                    commit.check_missing(&self.settings)?;
                     let after =
                         commit.entry().and_then(|entry| self.settings.after(entry, commit.index()));
                     if let Some(after) = after {

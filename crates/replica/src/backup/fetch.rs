@@ -90,7 +90,8 @@ impl Source for OpenCut {
         match (&found, wanted) {
             (Found::Slots((run, _)), _) => self.progress.advance(run.slots.count()),
             (found, Wanted::Block(index)) => {
-                self.blocks.lock().insert((tenure, stream, index, !matches!(found, Found::Hole)));
+                let is_whole = matches!(found, Found::Block(block) if block.lost_texts() == 0);
+                self.blocks.lock().insert((tenure, stream, index, is_whole));
             }
             _ => {}
         }

@@ -146,7 +146,9 @@ impl Follower {
         let streams = streams.await.map_err(|error| match error {
             CopyError::Store(error) => BackupError::at(&self.part.path)(error),
             CopyError::Differs(reason) => self.parted(reason, false),
-            CopyError::Unsent | CopyError::NoRoom => unreachable("it did not send history".into()),
+            CopyError::Unsent | CopyError::Gone | CopyError::NoRoom => {
+                unreachable("it did not send history".into())
+            }
         })?;
         // A copy that is arriving at the server may owe purges there too. Whole blocks are not read
         // for theirs, but the next cut has any that they show.
@@ -175,7 +177,7 @@ impl Follower {
     /// Stages the server's copy of each block that the backup lacks, or a hole where it has none.
     async fn fetch_lost_blocks(&self, round: &Round, outline: &Outline) -> Result<(), CopyError> {
         for (tenure, head) in outline.streams().filter(|_| !self.part.lost_blocks.is_empty()) {
-            let space = tenure.space(head.stream);
+            let (space, names) = (tenure.space(head.stream), (tenure.id.group, head.stream));
             let lost = self.part.lost_blocks.range(Key { space, index: 0 }..);
             let lost = Vec::from_iter(lost.take_while(|key| key.space == space).copied());
             let fetch = |key: Key| async move {
@@ -190,7 +192,9 @@ impl Follower {
                 let archive = self.part.archive.clone();
                 let store = move || {
                     let mut writer = archive.writer();
-                    blocks.into_iter().try_for_each(|(key, block)| writer.take(key, block))?;
+                    blocks
+                        .into_iter()
+                        .try_for_each(|(key, block)| writer.take(key, names, block))?;
                     writer.commit()
                 };
                 self.host.threads.bulk(store).await?;
@@ -248,8 +252,14 @@ impl Follower {
         let stored = std::mem::take(&mut *self.fetched.lock()).into_keys();
         label.erase_also(stored.flat_map(guildhall_machine::spaces_of_stream));
         let (round, rewrite) = (round.clone(), self.part.needs_rewrite());
+        let bare = self.part.bare_blocks.clone();
         let save = move || {
             let Staged { archive, view: last, .. } = &round.sink;
+            if !bare.is_empty() {
+                let mut writer = archive.writer();
+                bare.into_iter().try_for_each(|(key, names)| writer.put_skeleton(key, names))?;
+                writer.commit()?;
+            }
             label.note_holes(&view, &round.source.blocks.lock());
             label.to_erase.take_if(|_| rewrite);
             let saved = guildhall_machine::save(archive, &view, last, label.encode(), rewrite)?;

@@ -5,8 +5,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use guildhall_machine::View;
-use guildhall_machine::history::{Archive, BLOCK_SLOTS, Block, Stream, block_positions};
-use guildhall_protocol::{GroupId, PublicKey};
+use guildhall_machine::history::{
+    Archive, BLOCK_SLOTS, Block, Stream, block_positions, skeleton_key,
+};
+use guildhall_protocol::{GroupId, PublicKey, StreamId};
 use guildhall_store::{Batch, Key, PackStore, Store, StoreError};
 
 use super::label::Label;
@@ -26,6 +28,8 @@ pub struct Part {
     pub lost_files: Vec<String>,
     /// The blocks of `view` that cannot be read, the label's holes among them.
     pub lost_blocks: BTreeSet<Key>,
+    /// The other blocks, where they have no sound skeleton.
+    pub bare_blocks: Vec<(Key, (GroupId, StreamId))>,
     /// Some other value has no sound copy.
     has_damaged_state: bool,
 }
@@ -51,7 +55,7 @@ impl Part {
         if let Some(other) = label.as_ref().filter(|label| label.log != log) {
             return Err(BackupError::Foreign { path, whose: format!("log {}", other.log) });
         }
-        let (lost_blocks, has_damaged_state) = Default::default();
+        let (lost_blocks, bare_blocks, has_damaged_state) = Default::default();
         let mut part = Self {
             log,
             path,
@@ -62,6 +66,7 @@ impl Part {
             lost_groups,
             lost_files,
             lost_blocks,
+            bare_blocks,
             has_damaged_state,
         };
         part.inspect(progress).map_err(BackupError::at(&part.path))?;
@@ -79,6 +84,9 @@ impl Part {
         };
         self.lost_blocks =
             self.streams().flat_map(|it| self.blocks_of(it)).filter(is_lost).collect();
+        let blocks = self.streams().flat_map(|it| self.blocks_of(it).map(|key| (key, it.names())));
+        self.bare_blocks =
+            blocks.filter(|(key, _)| !is_lost(key) && is_lost(&skeleton_key(*key))).collect();
         self.has_damaged_state = !damaged.is_subset(&self.lost_blocks);
         Ok(())
     }
@@ -117,6 +125,7 @@ impl Part {
     /// Takes in a staged checkpoint, which lacks nothing that the server has.
     pub fn move_to(&mut self, view: View, label: Label) {
         (self.view, self.label) = (view, Some(label));
+        self.bare_blocks.clear();
         (self.lost_groups, self.lost_files, self.lost_blocks, self.has_damaged_state) =
             Default::default();
     }

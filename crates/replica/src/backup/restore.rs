@@ -99,7 +99,9 @@ fn lay_out(
     let write = || {
         let archive = Archive::new(Arc::new(PackStore::open(disk, &current, &sealed)?));
         let mut writer = archive.writer();
-        part.read_blocks(progress, |_, key, block| writer.take(key, block))?;
+        part.read_blocks(progress, |stream, key, block| {
+            writer.take(key, stream.names(), block.or_else(|| part.archive.remains(key).ok()))
+        })?;
         writer.commit()?;
         guildhall_machine::save(&archive, &view, &View::default(), mark, true).map(drop)
     };

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use guildhall_copy::{Copier, CopyError, Found, Sink, Source, Wanted, own_start};
+use guildhall_copy::{Copier, CopyError, Found, Part, Sink, Source, Stretch, Wanted, own_start};
 use guildhall_machine::history::{Archive, BLOCK_SLOTS, BlockWriter, Stream};
 use guildhall_machine::{Folded, Manifest, Outline, TenureId, TenureState, View, spaces_of_stream};
 use guildhall_protocol::{Head, StreamId, Time, decode};
@@ -61,6 +61,10 @@ pub fn catch_up(
             }
             streams => streams,
         };
+        if let Err(CopyError::Differs(_)) = streams {
+            // An earlier try may have fetched commits that have been lost since.
+            copier.sink.state.checkpoints.refill.fetched.lock().1.clear();
+        }
         let mut streams = streams.map_err(io::Error::other)?;
         streams.iter_mut().zip(owed).for_each(|(stream, owed)| stream.owed = owed);
         streams.iter_mut().zip(awaited_names).for_each(|(stream, it)| stream.set_awaited_names(it));
@@ -128,15 +132,28 @@ impl Source for Fellow {
         stream: StreamId,
         wanted: Wanted,
     ) -> Result<Found, CopyError> {
+        match self.ask(ReplicaRequest::Read { tenure, stream, wanted, cut: None }).await? {
+            PeerFrame::Found(found) => Ok(found),
+            PeerFrame::No => Err(CopyError::Gone),
+            _ => Err(CopyError::Unsent),
+        }
+    }
+
+    async fn first_parts(&self, stretches: Vec<Stretch>) -> Result<Vec<Option<Part>>, CopyError> {
+        match self.ask(ReplicaRequest::FirstParts(stretches)).await? {
+            PeerFrame::Parts(parts) => Ok(parts),
+            _ => Err(CopyError::Unsent),
+        }
+    }
+}
+
+impl Fellow {
+    async fn ask(&self, request: ReplicaRequest) -> Result<PeerFrame, CopyError> {
         let ShardState { host, config, usage, .. } = &*self.state;
         if usage.sits_out() {
             return Err(CopyError::NoRoom);
         }
-        let request = ReplicaRequest::Read { tenure, stream, wanted, cut: None };
-        match ask_replica(host, config, self.replica, &request).await {
-            Some(PeerFrame::Found(found)) => Ok(found),
-            _ => Err(CopyError::Unsent),
-        }
+        ask_replica(host, config, self.replica, &request).await.ok_or(CopyError::Unsent)
     }
 }
 
@@ -193,5 +210,9 @@ impl Sink for OwnStore {
         if *applied == self.applied {
             fetched.insert(stream.space, (now, stream.clone()));
         }
+    }
+
+    fn finished(&self, stream: &Stream, now: Time) {
+        self.stored(stream, now);
     }
 }

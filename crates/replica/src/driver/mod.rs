@@ -72,8 +72,8 @@ impl Machine {
 
     fn carry_out(&mut self, time: Time, logged: Bytes, may_defer: bool) -> Option<Outcome> {
         self.state.checkpoints.refill.applied.fetch_add(1, Ordering::SeqCst);
-        self.state.usage.note_applied(logged.len());
         let (format, command) = Command::decode(&logged).expect("a replica proposed the command");
+        self.state.usage.note_applied(logged.len() + command.skeleton_bytes());
         Command::proposer(&logged).into_iter().for_each(|it| self.view.count_command_of(it));
         if may_defer && self.deferred.keep(&self.view, time, &command, &logged) {
             self.view.time = time;
@@ -163,6 +163,7 @@ impl guildhall_log::Machine for Machine {
     fn apply_loss(&mut self, revision: u64) {
         self.state.checkpoints.refill.applied.fetch_add(1, Ordering::SeqCst);
         self.undo.reset();
+        self.state.archive.end_catch_ups();
         apply_loss(&mut self.view, revision, &mut self.changes);
         self.deferred.prune(&self.view);
     }
@@ -273,6 +274,7 @@ impl guildhall_log::Machine for Machine {
         self.view = View { erasures: self.view.erasures + 1, ..staged };
         self.state.checkpoints.refill.applied.fetch_add(1, Ordering::SeqCst);
         self.state.checkpoints.refill.fetched.lock().1.clear();
+        self.state.archive.end_catch_ups();
         // The refill has stored purged blocks of its own, and kept no list of them.
         self.state.checkpoints.refilled.store(true, Ordering::Relaxed);
         self.changes.reset = true;

@@ -80,7 +80,10 @@ impl Disks {
     fn add_packs(&self, replica: usize, other: &Self, first: u64) {
         let [from, to] =
             [other.config(0), self.config(replica)].map(|it| it.store_directories(0)[1].clone());
-        for (number, bytes) in (first..).zip(files(&from).into_values()) {
+        let mut packs = files(&from);
+        // No release that needs an upgrade wrote these.
+        packs.retain(|path, _| !path.to_string_lossy().ends_with("apart.pack"));
+        for (number, bytes) in (first..).zip(packs.into_values()) {
             fs::write(to.join(format!("{number:012}-sealed.pack")), bytes).unwrap();
         }
     }

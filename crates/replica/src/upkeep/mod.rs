@@ -2,6 +2,7 @@
 
 mod apply_lag;
 mod compare;
+mod missing;
 mod repair;
 mod retention;
 mod sweep;
@@ -9,7 +10,7 @@ mod sweep;
 use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_copy::Wanted;
+use guildhall_copy::{Wanted, first_parts};
 use guildhall_flow::UPKEEP_PERIOD;
 
 pub(crate) use self::repair::PATROL_PAUSE;
@@ -118,6 +119,12 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
         | ReplicaRequest::Cut { .. }
         | ReplicaRequest::Vouch { .. }
         | ReplicaRequest::HasInquired { .. } => return Ok(PeerFrame::No),
+        ReplicaRequest::FirstParts(stretches) => {
+            let state = &replica.shard(stretches.first().ok_or(PeerFrame::No)?.0.group).state;
+            let view = state.view();
+            let read = move |archive: &_, _| Ok(first_parts(&view, archive, &stretches));
+            return Ok(PeerFrame::Parts(state.read_for_copy(read).await?));
+        }
         ReplicaRequest::Read { tenure, stream, wanted, cut: None } => {
             (tenure, stream, wanted, replica.shard(tenure.group).view(), false)
         }

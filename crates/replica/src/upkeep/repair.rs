@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use guildhall_copy::Found;
 use guildhall_flow::UPKEEP_PERIOD;
-use guildhall_machine::history::{BLOCK_SLOTS, ReadError};
+use guildhall_machine::history::{BLOCK_SLOTS, Block, ReadError, skeleton_key};
 use guildhall_machine::{TenureId, View};
-use guildhall_protocol::StreamId;
+use guildhall_protocol::{GroupId, StreamId};
 use guildhall_store::{Key, StoreError};
 use tokio::time::sleep;
 
@@ -19,12 +19,19 @@ use crate::shard_state::ShardState;
 /// Every stored byte is read this long after a start or a check that failed, and then once a day.
 const FIRST_PATROL: Duration = Duration::from_secs(600);
 pub const PATROL_PAUSE: Duration = Duration::from_secs(24 * 3600);
+/// A checkpoint waits while so many blocks are read.
+const SKELETONS_AT_ONCE: usize = 256;
 
 /// The log is not read but emptied into the store, and its files are made anew. That needs no
 /// fellow, where a log that is found damaged must wait for both.
 pub async fn patrol(Shard { state, log }: Shard) {
+    // The store is in an older format.
+    if state.checkpoints.rewrite.load(Ordering::Relaxed) {
+        add_skeletons(&state).await;
+    }
     sleep(FIRST_PATROL).await;
     loop {
+        add_skeletons(&state).await;
         state.checkpoints.is_asked_for.store(true, Ordering::Relaxed);
         log.renew_files();
         let shared = state.clone();
@@ -46,6 +53,31 @@ pub async fn patrol(Shard { state, log }: Shard) {
     }
 }
 
+/// Gives each block that an earlier release stored its skeleton, as far as the disk has room.
+async fn add_skeletons(state: &Arc<ShardState>) {
+    let shared = state.clone();
+    let search = move || {
+        let mut bare = Vec::new();
+        for stream in shared.view().groups.values().flat_map(|group| group.streams.values()) {
+            bare.extend(shared.archive.without_skeletons(stream).map(|key| (key, stream.names())));
+        }
+        bare
+    };
+    for blocks in state.host.threads.background(search).await.chunks(SKELETONS_AT_ONCE) {
+        let (shared, blocks) = (state.clone(), blocks.to_vec());
+        let add = move || {
+            let mut writer = shared.archive.writer();
+            // Like a copy, they must leave the reserve alone.
+            writer.has_copy = true;
+            blocks.into_iter().try_for_each(|(key, names)| writer.put_skeleton(key, names))?;
+            writer.commit()
+        };
+        if let Err(error) = state.host.threads.bulk(add).await {
+            return tracing::warn!(%error, "cannot store the skeletons of older blocks");
+        }
+    }
+}
+
 pub async fn repair(state: Arc<ShardState>) {
     let archive = &state.archive;
     loop {
@@ -54,7 +86,8 @@ pub async fn repair(state: Arc<ShardState>) {
         for key in archive.damaged() {
             match replace(&state, key).await {
                 Replaced::Yes => archive.mended(key),
-                Replaced::NoCopy => uncopied += 1,
+                Replaced::Later => {}
+                Replaced::NoCopy | Replaced::Unanswered => uncopied += 1,
                 Replaced::DiskFails => {
                     is_unmended = true;
                     break;
@@ -77,46 +110,89 @@ fn owner(view: &View, key: Key) -> Option<(TenureId, StreamId)> {
     })
 }
 
-enum Replaced {
+#[derive(PartialEq, Eq)]
+pub(super) enum Replaced {
     Yes,
-    /// No fellow gave one.
+    /// Only a catch-up has its stream so far.
+    Later,
+    /// No fellow that answered has all of it.
     NoCopy,
+    Unanswered,
     /// The copy cannot be stored, or read back.
     DiskFails,
 }
 
-async fn replace(state: &Arc<ShardState>, key: Key) -> Replaced {
-    let Some((tenure, stream)) = owner(&state.view(), key) else {
-        // Not a block, so it is state, which this replica still has in memory.
-        state.checkpoints.rewrite.store(true, Ordering::Relaxed);
-        return Replaced::Yes;
-    };
-    let request = ReplicaRequest::Block { tenure, stream, index: key.index };
-    for peer in state.config.peers() {
-        let holes = state.archive.holes_written();
-        let Some(PeerFrame::Found(Found::Block(block))) =
-            ask_replica(&state.host, &state.config, peer, &request).await
-        else {
-            continue;
-        };
-        let shared = state.clone();
-        let put = move || {
-            let mut writer = shared.archive.writer();
-            // The peer's copy has every purge from before the question. One that came since is still
-            // pending, or has left a hole.
-            if shared.archive.holes_written() != holes {
-                return Ok(Replaced::NoCopy);
-            }
-            if block.start() == key.index * BLOCK_SLOTS
-                && matches!(shared.archive.load(key), Err(ReadError::Unreadable))
-            {
-                writer.put(key, &block)?;
-                writer.commit()?;
-                shared.archive.store.get(key)?;
-            }
-            Ok::<_, StoreError>(Replaced::Yes)
-        };
-        return state.host.threads.bulk(put).await.unwrap_or(Replaced::DiskFails);
+pub(super) async fn replace(state: &Arc<ShardState>, key: Key) -> Replaced {
+    let (view, shared) = (state.view(), state.clone());
+    if let Some(owner) = owner(&view, key) {
+        return replace_block(state, key, owner).await;
     }
-    Replaced::NoCopy
+    let replace = move || {
+        let archive = &shared.archive;
+        if let Some((tenure, stream)) = owner(&view, skeleton_key(key)) {
+            // If its block is damaged too, the repair of that brings both back.
+            let mut writer = archive.writer();
+            let put = writer.put_skeleton(skeleton_key(key), (tenure.group, stream));
+            return put
+                .and_then(|()| writer.commit())
+                .map_or(Replaced::DiskFails, |()| Replaced::Yes);
+        }
+        if guildhall_machine::unused(archive, &view).contains(&key.space) {
+            return Replaced::Later;
+        }
+        // It is state, which this replica still has in memory.
+        shared.checkpoints.rewrite.store(true, Ordering::Relaxed);
+        Replaced::Yes
+    };
+    state.host.threads.bulk(replace).await
+}
+
+async fn replace_block(
+    state: &Arc<ShardState>,
+    key: Key,
+    (tenure, stream): (TenureId, StreamId),
+) -> Replaced {
+    let request = ReplicaRequest::Block { tenure, stream, index: key.index };
+    let mut replaced = Replaced::Unanswered;
+    for peer in state.config.peers() {
+        let (holes, shared) = (state.archive.holes_written(), state.clone());
+        replaced = match ask_replica(&state.host, &state.config, peer, &request).await {
+            Some(PeerFrame::Found(Found::Block(block))) => {
+                let put = move || put_copy(&shared, (key, (tenure.group, stream)), block, holes);
+                state.host.threads.bulk(put).await.unwrap_or(Replaced::DiskFails)
+            }
+            Some(PeerFrame::Found(_)) => Replaced::NoCopy,
+            _ => continue,
+        };
+        if replaced != Replaced::NoCopy {
+            break;
+        }
+    }
+    replaced
+}
+
+/// Stores a fellow's copy, if that has more. `holes` had been written when it was asked for. Blocks.
+fn put_copy(
+    ShardState { archive, .. }: &ShardState,
+    (key, names): (Key, (GroupId, StreamId)),
+    block: Block,
+    holes: u64,
+) -> Result<Replaced, StoreError> {
+    let mut writer = archive.writer();
+    if !matches!(archive.load(key), Err(ReadError::Unreadable)) {
+        return Ok(Replaced::Yes);
+    }
+    // The copy has every purge from before the question. One that came since is still pending, or
+    // has left a hole.
+    if archive.holes_written() != holes || block.start() != key.index * BLOCK_SLOTS {
+        return Ok(Replaced::Unanswered);
+    }
+    let lost = block.lost_texts();
+    let lacks_more = || archive.remains(key).ok().is_none_or(|own| own.lost_texts() > lost);
+    if lost == 0 || archive.is_lost(key) && lacks_more() {
+        writer.put(key, names, &block)?;
+        writer.commit()?;
+        archive.store.get(key)?;
+    }
+    Ok(if lost == 0 { Replaced::Yes } else { Replaced::NoCopy })
 }

@@ -42,7 +42,7 @@ impl Census {
         let (archive, mut authors) =
             (&self.replica.shard(group.id().group).state.archive, HashMap::new());
         for stream in group.streams.values() {
-            for piece in Reader::new(stream, archive, Reach::Bulk).pieces(0..stream.size()) {
+            for piece in Reader::new(stream, archive, Reach::Bulk).bare_pieces(0..stream.size()) {
                 let piece = piece.ok()?;
                 for (slot, encoded) in piece.iter().zip(piece.encoded()) {
                     if let Some(entry) =

@@ -129,7 +129,8 @@ function followRetracted(record: WriteRecord, { stream, entry }: Addressed, posi
 }
 
 function purges(content: Content, position: bigint): boolean {
-  if (content.kind === "Purge") return content.ranges.some(({ start, end }) => start <= position && position < end);
+  if (content.kind === "Purge" || content.kind === "Missing")
+    return content.ranges.some(({ start, end }) => start <= position && position < end);
   return content.kind === "Retract"
     ? content.position === position
     : content.kind === "Expire" && position < content.before;

@@ -200,7 +200,9 @@ fn a_warrant_in_a_block_that_was_damaged_at_an_upgrade_is_found_once_that_is_men
     archive.flush(&mut stream, archive.writer()).unwrap();
     let put = |bytes: Vec<u8>| {
         let puts = vec![(key, Life::Sealed, bytes.into())];
-        archive.store.commit(Batch { removals: Vec::new(), puts }).unwrap();
+        // An earlier release stored no skeletons.
+        let removals = vec![crate::history::skeleton_space(key.space)];
+        archive.store.commit(Batch { removals, puts }).unwrap();
     };
     put(Vec::new());
     stream.recall_indexes(&archive);

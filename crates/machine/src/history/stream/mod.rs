@@ -123,6 +123,10 @@ impl Stream {
         self.ledger.tip()
     }
 
+    pub fn names(&self) -> (GroupId, StreamId) {
+        (self.tip().group(), self.tip().stream())
+    }
+
     pub fn state(&self) -> &State {
         self.ledger.state()
     }
@@ -301,6 +305,13 @@ impl Stream {
         self.purges.latest() > position
     }
 
+    /// How many of its first blocks it needs the store for.
+    pub fn stored_blocks(&self) -> u64 {
+        let open = (self.size() / BLOCK_SLOTS, self.open.left_out);
+        let (first, left_out) = self.unsaved.get_min().map_or(open, |(at, it)| (*at, it.left_out));
+        first + u64::from(left_out > 0)
+    }
+
     pub fn unsaved_blocks(&self) -> usize {
         self.unsaved.len()
     }
@@ -345,7 +356,7 @@ impl Stream {
             saved;
         open.left_out = head.position + 1 - open.start() - open.slots.count();
         let stored =
-            || archive.load(Key { space, index: open.start() / BLOCK_SLOTS }).map(Arc::new);
+            || archive.remains(Key { space, index: open.start() / BLOCK_SLOTS }).map(Arc::new);
         let whole = Archive::complete(Arc::new(open.clone()), stored)?;
         let mut tip = Tip::open(group, head.stream, &open.opening)?;
         let mut ids = Vec::new();
@@ -404,7 +415,7 @@ impl Stream {
             }
         }
         let (mut retries, mut positions) = (Retries::default(), from..self.size());
-        for piece in Reader::new(self, archive, Reach::Bulk).pieces(positions.clone()) {
+        for piece in Reader::new(self, archive, Reach::Bulk).bare_pieces(positions.clone()) {
             for (slot, position) in piece?.encoded().map(stored_slot).zip(&mut positions) {
                 retries.note(&slot, position, now, || entry_hash(&slot, self.tip()));
             }
@@ -424,6 +435,9 @@ fn settings_bytes(ledger: &Ledger) -> (usize, Hash) {
 fn note_purge(slot: &Slot, position: u64, purges: &mut Purges, expired: &mut u64) {
     let Some(Entry { content, .. }) = slot.entry() else { return };
     content.purged().iter().for_each(|range| purges.add(range, position));
+    if let Content::Missing { .. } = content {
+        purges.note_missing(position);
+    }
     if let Content::Expire { before, .. } = *content {
         *expired = index_of(before).max(*expired);
     }

@@ -98,6 +98,36 @@ pub(super) fn add(cases: &mut Cases) {
     page.slots(|slots| slots[0] = stale.wide().withheld(16, 17).unwrap());
     page.sign_pages();
     cases.signed("Withheld", "loss: a purge of a lost position withholds the new one", page);
+
+    let mut lacking = reopen(early());
+    lacking.post("tenure 3", missing(14..15));
+    cases.honest("loss: with a text that the copy lacks", lacking.newest(5));
+    for (lie, name, group, author, range) in misplaced_lists() {
+        cases.signed(lie, name, forced(group, author, missing(range)).newest(1));
+    }
+}
+
+fn missing(range: Positions) -> Content {
+    Content::Missing { ranges: Vec::from([range]) }
+}
+
+fn misplaced_lists() -> [(&'static str, &'static str, Authority, &'static str, Positions); 5] {
+    let after = || reopen(early());
+    [
+        ("Entry", "loss: missing texts with no loss", early(), "tenure 0", 14..15),
+        ("Entry", "loss: missing texts that are listed late", reopened(), "tenure 3", 13..14),
+        ("Entry", "loss: missing texts from after it", after(), "tenure 3", BASE + 15..BASE + 16),
+        ("Entry", "loss: missing texts in an empty range", after(), "tenure 3", 14..14),
+        ("Author", "loss: missing texts that a member lists", after(), "ben", 14..15),
+    ]
+}
+
+#[test]
+fn only_the_commit_after_a_loss_slot_lists_missing_texts() {
+    for (_, name, mut group, author, range) in misplaced_lists() {
+        let entry = group.entry(&key(author), group.main(), missing(range));
+        assert!(group.commit(group.main(), entry).is_err(), "{name}");
+    }
 }
 
 #[test]

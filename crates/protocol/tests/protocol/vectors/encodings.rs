@@ -213,6 +213,7 @@ fn contents(group: &Authority) -> Vec<Content> {
         crate::keys::certify(&crate::keys::eve(1)),
         Content::Standby(Some(hint())),
         Content::Standby(None),
+        Content::Missing { ranges: vec![1..2, 5..9] },
         Content::Upgrade,
         Content::Offer { user },
         Content::Accept,

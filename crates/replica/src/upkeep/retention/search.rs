@@ -15,12 +15,22 @@ pub struct Oldest {
     pub time: Option<Time>,
 }
 
-/// The first message of `positions` that is not withheld, or where the search stopped.
+/// The first message of `positions` that is not purged, or where the search stopped. A block of which
+/// nothing remains may hold one, which is no younger than the first slot after it.
 pub fn first_message(reader: &Reader<'_>, positions: Positions) -> Result<Oldest, ReadError> {
     let mut position = positions.start;
-    for piece in reader.pieces(position..positions.end.min(position + TURN_SLOTS)) {
-        for slot in piece?.encoded() {
-            let time = Slot::message_time(slot).filter(|_| Slot::purge_of(slot).is_none());
+    for piece in reader.bare_pieces(position..positions.end.min(position + TURN_SLOTS)) {
+        let piece = match piece {
+            Ok(piece) => piece,
+            Err(error) => {
+                let next = reader.first_remaining(position..positions.end)?;
+                let (_, slot) = next.filter(|(next, _)| *next > position).ok_or(error)?;
+                return Ok(Oldest { position, time: Some(slot.time()) });
+            }
+        };
+        for slot in piece.encoded() {
+            let is_purged = Slot::purge_of(slot).is_some_and(|purge| purge < positions.end);
+            let time = Slot::message_time(slot).filter(|_| !is_purged);
             if time.is_some() {
                 return Ok(Oldest { position, time });
             }
@@ -36,10 +46,14 @@ pub fn last_before(
     positions: Positions,
     cutoff: Time,
 ) -> Result<(u64, Facts), ReadError> {
-    let (mut low, mut high) = (positions.start, positions.end);
+    let mut high = positions.end;
+    let (mut low, mut last) = reader.first_remaining(positions)?.ok_or(ReadError::Unreadable)?;
     while high - low > 1 {
         let middle = low.midpoint(high);
-        if reader.slot(middle)?.time() <= cutoff { low = middle } else { high = middle }
+        match reader.first_remaining(middle..high)?.filter(|(_, slot)| slot.time() <= cutoff) {
+            Some(old) => (low, last) = old,
+            None => high = middle,
+        }
     }
-    Ok((low, reader.slot(low)?.facts()))
+    Ok((low, last.facts()))
 }

@@ -69,11 +69,8 @@ impl Keeper {
         files.filter_map(|(path, bytes)| Some((path, place(&bytes)?))).collect()
     }
 
-    /// Flips a bit of `text`, in each file that holds it.
+    /// Flips a bit of `text`, wherever a file holds it.
     pub fn rot(&self, text: &[u8]) {
-        assert_ne!(self.find(text), []);
-        self.find(text)
-            .iter()
-            .for_each(|(path, at)| self.node.disk().flip_bit(path, *at as u64 * 8));
+        super::rot::rot_each(&self.node, text);
     }
 }

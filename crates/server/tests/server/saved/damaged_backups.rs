@@ -55,7 +55,9 @@ fn a_group_whose_state_is_damaged_in_both_copies_is_named_and_the_others_are_res
             let refusal = keeper.lay_out((site, 0), false).await.unwrap_err().to_string();
             assert!(refusal.contains(&scene.owner.id().to_string()), "{refusal}");
             let summary = keeper.lay_out((site, 0), true).await.unwrap();
-            assert_eq!((summary.groups, summary.damage.lost_groups), (1, vec![scene.owner.id()]));
+            // A long message is stored as a block, whose loss does not cost its group.
+            let left = if padding == 0 { (1, vec![scene.owner.id()], 0) } else { (2, vec![], 1) };
+            assert_eq!((summary.groups, summary.damage.lost_groups, summary.lost_blocks), left);
             site.start_all().await;
             assert!(site.is_in_phase("held"));
         });

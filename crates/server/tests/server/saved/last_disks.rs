@@ -1,0 +1,271 @@
+//! A server goes on from its one surviving disk, and loses no more than that disk lacks.
+
+use guildhall_protocol::{Content, Policy, Setting, StreamId};
+use guildhall_server::{Config, Reopening, Salvaged};
+
+use crate::harness::*;
+use crate::stage::link_of;
+
+/// The other two disks are lost, and the server goes on from that of `last`.
+async fn go_on_from(site: &Site, last: usize) {
+    site.crash_all();
+    let image = site.back_up().remove(last).copied();
+    site.each(|node| node.disk().wipe());
+    site.node(last).disk().restore(&image);
+    site.start_all().await;
+    for (_, outcome) in site.server(0).reopen(true).await.unwrap() {
+        assert!(matches!(outcome, Reopening::Reopened { .. }), "{outcome:?}");
+    }
+}
+
+/// Says `count` texts that differ, and returns them.
+async fn say_many(scene: &Scene, count: usize, name: &str, padding: usize) -> Vec<String> {
+    let said = Vec::from_iter((0..count).map(|at| format!("{name}-{at};{}", "x".repeat(padding))));
+    for text in &said {
+        scene.say(text).await;
+    }
+    said
+}
+
+/// The texts of `stream`, once all that a whole group can do has worked.
+async fn check_whole(scene: &Scene, stream: StreamId) -> Vec<String> {
+    let (site, read) = (&scene.first, texts(&history(&scene.owner, stream).await));
+    for replica in site.replicas() {
+        assert_eq!(texts(&history(&scene.through(site, replica), stream).await), read);
+    }
+    scene.member().await;
+    scene.audit().await;
+    sleep(seconds(30)).await;
+    assert!(site.statuses().iter().all(|it| it.is_well() && it.damaged_values == 0));
+    site.crash_all();
+    site.start_all().await;
+    scene.hand_off("next").await;
+    assert_eq!(texts(&history(&scene.owner, stream).await), read);
+    read
+}
+
+#[test]
+fn a_damaged_block_costs_only_its_own_texts() {
+    for block in [0, 3, 7, 8] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let early = scene.member().await;
+            let mut said = say_many(&scene, 64 * block + 20, "a", 0).await;
+            let (within, damaged) = (scene.member().await, said[said.len() - 1].clone());
+            // The reason for a withheld slot lies in that block too.
+            scene.owner.purge(scene.stream, Vec::from_iter(Some(5..6))).await.unwrap();
+            said.extend(say_many(&scene, 100, "b", 0).await);
+            scene.trim_log().await;
+            let mut sound = history(&scene.owner, scene.stream).await;
+            sound.retain(|it| it.position() / 64 != block as u64);
+            scene.first.crash_all();
+            scene.first.rot(2, damaged.as_bytes());
+            go_on_from(&scene.first, 2).await;
+
+            assert_eq!(check_whole(&scene, scene.stream).await, texts(&sound));
+            for member in [early, within] {
+                assert_eq!(texts(&history(&member.group, scene.stream).await), texts(&sound));
+                member.group.write(scene.stream, Content::SetName("back".into())).await.unwrap();
+            }
+        });
+    }
+}
+
+#[test]
+fn a_damaged_unfinished_block_costs_only_its_own_texts() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        say_many(&scene, 170, "a", 1000).await;
+        scene.trim_log().await;
+        let mut sound = texts(&history(&scene.owner, scene.stream).await[..128]);
+        sound.extend(say_many(&scene, 3, "only in the log", 0).await);
+        scene.first.settle().await;
+        scene.first.crash_all();
+        scene.first.rot(2, b"a-140;");
+        go_on_from(&scene.first, 2).await;
+        sound.extend(say_many(&scene, 30, "later", 0).await);
+        assert_eq!(check_whole(&scene, scene.stream).await, sound);
+    });
+}
+
+#[test]
+fn a_damaged_record_of_the_state_costs_nothing() {
+    for record in ["a recent message", "a member's name", "a topic", "a-handle"] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let home = Some(scene.first.hint());
+            let options = guildhall_client::Options { home, ..<_>::default() };
+            let member = scene.device(&key_of("member"), options);
+            member.group.client().register("a-handle").await.unwrap();
+            scene.join(&member).await;
+            let name = Content::SetName("a member's name".into());
+            member.group.write(scene.stream, name).await.unwrap();
+            let topic = Content::Set(Setting::Topic("a topic".into()));
+            scene.owner.write(scene.stream, topic).await.unwrap();
+            scene.chatter(70).await;
+            scene.say("a recent message").await;
+            scene.trim_log().await;
+            let before = texts(&history(&scene.owner, scene.stream).await);
+            scene.first.crash_all();
+            scene.first.rot(2, record.as_bytes());
+            go_on_from(&scene.first, 2).await;
+            assert_eq!(texts(&history(&member.group, scene.stream).await), before);
+            assert_eq!(check_whole(&scene, scene.stream).await, before);
+        });
+    }
+}
+
+fn salvage(site: &Site, replica: usize) -> Vec<Salvaged> {
+    let (host, mut findings) = (site.node(replica).start(None), Vec::new());
+    let config = Config { replica, ..site.config.clone() };
+    guildhall_server::salvage(&host, &config, |finding| findings.push(finding)).unwrap();
+    findings
+}
+
+#[test]
+fn no_changed_byte_in_any_file_costs_more_than_it_struck() {
+    let mut kinds = std::collections::BTreeSet::new();
+    for (suffix, share) in
+        ["manifest", "changing.pack", "sealed.pack", "apart.pack", "wal.index", ".wal"]
+            .into_iter()
+            .flat_map(|suffix| [0, 30, 70].map(|share| (suffix, share)))
+    {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let (site, stored) = (&scene.first, say_many(&scene, 200, "a", 0).await);
+            scene.trim_log().await;
+            let said = [stored.clone(), say_many(&scene, 20, "in the log", 0).await].concat();
+            site.settle().await;
+            site.crash_all();
+            let image = site.back_up().remove(2);
+            let files = image.contents().filter(|it| it.0.to_string_lossy().ends_with(suffix));
+            let (path, bytes) = files.max_by_key(|(_, bytes)| bytes.len()).unwrap();
+            let written = bytes.iter().rposition(|byte| *byte != 0).unwrap();
+            site.node(2).disk().flip_bit(path, (written * share / 100 * 8) as u64);
+
+            let findings = salvage(site, 2);
+            assert_eq!(salvage(site, 2), []);
+            go_on_from(site, 2).await;
+            let read = check_whole(&scene, scene.stream).await;
+            match findings[..] {
+                [Salvaged::CutShort { .. }] if suffix == ".wal" => {
+                    assert!(said.starts_with(&read) && read.len() >= stored.len() + share / 10);
+                }
+                [] if suffix == "sealed.pack" => assert!(read.len() + 64 >= said.len()),
+                _ => assert_eq!(read, said, "{path:?} at {share}%"),
+            }
+            kinds.extend(findings.iter().map(|it| matches!(it, Salvaged::Mended { .. })));
+        });
+    }
+    assert_eq!(kinds.len(), 2);
+}
+
+#[test]
+fn a_group_whose_state_is_damaged_twice_is_named_and_the_others_go_on() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let site = &scene.first;
+        let other = scene.owner.client().found(&site.hint(), "Other", Policy::Full).await.unwrap();
+        other.send_text(other.id().stream(), "ROTTEN").await.unwrap();
+        let said = say_many(&scene, 3, "a", 0).await;
+        scene.trim_log().await;
+        other.send_text(other.id().stream(), "in the log").await.unwrap();
+        site.settle().await;
+        site.crash_all();
+        site.rot_each(2, b"ROTTEN");
+        assert_eq!(salvage(site, 2), [Salvaged::LostGroup { group: other.id() }]);
+        go_on_from(site, 2).await;
+        assert_eq!(check_whole(&scene, scene.stream).await, said);
+    });
+}
+
+#[test]
+fn a_disk_that_has_just_been_refilled_can_be_the_last() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, last) = (&scene.first, (scene.first.leader() + 1) % 3);
+        let mut said = say_many(&scene, 100, "a", 50_000).await;
+        let name = Content::SetName("regretted".into());
+        let named = scene.owner.write(scene.stream, name).await.unwrap().position();
+        scene.trim_log().await;
+        site.crash(last);
+        site.node(last).disk().wipe();
+        scene.world.set_uplink(&[site.node(last).address()], link_of(2_000_000));
+        site.start(last).await;
+        sleep(seconds(3)).await;
+        scene.repeat(scene.stream, &"y".repeat(50_000), 60).await;
+        scene.owner.purge(scene.stream, vec![named - 1..named, named..named + 1]).await.unwrap();
+        let is_stored = || site.status(last).logs[0].trimmed_index > 0;
+        within(seconds(60), "the refill is stored", is_stored).await;
+        site.crash_all();
+        scene.world.set_uplink(&[site.node(last).address()], <_>::default());
+        go_on_from(site, last).await;
+
+        said.pop();
+        // The stream grows past the place of the purge.
+        said.extend(say_many(&scene, 70, "later", 0).await);
+        assert_eq!(check_whole(&scene, scene.stream).await, said);
+    });
+}
+
+#[test]
+fn a_disk_whose_refill_was_cut_short_can_be_the_last() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, last) = (&scene.first, (scene.first.leader() + 1) % 3);
+        let purged = scene.say("purged").await;
+        let mut said = say_many(&scene, 100, "a", 0).await;
+        scene.trim_log().await;
+        site.crash(last);
+        // Another device, so that nobody repeats these after the loss.
+        let device = scene.through(site, site.leader());
+        device.retract(scene.stream, purged).await.unwrap();
+        // This one is in the unfinished block, of which the replica keeps its own version.
+        device.retract(scene.stream, purged + 90).await.unwrap();
+        scene.repeat(scene.stream, &"unseen".repeat(8000), 500).await;
+        scene.trim_log().await;
+        scene.world.set_uplink(&[site.node(last).address()], link_of(8_000_000));
+        site.start(last).await;
+        while !site.files_with(b"unseenunseen").iter().any(|it| it.0 == last) {
+            sleep(seconds(3)).await;
+        }
+        assert!(!site.status(last).serving);
+        site.crash_all();
+        scene.world.set_uplink(&[site.node(last).address()], <_>::default());
+        go_on_from(site, last).await;
+
+        // These take the places of the blocks that the refill has stored.
+        for name in ["b", "c", "d"] {
+            said.extend(say_many(&scene, 20, name, 2000).await);
+            scene.trim_log().await;
+        }
+        assert_eq!(check_whole(&scene, scene.stream).await, said);
+    });
+}
+
+#[test]
+fn retention_goes_on_past_a_block_that_no_replica_has() {
+    for (block, has_hashes) in [(1, true), (1, false), (2, false), (3, false)] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let (site, said) = (&scene.first, say_many(&scene, 300, "a", 0).await);
+            // So the search for the oldest message meets the second block.
+            scene.owner.purge(scene.stream, Vec::from_iter(Some(2..64))).await.unwrap();
+            scene.trim_log().await;
+            let previous = history(&scene.owner, scene.stream).await[64 * block - 1].id();
+            site.crash_all();
+            let damaged = if has_hashes { said[64 * block].as_bytes() } else { &previous.0 };
+            site.replicas().for_each(|replica| site.rot_each(replica, damaged));
+            site.start_all().await;
+            let retention = Content::Set(Setting::RetentionS(Some(5)));
+            scene.owner.write(scene.stream, retention).await.unwrap();
+            scene.say("TO EXPIRE").await;
+            sleep(seconds(60)).await;
+            assert_eq!(site.files_with(b"TO EXPIRE"), []);
+            assert_eq!(site.files_with(said[64 * block + 1].as_bytes()), []);
+            if has_hashes {
+                assert!(check_whole(&scene, scene.stream).await.is_empty());
+            }
+        });
+    }
+}
