@@ -9,10 +9,10 @@
 **Fix.** A rescue dates the group as if it had been handed over at its last [timed cut](../decisions/a-cut-is-timed-by-its-standby.md). Two more ways to an early purge had the same cause:
 
 - A leap that the standby's time made between the last cut and the rescue passed for time in which messages had aged. It now counts as it does for any group there.
-- The source said which of its commits are dated too early only when a feed began. It now says so again whenever that changes, before the next cut. This one has no test of its own.
+- The source said which of its commits are dated too early only when a feed began. It now says so again whenever that changes, before the next cut.
 
 **Cost.** Messages are purged late by as long as the last cut was on its way.
 
 **What remains.** At a standby that is ahead, the group's time leaps forward, so invites end that much sooner. A group's time cannot be behind its log's.
 
-**Tests.** In `standby_clocks`, each seen to fail: `a_rescue_purges_on_time_whichever_clocks_are_ahead`, `a_rescue_purges_nothing_by_a_leap_of_the_standby_after_its_last_cut` and `a_rescue_at_a_slow_standby_revives_no_invite`.
+**Tests.** In `standby_clocks`, each seen to fail: `a_rescue_purges_on_time_whichever_clocks_are_ahead`, `a_rescue_purges_nothing_by_a_leap_of_the_standby_after_its_last_cut`, `a_rescue_purges_nothing_by_a_leap_that_the_source_made_during_the_feed` and `a_rescue_at_a_slow_standby_revives_no_invite`.

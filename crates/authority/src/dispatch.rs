@@ -104,6 +104,9 @@ impl Authority {
             ReplicaRequest::Share { tenure, attempt, starts } => {
                 return handoff::send_share(self.tenure(tenure), attempt, starts);
             }
+            ReplicaRequest::Feed { tenure, standby } => {
+                return handoff::feed_for_leader(self.tenure(tenure), standby);
+            }
             ReplicaRequest::StandIn { tenure, attempt } => {
                 return handoff::stand_in(self.tenure(tenure), attempt);
             }

@@ -86,6 +86,10 @@ fn witnessed(authority: &Authority, views: &[Arc<View>]) -> BTreeMap<Hint, Witne
     let mut witnessed = BTreeMap::<Hint, Witnessed>::new();
     for group in views.iter().flat_map(|view| view.groups.values()) {
         let tenure = &group.tenure;
+        // A standby whose disks went back takes its source's word on erased circles, once that shows it.
+        if let Some(source) = tenure.source().filter(|_| tenure.last_cut().is_some()) {
+            witnessed.entry(source.clone()).or_default().push(tenure.chain.clone());
+        }
         // Until the promise the homes have had no notice, and could time a copy by these calls.
         let is_promised = tenure.incoming().is_some_and(|copy| copy.ready.is_some());
         // The members of a stopped group can be sent on, once a witness shows where it is served.

@@ -174,6 +174,10 @@ impl Authority {
             {
                 return Err(Problem::NotAllowed.into());
             }
+            // It would stop a server that works, for one that will not serve the group.
+            if is_rescue {
+                view.check_member(group, known.chain.owner())?;
+            }
             known.order = Some(Arc::new(order));
             // Such a tenure has every commit of its branch, so no witness knows better.
             let is_whole = copy.tenure.chain == known.chain

@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use guildhall_flow::SWEEP_PERIOD;
+use guildhall_flow::{SWEEP_PERIOD, Unavailable};
 use guildhall_machine::{Command, Group};
 use guildhall_protocol::{Signed, Tick};
 use guildhall_replica::Replica;
@@ -13,12 +13,15 @@ use tokio::time::{sleep, timeout};
 /// How long a group's first answer after a start waits for a witness, or a target's promise.
 pub const WITNESS_WAIT: Duration = Duration::from_secs(2);
 
-/// Commits the ticks of a new `run`, for as long as the server serves a group that has a witness. A copy of
-/// it whose groups are held signs none, or the server itself would take them for its own.
+/// Commits the ticks of a new `run`, for as long as the server serves a group that has a witness, or is
+/// a standby. A copy of it that is held, and has not been fed since, signs none, or the server itself would
+/// take them for its own.
 pub async fn keep_ticking(replica: &Replica, run: &OnceLock<u64>) {
     let own = replica.config.key.public();
-    let is_witnessed =
-        |group: &Group| group.tenure.governs() && group.homes.largest().any(|home| home != own);
+    let is_witnessed = |group: &Group| {
+        group.tenure.governs() && group.homes.largest().any(|home| home != own)
+            || group.tenure.following.as_ref().is_some_and(|it| !it.went_back)
+    };
     loop {
         if replica.shards.iter().any(|it| it.view().groups.values().any(|it| is_witnessed(it))) {
             let run = *run.get_or_init(|| replica.host.random.below(u64::MAX));
@@ -26,6 +29,15 @@ pub async fn keep_ticking(replica: &Replica, run: &OnceLock<u64>) {
         }
         sleep(SWEEP_PERIOD).await;
     }
+}
+
+/// Commits a first tick, if the log has none. Disks that go back to before that show no loss.
+pub async fn begin_ticks(replica: &Replica) -> Result<(), Unavailable> {
+    let first = &replica.shards[0];
+    if !first.view().ticks.has_begun() {
+        first.propose(&Command::Ticked { run: replica.host.random.below(u64::MAX) }).await?;
+    }
+    Ok(())
 }
 
 /// The last tick of `run` that is committed, unless the groups have been held since.

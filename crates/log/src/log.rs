@@ -166,7 +166,7 @@ impl<M: Machine> Log<M> {
 
     /// The time and all doubts about it, for a log that is [laid out](crate::lay_out) from a backup.
     pub fn time_to_save(&self) -> time::SavedTime {
-        self.0.replica.time.lock().to_save(self.0.replica.host.clock.wall())
+        self.0.replica.time.lock().as_of_now(self.0.replica.host.clock.wall())
     }
 
     /// Takes the operator's word that it is about `time`. Returns whether the clocks say so too, in

@@ -398,7 +398,7 @@ impl AgreedTime {
     }
 
     /// What a start would know if all replicas stopped now.
-    pub fn to_save(&mut self, wall: Duration) -> SavedTime {
+    pub fn as_of_now(&mut self, wall: Duration) -> SavedTime {
         SavedTime { time: self.now(wall), doubts: self.doubts_to_save() }
     }
 

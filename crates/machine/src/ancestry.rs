@@ -79,6 +79,11 @@ impl Ancestry {
         self.runs.iter().filter(is_same).any(|run| last.to.is_some() && last.to <= run.to)
     }
 
+    /// For a copy that may never get the commits of those.
+    pub fn without_runs(&self) -> Self {
+        Self { runs: Vec::new(), ..self.clone() }
+    }
+
     pub(crate) fn add_keeper(&mut self, keeper: Keeper) {
         self.keepers.push(keeper);
         self.keepers.drain(..self.keepers.len().saturating_sub(KEEPERS_MAX));

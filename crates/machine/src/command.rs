@@ -215,6 +215,8 @@ pub enum SourceStep {
         card: Signed<Card>,
         salt: Salt,
     },
+    /// A loss has followed the release, so the copy may have commits that no other has.
+    StandDown,
 }
 
 /// The incoming server's steps. `tenure` is the one that begins.

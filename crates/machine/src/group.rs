@@ -16,7 +16,7 @@ use super::circles::Circles;
 use super::dating::Dating;
 use super::goings::Goings;
 use super::homes::{HomeRows, Homes};
-use super::lag::LastCut;
+use super::last_cut::LastCut;
 use super::mandates::Awaited;
 use super::refusals::Refusals;
 use crate::history::Stream;

@@ -8,7 +8,9 @@ use guildhall_protocol::{
 };
 
 use super::format::Rule;
-use super::{Aborted, Attempt, Changes, Group, Known, Outcome, Phase, SourceStep, TenureId, View};
+use super::{
+    Aborted, Attempt, Changes, Group, Halt, Known, Outcome, Phase, SourceStep, TenureId, View,
+};
 
 /// So many outcomes are kept for the requests that still wait for them. No decision rests on them.
 const ABORTED_KEPT: usize = 16;
@@ -81,6 +83,7 @@ impl View {
             (SourceStep::Activated, Phase::Released { attempt, .. }) => {
                 Phase::Released { attempt, activated: true }
             }
+            (SourceStep::StandDown, Phase::Released { .. }) => Phase::Halted(Halt::LongerChain),
             (SourceStep::Erase, Phase::Released { .. }) => {
                 self.erase(id, changes);
                 return Some(Outcome::Done);

@@ -53,6 +53,11 @@ impl Ticks {
         self.runs.clear();
     }
 
+    /// Whether there is any since the groups were last held.
+    pub fn has_begun(&self) -> bool {
+        !self.runs.is_empty()
+    }
+
     /// The last tick of `run`, for `server` to sign.
     pub fn last(&self, server: PublicKey, run: u64) -> Option<Tick> {
         let Run { count, time, .. } = *self.runs.iter().rfind(|it| it.id == run)?;

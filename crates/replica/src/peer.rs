@@ -130,6 +130,8 @@ pub enum ReplicaRequest {
     Reaches { tenure: TenureId, attempt: u64 },
     /// Take the attempt's steps in the leader's place.
     StandIn { tenure: TenureId, attempt: u64 },
+    /// By the leader, which gets no answer from this standby: feed it while the call is open.
+    Feed { tenure: TenureId, standby: Hint },
     /// How much did the groups hold when the server first had shares of memory?
     Inherited,
     /// A fragment that `source` has sent to the asker, for this replica to put with the others.

@@ -62,7 +62,8 @@ impl Server {
         Ok(Frame::Chain(self.replica.chain_part(&filed, shared)))
     }
 
-    /// Keeps `tick` if it is that of `server`, which governs a group known here. Returns all that are kept of it.
+    /// Keeps `tick` if it is that of `server`, which governs a group known here or is the standby of one
+    /// held here. Returns all that are kept of it.
     fn exchange_ticks(
         &self,
         views: &[Arc<View>],
@@ -73,9 +74,15 @@ impl Server {
         let saved = views[0].ticks.witnessed.of(server).iter();
         saved.chain(self.unsaved_ticks.lock().of(server)).for_each(|it| kept.keep(it.clone()));
         let governs = views.iter().any(|view| view.directory.at(*server).next().is_some());
+        let is_standby = || {
+            let mut groups = views.iter().flat_map(|view| view.groups.values());
+            groups.any(|group| group.tenure.chain.provisions().standby == Some(*server))
+        };
         let is_new =
             |it: &Signed<Tick>| it.value.server == *server && !kept.of(server).contains(it);
-        if let Some(tick) = tick.filter(|it| governs && is_new(it) && it.claim(*server).holds()) {
+        if let Some(tick) =
+            tick.filter(|it| is_new(it) && it.claim(*server).holds() && (governs || is_standby()))
+        {
             self.unsaved_ticks.lock().keep(tick);
         }
         kept.of(server).to_vec()

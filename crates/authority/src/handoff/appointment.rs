@@ -16,6 +16,7 @@ use super::mandate::check_admission;
 use crate::Authority;
 use crate::certificates::has_present_key;
 use crate::peers::Peer;
+use crate::rollback::begin_ticks;
 
 /// Links `records`, whose last tenure must be the `caller`'s. Any server can call, so their
 /// signatures, of which there may be thousands, are left for last.
@@ -134,6 +135,7 @@ impl Authority {
             known.hint().cloned().ok_or_else(|| bad_request("the card is not the caller's"))?;
         // No two copies may have one name, and a handoff's attempts count from 1.
         let attempt = replica.host.random.below(u64::MAX) | 1 << 63;
+        begin_ticks(replica).await?;
         let step = TargetStep::Follow { known, source, branch };
         shard.propose(&Command::Target { tenure, attempt, step }).await?;
         replica.announce_chain(group);

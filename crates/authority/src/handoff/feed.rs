@@ -5,12 +5,12 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_flow::{CALL_LIMIT, WAIT_LIMIT, backoff};
-use guildhall_host::{Duty, Lane};
-use guildhall_machine::{Command, Group, Misdated, NextStep, Taken};
+use guildhall_flow::CALL_LIMIT;
+use guildhall_host::Lane;
+use guildhall_machine::{Ancestry, Command, Group, Misdated, NextStep, Taken};
 use guildhall_protocol::{Chain, Hint, StreamId, Time};
 use guildhall_replica::peer::{PeerFrame, PeerRequest};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use super::courier::{Courier, Failure, Pace, again};
 use super::foretelling::Foreteller;
@@ -19,76 +19,71 @@ use crate::LocalTenure;
 use crate::peers::Peer;
 
 /// Between two cuts of a busy group. One request then holds a cut of 2 MB/s, and lands whole.
-const CUT_PERIOD: Duration = Duration::from_millis(250);
+pub(super) const CUT_PERIOD: Duration = Duration::from_millis(250);
 
-struct Feed {
+pub(super) struct Feed {
     local: LocalTenure,
     /// The standby gets each record before the commits that follow it, so a longer chain has a new feed.
     chain: Arc<Chain>,
     standby: Hint,
-    /// Since the last cut that it took.
-    failures: u32,
     /// Halved whenever it says that it is busy.
     requests_max: usize,
-    /// What it was last told of the commits' ages.
-    misdated: Vec<Misdated>,
-    duty: Duty,
 }
 
-/// Runs on the leader, until it is dropped.
-pub async fn feed(local: LocalTenure, chain: Arc<Chain>, standby: Hint) {
-    let name = format!("feed the standby {:.12} of group {}", standby.server, chain.group());
-    let duty = local.shard().state.duties.take_on(name);
-    let mut feed = Feed {
-        local,
-        chain,
-        standby,
-        failures: 0,
-        requests_max: REQUESTS_MAX,
-        misdated: Vec::new(),
-        duty,
-    };
-    loop {
-        let Err(failure) = feed.run().await;
-        let cause = match failure {
-            Failure::Again(cause) => cause,
-            Failure::Final(outcome) => outcome.to_string(),
-            Failure::Busy => {
-                feed.requests_max = feed.requests_max.div_ceil(2);
-                "it is busy".into()
-            }
-        };
-        feed.failures += 1;
-        feed.duty.failed(&cause);
-        if feed.failures > 1 && feed.failures.is_power_of_two() {
-            tracing::warn!(group = %feed.chain.group(), cause, "the standby is falling behind");
-        }
-        let random = feed.local.replica().host.random.below(u64::MAX);
-        sleep(CUT_PERIOD + backoff(feed.failures, WAIT_LIMIT, random)).await;
-    }
+/// What a standby says that it has.
+pub(super) struct Held {
+    attempt: u64,
+    sizes: Vec<(StreamId, u64)>,
+    is_whole: bool,
 }
 
 impl Feed {
-    /// Asks the standby what it has, and goes on from there.
-    async fn run(&mut self) -> Result<Infallible, Failure> {
+    pub fn new(local: LocalTenure, chain: Arc<Chain>, standby: Hint) -> Self {
+        Self { local, chain, standby, requests_max: REQUESTS_MAX }
+    }
+
+    /// `None` if the standby does not answer, or takes no copy now.
+    pub async fn ask(&self) -> Option<Held> {
+        let (replica, records) = (self.local.replica(), self.chain.records().to_vec());
+        let request =
+            PeerRequest::Follow { group: self.local.id.group, records, source: replica.card() };
+        match Peer::new(replica, &self.standby).ask(&request, Lane::Copy, CALL_LIMIT).await? {
+            PeerFrame::Following { attempt, sizes, is_whole } => {
+                Some(Held { attempt, sizes, is_whole })
+            }
+            _ => None,
+        }
+    }
+
+    /// Goes on from what is `held`, and calls `on_cut` for each cut that is taken. Returns why it failed.
+    pub async fn run(&mut self, held: Held, on_cut: impl FnMut()) -> String {
+        let Err(failure) = self.send(held, on_cut).await;
+        match failure {
+            Failure::Again(cause) => cause,
+            Failure::Final(outcome) => outcome.to_string(),
+            Failure::Busy => {
+                self.requests_max = self.requests_max.div_ceil(2);
+                "it is busy".into()
+            }
+        }
+    }
+
+    async fn send(
+        &self,
+        Held { attempt, sizes, is_whole }: Held,
+        on_cut: impl FnMut(),
+    ) -> Result<Infallible, Failure> {
         let (local, replica) = (self.local.clone(), self.local.replica().clone());
-        let (group, records) = (local.id.group, self.chain.records().to_vec());
-        let request = PeerRequest::Follow { group, records, source: replica.card() };
-        let answer = Peer::new(&replica, &self.standby).ask(&request, Lane::Copy, CALL_LIMIT).await;
-        let Some(PeerFrame::Following { attempt, sizes, is_whole }) = answer else {
-            return Err(again("it does not answer, or takes no copy now"));
-        };
         let courier = Arc::new(Courier::new(replica, &self.standby, (local.id.next(), attempt)));
         courier.patience.note_progress();
         let held = sizes.into_iter().collect();
         let mut sender = Sender::new((local, attempt), courier.clone(), held, self.requests_max);
         sender.is_kept_whole = is_whole;
         let send = async {
-            self.send_dates(&courier, attempt, &self.cut().await?.0).await?;
             if !is_whole {
                 self.send_bulk(&mut sender, attempt).await?;
             }
-            self.send_cuts(&mut sender, &courier, attempt).await
+            self.send_cuts(&mut sender, &courier, attempt, on_cut).await
         };
         tokio::select! {
             biased;
@@ -121,15 +116,13 @@ impl Feed {
     }
 
     async fn send_dates(
-        &mut self,
+        &self,
         courier: &Courier,
         attempt: u64,
-        group: &Group,
+        (misdated, ancestry): (Vec<Misdated>, Ancestry),
     ) -> Result<(), Failure> {
-        self.misdated = self.misdated(group);
-        let (tenure, misdated) = (self.local.id.next(), self.misdated.clone());
         let request =
-            PeerRequest::Misdated { tenure, attempt, misdated, ancestry: group.final_ancestry() };
+            PeerRequest::Misdated { tenure: self.local.id.next(), attempt, misdated, ancestry };
         courier.send(&request, Pace::Urgent).await.map(drop)
     }
 
@@ -165,12 +158,15 @@ impl Feed {
     }
 
     async fn send_cuts(
-        &mut self,
+        &self,
         sender: &mut Sender,
         courier: &Courier,
         attempt: u64,
+        mut on_cut: impl FnMut(),
     ) -> Result<Infallible, Failure> {
         let (mut sent, mut timed) = (None, None);
+        // What the standby was told of the commits' ages, and of the runs that it has.
+        let (mut told, mut runs) = (None, None::<Ancestry>);
         loop {
             let began = Instant::now();
             let now = self.local.glance().ok_or_else(|| again("the group has gone"))?;
@@ -183,16 +179,24 @@ impl Feed {
                 let taken =
                     if is_shown { Some(self.ask_time(courier, attempt).await?) } else { None };
                 let (group, time) = self.cut().await?;
-                if self.misdated(&group) != self.misdated {
-                    self.send_dates(courier, attempt, &group).await?;
+                let misdated = self.misdated(&group);
+                if told.replace(misdated.clone()).as_ref() != Some(&misdated) {
+                    let ancestry =
+                        runs.clone().unwrap_or_else(|| group.tenure.ancestry.without_runs());
+                    self.send_dates(courier, attempt, (misdated.clone(), ancestry)).await?;
                 }
                 let then = NextStep::Cut { heads: group.heads_digest(), time, taken };
                 sent = Some(group.clone());
                 let spent = group.spent_circles(self.local.shard().log.now()).into_iter().next();
-                sender.pass(group, then, true).await?;
+                sender.pass(group.clone(), then, true).await?;
                 sender.finish().await?;
-                (self.failures, sender.is_kept_whole) = (0, true);
-                self.duty.worked();
+                sender.is_kept_whole = true;
+                // A former server erases its copy if these cover it, so they follow their commits.
+                if runs.is_none() {
+                    let ancestry = runs.insert(group.final_ancestry()).clone();
+                    self.send_dates(courier, attempt, (misdated, ancestry)).await?;
+                }
+                on_cut();
                 if let Some(circles) = spent {
                     self.sweep(courier, attempt, circles).await?;
                 }

@@ -5,6 +5,7 @@ mod clocks;
 mod courier;
 mod fate;
 mod feed;
+mod feeders;
 mod foretelling;
 mod fragments;
 mod import;
@@ -22,6 +23,7 @@ mod source;
 mod stand_in;
 mod superseded;
 mod target;
+mod unfed;
 mod witnesses;
 
 use std::collections::BTreeMap;
@@ -33,6 +35,7 @@ use guildhall_replica::Shard;
 
 use crate::Authority;
 pub use fate::heed_owner;
+pub use feeders::feed_for_leader;
 pub use foretelling::foretold;
 pub use fragments::{fragment, gatherer, pass_fragment};
 pub use order::{fate, order};
@@ -43,8 +46,8 @@ pub use target::{
 };
 pub use witnesses::inquire;
 
-/// On the leader, keeps one task running for each handoff that the log is part of, each stopped tenure
-/// and each standby.
+/// On the leader, keeps one task running for each handoff that the log is part of, each stopped tenure,
+/// each standby and each standby's copy.
 pub async fn supervise(authority: Arc<Authority>, shard: Shard) {
     let (mut leads, mut phases) = (shard.log.leads(), shard.state.phases.subscribe());
     let (mut tasks, mut feeds) = (BTreeMap::new(), BTreeMap::new());
@@ -59,14 +62,17 @@ pub async fn supervise(authority: Arc<Authority>, shard: Shard) {
                 tenure.standby().filter(|it| tenure.governs() && target != Some(it.server))
             {
                 let key = (tenure.chain.last(), hint.clone());
-                let start = || Task::spawn(feed::feed(local(), tenure.chain.clone(), hint.clone()));
+                let start =
+                    || Task::spawn(feeders::lead(local(), tenure.chain.clone(), hint.clone()));
                 feeds.insert(key.clone(), feeding.remove(&key).unwrap_or_else(start));
             }
             let is_stopped = matches!(tenure.phase, Phase::Halted(_));
+            let is_followed = matches!(tenure.phase, Phase::Standby) && tenure.source().is_some();
             let key = (tenure.id, tenure.arrival, tenure.attempt, is_stopped);
             let task = match (running.remove(&key), tenure.outgoing(), tenure.incoming()) {
-                (_, None, None) if !is_stopped => continue,
+                (_, None, None) if !is_stopped && !is_followed => continue,
                 (Some(task), ..) => task,
+                _ if is_followed => Task::spawn(unfed::watch_feed(local())),
                 (_, None, None) => {
                     let erase = superseded::await_successor(local(), tenure.attempt);
                     Task::spawn(superseded::with_news(local(), erase))

@@ -121,11 +121,24 @@ impl LocalTenure {
         else {
             return None;
         };
+        // No copy takes one seal without the others.
+        if group.group_wide().is_some_and(|stream| stream.tip().tenure() > earlier) {
+            return Some(sealed.is_some());
+        }
         // Memory that goes back with the disks begins no run, but its commits are then dated too late.
         let mut circles = group.streams.values().filter(|it| !it.tip().is_group_wide());
         Some(sealed.is_some_and(|sealed| {
             circles.all(|it| it.head().tenure < earlier || has_run && it.head().time <= sealed)
         }))
+    }
+
+    /// Whether the group may have gone on from this released tenure by anything but handoffs.
+    pub(super) fn is_followed_by_loss(&self) -> bool {
+        let released = self.glance().map(|cut| cut.group.tenure.chain.current().record);
+        let known = self.replica().known(self.id.group);
+        known.zip(released).is_some_and(|(known, record)| {
+            !known.chain.continues(record) || !known.rivals.is_empty()
+        })
     }
 
     /// Whether a later tenure, the chain's last, is in this log or on all three replicas of its server.

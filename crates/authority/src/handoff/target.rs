@@ -5,7 +5,7 @@ use std::sync::Arc;
 use guildhall_copy::{CHUNK_BYTES, Part, weight};
 use guildhall_machine::{
     Ancestry, Command, Flaw, Group, Hashed, Incoming, Known, MISDATED_MAX, Misdated, NextStep,
-    Outcome, Refused, Taken, TargetStep, TenureId, View, footprint,
+    Outcome, Refused, Taken, TargetStep, TenureId, TenureState, View, footprint,
 };
 use guildhall_protocol::{
     Chain, ChainError, ClockFault, Hint, Order, Problem, PublicKey, Record, SecretKey, Signed,
@@ -137,6 +137,15 @@ fn check_time(local: &LocalTenure, caller: PublicKey) -> Answer<()> {
     }
 }
 
+/// Ends the request if the operator has blocked the group or its owner since the offer. A promise stands.
+fn check_unblocked(local: &LocalTenure) -> Result<(), Problem> {
+    let view = local.shard().view();
+    let copy = view.groups.get(&local.id).map(|copy| &copy.tenure);
+    let offered = copy.filter(|copy| copy.incoming().is_some_and(|it| it.ready.is_none()));
+    let check = |copy: &Arc<TenureState>| view.check_member(local.id.group, copy.chain.owner());
+    offered.map_or(Ok(()), check).or(Err(Problem::NotAllowed))
+}
+
 /// `Full` if the caller's copy would not fit the disks or the memory. It is counted again as it comes.
 pub async fn fits(
     local: &LocalTenure,
@@ -184,6 +193,7 @@ pub async fn copy(
     let (shard, id) = (local.shard(), local.id);
     let bytes = weight(&parts);
     let _ticket = admit_piece(local, caller, attempt, bytes + size_of_val(&refusals[..])).await?;
+    check_unblocked(local)?;
     time_cut(local, &mut then)?;
     let propose = async |step| shard.propose(&Command::Target { tenure: id, attempt, step }).await;
     if matches!(then, NextStep::Promise(_)) {

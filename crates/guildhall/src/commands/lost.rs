@@ -113,7 +113,12 @@ fn shown(Lost { position, time, addressed, is_certain }: &Lost) -> (serde_json::
 pub async fn reopen(account: &mut Account, name: &str, server: Option<Hint>) -> Outcome {
     let group = open(account, name)?;
     let no_copy = "name one that has governed it and holds it, with --server";
-    declare_loss(account, &group, group.reopen(server.as_ref()), ("Reopened", no_copy)).await
+    declare_loss(account, &group, group.reopen(server.as_ref()), ("Reopened", no_copy)).await?;
+    // A reopening ends any appointment, even one that was made after the backup.
+    if group.chain().is_some_and(|chain| chain.provisions().standby.is_none()) {
+        account.output.note(super::standby::NONE);
+    }
+    Ok(())
 }
 
 pub async fn rescue(account: &mut Account, name: &str, server: Option<Hint>) -> Outcome {

@@ -114,6 +114,7 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
         ReplicaRequest::Share { .. }
         | ReplicaRequest::Reaches { .. }
         | ReplicaRequest::StandIn { .. }
+        | ReplicaRequest::Feed { .. }
         | ReplicaRequest::Fragment { .. }
         | ReplicaRequest::Checked { .. }
         | ReplicaRequest::Cut { .. }

@@ -10,6 +10,7 @@ mod harness;
 
 mod greedy_users;
 mod leaving;
+mod silent_standbys;
 mod slow_phones;
 #[allow(dead_code)]
 mod stage;

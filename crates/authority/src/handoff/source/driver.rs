@@ -352,6 +352,7 @@ impl Driver {
                 tracing::info!(group = %self.local.id.group, "handed off");
                 SourceStep::Activated
             }
+            Step::Erase if self.local.is_followed_by_loss() => SourceStep::StandDown,
             Step::Erase => SourceStep::Erase,
         };
         let command =

@@ -220,6 +220,7 @@ pub async fn serve_a_rival(scene: &Scene, meanwhile: impl AsyncFnOnce(ChainPart)
     // A dishonest server would not stop when it is shown the true branch. So it is shown nothing.
     crate::stage::part(scene, &scene.first, &second);
     scene.first.restore(&rival).await;
+    scene.first.server(0).confirm_time(scene.wire(None).now()).await.unwrap();
     scene.world.heal();
     crate::stage::part(scene, &scene.first, &second);
     deafen(&scene.first, |it| matches!(it, Request::Witness { .. }));

@@ -6,6 +6,7 @@ pub mod damaged_backups;
 pub mod divergence;
 pub mod dormant_circles;
 pub mod far_refills;
+pub mod feeds;
 pub mod full_disks;
 pub mod lagging_replicas;
 pub mod last_copies;

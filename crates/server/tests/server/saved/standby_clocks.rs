@@ -59,9 +59,14 @@ fn the_lag_counts_the_time_that_a_cut_was_on_its_way() {
                 saved.push(Instant::now());
             }
         };
+        let arrival = async {
+            while copied() == before {
+                sleep(ms(2)).await;
+            }
+        };
         tokio::select! {
             biased;
-            _ = within(seconds(120), "a cut arrives", || copied() != before) => {}
+            arrived = timeout(seconds(120), arrival) => arrived.unwrap(),
             () = write => {}
         }
         scene.first.crash_all();
@@ -138,5 +143,22 @@ fn a_rescue_at_a_slow_standby_revives_no_invite() {
         it.rescue().await;
         let joined = scene.user().group.join(&link, &View::default()).await.map(drop);
         assert_eq!(joined, Err(Refusal::InviteInvalid.into()));
+    });
+}
+
+#[test]
+fn a_rescue_purges_nothing_by_a_leap_that_the_source_made_during_the_feed() {
+    run(async {
+        let it = Guarded::new().await;
+        let (scene, site) = (&it.scene, &it.scene.first);
+        scene.owner.set(scene.stream, Setting::RetentionS(Some(1800))).await.unwrap();
+        site.each(|node| node.set_clock_offset(3600));
+        sleep(seconds(5)).await;
+        scene.say("fresh").await;
+        site.server(0).confirm_time(scene.wire(None).now() + 3600).await.unwrap();
+        sleep(seconds(70)).await;
+        it.rescue().await;
+        sleep(seconds(90)).await;
+        assert!(has_fresh(scene).await);
     });
 }

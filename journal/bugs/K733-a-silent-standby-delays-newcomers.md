@@ -1,0 +1,16 @@
+# K733: a silent standby delays every newcomer by a second
+
+**Open. No fix was built.** Found by the tester of rescues, a model, on real processes: the case `rescue/12`. Joins took 1.03 s in place of 0.03.
+
+**Cause.** Links name the standby, since it is the first to know of a rescue. The authority has no vouch from a silent one, so the newcomer asks it, and waits a second, as for any hint.
+
+| Option | Why not |
+|---|---|
+| Do not wait for a standby that has not vouched | An old server that is cut off from a standby which has rescued the group gives the same answer, byte for byte. Only the standby's reply tells the two apart, so the newcomer would join the old branch as verified. |
+| Wait only if no other witness has vouched | The homes on the old server's side of a cut vouch too. |
+| Wait less | It gives up the same protection for whoever is far from the standby. |
+| Leave a silent standby out of new links | Those links could not find a rescue, and the old ones would still wait. |
+
+The wait could go once an authority confirms nothing without a lease that a rescue waits out.
+
+**Test.** The expected failure in `known/silent_standbys.rs`.
