@@ -16,7 +16,7 @@ use crate::operator::Operator;
 enum Order {
     Handoff,
     Renewal,
-    StandingOrder,
+    Amendment,
     OtherStandby,
     Pass,
 }
@@ -35,7 +35,7 @@ impl Run {
         let give_near = async {
             for _ in 0..=dice.index(3) {
                 use Order::*;
-                let orders = [Handoff, Handoff, Renewal, StandingOrder, OtherStandby, Pass];
+                let orders = [Handoff, Handoff, Renewal, Amendment, OtherStandby, Pass];
                 self.give(&near, dice.pick(&orders[..5 + usize::from(passes_near)]), third).await;
             }
         };
@@ -46,7 +46,7 @@ impl Run {
             dice.pause(0..3000).await;
             let rescued = cast.stage.vet(&far, far.rescue(Some(&standby.hint())).await);
             for _ in 0..if rescued.is_ok() { dice.index(3) } else { 0 } {
-                let orders = [Order::Renewal, Order::StandingOrder, Order::Pass];
+                let orders = [Order::Renewal, Order::Amendment, Order::Pass];
                 self.give(&far, dice.pick(&orders[..3 - usize::from(passes_near)]), third).await;
             }
         };
@@ -86,7 +86,7 @@ impl Run {
             match order {
                 Order::Handoff => device.move_to(&third.hint()).await.map(drop),
                 Order::Renewal => device.hand_off(&own).await.map(drop),
-                Order::StandingOrder => {
+                Order::Amendment => {
                     device.set_standing_order(!chain.provisions().has_standing_order).await
                 }
                 Order::OtherStandby => device.set_standby(Some(&third.hint())).await,
