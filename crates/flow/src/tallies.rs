@@ -45,6 +45,13 @@ impl<K: Copy + Eq + Hash> Tallies<K> {
         *tally = Tally { amount: tally.at(now) + amount as f64, as_of: tally.as_of.max(now) };
     }
 
+    /// Takes back a use that came to nothing.
+    pub fn refund(&mut self, key: &K, amount: u64) {
+        if let Some(tally) = self.rows.get_mut(key) {
+            tally.amount = (tally.amount - amount as f64).max(0.0);
+        }
+    }
+
     /// How many seconds it is until the tally of `key` is at most `level`, unless it is already.
     pub fn wait_s(&self, key: &K, level: u64, now: u32) -> Option<u32> {
         let ratio = self.rows.get(key)?.at(now) / (level as f64).max(self.negligible);

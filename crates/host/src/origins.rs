@@ -103,6 +103,11 @@ impl Origin {
             registrations.wait_s(&self.1, quotas.registrations.saturating_sub(1).into(), now);
         wait_s.map_or(Ok(()), Err).map(|()| registrations.add(self.1, 1, now))
     }
+
+    /// Takes back a registration that must be sent again.
+    pub fn refund_registration(&self) {
+        self.0.0.lock().registrations.refund(&self.1, 1);
+    }
 }
 
 impl Drop for Connected {

@@ -68,6 +68,7 @@ impl View {
             Command::RegisterWithToken { user, handle, token } => {
                 self.register_with_token((user, handle), token)
             }
+            Command::Placed { place, order } => self.obey(place, order, changes),
             Command::Admin(step) => Some(self.admin_step(step, changes)),
             Command::Deposit(vault) => Some(self.deposit(&vault)),
             Command::Unregister { user, handle, key } => Some(self.unregister(user, &handle, key)),

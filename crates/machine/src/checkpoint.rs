@@ -6,10 +6,11 @@
 //! | Tenure | Its state, with the key | Its streams, its refusals, its homes |
 //! | Stream | The head, the settings and the open block | Roster, bans, invites, purged ranges, warrants, turns, slots with names, meters |
 //!
-//! Each tenure also has its [retries], and each stream its [names]. A stream's header ends with the two indexes that only entries of
+//! The log also has its [orders], each tenure its [retries], and each stream its [names]. A stream's header ends with the two indexes that only entries of
 //! earlier formats fill.
 
 mod names;
+mod orders;
 mod retries;
 mod save;
 mod seconds;
@@ -94,7 +95,11 @@ fn spaces(view: &View) -> BTreeSet<Space> {
         view.groups.values().flat_map(|group| spaces_of_tenure(group.id(), group.tenure.arrival));
     let streams = view.groups.values().flat_map(|group| group.streams.values());
     let streams = streams.flat_map(|stream| spaces_of_stream(stream.space));
-    streams.chain(tenures).chain([ROOT.space]).flat_map(|it| [it, seconds::second(it)]).collect()
+    streams
+        .chain(tenures)
+        .chain([ROOT.space, orders::SPACE])
+        .flat_map(|it| [it, seconds::second(it)])
+        .collect()
 }
 
 /// The last checkpoint with its mark, or an empty view.
@@ -174,6 +179,7 @@ fn load_from(
         accounts: Arc::new(OrdMap::from_iter(fold(handles)).into()),
         vaults: (fold(vaults).collect(), closures).into(),
         rulings: fold(rulings).collect(),
+        orders: orders::load(store)?,
         ..View::default()
     };
     Ok((view, mark))

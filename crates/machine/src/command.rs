@@ -158,6 +158,12 @@ pub enum Command {
         group: guildhall_protocol::GroupId,
         last: Hash,
     },
+    /// Carries out an order, unless a later one has overtaken it. Earlier formats logged `Admin`,
+    /// `Register`, `RegisterWithToken` and `Unregister`, which have no place.
+    Placed {
+        place: crate::Place,
+        order: crate::ServerOrder,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -315,6 +321,10 @@ pub enum Outcome {
     Refused(Refusal),
     /// A handle is taken, or a copy does not verify.
     Rejected,
+    /// A later order has concerned the same thing. The log has now carried out `count`.
+    Overtaken {
+        count: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug)]

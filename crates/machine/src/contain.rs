@@ -42,7 +42,8 @@ impl Undo {
             return outcome;
         }
         tracing::error!(%group, "a command has met a bug in this program, and is undone");
-        let format = view.format();
+        // The lineage counts commands whatever becomes of them.
+        let (format, lineage) = (view.format(), view.lineage.clone());
         *view = std::mem::take(earlier);
         for (time, logged) in since {
             let (format, command) = Command::decode(logged).expect("it was decoded before");
@@ -52,7 +53,7 @@ impl Undo {
         self.reset();
         view.replay_as(format);
         // Its text is in the log all the same.
-        (view.time, view.erasures) = (time, view.erasures + 1);
+        (view.time, view.erasures, view.lineage) = (time, view.erasures + 1, lineage);
         view.hold_failed(group, changes);
         changes.streams.retain(|(id, stream)| {
             view.groups
@@ -89,7 +90,7 @@ impl Command {
             | Reopen { known, .. } => Some(known.chain.group()),
             DropRival { group, .. } => Some(*group),
             Tick | Ticked { .. } | Witnessed(_) | WentBack { .. } | Admin(_) | Deposit(_) => None,
-            Register { .. } | RegisterWithToken { .. } | Unregister { .. } => None,
+            Register { .. } | RegisterWithToken { .. } | Unregister { .. } | Placed { .. } => None,
         }
     }
 }

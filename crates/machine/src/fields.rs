@@ -31,6 +31,7 @@ impl View {
             accounts,
             vaults,
             rulings,
+            orders,
             ticks,
             lineage,
             older_format: _,
@@ -44,6 +45,7 @@ impl View {
         add("the log", &[("time", time), ("directory", directory), ("offers", offers)]);
         add("the log", &[("mandates", mandates), ("accounts", accounts), ("vaults", vaults)]);
         add("the log", &[("rulings", rulings), ("ticks", ticks), ("lineage", lineage)]);
+        add("the log", &[("orders", orders)]);
         for (id, group) in groups {
             let Group { tenure, streams, circles, homes, outsiders, sealed } = &**group;
             let of = format!("{id:?}");

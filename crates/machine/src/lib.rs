@@ -45,7 +45,9 @@ mod links;
 mod mandates;
 mod manifest;
 mod newcomers;
+mod obey;
 mod offers;
+mod orders;
 mod panics;
 mod parallel;
 #[cfg(feature = "planted")]
@@ -98,6 +100,7 @@ pub use last_cut::{LastCut, Taken};
 pub use lineage::Lineage;
 pub use mandates::{Awaited, Demands, Mandates};
 pub use manifest::{Folded, Manifest, Outline};
+pub use orders::{Orders, Place, ServerOrder};
 pub use panics::is_panic_contained;
 pub use refusals::{Refusals, Refused};
 pub use reopen::NoCopy;

@@ -10,22 +10,18 @@ use guildhall_protocol::{Tag, hash};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Group, Process, TenureId, View, diff};
+use crate::{Group, Process, TenureId, diff};
 
 /// How many commands each process has had applied. No row ever goes: one that did could
 /// not be told from one that a rollback took. Each start of a replica adds at most one, of 16 bytes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage(OrdMap<Process, u64>);
 
-impl View {
-    /// Counts a command that `process` proposed, before it is applied.
-    pub fn count_command_of(&mut self, process: Process) {
-        self.lineage = self.lineage.begun(&self.groups);
-        *self.lineage.0.entry(process).or_default() += 1;
-    }
-}
-
 impl Lineage {
+    pub(crate) fn count(&mut self, process: Process) {
+        *self.0.entry(process).or_default() += 1;
+    }
+
     /// Whether every command that `old` has counted is counted here too.
     pub(crate) fn descends_from(&self, old: &Self) -> bool {
         diff(&old.0, &self.0).all(|(_, old, new)| old <= new)

@@ -26,6 +26,7 @@ pub struct Outline {
     pub ticks: Arc<Ticks>,
     pub vaults: crate::Vaults,
     pub rulings: crate::Rulings,
+    pub orders: crate::Orders,
     pub lineage: crate::Lineage,
 }
 
@@ -48,6 +49,7 @@ impl Outline {
             ticks: view.ticks.clone(),
             vaults: view.vaults.clone(),
             rulings: view.rulings.clone(),
+            orders: view.orders.clone(),
             lineage: view.lineage.clone(),
         }
     }
@@ -69,6 +71,7 @@ impl Outline {
             ticks: self.ticks,
             vaults: self.vaults,
             rulings: self.rulings,
+            orders: self.orders,
             lineage: self.lineage,
             accounts,
             ..View::default()

@@ -8,7 +8,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::history::Stream;
-use crate::{Group, Manifest, TenureId, View, diff};
+use crate::{Group, Manifest, Orders, TenureId, View, diff};
 
 #[derive(Serialize, Deserialize)]
 pub struct Update {
@@ -61,6 +61,7 @@ impl Update {
             accounts: Arc::new(changed(old.accounts.handles(), new.accounts.handles())?.into()),
             vaults: (changed(old.vaults.rows(), new.vaults.rows())?, closures).into(),
             rulings: changed(&old.rulings, &new.rulings)?,
+            orders: Orders { last: changed(&old.orders.last, &new.orders.last)?, ..new.orders },
             ..new.clone()
         };
         Some((part, erased))
@@ -86,8 +87,10 @@ impl Update {
         }
         part.vaults.rows().values().for_each(|vault| kept.vaults.insert(vault.clone()));
         kept.rulings.extend(part.rulings.clone());
+        kept.orders.last.extend(part.orders.last.clone());
+        let orders = Orders { last: kept.orders.last, ..part.orders };
         let View { groups, directory, offers, accounts, vaults, rulings, .. } = kept;
-        View { groups, directory, offers, accounts, vaults, rulings, ..part }
+        View { groups, directory, offers, accounts, vaults, rulings, orders, ..part }
     }
 }
 

@@ -27,6 +27,7 @@ pub struct View {
     pub accounts: Arc<Accounts>,
     pub vaults: crate::Vaults,
     pub rulings: crate::Rulings,
+    pub orders: crate::Orders,
     pub ticks: Arc<Ticks>,
     pub lineage: crate::Lineage,
     /// Rises whenever text or a key must leave the disk. Not replicated.
@@ -62,6 +63,12 @@ impl View {
     /// The tenures of `group` that are here, in order.
     pub fn held(&self, group: GroupId) -> impl DoubleEndedIterator<Item = &Arc<Group>> {
         self.groups.range(TenureId { group, number: 0 }.onwards()).map(|(_, held)| held)
+    }
+
+    /// Counts a command that `process` proposed, before it is applied.
+    pub fn count_command_of(&mut self, process: crate::Process) {
+        self.lineage = self.lineage.begun(&self.groups);
+        self.lineage.count(process);
     }
 
     pub(super) fn group_mut(&mut self, id: TenureId) -> Option<&mut Group> {

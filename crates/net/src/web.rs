@@ -82,15 +82,22 @@ pub enum WebError {
 #[derive(Clone)]
 pub struct WebCertificate(Arc<RwLock<Arc<ServerConfig>>>);
 
+/// The PEM reader passes over a section in silence if anything comes before its first dash, as the
+/// byte-order mark of a file that was joined to another does.
+fn bare_lines(text: &str) -> Vec<u8> {
+    let is_blank = |letter: char| letter.is_whitespace() || letter == '\u{feff}';
+    text.lines().flat_map(|line| line.trim_matches(is_blank).bytes().chain([b'\n'])).collect()
+}
+
 impl WebCertificate {
-    /// Reads a chain, the server's own certificate first, and its private key.
-    pub fn from_pem_files(chain: &Path, key: &Path) -> Result<Self, WebError> {
-        let certificates = CertificateDer::pem_file_iter(chain)
-            .and_then(Iterator::collect::<Result<Vec<_>, _>>)
+    /// Reads a chain, the server's own certificate first, and its private key. Each is a file's path and text.
+    pub fn from_pem(chain: (&Path, &str), key: (&Path, &str)) -> Result<Self, WebError> {
+        let certificates = CertificateDer::pem_slice_iter(&bare_lines(chain.1))
+            .collect::<Result<Vec<_>, _>>()
             .and_then(|all| if all.is_empty() { Err(pem::Error::NoItemsFound) } else { Ok(all) })
-            .map_err(|error| WebError::Pem(chain.into(), error))?;
-        let key =
-            PrivateKeyDer::from_pem_file(key).map_err(|error| WebError::Pem(key.into(), error))?;
+            .map_err(|error| WebError::Pem(chain.0.into(), error))?;
+        let key = PrivateKeyDer::from_pem_slice(&bare_lines(key.1))
+            .map_err(|error| WebError::Pem(key.0.into(), error))?;
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
         // The first draw takes some 30 ms in a build without our flags, and no browser should wait for it.
         provider.secure_random.fill(&mut [0]).map_err(rustls::Error::from)?;

@@ -225,6 +225,9 @@ pub enum Problem {
     /// A registration's token admits nobody.
     #[error("the token is not valid: it is unknown, expired, revoked or used up")]
     BadToken,
+    /// The request may be older than the account's last change. Its giver signs it again with `place`.
+    #[error("the account is being changed from elsewhere")]
+    Overtaken { place: u64 },
 }
 
 /// A stream's commit at one position.

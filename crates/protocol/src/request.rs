@@ -136,6 +136,8 @@ pub struct Registration {
     pub handle: String,
     /// That of the key which signs, unless it is the user's first.
     pub certificate: Option<Box<Certificate>>,
+    /// 0, or what [`crate::Problem::Overtaken`] has said to this call.
+    pub place: u64,
 }
 
 /// Entries of any authors, each judged on its own and in order. They need no further signature.

@@ -145,6 +145,8 @@ pub struct Unregistration {
     pub user: PublicKey,
     pub home: PublicKey,
     pub handle: String,
+    /// 0, or what [`crate::Problem::Overtaken`] has said to this call.
+    pub place: u64,
 }
 
 tagged!(Deposit => Deposit, Recall => Recall, Unregistration => Unregistration);

@@ -1,6 +1,6 @@
 //! Accounts: their registration, their vaults and their closing.
 
-use guildhall_machine::{Command, Outcome, token_digest};
+use guildhall_machine::{Command, Outcome, Place, ServerOrder, token_digest};
 use guildhall_protocol::{
     Claim, Deposit, Frame, GroupId, Problem, PublicKey, Recall, Registration, Signed,
     Unregistration,
@@ -18,7 +18,7 @@ impl Server {
         token: Option<String>,
     ) -> Answer<Frame> {
         let claims = registration.claims();
-        let Registration { user, home, handle, .. } = registration.value;
+        let Registration { user, home, handle, place, .. } = registration.value;
         if handle.is_empty()
             || handle.chars().any(|letter| letter.is_whitespace() || letter.is_control())
         {
@@ -46,18 +46,19 @@ impl Server {
             self.replica.memory.check_account()?;
             self.replica.space.book(Floor::Additions, COMMAND_BYTES).await
         };
-        let booking = book.await;
-        if let Err(problem) = booking {
-            // A repeat adds nothing, so it needs neither the operator's leave nor room.
-            let view = log.confirmed_view().await?;
-            let is_repeat = view.accounts.handles().get(&handle) == Some(&user);
-            return Ok(is_repeat.then_some(Frame::Done).ok_or(problem)?);
-        }
-        let command = match token {
-            Some(token) => Command::RegisterWithToken { user, handle, token },
-            None => Command::Register { user, handle },
+        let _booking = match book.await {
+            Ok(booking) => booking,
+            // A repeat adds nothing, so it needs neither the operator's leave nor room. If there is
+            // room it takes its place all the same, which shuts out an earlier closing.
+            Err(problem) => {
+                let holder = log.confirmed_view().await?.accounts.handles().get(&handle).copied();
+                holder.filter(|holder| *holder == user).ok_or(problem)?;
+                let booking = self.replica.space.book(Floor::Additions, COMMAND_BYTES).await;
+                let Ok(booking) = booking else { return Ok(Frame::Done) };
+                booking
+            }
         };
-        match log.propose(&command).await? {
+        match self.order(place, ServerOrder::Register { user, handle, token }).await? {
             Outcome::Done => Ok(Frame::Done),
             Outcome::NotNow => Err(Problem::BadToken.into()),
             _ => Err(Problem::HandleTaken.into()),
@@ -106,7 +107,7 @@ impl Server {
 
     /// Closes an account. It only frees room, so a full server does it too.
     pub(crate) async fn unregister(&self, signed: Signed<Unregistration>) -> Answer<Frame> {
-        let (log, Unregistration { user, home, handle }) =
+        let (log, Unregistration { user, home, handle, place }) =
             (&self.replica.shards[0], signed.value.clone());
         let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
         let view = log.confirmed_view().await?;
@@ -118,9 +119,18 @@ impl Server {
             return Err(Problem::HandleTaken.into());
         }
         drop(view);
-        match log.propose(&Command::Unregister { user, handle, key }).await? {
+        match self.order(place, ServerOrder::Unregister { user, handle, key }).await? {
             Outcome::Done => Ok(Frame::Done),
             _ => Err(Problem::NotAllowed.into()),
+        }
+    }
+
+    /// Commits a user's order, which they gave `after` so many others.
+    async fn order(&self, after: u64, order: ServerOrder) -> Answer<Outcome> {
+        let place = Place { after, id: None };
+        match self.replica.shards[0].propose(&Command::Placed { place, order }).await? {
+            Outcome::Overtaken { count } => Err(Problem::Overtaken { place: count }.into()),
+            outcome => Ok(outcome),
         }
     }
 

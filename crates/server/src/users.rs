@@ -49,17 +49,18 @@ pub(crate) fn is_read(call: &guildhall_host::Incoming) -> bool {
     })
 }
 
-/// Counts a registration against its address. One with a token has the operator's leave.
+/// Counts a registration against its address, which it returns. One with a token has the operator's leave.
 fn check_origin(
     serving: &Serving,
     request: &Request,
     origin: Option<Origin>,
-) -> Result<(), Problem> {
-    let (Request::Register(_), Some(origin)) = (request, origin) else { return Ok(()) };
+) -> Result<Option<Origin>, Problem> {
+    let (Request::Register(_), Some(origin)) = (request, origin) else { return Ok(None) };
     origin.register(serving.host.clock.wall().as_secs() as u32).map_err(|retry_after_s| {
         serving.admission.note_refusal(Load::AddressRegistrations);
         Problem::OverQuota(Quota::Registrations { retry_after_s })
-    })
+    })?;
+    Ok(Some(origin))
 }
 
 /// Keeps `guard` for as long as the request waits for its answer.
@@ -72,9 +73,10 @@ pub(crate) fn answer_user(
         Ok(decoded) => decoded,
         Err(error) => return one(Reply::from(error).0),
     };
-    if let Err(problem) = check_origin(process.parts().0, &request, origin) {
-        return one(Reply::from(problem).0);
-    }
+    let charged = match check_origin(process.parts().0, &request, origin) {
+        Ok(charged) => charged,
+        Err(problem) => return one(Reply::from(problem).0),
+    };
     let (group, (send, ahead), own) =
         (request.awaited_group(), unbounded_channel(), process.clone());
     let timed = crate::latency::histogram(&request).map(|it| (it, Instant::now()));
@@ -102,7 +104,14 @@ pub(crate) fn answer_user(
             request => own.clone().answer_itself(request, wanted).await,
         }
     };
-    let answer = answer.inspect(move |_| _ = timed.map(|(it, began)| it.record(began.elapsed())));
+    let answer = answer.inspect(move |answer| {
+        timed.into_iter().for_each(|(it, began)| it.record(began.elapsed()));
+        if let (Some(origin), Err(Reply(frame))) = (charged, answer)
+            && matches!(Frame::problem(frame), Some(Problem::Overtaken { .. }))
+        {
+            origin.refund_registration();
+        }
+    });
     match group {
         Some(group) => with_status(process, group, ahead, answer),
         None => respond(answer),

@@ -19,7 +19,7 @@ import { Inbox } from "./inbox/inbox.js";
 import { SPARE_STEP_MS } from "./keys.js";
 import { Link, Links } from "./link.js";
 import type { Session, View } from "./session.js";
-import { soleCall } from "./sole-call.js";
+import { changeAccount } from "./sole-call.js";
 import type { Store } from "./store.js";
 import { deposit, each, groupsOf, noteOf, recall, unregister } from "./vault.js";
 
@@ -114,16 +114,12 @@ export class Client {
   async register(handle: string, token?: string): Promise<void> {
     const { key, home, dispatcher, timeLimitMs } = this.user;
     if (!home) throw new RangeError("the client has no home");
-    const value = key.signed(hash.registration, {
-      user: key.public,
-      home: home.server,
-      handle,
-      certificate: key.credential,
-    });
-    const request: Request = token
-      ? { kind: "RegisterWithToken", registration: value, token }
-      : { kind: "Register", value };
-    await soleCall(home, request, "Done", timeLimitMs);
+    const claim = { user: key.public, home: home.server, handle, certificate: key.credential };
+    const request = (place: bigint): Request => {
+      const value = key.signed(hash.registration, { ...claim, place });
+      return token ? { kind: "RegisterWithToken", registration: value, token } : { kind: "Register", value };
+    };
+    await changeAccount(home, request, timeLimitMs);
     dispatcher.tellAll({ type: "Mended" });
   }
 

@@ -37,3 +37,18 @@ export async function soleCall<Kind extends Frame["kind"]>(
   if (cause instanceof Declined || cause instanceof Incompatible) throw cause;
   throw new Unreachable([new CallFailed(link.addresses.join(), cause)]);
 }
+
+/** How many places one change of an account tries. */
+const PLACES_MAX = 8;
+
+/** Only a call that still waits learns a later place, so a copy that arrives after it has ended undoes nothing. */
+export async function changeAccount(home: Link, request: (place: bigint) => Request, limitMs: number): Promise<void> {
+  for (let place = 0n, tries = 1; ; tries++) {
+    try {
+      return void (await soleCall(home, request(place), "Done", limitMs));
+    } catch (error) {
+      if (!(error instanceof Declined && error.problem.kind === "Overtaken" && tries < PLACES_MAX)) throw error;
+      place = error.problem.place;
+    }
+  }
+}

@@ -11,7 +11,7 @@ import type { Hash } from "../wire/state.js";
 import type { User } from "./directory.js";
 import { isDeclined } from "./errors.js";
 import { Group } from "./group.js";
-import { soleCall } from "./sole-call.js";
+import { changeAccount, soleCall } from "./sole-call.js";
 
 /** Null for a user with no home. */
 export async function recall({ home, timeLimitMs }: User, phrase: Phrase): Promise<Vault | null> {
@@ -42,9 +42,10 @@ export async function deposit({ key, home, timeLimitMs }: User, notes: Note[], n
 export async function unregister({ key, home, timeLimitMs }: User, handle: string): Promise<void> {
   if (!home) throw new RangeError("the client has no home");
   for (const signer of key.phrase ? [key.phrase.recovery(), key.first] : [key.first]) {
-    const value = signer.signed(hash.unregistration, { user: key.public, home: home.server, handle });
+    const sign = (place: bigint) =>
+      signer.signed(hash.unregistration, { user: key.public, home: home.server, handle, place });
     try {
-      return void (await soleCall(home, { kind: "Unregister", value }, "Done", timeLimitMs));
+      return await changeAccount(home, (place) => ({ kind: "Unregister", value: sign(place) }), timeLimitMs);
     } catch (error) {
       if (!isDeclined(error, "NotAllowed")) throw error;
     }

@@ -194,6 +194,7 @@ export const Problem = variants({
   Blocked: { value: Block },
   OverQuota: { value: Quota },
   BadToken: {},
+  Overtaken: { place: u64 },
 });
 export type Problem = Infer<typeof Problem>;
 

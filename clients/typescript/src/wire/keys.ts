@@ -43,4 +43,4 @@ export type Vault = Infer<typeof Vault>;
 
 export const Deposit = struct({ home: Key, vault: Vault });
 export const Recall = struct({ home: Key, recovery: Key });
-export const Unregistration = struct({ user: Key, home: Key, handle: string });
+export const Unregistration = struct({ user: Key, home: Key, handle: string, place: u64 });

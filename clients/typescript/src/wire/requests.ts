@@ -19,7 +19,13 @@ export const Lookup = struct({
 });
 export type Lookup = Infer<typeof Lookup>;
 
-export const Registration = struct({ user: Key, home: Key, handle: string, certificate: option(Certificate) });
+export const Registration = struct({
+  user: Key,
+  home: Key,
+  handle: string,
+  certificate: option(Certificate),
+  place: u64,
+});
 
 export const Submit = struct({
   group: Hash,

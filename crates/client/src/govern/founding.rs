@@ -37,6 +37,9 @@ impl Group {
     }
 }
 
+/// How many places one change of an account tries.
+const PLACES_MAX: u32 = 8;
+
 impl Client {
     /// Claims `handle` at the user's home.
     pub async fn register(&self, handle: &str) -> Result<(), Error> {
@@ -45,27 +48,44 @@ impl Client {
 
     /// The same, with a `token` from the home's operator. A repeat does not use it again.
     pub async fn register_with_token(&self, handle: &str, token: &str) -> Result<(), Error> {
-        let token = token.to_owned();
-        self.register_by(handle, |registration| Request::RegisterWithToken { registration, token })
-            .await
+        self.register_by(handle, |registration| Request::RegisterWithToken {
+            registration,
+            token: token.into(),
+        })
+        .await
     }
 
     async fn register_by(
         &self,
         handle: &str,
-        request: impl FnOnce(Signed<Registration>) -> Request,
+        request: impl Fn(Signed<Registration>) -> Request,
+    ) -> Result<(), Error> {
+        let (user, certificate) = (self.user(), self.keyring().credential());
+        self.change_account(|home, place| {
+            let (handle, certificate) = (handle.into(), certificate.clone());
+            request(self.key().sign(Registration { user, home, handle, certificate, place }))
+        })
+        .await
+    }
+
+    /// Sends the user's home the `request` for its key and a place. Only a call that still waits learns
+    /// a later place, so a copy that arrives after it has ended undoes nothing.
+    pub(crate) async fn change_account(
+        &self,
+        request: impl Fn(PublicKey, u64) -> Request,
     ) -> Result<(), Error> {
         let link = self.account().ok_or(Error::NoHome)?;
-        let (user, home) = (self.user(), link.server());
-        let registration = self.key().sign(Registration {
-            user,
-            home,
-            handle: handle.into(),
-            certificate: self.keyring().credential(),
-        });
-        match self.call(link, &request(registration)).await? {
-            Frame::Done => Ok(()),
-            _ => Err(Error::Lied { server: home, lie: Lie::Shape }),
+        let (home, mut place, mut tries) = (link.server(), 0, 1..PLACES_MAX);
+        loop {
+            match self.call(link, &request(home, place)).await {
+                Err(Error::Declined { problem: Problem::Overtaken { place: later }, .. })
+                    if tries.next().is_some() =>
+                {
+                    place = later
+                }
+                Ok(Frame::Done) => return Ok(()),
+                answer => return answer.and(Err(Error::Lied { server: home, lie: Lie::Shape })),
+            }
         }
     }
 

@@ -100,12 +100,15 @@ impl Client {
     /// Closes the user's account at their home, which frees `handle` and drops their vault. Their
     /// groups still name that home until they are told another. With a vault it takes the phrase.
     pub async fn unregister(&self, handle: &str) -> Result<(), Error> {
-        let (link, keyring) = (self.account().ok_or(Error::NoHome)?, self.keyring());
-        let word = Unregistration { user: self.user(), home: link.server(), handle: handle.into() };
+        let (user, keyring) = (self.user(), self.keyring());
+        let word = |home, place| Unregistration { user, home, handle: handle.into(), place };
         for key in keyring.phrase().map(Phrase::recovery).iter().chain([keyring.first()]) {
-            match self.call(link, &Request::Unregister(key.sign(word.clone()))).await {
+            match self
+                .change_account(|home, at| Request::Unregister(key.sign(word(home, at))))
+                .await
+            {
                 Err(Error::Declined { problem: Problem::NotAllowed, .. }) => {}
-                answer => return answer.map(drop),
+                answer => return answer,
             }
         }
         Err(keyring.phrase().map_or(KeyError::NeedsPhrase, |_| KeyError::Outdated).into())

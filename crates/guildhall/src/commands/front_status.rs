@@ -1,7 +1,7 @@
 //! What `guildhall status` says of fronts.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use guildhall_server::{FrontStatus, Status};
 use serde_json::json;
@@ -10,6 +10,7 @@ use super::status::until;
 use crate::config::Config;
 use crate::failure::{Failure, Kind, Outcome};
 use crate::output::Output;
+use crate::serve::line::{Line, Patience};
 use crate::serve::operator;
 
 /// Each front's status, or why there is none, by its number and address.
@@ -47,14 +48,22 @@ impl Fronts {
 }
 
 /// Asks one front itself.
-pub fn of_one(config: &Config, number: usize, deadline: Instant, output: Output) -> Outcome {
+pub fn of_one(
+    config: &Config,
+    number: usize,
+    (deadline, timeout): (Instant, Option<Duration>),
+    output: Output,
+) -> Outcome {
     let front = config.choose_front(number)?;
     let port = front.operator.as_ref().map(|port| port.0).ok_or_else(|| {
         Failure::local(format_args!("front {number} has no operator port"))
             .next("add operator = \"127.0.0.1:7430\" to its table, and restart it")
     })?;
     let address = front.address.0.to_string();
-    let ask = || match operator::fetch_status::<FrontStatus>(port) {
+    let ask = || match operator::fetch_status::<FrontStatus>(Line {
+        port,
+        patience: Patience::of(timeout),
+    }) {
         Ok(status) if status.address == address => Ok(status),
         Ok(status) => Err(format!("the front at {} is at {port}", status.address)),
         Err(error) => Err(format!("no status from {port}: {error}")),

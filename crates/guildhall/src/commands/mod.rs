@@ -49,6 +49,8 @@ use crate::serve::Serve;
 use crate::store::Store;
 use crate::visit::Found;
 
+const TIMEOUT: Duration = Duration::from_secs(20);
+
 const AFTER_HELP: &str = "\
 Start with `guildhall demo`, or with `guildhall join LINK` if you were sent an invite.
 
@@ -80,10 +82,10 @@ pub struct Arguments {
     /// Ask each of a group's hints whether it has moved, and take no vouch of theirs
     #[arg(long, global = true, help_heading = "Common options")]
     ask_hints: bool,
-    /// How long a request keeps trying
+    /// How long a request keeps trying [default: 20s; an operator's order waits while its replica works]
     #[arg(long, global = true, help_heading = "Common options")]
-    #[arg(value_name = "TIME", default_value = "20s", value_parser = values::duration)]
-    timeout: Duration,
+    #[arg(value_name = "TIME", value_parser = values::duration)]
+    timeout: Option<Duration>,
 }
 
 #[derive(clap::Subcommand)]
@@ -178,6 +180,7 @@ impl Arguments {
     pub async fn run(self, output: Output) -> Outcome {
         let is_serving = matches!(self.command, Command::Serve(_));
         let _log = process::start_logging(if is_serving { "info" } else { "off" })?;
+        let timeout = self.timeout.unwrap_or(TIMEOUT);
         match self.command {
             Command::Demo(demo) => demo.run(output.until_closed()).await,
             Command::Evidence(command) => command.run(output),
@@ -192,7 +195,7 @@ impl Arguments {
             }
             Command::Upgrade(upgrade) => upgrade.run(output).await,
             Command::Status(status) => status.run(output),
-            Command::Backup(backup) => backup.run(output, self.timeout).await,
+            Command::Backup(backup) => backup.run(output, timeout).await,
             Command::Restore(restore) => restore.run(output).await,
             Command::Page(page) => page.run(output),
             Command::Completions { shell } => {
@@ -204,7 +207,7 @@ impl Arguments {
                 let options = Options {
                     direct: self.direct,
                     vouches: !self.ask_hints,
-                    time_limit: self.timeout,
+                    time_limit: timeout,
                     ..Options::default()
                 };
                 let mut account = Account::new(output, Store::at(self.profile)?, options);

@@ -32,7 +32,7 @@ impl Reopen {
         let next = "start all three replicas, and see `guildhall status`, on a replica's host";
         let order = operator::Order::Reopen { anyway: self.anyway };
         let reopen =
-            |port, key: &_| operator::give::<Vec<(GroupId, Reopening)>>(port, key, order.clone());
+            |line, key: &_| operator::give::<Vec<(GroupId, Reopening)>>(line, key, order.clone());
         let (_, mut groups) = self.recipient.first_to_take("nothing was reopened", next, reopen)?;
         groups.sort_by_key(|(group, _)| *group);
         let mut steps = BTreeMap::<_, usize>::new();

@@ -23,7 +23,7 @@ pub struct Retire {
 
 impl Retire {
     pub fn run(self, output: Output) -> Outcome {
-        let ask = |port, key: &_| operator::give::<Retirement>(port, key, Order::Retire);
+        let ask = |line, key: &_| operator::give::<Retirement>(line, key, Order::Retire);
         let (_, found) = self.recipient.first_to_take("no replica could tell", START_ALL, ask)?;
         let is_needed = !found.needed.is_empty() || !found.unanswered.is_empty();
         let is_over = found.held.is_empty() && (self.anyway || !is_needed);
@@ -84,7 +84,7 @@ pub struct Drop {
 impl Drop {
     pub fn run(self, output: Output) -> Outcome {
         let Self { group, recipient } = self;
-        let order = |port, key: &_| operator::give::<()>(port, key, Order::Drop { group });
+        let order = |line, key: &_| operator::give::<()>(line, key, Order::Drop { group });
         let next = "see `guildhall status`, here and at the group's present server";
         recipient.first_to_take("the copy was not dropped", next, order)?;
         let done = "Dropped. Its text can stay in the files for 35 s.";

@@ -1,7 +1,9 @@
 //! `server init`, `server show`, and the commands that give a running server the operator's word.
 
+use std::cell::{Cell, OnceCell};
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use guildhall_host::{Clock, SystemClock};
 use guildhall_protocol::{SecretKey, Time};
@@ -13,6 +15,7 @@ use crate::config::{Address, Allowed, Config, Draft, DraftReplica, FILE_NAME, Wh
 use crate::failure::{Failure, Kind, Outcome};
 use crate::files;
 use crate::output::Output;
+use crate::serve::line::{Line, Patience};
 use crate::serve::operator::{self, Matter};
 
 #[derive(clap::Subcommand)]
@@ -61,6 +64,13 @@ pub struct Recipient {
     /// The replica to tell, which tells the others [default: the first that takes it]
     #[arg(long, global = true, value_name = "N")]
     replica: Option<usize>,
+    #[arg(from_global)]
+    timeout: Option<Duration>,
+    #[arg(skip)]
+    patience: OnceCell<Patience>,
+    /// The replica that last took a word, and is asked first.
+    #[arg(skip)]
+    taker: Cell<usize>,
 }
 
 fn time(text: &str) -> Result<Time, &'static str> {
@@ -149,7 +159,7 @@ impl Recipient {
                 )
             }
         };
-        let confirm = |port, key: &_| operator::confirm(port, key, matter, time);
+        let confirm = |line, key: &_| operator::confirm(line, key, matter, time);
         let (replica, ()) = self.first_to_take(refused, next, confirm)?;
         let done = format!("replica {replica} {done}, and tells the others");
         output.done(json!({ "replica": replica, "confirmed": true }), done);
@@ -161,27 +171,45 @@ impl Recipient {
         &self,
         refused: &str,
         next: &str,
-        tell: impl Fn(SocketAddr, &SecretKey) -> Result<T, String>,
+        tell: impl Fn(Line, &SecretKey) -> Result<T, String>,
     ) -> Outcome<(usize, T)> {
         let mut reasons = Vec::new();
         for (replica, answer) in self.tell_each(tell)? {
             match answer? {
-                Ok(answer) => return Ok((replica, answer)),
+                Ok(answer) => {
+                    self.taker.set(replica);
+                    return Ok((replica, answer));
+                }
                 Err(reason) => reasons.push(format!("replica {replica}: {reason}")),
             }
         }
-        Err(Failure::new(Kind::Refused, format!("{refused}: {}", reasons.join("; "))).next(next))
+        let reasons = reasons.join("; ");
+        Err(match self.patience().is_over() {
+            true => Failure::new(
+                Kind::Unreachable,
+                format!("no replica has answered in time: {reasons}"),
+            )
+            .next("see `guildhall status`, and repeat this: it may have been carried out in part"),
+            false => Failure::new(Kind::Refused, format!("{refused}: {reasons}")).next(next),
+        })
+    }
+
+    fn patience(&self) -> Patience {
+        *self.patience.get_or_init(|| Patience::of(self.timeout))
     }
 
     /// Each replica's answer, asked for only when the last has been taken.
     pub(super) fn tell_each<T>(
         &self,
-        tell: impl Fn(SocketAddr, &SecretKey) -> T,
+        tell: impl Fn(Line, &SecretKey) -> T,
     ) -> Outcome<impl Iterator<Item = (usize, Outcome<T>)>> {
         let config = Config::load(&self.config)?;
         let key = files::read_key(&config.key_file())?;
-        let replicas = Vec::from_iter(chosen_replicas(&config, self.replica)?).into_iter();
-        Ok(replicas.map(move |it| (it, operator_port(&config, it).map(|port| tell(port, &key)))))
+        let (mut replicas, patience) = (chosen_replicas(&config, self.replica)?, self.patience());
+        replicas.sort_by_key(|replica| *replica < self.taker.get());
+        let ask =
+            move |it| operator_port(&config, it).map(|port| tell(Line { port, patience }, &key));
+        Ok(replicas.into_iter().map(move |it| (it, ask(it))))
     }
 }
 

@@ -17,6 +17,7 @@ use crate::failure::{Failure, Outcome};
 use crate::files;
 use crate::names::short;
 use crate::output::{Output, span, timestamp};
+use crate::serve::line::{Line, Patience};
 use crate::serve::operator;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -37,6 +38,8 @@ pub struct StatusCommand {
     /// First wait up to this long for them to serve
     #[arg(long, value_name = "TIME", value_parser = values::duration)]
     wait: Option<Duration>,
+    #[arg(from_global)]
+    timeout: Option<Duration>,
 }
 
 impl StatusCommand {
@@ -44,7 +47,7 @@ impl StatusCommand {
         let config = Config::load(&self.config)?;
         let deadline = Instant::now() + self.wait.unwrap_or_default();
         if let Some(front) = self.front {
-            return front_status::of_one(&config, front, deadline, output);
+            return front_status::of_one(&config, front, (deadline, self.timeout), output);
         }
         let replicas = chosen_replicas(&config, self.replica)?;
         let port = |&replica: &usize| Ok((replica, operator_port(&config, replica)?));
@@ -52,8 +55,9 @@ impl StatusCommand {
         // One replica's restart waits for no front.
         let is_restart = self.replica.is_some() && self.wait.is_some();
         let (answers, fronts) = until(deadline, || {
-            let answers =
-                Vec::from_iter(ports.iter().map(|&(replica, port)| ask(&config, replica, port)));
+            let patience = Patience::of(self.timeout);
+            let ask = |&(replica, port): &(_, _)| ask(&config, replica, Line { port, patience });
+            let answers = Vec::from_iter(ports.iter().map(ask));
             let fronts = Fronts::heard(&config, &answers);
             let all_serve = answers.iter().all(|answer| answer.as_ref().is_ok_and(Status::is_well));
             (all_serve && (is_restart || fronts.verdict().is_ok()), (answers, fronts))
@@ -115,8 +119,8 @@ pub fn operator_port(config: &Config, replica: usize) -> Outcome<SocketAddr> {
     })
 }
 
-fn ask(config: &Config, replica: usize, port: SocketAddr) -> Result<Status, String> {
-    let status: Status = operator::fetch_status(port)?;
+fn ask(config: &Config, replica: usize, line: Line) -> Result<Status, String> {
+    let status: Status = operator::fetch_status(line)?;
     // Whoever may not read the key must go by the address.
     let is_ours = match files::read_key(&config.key_file()) {
         Ok(key) => key.public() == status.server,

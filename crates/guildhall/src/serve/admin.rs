@@ -2,7 +2,7 @@
 
 use guildhall_protocol::Hash;
 use guildhall_server::Server;
-use guildhall_server::admin::{AdminError, Paging};
+use guildhall_server::admin::{AdminError, Paging, Places};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -15,7 +15,8 @@ pub enum AdminOrder {
     Account(String),
     Tokens(Paging),
     Writers { group: Option<String>, is_recent: bool, paging: Paging },
-    Change(Change),
+    Places,
+    Change(Change, Places),
 }
 
 /// Likewise.
@@ -51,7 +52,9 @@ impl AdminOrder {
             Self::Writers { group, is_recent, paging } => {
                 json!(admin.writers(group, is_recent, paging).await?)
             }
-            Self::Change(change) => {
+            Self::Places => json!(admin.places()),
+            Self::Change(change, places) => {
+                let admin = admin.at(places);
                 let changed = match change.clone() {
                     Change::BlockGroup { group, reason } => {
                         json!([admin.block_group(&group, reason).await?])

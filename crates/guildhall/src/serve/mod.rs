@@ -3,6 +3,7 @@
 pub mod admin;
 mod first_start;
 mod front;
+pub mod line;
 mod listeners;
 mod metrics;
 pub mod operator;

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
+use super::line::{Line, Patience};
 use super::metrics::{Metrics, publish, publish_front};
 use super::places::Places;
 use super::reload::Unloaded;
@@ -25,7 +26,6 @@ use crate::failure::Outcome;
 /// Enough for a line on each group of a full directory.
 const ANSWER_BYTES_MAX: u64 = 1 << 30;
 const ORDER_PATH: &str = "/order";
-const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// How far a word on disks or losses may be dated from this host's clock, so that none can be kept for later.
 const SETTLED_WITHIN: Duration = Duration::from_secs(60);
 
@@ -255,51 +255,36 @@ async fn obey(
     outcome.map(Json).map_err(|why| (StatusCode::CONFLICT, format!("{why}\n")))
 }
 
-/// Has a replica carry `order` out, however long that takes. Returns its outcome.
-pub fn give<T: DeserializeOwned>(
-    port: SocketAddr,
-    key: &SecretKey,
-    order: Order,
-) -> Result<T, String> {
+/// Has a replica carry `order` out. Returns its outcome.
+pub fn give<T: DeserializeOwned>(line: Line, key: &SecretKey, order: Order) -> Result<T, String> {
     let time = SystemClock.wall().as_secs() as Time;
     let confirmation = Confirmation { time, signature: key.sign_digest(&order.digest(time)) };
-    let request = agent(false).post(format!("http://{port}{ORDER_PATH}"));
-    let request =
-        request.config().timeout_global(None).timeout_connect(Some(FETCH_TIMEOUT)).build();
+    let request = line.agent().post(line.url(ORDER_PATH)).config().timeout_global(None).build();
     let body = json!((order, confirmation)).to_string();
-    let text = answer(request.content_type("application/json").send(body))?;
+    let text = line.watch(move || answer(request.content_type("application/json").send(body)))?;
     serde_json::from_str(&text).map_err(|error| error.to_string())
-}
-
-fn agent(is_status_an_error: bool) -> ureq::Agent {
-    let agent = ureq::Agent::config_builder().proxy(None).max_redirects(0);
-    let agent = agent.http_status_as_error(is_status_an_error);
-    agent.timeout_global(Some(FETCH_TIMEOUT)).build().new_agent()
 }
 
 /// Reads a page from an operator port. Any status but 200 is an error.
 pub fn fetch(port: SocketAddr, path: &str) -> Result<String, ureq::Error> {
-    agent(true).get(format!("http://{port}{path}")).call()?.body_mut().read_to_string()
+    let line = Line { port, patience: Patience::of(None) };
+    let request = line.agent().get(line.url(path)).config().http_status_as_error(true).build();
+    request.call()?.body_mut().read_to_string()
 }
 
 /// A replica's or a front's status, or why there is none.
-pub fn fetch_status<T: DeserializeOwned>(port: SocketAddr) -> Result<T, String> {
-    let text = answer(agent(false).get(format!("http://{port}/status")).call())?;
+pub fn fetch_status<T: DeserializeOwned>(line: Line) -> Result<T, String> {
+    let text = answer(line.agent().get(line.url("/status")).call())?;
     serde_json::from_str(&text)
         .map_err(|error| format!("it may run another release than this program: {error}"))
 }
 
 /// Gives a replica the operator's word, or says why it does not take it.
-pub fn confirm(
-    port: SocketAddr,
-    key: &SecretKey,
-    matter: Matter,
-    time: Time,
-) -> Result<(), String> {
-    let request = agent(false).post(format!("http://{port}{}", matter.path()));
+pub fn confirm(line: Line, key: &SecretKey, matter: Matter, time: Time) -> Result<(), String> {
+    let request = line.agent().post(line.url(matter.path()));
     let confirmation = Confirmation { time, signature: key.sign_digest(&matter.digest(time)) };
     let body = serde_json::to_string(&confirmation).map_err(|error| error.to_string())?;
-    answer(request.content_type("application/json").send(body)).map(drop)
+    line.watch(move || answer(request.content_type("application/json").send(body))).map(drop)
 }
 
 /// The body of a success. That of any other answer is the reason.

@@ -19,10 +19,10 @@ pub type Unloaded = watch::Sender<Option<String>>;
 
 /// The one for browsers, if the config names one.
 pub fn certificate(config: &Config) -> Outcome<Option<WebCertificate>> {
-    let files = config.certificate_files();
-    files
-        .map(|(chain, key)| WebCertificate::from_pem_files(&chain, &key))
-        .transpose()
+    let Some((chain, key)) = config.certificate_files() else { return Ok(None) };
+    let texts = (files::read_text_file(&chain)?, files::read_text_file(&key)?);
+    WebCertificate::from_pem((&chain, &texts.0), (&key, &texts.1))
+        .map(Some)
         .cannot("use the certificate")
 }
 

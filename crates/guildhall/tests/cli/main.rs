@@ -3,6 +3,7 @@
 mod administration;
 mod backups;
 mod balancer;
+mod certificates;
 mod dead_connections;
 mod demo;
 mod exit_codes;
@@ -13,6 +14,7 @@ mod growing;
 mod homes;
 mod keys;
 mod late_names;
+mod late_orders;
 mod light_tails;
 mod losses;
 mod lost_places;

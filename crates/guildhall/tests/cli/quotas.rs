@@ -36,8 +36,13 @@ fn a_members_quotas_hold_through_a_failover_until_they_are_exempt() {
 fn registers(web: SocketAddr, home: PublicKey, seed: u8, forwarded: &str) -> bool {
     let key = SecretKey::from_seed([seed; 32]);
     let (user, handle) = (key.public(), seed.to_string());
-    let request =
-        Request::Register(key.sign(Registration { user, home, handle, certificate: None }));
+    let request = Request::Register(key.sign(Registration {
+        place: 0,
+        user,
+        home,
+        handle,
+        certificate: None,
+    }));
     let post = ureq::post(format!("http://{web}/v1/client")).config().proxy(None).build();
     let mut answer =
         post.header("X-Forwarded-For", forwarded).send(&request.to_bytes()[..]).unwrap();
@@ -54,6 +59,9 @@ fn registrations_behind_a_proxy_count_by_the_address_that_it_gives() {
     let callers = ["2001:db8::1", "2001:db8:0:1::2", "203.0.113.9, 2001:db8::3", "203.0.113.9"];
     let taken = (1..).zip(callers).map(|(seed, it)| registers(web, home.hint.server, seed, it));
     assert_eq!(Vec::from_iter(taken), [true, true, false, true]);
+    // A request that must be signed again for a later place costs nothing.
+    assert!((0..3).all(|_| !registers(web, home.hint.server, 4, callers[3])));
+    assert!(registers(web, home.hint.server, 5, callers[3]));
     assert!(!registers(web, home.hint.server, 5, "[2001:db8::4]:50123"), "some proxies add a port");
     edit_config(&home, "_per_hour = 2", "_per_hour = 3");
     eventually("the quota is raised", || registers(web, home.hint.server, 3, "2001:db8::3"));

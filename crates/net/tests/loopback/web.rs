@@ -102,15 +102,14 @@ async fn plain_http_is_refused_beyond_loopback() {
 
 #[tokio::test]
 async fn a_certificate_from_files_serves_http2() {
-    let directory = tempfile::tempdir().unwrap();
-    let (chain, key) = (directory.path().join("chain.pem"), directory.path().join("key.pem"));
     let issued = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
-    std::fs::write(&chain, issued.cert.pem()).unwrap();
-    std::fs::write(&key, rcgen::KeyPair::generate().unwrap().serialize_pem()).unwrap();
-    assert!(matches!(WebCertificate::from_pem_files(&key, &key), Err(WebError::Pem(..))));
-    assert!(matches!(WebCertificate::from_pem_files(&chain, &key), Err(WebError::Certificate(_))));
-    std::fs::write(&key, issued.signing_key.serialize_pem()).unwrap();
-    let certificate = Some(WebCertificate::from_pem_files(&chain, &key).unwrap());
+    let (chain, other) = (issued.cert.pem(), rcgen::KeyPair::generate().unwrap().serialize_pem());
+    let read = |chain: &str, key: &str| {
+        WebCertificate::from_pem(("chain.pem".as_ref(), chain), ("key.pem".as_ref(), key))
+    };
+    assert!(matches!(read(&other, &other), Err(WebError::Pem(..))));
+    assert!(matches!(read(&chain, &other), Err(WebError::Certificate(_))));
+    let certificate = Some(read(&chain, &issued.signing_key.serialize_pem()).unwrap());
     let server = start(WebOptions { certificate, ..WebOptions::default() });
 
     let mut roots = rustls::RootCertStore::empty();

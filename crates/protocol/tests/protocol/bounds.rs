@@ -129,8 +129,13 @@ fn requests_are_limited() {
         lookup(vec![Hint { addresses: vec!["a:1".into(); count], ..hint() }])
     });
     limit(LABEL_BYTES_MAX, |size| {
-        let registration =
-            Registration { user, home: user, handle: "h".repeat(size), certificate: None };
+        let registration = Registration {
+            place: 0,
+            user,
+            home: user,
+            handle: "h".repeat(size),
+            certificate: None,
+        };
         taken(Request::Register(key("ada").sign(registration)))
     });
 }

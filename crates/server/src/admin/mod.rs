@@ -8,11 +8,12 @@ mod writers;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use guildhall_machine::{AdminStep, Command, Outcome, Subject};
+use guildhall_machine::{AdminStep, Command, Outcome, Place, ServerOrder, Subject};
 pub use guildhall_machine::{Ruling, TokenTerms, token_digest};
 use guildhall_protocol::limits::REASON_BYTES_MAX;
 use guildhall_protocol::{GroupId, Hash, PublicKey};
 use guildhall_replica::Shard;
+use serde::{Deserialize, Serialize};
 
 use self::lists::Census;
 pub use self::page::{Cursor, Page, Paging};
@@ -47,6 +48,10 @@ pub enum AdminError {
         "a reason or note has at most {REASON_BYTES_MAX} bytes, and a command {ROWS_MAX} accounts; give less"
     )]
     TooLarge,
+    #[error(
+        "another order on the same group, user or token came meanwhile, and this one may be saved in part; see how things stand, and repeat it"
+    )]
+    Overtaken,
 }
 
 impl From<guildhall_flow::Unavailable> for AdminError {
@@ -61,6 +66,14 @@ type Done<T> = Result<T, AdminError>;
 pub struct Admin<'a> {
     server: &'a Server,
     census: Arc<Census>,
+    places: Option<Places>,
+}
+
+/// A moment in each log's sequence of orders, and the name of an order that is given then.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Places {
+    counts: Vec<u64>,
+    id: u64,
 }
 
 impl Server {
@@ -70,11 +83,35 @@ impl Server {
         Ok(Admin {
             server: self,
             census: Arc::new(Census { replica: self.replica.clone(), views }),
+            places: None,
         })
     }
 }
 
 impl Admin<'_> {
+    /// Those of an order that is given now.
+    pub fn places(&self) -> Places {
+        Places {
+            counts: self.shards().iter().map(|shard| shard.view().orders.count).collect(),
+            id: u64::from_le_bytes(self.server.replica.host.random.bytes()),
+        }
+    }
+
+    /// Has its change count as given at `places`, however late and often it arrives.
+    pub fn at(self, places: Places) -> Self {
+        Self { places: Some(places), ..self }
+    }
+
+    async fn commit(&self, log: usize, step: AdminStep) -> Done<Outcome> {
+        let Places { counts, id } = self.places.clone().unwrap_or_else(|| self.places());
+        let place = Place { after: *counts.get(log).ok_or(AdminError::Overtaken)?, id: Some(id) };
+        let command = Command::Placed { place, order: ServerOrder::Admin(step) };
+        match self.shards()[log].propose(&command).await? {
+            Outcome::Overtaken { .. } => Err(AdminError::Overtaken),
+            outcome => Ok(outcome),
+        }
+    }
+
     /// Lists look at every row, so they take a thread. It gives way to nothing, since they are
     /// needed most when the server is flooded.
     async fn read<T: Send + 'static>(&self, read: impl FnOnce(&Census) -> T + Send + 'static) -> T {
@@ -145,14 +182,14 @@ impl Admin<'_> {
     pub async fn block_group(&self, group: &str, reason: Option<String>) -> Done<GroupId> {
         let (group, ruling) = (self.census.find_group(group)?, reason.map(|it| self.ruling(it)));
         let step = AdminStep::Rule(vec![Subject::BlockedGroup(group)], ruling.transpose()?);
-        commit(self.server.replica.shard(group), step).await.map(|_| group)
+        self.commit(self.server.replica.config.log_of(group), step).await.map(|_| group)
     }
 
     /// Erases a blocked group. With `anyway`, even during a handoff.
     pub async fn delete_group(&self, named: &str, anyway: bool) -> Done<GroupId> {
         let group = self.census.find_group(named)?;
         let step = AdminStep::DeleteGroup { group, anyway };
-        match commit(self.server.replica.shard(group), step).await? {
+        match self.commit(self.server.replica.config.log_of(group), step).await? {
             Outcome::Done => Ok(group),
             Outcome::NotNow => Err(AdminError::InHandoff),
             _ => Err(AdminError::NotBlocked),
@@ -183,8 +220,12 @@ impl Admin<'_> {
         let step =
             AdminStep::Rule(users.iter().copied().map(subject).collect(), ruling.transpose()?);
         // Lists go by the first log, so they show only what holds in all.
-        for shard in self.shards().iter().rev() {
-            commit(shard, step.clone()).await?;
+        let mut logs = Vec::from_iter(0..self.shards().len());
+        if matches!(step, AdminStep::Rule(_, Some(_))) {
+            logs.reverse();
+        }
+        for log in logs {
+            self.commit(log, step.clone()).await?;
         }
         Ok(users)
     }
@@ -194,8 +235,7 @@ impl Admin<'_> {
         let users = self.find_users(users)?;
         let accounts = self.read(move |census| census.handles(users)).await;
         let users = accounts.keys().copied().collect();
-        commit(&self.shards()[0], AdminStep::DeleteAccounts(accounts.into_iter().collect()))
-            .await?;
+        self.commit(0, AdminStep::DeleteAccounts(accounts.into_iter().collect())).await?;
         Ok(users)
     }
 
@@ -213,19 +253,14 @@ impl Admin<'_> {
         let terms = TokenTerms { expires: ruling.since.saturating_add(life_s), uses, used: 0 };
         ruling.token = Some(terms);
         let row = TokenRow::new(digest, &ruling, terms, true);
-        commit(&self.shards()[0], AdminStep::Rule(vec![Subject::Token(digest)], Some(ruling)))
-            .await?;
+        self.commit(0, AdminStep::Rule(vec![Subject::Token(digest)], Some(ruling))).await?;
         Ok(row)
     }
 
     /// Revokes the token whose id begins so.
     pub async fn revoke_token(&self, id: &str) -> Done<Hash> {
         let token = self.census.find_token(id)?;
-        commit(&self.shards()[0], AdminStep::Rule(vec![Subject::Token(token)], None)).await?;
+        self.commit(0, AdminStep::Rule(vec![Subject::Token(token)], None)).await?;
         Ok(token)
     }
-}
-
-async fn commit(shard: &Shard, step: AdminStep) -> Done<Outcome> {
-    Ok(shard.propose(&Command::Admin(step)).await?)
 }

@@ -52,8 +52,8 @@ impl Admin {
 
 impl Console {
     fn ask<T: DeserializeOwned>(&self, order: AdminOrder) -> Outcome<T> {
-        let give = |port, key: &_| {
-            operator::give::<Result<T, String>>(port, key, Order::Admin(order.clone()))
+        let give = |line, key: &_| {
+            operator::give::<Result<T, String>>(line, key, Order::Admin(order.clone()))
         };
         let next = "see `guildhall status`, on a replica's host, and repeat this: a change may be saved in part";
         let (_, outcome) = self.0.first_to_take("no replica has carried it out", next, give)?;
@@ -61,6 +61,11 @@ impl Console {
             let (cause, next) = message.rsplit_once("; ").unwrap_or((&message, "try again"));
             Failure::new(Kind::Refused, cause).next(next)
         })
+    }
+
+    /// Every replica that is tried gets the same places, so none can carry it out after a later order.
+    fn order<T: DeserializeOwned>(&self, change: Change) -> Outcome<T> {
+        self.ask(AdminOrder::Change(change, self.ask(AdminOrder::Places)?))
     }
 
     fn print<T: Row>(&self, rows: &[T]) -> Outcome {
@@ -83,7 +88,7 @@ impl Console {
 
     /// Prints the id of each `kind` of thing that `change` was `done` to.
     fn change(&self, change: Change, done: &str, kind: &str) -> Outcome {
-        let ids: Vec<String> = self.ask(AdminOrder::Change(change))?;
+        let ids: Vec<String> = self.order(change)?;
         if ids.is_empty() {
             self.1.note("There was nothing to do.");
         }
@@ -157,8 +162,7 @@ impl Console {
             TokenCommand::Create { uses, expires, note } => {
                 let token = hex::encode((&SystemRandom as &dyn Random).bytes::<TOKEN_BYTES>());
                 let (digest, life_s) = (token_digest(&token), expires.as_secs() as u32);
-                let row: TokenRow =
-                    self.ask(AdminOrder::Change(Change::AddToken { digest, uses, life_s, note }))?;
+                let row: TokenRow = self.order(Change::AddToken { digest, uses, life_s, note })?;
                 self.1.note(row.line());
                 self.1.note("It is shown only now. Its holder runs: guildhall register SERVER HANDLE --token TOKEN");
                 let mut value = json!(row);

@@ -72,11 +72,17 @@ pub fn requests() -> Vec<Request> {
         },
         Request::Deposit(eve.signing().sign(Deposit { home, vault: vault() })),
         Request::Recall(recovery.sign(Recall { home, recovery: recovery.public() })),
-        Request::Unregister(key("ada").sign(Unregistration { user, home, handle: "ada".into() })),
+        Request::Unregister(key("ada").sign(Unregistration {
+            place: 7,
+            user,
+            home,
+            handle: "ada".into(),
+        })),
         Request::Chain { group, known: 2, last: Some(moved.chain.tenures()[1].record) },
         Request::Lookup(key("ada").sign(lookup)),
         Request::Ask(key("ada").sign(ask.clone())),
         Request::Register(key("ada").sign(Registration {
+            place: 7,
             user,
             home,
             handle: "ada".into(),
@@ -84,6 +90,7 @@ pub fn requests() -> Vec<Request> {
         })),
         Request::RegisterWithToken {
             registration: key("ada").sign(Registration {
+                place: 7,
                 user,
                 home,
                 handle: "ada".into(),
@@ -136,6 +143,7 @@ fn frames() -> Vec<Frame> {
         Problem::OverQuota(Quota::Circles { most: 2 }),
         Problem::OverQuota(Quota::Registrations { retry_after_s: 60 }),
         Problem::BadToken,
+        Problem::Overtaken { place: 7 },
         Problem::BadRequest("why".into()),
     ];
     let answered = [

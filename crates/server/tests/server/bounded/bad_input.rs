@@ -235,6 +235,7 @@ fn a_home_works_only_for_its_own_users_and_keeps_handles_apart() {
         let (ada, ben, mut wire) = (key_of("ada"), key_of("ben"), scene.wire(None));
         let register = |user: &guildhall_protocol::SecretKey, home, handle: &str| {
             Request::Register(user.sign(Registration {
+                place: 0,
                 user: user.public(),
                 home,
                 handle: handle.into(),

@@ -27,8 +27,10 @@ fn a_command_that_panics_is_undone_and_holds_only_its_group() {
             scene.owner.write(scene.stream, Content::Kick { user: member.id }).await.unwrap_err();
         };
         join(join_all((0..100).map(post)), kick).await;
+        let keeper = Keeper::new(&scene.world, "keeper", site);
         for _ in 0..2 {
             site.settle().await;
+            keeper.back_up().await.expect("an undoing is no rollback");
             assert!(site.statuses().iter().all(|it| (it.groups, it.held_groups) == (1, 1)));
             assert!(site.is_in_phase("held: one of its commands met a bug"));
             assert!((1..3).all(|replica| site.server(replica).fields() == site.server(0).fields()));

@@ -14,6 +14,7 @@ pub mod last_disks;
 pub mod losses;
 pub mod lost_foundings;
 pub mod lost_sources;
+mod orders;
 pub mod read_errors;
 pub mod recovery;
 pub mod refills;

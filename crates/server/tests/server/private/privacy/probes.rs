@@ -243,6 +243,7 @@ impl Twin {
             Request::Chain { group, known: 0, last: None },
             Request::Lookup(key.sign(lookup)),
             Request::Register(key.sign(Registration {
+                place: 0,
                 user,
                 home: server,
                 handle: name.into(),

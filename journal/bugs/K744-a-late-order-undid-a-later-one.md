@@ -1,0 +1,12 @@
+# K744: a late order undid a later one
+
+**Found by** the tester of the core, a model: the case `core/07`. TCP delivered an `unblock` that a cut-off replica had given up, after a later `block`. Another tester showed the same with a user's unblocking, with `unregister` and with `admin account delete`, which took a new account and its vault.
+
+**Cause.** The log carried out whatever reached it, in the order of arrival.
+
+**Fix.** Each ruling, registration and deletion names its place, and is refused if a later order has concerned the same thing. The giver fixes that place, so it also covers a request that waited at a paused replica or in a proxy. See [the decision](../decisions/an-order-has-a-place.md).
+A user's ruling is now lifted in the first log first, so that a failed command never leaves one listed that does not hold.
+
+**What remains.** `unregister` of an account that does not exist commits nothing, so it does not shut out a registration whose outcome was unknown. A repeated `register` on a full disk does not shut out such a closing.
+
+**Tests.** `saved::orders`, both of which failed with the check taken out, and `late_orders::an_unblocking_that_its_replica_gets_late_undoes_no_later_block` on real processes.
