@@ -15,8 +15,10 @@ After a restore a ban's receipt said position 2⁴⁰ + 47, and `bans` said 47, 
 | `Index` and `Position` as two number types everywhere | It is the whole cure, but changes most files of the server, which many other fixes were changing. |
 | Two types of row | Chosen. |
 
-**Fix.** A bare `Member` or `Invite` has indexes. `Placed<T>` has positions, and only a stream's numbering makes one. Snapshots, `member`, `members`, `list` and `roster` hand out only that.
+**Fix.** A bare `Member` or `Invite` has indexes. `Placed<T>` has positions, and only a stream's numbering makes one. Snapshots, `members`, `list` and `roster` hand out only that.
 `Numbering::position` leaves a position as it is, so a program that converted rows itself still works.
+
+Rust's `Group::member` gives positions in a bare `Member`. It first gave a `Placed` one, and a tester's program for 0.5.0 no longer compiled.
 
 **Left.** Signed headers, heads and settings still hold indexes under the name `position`, as the manual says.
 

@@ -9,7 +9,7 @@ A member entered a circle after the backup, and was shown messages. After the re
 - one who never comes back, since only a member is given a stream's numbering;
 - one whose join to the group was lost, and whose `resume` was refused before any event;
 - one whose circle was lost whole and made again, which has no hole;
-- one who changed branch in a call that had no session, so that the saved cursor was set back already. This one was found by reading, and has no test of its own.
+- one who changed branch in a call that had no session, so that the saved cursor was set back already.
 
 **Fix.** Holes are told whenever the user enters a stream. For the rest each stream has a [trail](../decisions/trails.md), which says what is still to be told until the application has confirmed the event.
 A user who is out of the group first gets one session with no streams. `tail --resume` prints it, and then fails as before.
@@ -17,4 +17,4 @@ A user who is out of the group first gets one session with no streams. `tail --r
 **Costs.** In a stream that the user is out of, the range can start early. The cursor goes back to its start, so survivors come again if the user may read them once more.
 What 0.5.0 delivered has no dates, and is told only if the user returns.
 
-**Tests.** `whole/lost_stays.rs`, `lost-stays.test.ts`, `cli/lost_places.rs` and `vectors/trails.json`.
+**Tests.** `whole/lost_stays.rs`, `lost-stays.test.ts`, `cli/lost_places.rs`, the weak reopening in `saved/losses.rs`, and `vectors/trails.json`.

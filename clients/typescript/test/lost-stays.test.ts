@@ -139,6 +139,18 @@ test("a loss takes an admission, a return and a join", { timeout: 240_000 }, asy
   });
 });
 
+test("a roster that a loss interrupts is read again", { timeout: 120_000 }, async ({ mock }) => {
+  const [link, app] = [await cluster.found("Interrupted"), new App("Full", false)];
+  await app.join(link);
+  app.close();
+  const [restore, read] = [await cluster.backUpEmber(), app.group.read.bind(app.group)];
+  await cluster.as("taken", "join", link, "--as", "Taken");
+  mock
+    .method(app.group, "read")
+    .mock.mockImplementationOnce((...asked: Parameters<typeof read>) => restore().then(() => read(...asked)), 1);
+  assert.equal((await app.group.roster(app.group.id)).members.size, 2);
+});
+
 test("an inbox notices a return by another device", { timeout: 90_000 }, async (context) => {
   const [link, phone] = [await cluster.found("Noticed"), new App("Full", false)];
   await phone.join(link);

@@ -11,6 +11,13 @@ use crate::{Head, Invite, Member, MerkleMap, Numbering};
 #[serde(transparent)]
 pub struct Placed<T>(T);
 
+impl<T> Placed<T> {
+    /// The value, which keeps its positions.
+    pub fn into_inner(self) -> T {
+        self.0
+    }
+}
+
 impl<T> Deref for Placed<T> {
     type Target = T;
 

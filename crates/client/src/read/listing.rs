@@ -129,12 +129,9 @@ impl Group {
     }
 
     /// One member's row at a current head, or `None` if they are proven not to be in the stream.
-    pub async fn member(
-        &self,
-        stream: StreamId,
-        user: PublicKey,
-    ) -> Result<Option<Placed<Member>>, Error> {
-        Ok(self.members(stream, &[user]).await?.remove(&user))
+    /// It has positions, as a [`Placed`] row does.
+    pub async fn member(&self, stream: StreamId, user: PublicKey) -> Result<Option<Member>, Error> {
+        Ok(self.members(stream, &[user]).await?.remove(&user).map(Placed::into_inner))
     }
 
     /// A stream's whole roster at one head, even while people come and go.
@@ -143,6 +140,15 @@ impl Group {
     /// to the latest of those, whose root the result must then have. A user who has left and come
     /// back meanwhile may no longer read those commits, and gets `NoAccess`.
     pub async fn roster(&self, stream: StreamId) -> Result<Roster, Error> {
+        loop {
+            if let Some(roster) = self.roster_unless_lost(stream).await? {
+                return Ok(roster);
+            }
+        }
+    }
+
+    /// `None` if a loss is declared meanwhile.
+    async fn roster_unless_lost(&self, stream: StreamId) -> Result<Option<Roster>, Error> {
         let start = self.read(stream, Window::NONE).await?.stream;
         let breaks = self.reader().breaks;
         let (mut head, mut root) = (start.head(), start.tip().roots().roster);
@@ -164,7 +170,7 @@ impl Group {
         let commits = pages.all().await;
         // Rows from before a loss may be of commits that no replay has.
         if breaks != self.reader().breaks {
-            return Err(guildhall_protocol::Refusal::StaleChain.into());
+            return Ok(None);
         }
         let commits = commits?;
         commits.iter().for_each(|commit| repeat(&mut members, &mut settings, commit));
@@ -172,10 +178,8 @@ impl Group {
         if members.root() != root {
             return Err(self.authority_lied(Lie::Rows));
         }
-        Ok(Roster {
-            head: start.numbering().place(head),
-            members: start.numbering().place(members),
-        })
+        let numbering = start.numbering();
+        Ok(Some(Roster { head: numbering.place(head), members: numbering.place(members) }))
     }
 
     /// The rows in one of `parts` equal ranges of hashed keys, and a few after it. Also the latest

@@ -29,7 +29,7 @@ pub async fn run(account: &mut Account, place: &Place) -> Outcome {
                     if let Entry::Vacant(row) = members.entry(maker) {
                         row.insert(group.member(stream, maker).await?);
                     }
-                    Some((maker, invite.is_live(now, members[&maker].as_deref())))
+                    Some((maker, invite.is_live(now, members[&maker].as_ref())))
                 }
                 None => {
                     if replayed.is_none() {

@@ -525,6 +525,7 @@ fn an_owners_record_beats_a_weak_reopening_and_its_readers_get_back_what_they_pa
         let mut tail = member.group.resume(&View::default()).await.unwrap();
         let weak = member.group.send_text(stream, "on the weak branch").await.unwrap().position();
         read_to(&mut tail, stream, weak).await;
+        let asleep = member.group.state();
 
         for is_given in [false, true] {
             scene.owner.set_standing_order(is_given).await.unwrap();
@@ -537,6 +538,12 @@ fn an_owners_record_beats_a_weak_reopening_and_its_readers_get_back_what_they_pa
             (Vec::from_iter(missed..=last), &[missed..base + ONE - 1; 1][..])
         );
         assert_eq!(lost_positions(&member.group), [weak]);
+        // This one changes branch with no session, and is saved.
+        let asleep = member.group.client().restore(asleep);
+        asleep.snapshot().await.unwrap();
+        let mut woken =
+            asleep.client().restore(asleep.state()).resume(&View::default()).await.unwrap();
+        assert!(read_to(&mut woken, stream, last).await.1.iter().any(|it| it.contains(&weak)));
         show_chain(&scene, &home, &[&twin]).await;
         assert!(twin.is_in_phase("stood down"));
 

@@ -231,7 +231,26 @@ fn rows_have_the_positions_of_the_receipts() {
             member.group.write(stream, Content::SetName("rude".into())).await.unwrap().position();
         let row = owner.member(stream, member.id).await.unwrap().unwrap();
         assert_eq!(row.naming.unwrap().position, position);
-        assert_eq!(owner.roster(stream).await.unwrap().members.get(&member.id), Some(&*row));
-        assert_eq!(member.group.snapshot().await.unwrap().streams()[0].member(), &row);
+        assert_eq!(owner.roster(stream).await.unwrap().members.get(&member.id), Some(&row));
+        assert_eq!(**member.group.snapshot().await.unwrap().streams()[0].member(), row);
+    });
+}
+
+#[test]
+fn a_roster_that_a_loss_interrupts_is_read_again() {
+    for_each_reader(Policy::Full, async |story, _| {
+        let (backup, scene) = (story.back_up().await, &story.scene);
+        scene.member().await;
+        scene.world.set_delay(ms(20), ms(0));
+        let User { group, node, .. } = &story.member;
+        let head = || group.state().heads().find(|it| it.stream == scene.stream);
+        let (before, mut roster) = (head(), Box::pin(group.roster(scene.stream)));
+        while head() == before {
+            assert!(tokio::time::timeout(ms(1), &mut roster).await.is_err());
+        }
+        scene.world.isolate(node.address());
+        story.restore(&backup).await;
+        scene.world.heal();
+        assert_eq!(roster.await.unwrap().members.len(), 2);
     });
 }
