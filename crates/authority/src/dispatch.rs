@@ -202,6 +202,9 @@ impl Authority {
             PeerRequest::Foretold { tenure, attempt, rows } => {
                 handoff::foretold(&self.tenure(tenure), caller, attempt, rows).await?
             }
+            PeerRequest::Purges { tenure, attempt, runs } => {
+                handoff::take_purges(&self.tenure(tenure), caller, attempt, runs).await?
+            }
             PeerRequest::Consent { records, amendment } => {
                 self.consent(caller, records, amendment).await?
             }

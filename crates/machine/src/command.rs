@@ -285,6 +285,8 @@ pub enum TargetStep {
         terms: Demands,
         missing: Vec<Head>,
     },
+    /// Purges that a standby has not come to, and whose signed entries the proposer has checked.
+    Purged(Vec<Foretold>),
 }
 
 /// What the target does after importing.

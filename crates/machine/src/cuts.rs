@@ -1,8 +1,9 @@
 //! A copy that the group can go on from moves only from one whole cut to the next.
 //!
 //! That is a promised copy, or a standby's. What comes between two cuts waits in its [`Backlog`], which
-//! a reopening drops. So wherever its source stops, it has no commit without its cause, no withheld
-//! slot without its purge, and no seal without the others.
+//! a reopening drops. So wherever its source stops, it has no commit without its cause, and no seal
+//! without the others. Nor has it a withheld slot without its purge, unless a rescue can
+//! [list that as missing](crate::owing).
 
 #[cfg(test)]
 mod tests;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 
 use guildhall_protocol::{Hash, StreamId, Tip};
 
+use crate::format::{Rule, Rules};
 use crate::history::{Archive, Reach, ReadError};
 use crate::{Backlog, Checked, Group, Hashed, NextStep, Run};
 
@@ -79,11 +81,16 @@ impl Group {
 
     /// Whether all has been received that `then` calls a whole cut, and no more. It folds nothing, so
     /// a source cannot have one backlog folded again and again.
-    pub(crate) fn has_received_cut(&self, then: &NextStep) -> bool {
+    pub(crate) fn has_received_cut(&self, then: &NextStep, rules: Rules) -> bool {
         let backlog = &self.tenure.backlog;
         match then {
             NextStep::Wait | NextStep::UntimedCut { .. } => false,
             NextStep::Activate(_) => self.sealed + backlog.streams() == self.streams.len(),
+            NextStep::Cut { heads, .. }
+                if self.tenure.last_cut().is_some() && rules.has(Rule::StandbysOwePurges) =>
+            {
+                self.received_digest() == *heads && self.may_owe_backlogs_purges()
+            }
             NextStep::Cut { heads, .. } | NextStep::Promise(heads) | NextStep::Ready(heads) => {
                 !backlog.lacks_purge() && self.received_digest() == *heads
             }

@@ -49,6 +49,9 @@ pub(crate) enum Rule {
     Proposers,
     /// A copy refuses no commit by a rate.
     CopiesHaveNoRates,
+    /// A standby folds a cut whose purges are still to come. A handoff that overflows its backlog
+    /// makes a second copy.
+    StandbysOwePurges,
     /// No purge is counted without its slot, or takes the name that a group was founded with.
     PurgesAreChecked,
     /// A reopening takes any released copy, and passes over an unfinished one, which it erases.
@@ -69,7 +72,7 @@ impl Rule {
             Heirs | OffersEndWithStays | LinksSpentTogether | HomesAreTold | HaltsEnd | Dating => 3,
             Ancestry | EarlySeals | HomesInStream | Turns | WholeCuts => 4,
             Proposers => 5,
-            CopiesHaveNoRates | PurgesAreChecked => 5,
+            CopiesHaveNoRates | PurgesAreChecked | StandbysOwePurges => 5,
             AnyWholeCopy => 5,
             ContactsWithCommits => 5,
             Disputes => 5,

@@ -48,6 +48,7 @@ mod newcomers;
 mod obey;
 mod offers;
 mod orders;
+mod owing;
 mod panics;
 mod parallel;
 #[cfg(feature = "planted")]

@@ -52,9 +52,8 @@ impl Group {
         if !chain.has(tenure.chain.last()) || !is_own {
             return Err(NoCopy::OtherBranch);
         }
-        let is_whole = || {
-            !self.is_unfinished_copy() && self.streams.values().all(|stream| stream.is_settled())
-        };
+        let is_settled = || self.streams.values().all(|stream| stream.is_settled());
+        let is_whole = || tenure.last_cut().is_some() || !self.is_unfinished_copy() && is_settled();
         if tenure.is_copy() && !is_whole() { Err(NoCopy::Torn) } else { Ok(()) }
     }
 
@@ -202,6 +201,14 @@ impl View {
         let slot = |stream: &StreamId| Some((*stream, group.loss_slot(*stream, &chain)?));
         let slots = group.streams.keys().map(slot).collect::<Option<Vec<_>>>()?;
         group.take_backlog();
+        let mut missing = missing;
+        for (id, stream) in group.streams.iter().filter(|(_, stream)| !stream.is_settled()) {
+            let ranges = missing.entry(*id).or_default();
+            *ranges = stream.with_owed(ranges, &group.tenure.chain)?;
+        }
+        for id in missing.keys() {
+            group.streams.get_mut(id).into_iter().for_each(|it| Arc::make_mut(it).cease_to_owe());
+        }
         // A copy that format 3 has left may be between two cuts, and lack a join or half of a removal.
         let may_be_torn = group.tenure.is_copy() && group.tenure.following.is_none();
         let users = may_be_torn.then(|| group.circles.users()).into_iter().flatten();

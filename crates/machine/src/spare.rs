@@ -37,9 +37,22 @@ impl View {
     ) -> Outcome {
         tracing::warn!(group = %tenure.id.group, "a standby's copy is too far from a whole cut, and is made anew");
         let spare =
-            TenureState::of_standby(tenure.id.spare(), tenure.arrival, tenure.chain.clone());
+            TenureState::of_standby(tenure.id.spare(), tenure.stored_as.1, tenure.chain.clone());
         self.rename(tenure.id, spare, changes);
         Outcome::Rejected
+    }
+
+    /// The same for a copy that a handoff has taken over. Its source will ask what is held.
+    pub(super) fn begin_handoff_anew(&mut self, copy: &Group, changes: &mut Changes) -> Outcome {
+        self.set_aside(copy, changes);
+        let tenure = TenureState {
+            stored_as: (copy.id().number, copy.tenure.arrival),
+            following: None,
+            backlog: <_>::default(),
+            ..TenureState::clone(&copy.tenure)
+        };
+        self.begin_copy(tenure, changes);
+        Outcome::NotNow
     }
 
     /// Whether `copy` lacks anything of the spare that no member's commit has taken away.

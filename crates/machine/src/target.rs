@@ -190,6 +190,9 @@ impl View {
             }
             // Nothing may come to be owed that a release would not bring.
             TargetStep::Foretold(rows) if held.is_unfinished_copy() => self.foretell(id, &rows),
+            TargetStep::Purged(rows) if matches!(held.tenure.phase, Phase::Standby) => {
+                self.purge_ahead(id, &rows)
+            }
             // Only this clone is changed, so a command that fails leaves nothing.
             TargetStep::Import { runs, mut then } => {
                 if let NextStep::UntimedCut { heads, time } = then {

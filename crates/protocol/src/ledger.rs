@@ -172,6 +172,28 @@ impl Ledger {
         Ok((Slot::Full { time, entry, changes }, header))
     }
 
+    /// The part of the later purge `entry` that names commits which are here. It is no longer signed.
+    pub fn held_part(&self, chain: &Chain, entry: &Entry) -> Option<Entry> {
+        let end = chain.tenure(self.tip.tenure())?.position(self.tip.size());
+        let mut part = entry.clone();
+        match &mut part.content {
+            Content::Retract { position, .. } if *position < end => {}
+            Content::Expire { before, .. } => *before = end.min(*before),
+            Content::Purge { ranges } => ranges.retain_mut(|range| {
+                range.end = range.end.min(end);
+                !range.is_empty()
+            }),
+            _ => return None,
+        }
+        Some(part)
+    }
+
+    /// Whether `entry` could be the next commit. The arguments are as for [`Self::commit`].
+    pub fn allows(&self, chain: &Chain, entry: &Entry, time: Time, cited: Option<Facts>) -> bool {
+        let time = time.max(self.tip.time());
+        self.clone().fold(chain, self.end(), entry, time, cited, Counter::Authority).is_ok()
+    }
+
     /// Repeats a recorded commit, and checks that it has the recorded effect. Signatures are not
     /// checked. After an error the ledger is of no further use.
     pub fn replay(

@@ -74,6 +74,18 @@ impl Owed {
         }
     }
 
+    /// The runs that await a purge at `position` or later.
+    pub fn beyond(&self, position: u64) -> impl Iterator<Item = Positions> {
+        self.0.range(position..).flat_map(|(_, runs)| runs.iter().cloned())
+    }
+
+    /// The first position from `start` on that `purge` is not yet expected to take.
+    pub fn first_unexpected(&self, start: u64, purge: u64) -> u64 {
+        let mut runs = Vec::from_iter(self.0.get(&purge).into_iter().flatten());
+        runs.sort_unstable_by_key(|run| run.start);
+        runs.into_iter().fold(start, |at, run| if run.contains(&at) { run.end } else { at })
+    }
+
     /// Whether a purge is awaited at one of `positions`. If not, messages there need not be read.
     pub fn awaits(&self, positions: Positions) -> bool {
         self.0.range(positions).next().is_some()

@@ -76,6 +76,8 @@ pub enum PeerRequest {
     Time { tenure: TenureId, attempt: u64 },
     /// By a server that the answerer may have to call, as an authority or a standby: where it is.
     Addresses { card: Signed<Card> },
+    /// By a source, to a standby that has no room: commits that purge, each as a run of its own.
+    Purges { tenure: TenureId, attempt: u64, runs: Vec<Run> },
 }
 
 #[doc(hidden)]

@@ -21,7 +21,10 @@ export interface Standby {
 export async function setStandby(parts: GroupParts, server: Named | null): Promise<void> {
   const [{ user, directory }, { chain, homes }, value] = [parts, await latest(parts), server?.server ?? null];
   const isWhereNamed = !server || `${homes[0]?.addresses}` === `${server.addresses}`;
-  if (owned(user, chain).provisions.standby === value && isWhereNamed) return;
+  if (owned(user, chain).provisions.standby === value && isWhereNamed) {
+    if (server) directory.expect(0, [server]);
+    return;
+  }
   const amended = await amend(parts, chain, { kind: "Standby", value }, server);
   if (amended.last === chain.last) {
     if (directory.card) await confirmStay(parts, chain, directory.card.value.hint);

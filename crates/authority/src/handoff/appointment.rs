@@ -128,7 +128,10 @@ impl Authority {
         if let Some(answer) = answer() {
             return Ok(answer);
         }
-        let _booking = replica.space.book(Floor::Copies, records.len() * COMMAND_BYTES).await?;
+        // A copy that has used up the room must go on following, to hear of purges.
+        let has_copy = shard.view().held(group).any(|it| it.tenure.following.is_some());
+        let floor = if has_copy { Floor::Members } else { Floor::Copies };
+        let _booking = replica.space.book(floor, records.len() * COMMAND_BYTES).await?;
         let _memory = replica.memory.book(footprint::of_offer(records.len())).await?;
         let known = Known::new(Arc::new(self.verified(group, records).await?), Some(card));
         let source =

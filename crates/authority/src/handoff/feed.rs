@@ -5,15 +5,17 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use guildhall_copy::Sizes;
 use guildhall_flow::CALL_LIMIT;
 use guildhall_host::Lane;
 use guildhall_machine::{Ancestry, Command, Group, Misdated, NextStep, Taken};
-use guildhall_protocol::{Chain, Hint, StreamId, Time};
+use guildhall_protocol::{Chain, HandoffOutcome, Hint, StreamId, Time};
 use guildhall_replica::peer::{PeerFrame, PeerRequest};
 use tokio::time::{Instant, sleep_until};
 
 use super::courier::{Courier, Failure, Pace, again};
 use super::foretelling::Foreteller;
+use super::relief::Relief;
 use super::sender::{REQUESTS_MAX, Sender};
 use crate::LocalTenure;
 use crate::peers::Peer;
@@ -28,6 +30,8 @@ pub(super) struct Feed {
     standby: Hint,
     /// Halved whenever it says that it is busy.
     requests_max: usize,
+    /// How far purges have been sent ahead, while it has no room.
+    relieved: Sizes,
 }
 
 /// What a standby says that it has.
@@ -39,7 +43,7 @@ pub(super) struct Held {
 
 impl Feed {
     pub fn new(local: LocalTenure, chain: Arc<Chain>, standby: Hint) -> Self {
-        Self { local, chain, standby, requests_max: REQUESTS_MAX }
+        Self { local, chain, standby, requests_max: REQUESTS_MAX, relieved: Sizes::new() }
     }
 
     /// `None` if the standby does not answer, or takes no copy now.
@@ -69,7 +73,7 @@ impl Feed {
     }
 
     async fn send(
-        &self,
+        &mut self,
         Held { attempt, sizes, is_whole }: Held,
         on_cut: impl FnMut(),
     ) -> Result<Infallible, Failure> {
@@ -85,11 +89,20 @@ impl Feed {
             }
             self.send_cuts(&mut sender, &courier, attempt, on_cut).await
         };
-        tokio::select! {
+        let Err(failure) = tokio::select! {
             biased;
             failed = send => failed,
             () = courier.watch() => unreachable!("it never ends"),
+        };
+        drop(sender);
+        if matches!(failure, Failure::Final(HandoffOutcome::NoRoom)) {
+            let (group, _) = self.cut().await?;
+            let relief = Relief { local: &self.local, courier: &courier, attempt };
+            relief.send(&group, &mut self.relieved).await?;
+        } else {
+            self.relieved.clear();
         }
+        Err(failure)
     }
 
     /// The group with all that was saved before the time beside it.

@@ -15,6 +15,7 @@ mod model_tests;
 mod order;
 mod parcels;
 mod patience;
+mod relief;
 mod remainder;
 mod renewal;
 mod sender;
@@ -39,6 +40,7 @@ pub use feeders::feed_for_leader;
 pub use foretelling::foretold;
 pub use fragments::{fragment, gatherer, pass_fragment};
 pub use order::{fate, order};
+pub use relief::take_purges;
 pub use shares::send as send_share;
 pub use stand_in::{reaches, stand_in};
 pub use target::{

@@ -165,7 +165,7 @@ pub async fn fits(
 }
 
 /// Checks and hashes `parts`, while earlier requests are still on their way to the log.
-async fn verify(
+pub(super) async fn verify(
     local: &LocalTenure,
     parts: Vec<Part>,
     then: &NextStep,
@@ -385,7 +385,7 @@ pub async fn misdated(
 }
 
 /// Ends the request unless `caller` is sending this attempt's copy: with `Yes` if that is over.
-async fn admit_piece(
+pub(super) async fn admit_piece(
     local: &LocalTenure,
     caller: PublicKey,
     attempt: u64,

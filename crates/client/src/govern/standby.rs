@@ -34,6 +34,7 @@ impl Group {
         if chain.provisions().standby == named
             && (named.is_none() || self.homes().await?.0.first() == server)
         {
+            server.into_iter().for_each(|hint| self.add_hint(hint.clone()));
             return Ok(());
         }
         let amendment = with_room(&chain)?.amendment(Provision::Standby(named));

@@ -95,10 +95,12 @@ impl Directory {
         self.wanted.map_or((self.records(), self.last()), |wanted| (0, Some(wanted)))
     }
 
-    /// Returns whether it is new.
+    /// Makes it the first hint of its server. Returns whether it was not.
     pub fn add_hint(&mut self, hint: Hint) -> bool {
-        let new = hint.within_limits() && !self.hints.contains(&hint);
+        let first = self.hints.iter().find(|known| known.server == hint.server);
+        let new = hint.within_limits() && first != Some(&hint);
         if new {
+            self.hints.retain(|known| *known != hint);
             if self.hints.len() >= HINTS_KEPT_MAX {
                 let authority = self.chain.as_ref().map(|chain| chain.current().server);
                 // Anyone can name the authority's key, so among its addresses the older ones stay.
@@ -230,4 +232,16 @@ impl Directory {
         let home = home.filter(|home| self.sources().all(|hint| hint != *home));
         self.sources().chain(home).filter(move |hint| Some(hint.server) == server)
     }
+}
+
+#[test]
+fn a_hint_that_is_given_again_comes_before_its_servers_other_addresses() {
+    let hint = |address: &str| Hint {
+        server: guildhall_protocol::PublicKey::ZERO,
+        addresses: vec![address.into()],
+    };
+    let mut directory = Directory::default();
+    let are_news = ["new:1", "old:1", "new:1", "new:1"].map(|it| directory.add_hint(hint(it)));
+    assert!(directory.sources().eq(&[hint("new:1"), hint("old:1")]));
+    assert_eq!(are_news, [true, true, true, false]);
 }

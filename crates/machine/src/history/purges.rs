@@ -93,6 +93,24 @@ impl Purges {
         self.latest = self.latest.min(head);
     }
 
+    /// Forgets that purges from `size` on have covered `ranges`, so that another can take their place.
+    pub fn take_back(&mut self, ranges: impl Iterator<Item = Positions>, size: u64) {
+        let (pending, latest) = (std::mem::take(&mut self.pending), self.latest);
+        for range in ranges.chain(pending.iter().map(|(start, (end, _))| *start..*end)) {
+            while let Some((&start, &end)) =
+                self.covered.get_prev(&(range.end - 1)).filter(|(_, end)| **end > range.start)
+            {
+                self.covered.remove(&start);
+                let rests = [(start, range.start), (range.end, end)];
+                self.covered.extend(rests.into_iter().filter(|(start, end)| start < end));
+            }
+        }
+        for (start, (end, purge)) in pending.into_iter().filter(|(_, (_, purge))| *purge < size) {
+            self.add(&(start..end), purge);
+        }
+        self.latest = latest;
+    }
+
     /// The purge that withholds a message at `position`, unless the store reflects it.
     pub fn pending_at(&self, position: u64) -> Option<u64> {
         let (_, &(end, purge)) = self.pending.get_prev(&position)?;
@@ -123,7 +141,10 @@ impl Purges {
     pub fn forget(&mut self, saved: &Self) {
         saved.stripped.keys().for_each(|slot| _ = self.stripped.remove(slot));
         saved.missing.keys().for_each(|purge| _ = self.missing.remove(purge));
-        for start in saved.pending.keys() {
+        for (start, run) in &saved.pending {
+            if self.pending.get(start).is_some_and(|replacement| replacement != run) {
+                continue;
+            }
             self.pending.remove(start);
             // A range that has grown since holds a later purge, which is still pending.
             if let Some((start, &end)) = saved.covered.get_prev(start)

@@ -55,7 +55,7 @@ impl View {
                 return Some(self.reject(group, Fault::Link, changes));
             }
         }
-        if group.has_received_cut(&then) {
+        if group.has_received_cut(&then, self.rules()) {
             // It goes even if it fails, so it is folded only once.
             self.group_mut(id)?.take_backlog();
             let runs = Vec::from_iter(group.take_backlog().runs().cloned());
@@ -83,6 +83,9 @@ impl View {
                 Outcome::Done
             }
             false if is_standbys => self.set_aside(&group, changes),
+            false if group.is_unpromised_copy() && self.rules().has(Rule::StandbysOwePurges) => {
+                self.begin_handoff_anew(&group, changes)
+            }
             false => self.reject(group, Fault::Backlog, changes),
         })
     }

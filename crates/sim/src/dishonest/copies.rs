@@ -80,6 +80,7 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         | PeerRequest::Continues { tenure, .. }
         | PeerRequest::News { tenure, .. }
         | PeerRequest::Dependents { tenure }
+        | PeerRequest::Purges { tenure, .. }
         | PeerRequest::Foretold { tenure, .. }
         | PeerRequest::Fate { tenure, .. } => Some(tenure.group),
     }

@@ -228,6 +228,23 @@ impl Stream {
         }
     }
 
+    /// What `slot`, a later commit whose signatures hold, purges here. Nothing, unless its author may
+    /// do that as the stream stands.
+    pub fn purged_by(
+        &self,
+        chain: &Chain,
+        slot: &Slot,
+        archive: &Archive,
+        reach: Reach,
+    ) -> Result<Vec<Positions>, ReadError> {
+        let part = slot.entry().and_then(|entry| self.ledger.held_part(chain, entry));
+        let Some(part) = part else { return Ok(Vec::new()) };
+        let cites = Vec::from_iter(part.content.cites().filter(|at| *at < self.size()));
+        let cited = Reader::new(self, archive, reach).facts_at(&cites)?.into_values().next();
+        let is_allowed = self.ledger.allows(chain, &part, slot.time(), cited);
+        Ok(if is_allowed { part.content.purged().into_owned() } else { Vec::new() })
+    }
+
     /// Withholds what it has of `positions`, for a purge that is still to be imported.
     pub fn withhold_ahead(&mut self, positions: &Positions, purge: u64) {
         let held = positions.start..positions.end.min(self.size());
@@ -237,6 +254,13 @@ impl Stream {
             self.purge_open_block();
             self.memo = Memo::default();
         }
+    }
+
+    /// The purges that it awaits are lost.
+    pub(crate) fn cease_to_owe(&mut self) {
+        let (owed, size) = (std::mem::take(&mut self.owed), self.size());
+        self.purges.take_back(owed.beyond(0), size);
+        self.set_awaited_names(OrdMap::new());
     }
 
     /// Follows the ledger, which now ends with `head`.

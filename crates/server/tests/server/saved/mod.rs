@@ -9,6 +9,7 @@ pub mod far_refills;
 pub mod feeds;
 pub mod full_disks;
 pub mod lagging_replicas;
+mod lagging_standbys;
 pub mod last_copies;
 pub mod last_disks;
 pub mod losses;

@@ -1,0 +1,120 @@
+//! A standby's copy that lacks texts whose purges are still to come.
+//!
+//! Its source no longer has those texts, and their purges may lie any distance ahead. So the copy goes
+//! on without them, and a rescue lists them as [missing](Content::Missing). It owes
+//! no more than that one commit can name exactly.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use guildhall_protocol::limits::MISSING_RANGES_MAX;
+use guildhall_protocol::{Chain, Content, Positions, Slot, decode, index_of};
+
+use crate::history::Stream;
+use crate::{Foretold, Group, Outcome, TenureId, View};
+
+impl Stream {
+    /// How many more ranges a rescue could list, once the purges before `end` have come. A name needs
+    /// a range of its own, and so may split another, as does each loss.
+    fn room_to_owe(&self, end: u64) -> usize {
+        let state = self.state();
+        let names = state.names.awaited.range((end, 0)..).count();
+        let ranges = self.owed.beyond(end).count() + 2 * names + state.settings.losses.len();
+        MISSING_RANGES_MAX.saturating_sub(ranges)
+    }
+
+    /// What it would withhold for `row`, unless that is nothing new, or more than it may owe.
+    pub fn news_in_purge(&self, Foretold { purge, positions, .. }: &Foretold) -> Option<Positions> {
+        let held = positions.start..positions.end.min(self.size());
+        let new = self.owed.first_unexpected(held.start, *purge)..held.end;
+        (*purge >= self.size() && !new.is_empty() && self.room_to_owe(0) > 0).then_some(new)
+    }
+
+    /// The positions in `found`, and those that await a purge. More may since the search was made.
+    pub(crate) fn with_owed(&self, found: &[Positions], chain: &Chain) -> Option<Vec<Positions>> {
+        let found = Vec::from_iter(found.iter().map(|it| index_of(it.start)..index_of(it.end)));
+        let singles = found.iter().filter(|it| it.start + 1 == it.end).map(|it| it.start);
+        let stripped = self.state().names.awaited.keys().map(|(_, slot)| *slot);
+        let names = singles.chain(stripped).filter(|slot| self.state().uses_text_at(*slot));
+        let edges = BTreeSet::from_iter(names.flat_map(|slot| [slot, slot + 1]));
+        let ranges = merged(found.iter().cloned().chain(self.owed.beyond(0)).collect(), &edges);
+        let numbering = self.numbering(chain)?;
+        let placed =
+            |it: Positions| numbering.position(it.start)..numbering.position(it.end - 1) + 1;
+        Some(ranges.into_iter().flat_map(|range| numbering.survivors(placed(range))).collect())
+    }
+}
+
+/// The fewest ascending ranges that hold just `ranges`, and span none of `edges`.
+fn merged(mut ranges: Vec<Positions>, edges: &BTreeSet<u64>) -> Vec<Positions> {
+    ranges.sort_unstable_by_key(|range| range.start);
+    ranges.dedup_by(|next, kept| {
+        let meets = next.start <= kept.end;
+        if meets {
+            kept.end = kept.end.max(next.end);
+        }
+        meets
+    });
+    let pieces = |Positions { start, end }| {
+        let inner = edges.range(start + 1..end).copied();
+        std::iter::once(start)
+            .chain(inner.clone())
+            .zip(inner.chain([end]))
+            .map(|(from, to)| from..to)
+    };
+    ranges.into_iter().flat_map(pieces).collect()
+}
+
+impl Group {
+    /// Whether a rescue could list all that would await a purge once the backlog is folded.
+    pub(crate) fn may_owe_backlogs_purges(&self) -> bool {
+        let backlog = &self.tenure.backlog;
+        !backlog.lacks_purge()
+            || backlog.ends().all(|(id, end)| {
+                let held = self.streams.get(&id);
+                let room = held.map_or(MISSING_RANGES_MAX, |held| held.room_to_owe(end.position));
+                let slots = backlog.runs_of(&id).flat_map(|it| it.run.slots.encoded());
+                ranges_owed(slots, end.position).is_some_and(|ranges| ranges <= room)
+            })
+    }
+}
+
+/// As [`Stream::room_to_owe`] will count them. `None` if a stream's own name or topic is among them:
+/// no purge takes one that is in use, as it may be at an early cut.
+fn ranges_owed<'a>(slots: impl Iterator<Item = &'a [u8]>, end: u64) -> Option<usize> {
+    let (mut ranges, mut last) = (0, None);
+    for encoded in slots {
+        let purge = Slot::purge_of(encoded).filter(|purge| *purge >= end);
+        ranges += usize::from(purge.is_some() && purge != last);
+        if purge.is_some() && Slot::message_time(encoded).is_none() {
+            let slot: Slot = decode(encoded).ok()?;
+            matches!(slot.entry()?.content, Content::Join { .. } | Content::SetName(_))
+                .then_some(())?;
+            ranges += 2;
+        }
+        last = purge;
+    }
+    Some(ranges)
+}
+
+impl View {
+    /// See [`crate::TargetStep::Purged`].
+    pub(crate) fn purge_ahead(&mut self, id: TenureId, rows: &[Foretold]) -> Option<Outcome> {
+        let streams = &mut self.group_mut(id)?.streams;
+        for row in rows {
+            if let Some(stream) = streams.get_mut(&row.stream)
+                && let Some(new) = stream.news_in_purge(row)
+            {
+                Arc::make_mut(stream).withhold_ahead(&new, row.purge);
+            }
+        }
+        self.erasures += 1;
+        Some(Outcome::Done)
+    }
+}
+
+#[test]
+fn ranges_are_merged_except_around_a_name() {
+    let edges = BTreeSet::from([4, 5]);
+    assert_eq!(merged(vec![11..12, 3..9, 1..3, 4..5, 8..10], &edges), [1..4, 4..5, 5..10, 11..12]);
+}
