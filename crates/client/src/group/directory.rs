@@ -240,7 +240,7 @@ fn a_hint_that_is_given_again_comes_before_its_servers_other_addresses() {
         server: guildhall_protocol::PublicKey::ZERO,
         addresses: vec![address.into()],
     };
-    let mut directory = Directory::default();
+    let mut directory = Directory::new(None, 0, None, Vec::new());
     let are_news = ["new:1", "old:1", "new:1", "new:1"].map(|it| directory.add_hint(hint(it)));
     assert!(directory.sources().eq(&[hint("new:1"), hint("old:1")]));
     assert_eq!(are_news, [true, true, true, false]);
