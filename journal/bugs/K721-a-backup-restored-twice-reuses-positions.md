@@ -7,4 +7,4 @@ A tenure that its own server's earlier reopening outranks now fails `status`, an
 
 **Cost.** Positions jump by a multiple of 2⁴⁰. Tests that expected the numbers 1 and 2 now read them from the chain.
 
-**Test.** `one_backup_that_is_restored_again_and_again_with_no_witness_shares_no_position_and_goes_on`.
+**Test.** `one_backup_that_is_restored_again_and_again_with_no_witness_shares_no_position_and_goes_on`. `known/equal_draws.rs` is the expected failure for what stays open.

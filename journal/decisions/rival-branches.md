@@ -34,5 +34,6 @@ With the first two changes, 30 of 157,528 modelled settlements leave some reader
 - A former owner with a former server, or two servers with an unused order, can stop a group until its owner settles. They move nobody. A group whose owner is gone then stays stopped.
 - Whoever was named in a change of owner that a server kept back gets the group if a loss races it. That cannot be told from the case `rescue/02`.
 - Two people who were each given the group can each settle their branch.
-- A member who repeated a lost message on one branch is told of it again if the other is kept, which has the first. A second repeat then makes two.
 - A settlement is a loss even on the branch that is kept, so it ends the standby's appointment.
+
+A wrong guess was that a message which is repeated on one branch would land twice if the other is kept. The simulation checks that, and 44 seeds had none.

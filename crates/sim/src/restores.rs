@@ -361,7 +361,9 @@ impl Run {
                 *counts.entry(body).or_default() += 1;
             }
         }
-        for (body, _) in counts.iter().filter(|(_, count)| **count > 1 && !self.goes_forward) {
+        // A settlement that brings a commit back takes its repeat away.
+        let may_be_twice = self.goes_forward && self.rounds == Rounds::Restores;
+        for (body, _) in counts.iter().filter(|(_, count)| **count > 1 && !may_be_twice) {
             record.violate(Rule::Once, format!("{} is there twice", String::from_utf8_lossy(body)));
         }
         for text in self.receipted.lock().iter().filter(|it| !counts.contains_key(it.as_bytes())) {

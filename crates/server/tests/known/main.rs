@@ -8,6 +8,7 @@
 #[path = "../server/harness/mod.rs"]
 mod harness;
 
+mod equal_draws;
 mod greedy_users;
 mod leaving;
 mod silent_standbys;
