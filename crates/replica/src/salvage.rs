@@ -1,9 +1,10 @@
 //! Makes the damaged files of a server's last disk open again.
 
 use guildhall_host::Host;
+use guildhall_machine::View;
 use guildhall_machine::history::Archive;
 use guildhall_protocol::{GroupId, Time};
-use guildhall_store::{Limits, PackStore, StoreError};
+use guildhall_store::{Key, Limits, PackStore, StoreError};
 
 use crate::open::survey_log;
 use crate::{Config, OpenError};
@@ -15,6 +16,8 @@ use crate::{Config, OpenError};
 pub enum Salvaged {
     /// A changed byte has been put right.
     Mended { log: u8, file: String },
+    /// A file of history is gone. Each group's reopening lists any texts that this has cost.
+    LostFile { log: u8, file: String },
     /// The group's state could not be read, so the server no longer has the group.
     LostGroup { group: GroupId },
     /// The log ends at its damage. Whatever it took after `time` is lost.
@@ -34,6 +37,8 @@ pub fn salvage(
         let [current, sealed] = &config.store_directories(log);
         let mended = PackStore::mend(host.disk.clone(), current, sealed)?;
         mended.into_iter().for_each(|file| report(Salvaged::Mended { log, file }));
+        let given_up = PackStore::give_up_packs(host.disk.clone(), current, sealed)?;
+        given_up.into_iter().for_each(|file| report(Salvaged::LostFile { log, file }));
         let store =
             PackStore::open_as_it_is(host.disk.clone(), current, sealed, Limits::default())?;
         let (archive, mut lost) = (Archive::new(std::sync::Arc::new(store)), Vec::new());
@@ -47,6 +52,7 @@ pub fn salvage(
                 error => Err(error),
             }
         })?;
+        fill_gaps(&archive, &view)?;
         let settings = config.log_settings(log);
         if let Some(cut) = guildhall_log::salvage(host, &settings, mark.clone(), !lost.is_empty())?
         {
@@ -58,4 +64,16 @@ pub fn salvage(
         }
     }
     Ok(())
+}
+
+/// Stores a hole for each block of `view` that the store no longer lists, beside what remains of it.
+fn fill_gaps(archive: &Archive, view: &View) -> Result<(), StoreError> {
+    let mut writer = archive.writer();
+    for stream in view.groups.values().flat_map(|group| group.streams.values()) {
+        let keys = (0..stream.stored_blocks()).map(|index| Key { space: stream.space, index });
+        for key in keys.filter(|key| !archive.has(*key)) {
+            writer.take(key, stream.names(), archive.remains(key).ok())?;
+        }
+    }
+    if writer.batch.puts.is_empty() { Ok(()) } else { writer.commit() }
 }

@@ -1,4 +1,5 @@
-//! Puts one changed byte right in the manifest or in a pack's table, by its checksum.
+//! Makes a damaged store open again. One changed byte in the manifest or in a pack's table is put
+//! right by its checksum.
 //!
 //! Wider damage passes for such a byte with a chance of one in 17 million for each byte of the frame.
 //! Even then no wrong value is read, since each value's own checksum covers its key and its pack.
@@ -10,7 +11,7 @@ use std::sync::Arc;
 use guildhall_host::Disk;
 
 use crate::files::{Files, MANIFEST, if_found};
-use crate::{PackStore, StoreError};
+use crate::{Life, PackStore, StoreError};
 
 const POLYNOMIAL: u32 = 0xedb8_8320;
 const DRAFT: &str = "mended.draft";
@@ -32,6 +33,32 @@ impl PackStore {
             }
         }
         Ok(mended)
+    }
+
+    /// Has a store that is not open do without each sealed pack that is missing, or whose table is
+    /// past mending. Returns their names. If that is all of them, their volume may only be away.
+    pub fn give_up_packs(
+        disk: Arc<dyn Disk>,
+        directory: &Path,
+        sealed_directory: &Path,
+    ) -> Result<Vec<String>, StoreError> {
+        let files = Files::new(disk, directory, sealed_directory, 0)?;
+        let mut manifest = files.read_manifest()?.unwrap_or_default();
+        files.check_sealed_directory(&manifest)?;
+        let (mut lost, mut has_any) = (Vec::new(), false);
+        for (&id, listing) in manifest.packs.iter().filter(|(id, _)| id.life() != Life::Changing) {
+            match files.read_table(id, listing.shape) {
+                Err(StoreError::Damaged(_)) => lost.push(id),
+                table => has_any = table.map(|_| true)?,
+            }
+        }
+        if lost.is_empty() || !has_any {
+            return Ok(Vec::new());
+        }
+        manifest.packs.retain(|id, _| !lost.contains(id));
+        files.draft_manifest(&manifest)?;
+        files.adopt_draft()?;
+        Ok(lost.into_iter().map(|id| id.file_name()).collect())
     }
 }
 

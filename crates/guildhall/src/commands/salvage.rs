@@ -48,6 +48,9 @@ impl Salvage {
 fn describe(finding: &Salvaged) -> String {
     match finding {
         Salvaged::Mended { log, file } => format!("log {log}: mended {file}, and lost nothing"),
+        Salvaged::LostFile { log, file } => format!(
+            "LOST: {file} of log {log}. Each group's history will list the texts that it held"
+        ),
         Salvaged::LostGroup { group } => format!("LOST: group {group}, whose state is damaged"),
         Salvaged::CutShort { log, damage, time } => {
             format!("LOST: anything that log {log} saved after {}: {damage}", timestamp(*time))

@@ -151,7 +151,8 @@ impl Archive {
         self.is_lost(key) && (!self.has(skeleton_key(key)) || self.is_lost(skeleton_key(key)))
     }
 
-    fn has(&self, key: Key) -> bool {
+    /// Whether the store lists the value. Reads no file.
+    pub fn has(&self, key: Key) -> bool {
         !self.store.lengths(key.space, key.index..key.index + 1).is_empty()
     }
 

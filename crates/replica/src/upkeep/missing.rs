@@ -35,7 +35,7 @@ impl ShardState {
         let (searches, streams) = self.read_for_copy(run).await?;
         self.searches.lock().remove(&id);
         for key in Vec::from_iter(damaged()) {
-            if !matches!(replace(self, key).await, Replaced::Yes | Replaced::NoCopy) {
+            if matches!(replace(self, key).await, Replaced::Unanswered | Replaced::DiskFails) {
                 return Err(ReadError::Unreadable);
             }
         }

@@ -113,7 +113,7 @@ fn owner(view: &View, key: Key) -> Option<(TenureId, StreamId)> {
 #[derive(PartialEq, Eq)]
 pub(super) enum Replaced {
     Yes,
-    /// Only a catch-up has its stream so far.
+    /// Only a catch-up has come to it so far.
     Later,
     /// No fellow that answered has all of it.
     NoCopy,
@@ -124,7 +124,10 @@ pub(super) enum Replaced {
 
 pub(super) async fn replace(state: &Arc<ShardState>, key: Key) -> Replaced {
     let (view, shared) = (state.view(), state.clone());
-    if let Some(owner) = owner(&view, key) {
+    if let Some(owner @ (tenure, stream)) = owner(&view, key) {
+        if key.index * BLOCK_SLOTS >= view.groups[&tenure].streams[&stream].size() {
+            return Replaced::Later;
+        }
         return replace_block(state, key, owner).await;
     }
     let replace = move || {

@@ -10,6 +10,7 @@ mod harness;
 
 mod equal_draws;
 mod greedy_users;
+mod last_disks;
 mod leaving;
 mod silent_standbys;
 mod slow_phones;

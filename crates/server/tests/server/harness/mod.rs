@@ -3,6 +3,7 @@
 mod fronts;
 mod hang;
 mod keeper;
+mod last_disk;
 mod meter;
 mod peers;
 mod reading;
@@ -19,6 +20,7 @@ pub use fronts::Fronts;
 pub use guildhall_testhost::run;
 pub use hang::Hang;
 pub use keeper::*;
+pub use last_disk::*;
 pub use meter::*;
 pub use peers::*;
 pub use reading::*;

@@ -1,22 +1,10 @@
 //! A server goes on from its one surviving disk, and loses no more than that disk lacks.
 
 use guildhall_protocol::{Content, Policy, Setting, StreamId};
-use guildhall_server::{Config, Reopening, Salvaged};
+use guildhall_server::Salvaged;
 
 use crate::harness::*;
 use crate::stage::link_of;
-
-/// The other two disks are lost, and the server goes on from that of `last`.
-async fn go_on_from(site: &Site, last: usize) {
-    site.crash_all();
-    let image = site.back_up().remove(last).copied();
-    site.each(|node| node.disk().wipe());
-    site.node(last).disk().restore(&image);
-    site.start_all().await;
-    for (_, outcome) in site.server(0).reopen(true).await.unwrap() {
-        assert!(matches!(outcome, Reopening::Reopened { .. }), "{outcome:?}");
-    }
-}
 
 /// Says `count` texts that differ, and returns them.
 async fn say_many(scene: &Scene, count: usize, name: &str, padding: usize) -> Vec<String> {
@@ -115,13 +103,6 @@ fn a_damaged_record_of_the_state_costs_nothing() {
     }
 }
 
-fn salvage(site: &Site, replica: usize) -> Vec<Salvaged> {
-    let (host, mut findings) = (site.node(replica).start(None), Vec::new());
-    let config = Config { replica, ..site.config.clone() };
-    guildhall_server::salvage(&host, &config, |finding| findings.push(finding)).unwrap();
-    findings
-}
-
 #[test]
 fn no_changed_byte_in_any_file_costs_more_than_it_struck() {
     let mut kinds = std::collections::BTreeSet::new();
@@ -143,8 +124,8 @@ fn no_changed_byte_in_any_file_costs_more_than_it_struck() {
             let written = bytes.iter().rposition(|byte| *byte != 0).unwrap();
             site.node(2).disk().flip_bit(path, (written * share / 100 * 8) as u64);
 
-            let findings = salvage(site, 2);
-            assert_eq!(salvage(site, 2), []);
+            let findings = salvage(site, 2).unwrap();
+            assert_eq!(salvage(site, 2).unwrap(), []);
             go_on_from(site, 2).await;
             let read = check_whole(&scene, scene.stream).await;
             match findings[..] {
@@ -161,6 +142,53 @@ fn no_changed_byte_in_any_file_costs_more_than_it_struck() {
 }
 
 #[test]
+fn a_missing_file_of_history_costs_at_most_its_texts() {
+    for (suffix, lost_slots) in [("sealed.pack", 192), ("apart.pack", 0)] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let site = &scene.first;
+            say_many(&scene, 200, "a", 0).await;
+            scene.trim_log().await;
+            let sound = texts(&history(&scene.owner, scene.stream).await[lost_slots..]);
+            site.crash_all();
+            let (node, mut image) = (site.node(2), site.back_up().remove(2));
+            let mut unmounted = image.clone();
+            unmounted.files.retain(|path, _| !path.starts_with("/sealed"));
+            node.disk().restore(&unmounted);
+            assert!(salvage(site, 2).is_err() && node.disk().image().files == unmounted.files);
+
+            image.files.retain(|path, _| !path.to_string_lossy().ends_with(suffix));
+            node.disk().restore(&image);
+            assert!(matches!(salvage(site, 2).unwrap()[..], [Salvaged::LostFile { .. }]));
+            go_on_from(site, 2).await;
+            assert_eq!(check_whole(&scene, scene.stream).await, sound);
+        });
+    }
+}
+
+#[test]
+fn a_block_that_has_no_skeleton_gets_one() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let site = &scene.first;
+        say_many(&scene, 200, "a", 0).await;
+        scene.trim_log().await;
+        let sound = texts(&history(&scene.owner, scene.stream).await[64..]);
+        site.crash_all();
+        let mut image = site.back_up().remove(2);
+        image.files.retain(|path, _| !path.to_string_lossy().ends_with("apart.pack"));
+        site.node(2).disk().restore(&image);
+        salvage(site, 2).unwrap();
+        site.start_all().await;
+        sleep(seconds(640)).await;
+        site.crash_all();
+        site.rot(2, b"a-9;");
+        go_on_from(site, 2).await;
+        assert_eq!(check_whole(&scene, scene.stream).await, sound);
+    });
+}
+
+#[test]
 fn a_group_whose_state_is_damaged_twice_is_named_and_the_others_go_on() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
@@ -173,7 +201,7 @@ fn a_group_whose_state_is_damaged_twice_is_named_and_the_others_go_on() {
         site.settle().await;
         site.crash_all();
         site.rot_each(2, b"ROTTEN");
-        assert_eq!(salvage(site, 2), [Salvaged::LostGroup { group: other.id() }]);
+        assert_eq!(salvage(site, 2).unwrap(), [Salvaged::LostGroup { group: other.id() }]);
         go_on_from(site, 2).await;
         assert_eq!(check_whole(&scene, scene.stream).await, said);
     });
