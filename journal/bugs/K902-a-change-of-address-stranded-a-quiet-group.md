@@ -5,7 +5,7 @@ A former server likewise redirected old links to them, even for a busy group.
 
 **Cause.** An authority's card went only with its answers, so only those who called it during the move heard.
 
-**Fix.** Each new leader owes the card once to every home, standby and last former server of its log's groups, until that is acknowledged (`debts/addresses.rs`). A change of address restarts every replica, so it always brings a new leader.
+**Fix.** Each new leader owes the card once to every home, standby and former server of its log's groups, until that is acknowledged (`debts/addresses.rs`). A change of address restarts every replica, so it always brings a new leader.
 
 | Option | Why not |
 |---|---|
@@ -14,7 +14,7 @@ A former server likewise redirected old links to them, even for a busy group.
 
 **Cost.** That call, 10 s after each change of leader, on the lane that gives way to joins.
 
-**Still open.** A former server that is no home is known only by its latest answer, in memory. So it is not told if all three replicas stop at once, which the manual's steps avoid.
-To close that, `Ancestry` must keep the addresses of former servers that have erased their copies. K61 and K722 need the same.
+**A wrong guess.** At first a former server was known only by its latest answer, in memory, which a rolling restart seemed to preserve. The tester's second story still failed.
+A tenure now stores the addresses of its last four former servers. It has none of those that erased their copies under 0.5.0.
 
-**Test.** `a_home_follows_an_authority_that_moves_while_its_group_is_quiet` in `reachable/moves.rs`, which failed first. The expected failure is beside it.
+**Test.** `a_home_follows_an_authority_that_moves_while_its_group_is_quiet` in `reachable/moves.rs`, and `an_old_link_leads_to_an_authority_that_has_moved_since_the_handoff` beside it. Both failed first.

@@ -6,13 +6,14 @@
 //! back only while no process of theirs lives. So whatever follows a rollback is in a run of its own,
 //! and two copies that are in the same run differ only in how far it got.
 
-use guildhall_protocol::{Hint, Salt, Signature};
+use guildhall_protocol::{Hint, PublicKey, Salt, Signature};
 use serde::{Deserialize, Serialize};
 
 /// Runs that are kept. A copy from before them is kept until its operator drops it.
 const RUNS_MAX: usize = 64;
 /// Former servers that are owed news at once.
 const KEEPERS_MAX: usize = 16;
+const FORMERS_MAX: usize = 4;
 
 /// Names one process of a replica, from its start to its end. It begins the salts of its commands.
 pub type Process = [u8; 8];
@@ -34,14 +35,37 @@ pub struct Keeper {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
 pub struct Ancestry {
     /// Oldest first.
     runs: Vec<Span>,
     /// The commits of the circles that were erased here.
     pub(crate) erased: u64,
     pub keepers: Vec<Keeper>,
+    /// The latest that have erased theirs. Old links still name them. Oldest first.
+    pub formers: Vec<Hint>,
     /// What the source has [entrusted](guildhall_protocol::Chain::entrust) this copy with. Unverified.
     pub entrustment: Option<Signature>,
+}
+
+/// An [`Ancestry`] in the bytes of format 4, with each former server as a keeper of [`NO_TENURE`].
+type Stored = (Vec<Span>, u64, Vec<Keeper>, Option<Signature>);
+
+const NO_TENURE: u32 = u32::MAX;
+
+impl From<Ancestry> for Stored {
+    fn from(Ancestry { runs, erased, mut keepers, formers, entrustment }: Ancestry) -> Self {
+        keepers.extend(formers.into_iter().map(|hint| Keeper { tenure: NO_TENURE, hint }));
+        (runs, erased, keepers, entrustment)
+    }
+}
+
+impl From<Stored> for Ancestry {
+    fn from((runs, erased, mut keepers, entrustment): Stored) -> Self {
+        let formers =
+            keepers.extract_if(.., |it| it.tenure == NO_TENURE).map(|it| it.hint).collect();
+        Self { runs, erased, keepers, formers, entrustment }
+    }
 }
 
 pub fn process_of(salt: &Salt) -> Process {
@@ -89,12 +113,23 @@ impl Ancestry {
         self.keepers.drain(..self.keepers.len().saturating_sub(KEEPERS_MAX));
     }
 
+    /// Keeps the addresses of `server`, a keeper that has erased its copy.
+    pub(crate) fn add_former(&mut self, server: PublicKey) {
+        if let Some(keeper) = self.keepers.iter().rfind(|it| it.hint.server == server) {
+            self.formers.retain(|hint| hint.server != server);
+            self.formers.push(keeper.hint.clone());
+            self.formers.drain(..self.formers.len().saturating_sub(FORMERS_MAX));
+        }
+    }
+
     /// Whether a source may send this.
     pub fn within_limits(&self) -> bool {
         self.runs.len() <= RUNS_MAX
             && self.runs.iter().all(|run| run.to.is_some())
             && self.keepers.len() <= KEEPERS_MAX
             && self.keepers.iter().all(|keeper| keeper.hint.within_limits())
+            && self.formers.len() <= FORMERS_MAX
+            && self.formers.iter().all(Hint::within_limits)
     }
 
     /// What a target makes of it. It counts its own commits from the copy as it comes.

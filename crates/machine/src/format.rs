@@ -58,6 +58,8 @@ pub(crate) enum Rule {
     AnyWholeCopy,
     /// Only an entry that is committed brings a home's addresses.
     ContactsWithCommits,
+    /// A tenure keeps the addresses of a former server that has erased its copy.
+    FormersAreKept,
     /// Rival branches are filed, and stop a tenure that yields to them. A released one may be left for
     /// another branch. A loss need not be numbered above all rivals.
     Disputes,
@@ -74,7 +76,7 @@ impl Rule {
             Proposers => 5,
             CopiesHaveNoRates | PurgesAreChecked | StandbysOwePurges => 5,
             AnyWholeCopy => 5,
-            ContactsWithCommits => 5,
+            ContactsWithCommits | FormersAreKept => 5,
             Disputes => 5,
         }
     }

@@ -1,5 +1,5 @@
 //! A server tells its addresses to those that must find it while nobody is online: the homes, the
-//! standby and the last former server of each of its groups, and the sources that it is a standby for.
+//! standby and the latest former servers of each of its groups, and the sources that it is a standby for.
 //!
 //! It cannot tell whether they have changed since those last heard. So each new leader owes them again.
 
@@ -15,7 +15,6 @@ use super::queues::{Payment, Queues};
 use super::{Debt, Kind};
 use crate::Authority;
 use crate::peers::Peer;
-use crate::witnesses::predecessor_of;
 
 /// One debt to each server, however many groups name it.
 fn owe(view: &View, creditors: impl Fn(&Group) -> Vec<Hint>, queues: &mut Queues<Debt>) {
@@ -33,12 +32,11 @@ pub fn owe_sources(view: &View, queues: &mut Queues<Debt>) {
     owe(view, source, queues);
 }
 
-pub fn owe_dependents(authority: &Authority, view: &View, queues: &mut Queues<Debt>) {
+pub fn owe_dependents(view: &View, queues: &mut Queues<Debt>) {
     let dependents = |group: &Group| {
         let homes = group.homes.contacts().filter(|kept| kept.is_told).map(|kept| kept.hint());
-        let former = predecessor_of(group, |server| authority.vouches.hint(server));
-        let all = homes.chain(group.tenure.standby()).cloned().chain(former);
-        all.filter(|_| group.tenure.governs()).collect()
+        let all = homes.chain(group.tenure.standby()).chain(&group.tenure.ancestry.formers);
+        all.filter(|_| group.tenure.governs()).cloned().collect()
     };
     owe(view, dependents, queues);
 }

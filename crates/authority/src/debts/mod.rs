@@ -132,7 +132,7 @@ async fn lead(authority: Arc<Authority>, shard: Shard) {
             _ = sweeps.tick() => {
                 let serial = replica.card().value.serial;
                 if told_serial.replace(serial) != Some(serial) {
-                    addresses::owe_dependents(&authority, &shard.view(), &mut queues);
+                    addresses::owe_dependents(&shard.view(), &mut queues);
                 }
                 unannounced.sweep(replica, &mut queues);
                 submitted.sweep(replica, &shard.view().directory, &mut queues);

@@ -136,7 +136,11 @@ impl View {
                 }
             }
             HomeStep::Erased { server } => {
+                let keeps_formers = self.rules().has(Rule::FormersAreKept);
                 let tenure = Arc::make_mut(&mut self.group_mut(id)?.tenure);
+                if keeps_formers && tenure.chain.tenures().iter().any(|it| it.server == server) {
+                    tenure.ancestry.add_former(server);
+                }
                 tenure.ancestry.keepers.retain(|keeper| keeper.hint.server != server);
             }
             HomeStep::StandbyMoved { hint, salt } => self.move_standby(id, hint, salt, changes)?,

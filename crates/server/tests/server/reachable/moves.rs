@@ -364,12 +364,10 @@ fn a_home_follows_an_authority_that_moves_while_its_group_is_quiet() {
 }
 
 #[test]
-#[should_panic(expected = "K902: an old link leads only to dead addresses")]
-fn a_former_server_follows_an_authority_whose_replicas_all_stop_for_each_move() {
+fn an_old_link_leads_to_an_authority_that_has_moved_since_the_handoff() {
     run(async {
         let (scene, _, _sites) = moved_while_quiet().await;
-        let joined = scene.user().group.join(&scene.link, &<_>::default()).await;
-        assert!(joined.is_ok(), "K902: an old link leads only to dead addresses");
+        scene.user().group.join(&scene.link, &<_>::default()).await.unwrap();
     });
 }
 
