@@ -1,7 +1,8 @@
 //! Fetches what lies before a feed's ring once, for all the readers who lack it.
 //!
 //! Readers fall behind together: at a handoff, or when a trunk moves. So they take turns, and each
-//! first looks at what the others have brought. A reader's right to it is the same as to the ring.
+//! first looks at what the others have brought. A reader's right to it is the same as to the ring,
+//! once the feed has come as far: the word of a block goes ahead of the feed, but not of a backfill.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::future::ready;
@@ -13,8 +14,8 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use crate::Batch;
 use crate::ring::RING_AGE;
+use crate::{Batch, Feed};
 
 /// One batch for a reader who is behind the feed, if they may have it.
 pub type Backfill = BoxFuture<'static, Option<Arc<Batch>>>;
@@ -31,7 +32,7 @@ pub(crate) struct Need {
 
 /// See the module.
 #[derive(Default)]
-pub(crate) struct Backfills(Arc<Mutex<State>>);
+pub(crate) struct Backfills(Mutex<State>);
 
 #[derive(Default)]
 struct State {
@@ -67,17 +68,24 @@ impl Backfills {
     pub fn age(&self, now: Instant) {
         self.0.lock().age(now);
     }
+}
 
+impl Feed {
     /// A batch that holds `from`. The reader's own `fetch` is made only if no other's will do.
-    pub fn get(&self, from: u64, need: Need, fetch: Backfill) -> Backfill {
-        if let Some(batch) = self.0.lock().find(from, need) {
+    pub(crate) fn backfill(self: &Arc<Self>, from: u64, need: Need, fetch: Backfill) -> Backfill {
+        let found = self.backfills.0.lock().find(from, need);
+        if let Some(batch) = found.filter(|batch| batch.end <= self.end()) {
             return ready(Some(batch)).boxed();
         }
-        let (state, turns) = (self.0.clone(), self.0.lock().turns(need));
+        let (feed, turns) = (self.clone(), self.backfills.0.lock().turns(need));
         let fetch_in_turn = async move {
-            let _turn = turns.acquire().await;
-            if let Some(batch) = state.lock().find(from, need) {
-                return Some(batch);
+            let (_turn, state) = (turns.acquire().await, &feed.backfills.0);
+            let found = state.lock().find(from, need);
+            if let Some(batch) = found {
+                feed.until_reached(batch.end, batch.tenure()).await;
+                if batch.end <= feed.end() {
+                    return Some(batch);
+                }
             }
             let Some(batch) = fetch.await else {
                 // It may be this user's fault or everyone's. The others need not find out one by one.

@@ -14,7 +14,7 @@ pub(crate) struct Cursor {
     /// The stream's size when the last tenure granted it. An earlier tenure's word must not carry
     /// the reader past that, or their removal could lie behind them.
     pub granted_size: u64,
-    /// Where the feed ended when the reader lost the stream. One who is blocked has no removal to stop at.
+    /// Where the feed ended when the reader lost the stream.
     pub revoked_at: Option<u64>,
     mode: TailMode,
     listener: Arc<Listener>,

@@ -88,6 +88,8 @@ pub struct Feed {
     pub(crate) followers: Mutex<Followers>,
     pub(crate) trunks: Mutex<BTreeMap<u64, Arc<Listener>>>,
     pub(crate) backfills: Backfills,
+    /// See [`Self::clear_for`].
+    pub(crate) cleared: Mutex<Option<(PublicKey, u64)>>,
     readers: Weak<dyn Readers>,
     /// The tenure whose batches have come since the source was last told what to send, so that
     /// each later one will too.
@@ -118,6 +120,7 @@ impl Feed {
             followers,
             trunks,
             backfills: Backfills::default(),
+            cleared: Mutex::default(),
             readers,
             flowing_from,
             moved,
@@ -161,6 +164,16 @@ impl Feed {
         if self.end() == 0 {
             self.release(TailMode::Heads, end, &mut Wakes::default());
         }
+    }
+
+    /// The source has sent all before `end` for `user`, ahead of their grants.
+    pub fn clear_for(&self, user: PublicKey, end: u64) {
+        *self.cleared.lock() = Some((user, end));
+    }
+
+    /// The position up to which `user` needs no grant.
+    pub(crate) fn cleared_for(&self, user: PublicKey) -> u64 {
+        self.cleared.lock().filter(|(cleared, _)| *cleared == user).map_or(0, |(_, end)| end)
     }
 
     /// Whether all that `tenure` sends of the stream from now on will get here.

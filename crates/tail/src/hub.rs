@@ -198,7 +198,8 @@ impl Hub {
     }
 
     /// Tells the source all that the readers want, as it would be told by a hub that was empty.
-    pub fn restate(&self) {
+    /// If this tenure `has_granted` them before, each hears of a block meanwhile before any stream flows.
+    pub fn restate(&self, has_granted: bool) {
         let state = self.state.lock();
         let mut users = Vec::from_iter(state.readers.keys().map(|(user, _)| *user));
         users.dedup();
@@ -206,10 +207,10 @@ impl Hub {
             let is_light = feed.followers.lock().are_light()?;
             Some(Change::Follow { stream: feed.stream, from: feed.end(), is_light })
         };
-        // A stream then flows once any of its readers is granted, and no reader is granted again
+        // Otherwise a stream flows once any of its readers is granted, and no reader is granted again
         // for it. But a group that is followed with no reader at all is dropped.
         let mut readers = users.into_iter().map(Change::AddReader);
-        let first = readers.by_ref().take(state.feeds.len());
+        let first = readers.by_ref().take(if has_granted { usize::MAX } else { state.feeds.len() });
         first.chain(state.feeds.values().filter_map(follow)).for_each(|it| self.tell_relay(it));
         readers.for_each(|it| self.tell_relay(it));
         state.feeds.values().for_each(|feed| feed.interrupt());

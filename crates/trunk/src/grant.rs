@@ -9,8 +9,9 @@ pub struct Grant {
     pub stream: StreamId,
     /// The first position that they may read.
     pub floor: u64,
-    /// The commit that admitted them. An earlier removal does not end this grant.
+    /// The commit that admitted them.
     pub joined: u64,
-    /// The stream's size when the grant was made. A reader who starts past it could miss their removal.
+    /// The stream's size when the grant was made. No earlier commit ends it, and a reader who starts
+    /// past it could miss their removal.
     pub size: u64,
 }

@@ -23,6 +23,8 @@ pub struct Section<B = Batch> {
     pub grants: Vec<(PublicKey, Vec<Grant>)>,
     /// For those of them who have offers, a digest that changes with the offers.
     pub offers: BTreeMap<PublicKey, Hash>,
+    /// Streams that a snapshot has started: its user, who may read all before that position.
+    pub early: BTreeMap<StreamId, (PublicKey, u64)>,
     /// Commits, in order within each stream.
     pub batches: Vec<B>,
     /// Streams that go on at a later position. Readers backfill what lies before it.
@@ -36,8 +38,8 @@ pub struct Section<B = Batch> {
 impl Section {
     /// A section that says nothing yet.
     pub fn new(group: GroupId, tenure: u32) -> Self {
-        let (grants, offers, batches, skips, successor, end) = Default::default();
-        Self { group, tenure, grants, offers, batches, skips, successor, end }
+        let (grants, offers, early, batches, skips, successor, end) = Default::default();
+        Self { group, tenure, grants, offers, early, batches, skips, successor, end }
     }
 
     /// Whether it still says nothing.
@@ -49,9 +51,9 @@ impl Section {
 impl<B> Section<B> {
     /// The same section, with its batches in another form.
     pub(crate) fn try_map<C>(self, map: impl FnMut(B) -> Option<C>) -> Option<Section<C>> {
-        let Self { group, tenure, grants, offers, batches, skips, successor, end } = self;
+        let Self { group, tenure, grants, offers, early, batches, skips, successor, end } = self;
         let batches = batches.into_iter().map(map).collect::<Option<_>>()?;
-        Some(Section { group, tenure, grants, offers, batches, skips, successor, end })
+        Some(Section { group, tenure, grants, offers, early, batches, skips, successor, end })
     }
 }
 

@@ -86,9 +86,10 @@ impl Subscriptions {
         }
     }
 
-    /// Ends the grant of `user`, whom the commit at `position` removed from `stream`.
+    /// Ends the grant of `user`, whose reads of `stream` end with the commit at `position`. One that
+    /// was made after that commit stands: neither a new key nor a dormant circle moves `joined`.
     pub fn remove(&mut self, user: PublicKey, stream: StreamId, position: u64) {
-        let is_ended = |grant: &mut Grant| grant.stream == stream && grant.joined < position;
+        let is_ended = |grant: &mut Grant| grant.stream == stream && grant.size <= position;
         let ended = self.readers.get_mut(&user).and_then(|all| all.extract_if(.., is_ended).last());
         ended.into_iter().for_each(|grant| self.revoke(user, grant));
     }

@@ -109,12 +109,15 @@ impl Upstreams {
     fn take_section(
         self: &Arc<Self>,
         (hub, route): (&Hub, &Route),
-        Section { group, tenure, grants, offers, batches, skips, end, .. }: Section,
+        Section { group, tenure, grants, offers, early, batches, skips, end, .. }: Section,
         wakes: &mut Wakes,
     ) -> Option<()> {
         for (user, grants) in grants {
             let offers = offers.get(&user).copied();
             hub.grant(user, Some(Access { tenure, grants, offers }), wakes);
+        }
+        for (stream, (user, end)) in early {
+            hub.feed(stream).inspect(|feed| feed.clear_for(user, end));
         }
         let is_linked =
             batches.into_iter().all(|it| self.take_batch((hub, route), group, it, wakes).is_some());

@@ -52,11 +52,24 @@ fn a_stream_is_followed_in_full_only_while_a_reader_does() {
     second.subscribe(stream, 5, true);
     second.subscribe(stream, 5, false);
     drop(second);
-    hub.restate();
+    hub.restate(false);
     drop(first);
     let [full, light] = [false, true].map(|is_light| Change::Switch { stream, is_light });
     let follow = Change::Follow { stream, from: 5, is_light: true };
     assert_eq!(*told.lock(), [follow.clone(), full, light, follow, Change::Unfollow(stream)]);
+}
+
+/// The changes may go in several calls, and a reader may have been blocked while the trunk was down.
+#[test]
+fn readers_who_hold_grants_are_all_stated_before_their_stream() {
+    let (told, stream) = (Arc::new(Mutex::new(Vec::new())), StreamId::ZERO);
+    let hub = Hub::relaying(Told(told.clone()), Arc::new(Fanout::new(1)));
+    let mut subscriber = Subscriber::new(hub.clone(), Arc::default());
+    (0..3).for_each(|user| subscriber.add_reader(PublicKey([user; 32])));
+    subscriber.subscribe(stream, 5, false);
+    told.lock().clear();
+    hub.restate(true);
+    assert_eq!(told.lock()[3..], [Change::Follow { stream, from: 5, is_light: false }]);
 }
 
 /// Streams of three commits, which take a turn each. Keeps whose turn each was.

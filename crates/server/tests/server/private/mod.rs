@@ -3,6 +3,7 @@
 pub mod access;
 pub mod blocks;
 pub mod circles;
+pub mod ended_access;
 pub mod erasure;
 pub mod homes;
 pub mod many_circles;
