@@ -4,29 +4,11 @@
 use std::sync::Arc;
 
 use guildhall_machine::history::Stream;
-use guildhall_machine::{Command, Group, Outcome, TenureId};
-use guildhall_protocol::{
-    Ask, ByUser, Certificate, Claim, Cosignature, Frame, Hash, Operation, PublicKey, Refusal,
-};
+use guildhall_machine::{Command, Outcome, TenureId};
+use guildhall_protocol::{Ask, ByUser, Certificate, Frame, Operation, PublicKey, Refusal};
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
 
 use crate::{Authority, Cut, LocalTenure};
-
-/// Whether whoever has signed `digest` with the first key of `user` also has their present key, as
-/// far as `copy` knows that.
-pub(crate) fn has_present_key(
-    copy: &Group,
-    user: PublicKey,
-    digest: Hash,
-    cosignature: Option<Cosignature>,
-) -> bool {
-    let shown = cosignature.and_then(|Cosignature { certificate, signature }| {
-        let [appointed, certified] = certificate.claims(user);
-        let signed = Claim { key: certificate.key, digest, signature };
-        Claim::all_hold(&[appointed, certified, signed]).then(|| certificate.keys(user))
-    });
-    copy.check_key(&user, shown.unwrap_or_default()).is_ok()
-}
 
 impl Cut {
     /// Whether `ask` may be answered under its key, and by way of `relay`.

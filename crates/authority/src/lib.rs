@@ -10,6 +10,7 @@ mod blocks;
 mod cards;
 mod certificates;
 mod comparing;
+mod cosignatures;
 mod debts;
 mod dispatch;
 mod formers;

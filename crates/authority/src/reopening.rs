@@ -24,8 +24,8 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use crate::Authority;
-use crate::certificates::has_present_key;
 use crate::comparing::Filed;
+use crate::cosignatures::has_phrase;
 use crate::peers::Peer;
 use crate::witnesses::{possible_rivals, witnesses_of};
 
@@ -165,8 +165,7 @@ impl Authority {
             if !replica.config.can_govern()
                 || !copy.may_declare_loss(&branch, own, true)
                 || !replica.signatures.holds(group, claim).await
-                || claim.key == owner
-                    && !has_present_key(copy, claim.key, claim.digest, cosignature)
+                || claim.key == owner && !has_phrase(copy, claim.key, claim.digest, cosignature)
                 || due.overrules.is_some_and(|left| !branch.admits_overruling(&left))
                 || due.settles.as_ref().is_some_and(|it| !branch.admits_settlement(it))
                 || copy.is_unfinished_copy()

@@ -242,6 +242,7 @@ fn after_refusal(refusal: Refusal) -> &'static str {
         Guarded => "ask the owner, or purge less",
         InvitePaused => "try again later, or ask a moderator",
         GroupClosed => "members can still read it, retract what they wrote, and leave",
+        NeedsPhrase => "restore this device from the phrase, and give it",
         HandoffUnderWay => "try again when it has ended",
     }
 }

@@ -47,6 +47,10 @@ pub(crate) enum Rule {
     WholeCuts,
     /// The lineage counts every command by its proposer, where it counted writes by their salts.
     Proposers,
+    /// Only an offer that stands can be declined.
+    StandingDeclines,
+    /// An owner whose recovery key the group knows adds no record under their first key.
+    OwnersPhrase,
     /// A copy refuses no commit by a rate.
     CopiesHaveNoRates,
     /// A standby folds a cut whose purges are still to come. A handoff that overflows its backlog
@@ -74,6 +78,7 @@ impl Rule {
             Heirs | OffersEndWithStays | LinksSpentTogether | HomesAreTold | HaltsEnd | Dating => 3,
             Ancestry | EarlySeals | HomesInStream | Turns | WholeCuts => 4,
             Proposers => 5,
+            OwnersPhrase | StandingDeclines => 5,
             CopiesHaveNoRates | PurgesAreChecked | StandbysOwePurges => 5,
             AnyWholeCopy => 5,
             ContactsWithCommits | FormersAreKept => 5,

@@ -49,6 +49,7 @@ mod obey;
 mod offers;
 mod orders;
 mod owing;
+mod owner_key;
 mod panics;
 mod parallel;
 #[cfg(feature = "planted")]

@@ -122,8 +122,9 @@ impl View {
         amendment: Signed<Amendment>,
         changes: &mut Changes,
     ) -> Option<Outcome> {
+        let rules = self.rules();
         let group = self.group_mut(id).filter(|it| matches!(it.tenure.phase, Phase::Serving))?;
-        if !group.may_amend(amendment.value.change) {
+        if !group.may_amend(amendment.value.change, rules) {
             return Some(Outcome::Rejected);
         }
         let record = Record::amendment(amendment, None, &group.tenure.key);

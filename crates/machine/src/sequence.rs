@@ -50,7 +50,7 @@ pub(super) struct Sequencer<'a> {
     salt: Salt,
     changes: &'a mut Changes,
     erasures: &'a mut u64,
-    rules: Rules,
+    pub rules: Rules,
 }
 
 impl View {
@@ -345,16 +345,20 @@ impl Sequencer<'_> {
             let role = || wide.roster.get(&entry.author).map(|member| member.role);
             wide.settings.rules.allow_in_circle(&entry.content, role)?;
         }
+        let needs_offer = match entry.content {
+            Content::Accept => self.rules.has(Rule::OffersEndWithStays),
+            Content::Decline => self.rules.has(Rule::StandingDeclines),
+            _ => false,
+        };
         match entry.content {
             Content::Create { .. } | Content::Join { .. } | Content::Accept
                 if !inside && !self.group.circles.has_room(entry.author, self.time) =>
             {
                 Err(Refusal::TooLarge)
             }
-            Content::Accept
-                if self.rules.has(Rule::OffersEndWithStays)
-                    && !inside
-                    && self.group.standing_offer(stream, &entry.author, self.time).is_none() =>
+            _ if needs_offer
+                && !inside
+                && self.group.standing_offer(stream, &entry.author, self.time).is_none() =>
             {
                 Err(Refusal::InviteInvalid)
             }
@@ -378,6 +382,9 @@ impl Sequencer<'_> {
         }
         if tenure.outgoing().is_some() {
             return Err(Refusal::HandoffUnderWay);
+        }
+        if self.rules.has(Rule::OwnersPhrase) && self.group.awaits_recovery_key() {
+            return Err(Refusal::NeedsPhrase);
         }
         let record = Record::owner(change.clone(), &tenure.key);
         (*tenure.chain).clone().appended(&[record]).map(Some).or(Err(Refusal::StaleChain))
@@ -435,12 +442,9 @@ impl Sequencer<'_> {
         let mover = mover.filter(|_| id == tenure.id.group.stream());
         let home_of_mover = |group: &Group| group.member(&mover?)?.profile.home;
         let is_newcomer = entry.admits().is_some();
-        // Only a live offer counts, or what a hidden circle does about a user would reach their home.
+        // Only a standing offer counts, or what a hidden circle does about a user would reach their home.
         let time = self.time;
-        let offer = |group: &Group| {
-            let invite = group.streams.get(&id)?.state().live_invite(&change?.user, time)?;
-            invite.is_offer().then_some(*invite)
-        };
+        let offer = |group: &Group| group.standing_offer(id, &change?.user, time).copied();
         let former_offer = offer(self.group);
         // The fold refuses to admit a member.
         let former_home = if is_newcomer { None } else { home_of_mover(self.group) };

@@ -34,6 +34,9 @@ impl View {
                 if order.value != tenure.chain.order(target.server) {
                     return Some(Outcome::Refused(Refusal::StaleChain));
                 }
+                if self.rules().has(Rule::OwnersPhrase) && self.groups[&id].awaits_recovery_key() {
+                    return Some(Outcome::Refused(Refusal::NeedsPhrase));
+                }
                 if tenure.chain.records().len() >= CHAIN_RECORDS_MAX {
                     return Some(Outcome::Refused(Refusal::TooLarge));
                 }

@@ -82,7 +82,7 @@ impl View {
         let mut sequencer = self.sequencer(id, salt, changes)?;
         let tenure = &sequencer.group.tenure;
         matches!(tenure.phase, Phase::Serving).then_some(())?;
-        if !sequencer.group.may_amend(amendment.value.change) {
+        if !sequencer.group.may_amend(amendment.value.change, sequencer.rules) {
             return Some(Outcome::Rejected);
         }
         let record = Record::amendment(amendment, consent, &tenure.key);

@@ -75,7 +75,7 @@ impl Keys {
     }
 }
 
-/// A later key's signature beside the first key's, where a chain names that one. A thief keeps it too.
+/// A later key's signature, or the recovery key's, beside that of the first key, which a thief keeps too.
 #[allow(missing_docs)]
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cosignature {

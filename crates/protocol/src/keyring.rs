@@ -153,6 +153,13 @@ impl Keyring {
         Some(Cosignature { certificate, signature: self.signing.sign_digest(&value.digest()) })
     }
 
+    /// The recovery key's word for `value`, if the user has one. It takes the phrase.
+    pub fn cosign_with_phrase(&self, value: &impl Tagged) -> Result<Option<Cosignature>, KeyError> {
+        let Some(certificate) = self.certificate.clone() else { return Ok(None) };
+        let recovery = self.phrase().ok_or(KeyError::NeedsPhrase)?.recovery();
+        Ok(Some(Cosignature { certificate, signature: recovery.sign_digest(&value.digest()) }))
+    }
+
     /// What a group keeps of the user, once it is up to date.
     pub fn keys(&self) -> Keys {
         self.certificate().map(|it| it.keys(self.user())).unwrap_or_default()

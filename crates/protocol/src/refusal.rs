@@ -92,6 +92,9 @@ pub enum Refusal {
     /// See [`crate::Rules::closed`].
     #[error("the group's owner has closed it")]
     GroupClosed,
+    /// The owner's first key has signed a record, and the group knows their recovery key.
+    #[error("this takes the owner's recovery phrase")]
+    NeedsPhrase,
 }
 
 impl Refusal {

@@ -10,7 +10,7 @@ import { ZERO } from "../wire/state.js";
 import { Declined, Forked, isDeclined, PartlyDone, Refused, Unreachable } from "./errors.js";
 import { runErrand } from "./link.js";
 import { bareTerms, pinned } from "./mandate.js";
-import { knownChain, latest, linkTo, type Named, nextRecord, ownerKey } from "./orders.js";
+import { chainToExtend, knownChain, latest, linkTo, type Named, nextRecord, ownerKey } from "./orders.js";
 import { onceFinished, SERVERS_WAIT_MS, seeThrough, untilServed } from "./parcels.js";
 import { isAboutTime } from "./requester.js";
 import type { GroupParts } from "./session.js";
@@ -54,7 +54,7 @@ export async function handOff(parts: GroupParts, target: Named, wish: Wish): Pro
   else {
     const bare = bareTerms(parts.user, homes);
     const terms = wish === "MoveDespiteLoss" ? bare : await pinned(parts, bare, chain.current.number);
-    tenure = await new Order(parts, chain, target).carryOut(terms);
+    tenure = await new Order(parts, await chainToExtend(parts, chain), target).carryOut(terms);
   }
   parts.directory.expect(0, [target]);
   try {

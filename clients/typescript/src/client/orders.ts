@@ -83,6 +83,25 @@ export function cosign({ key }: User, digest: Hash): { certificate: Certificate;
   return key.credential && { certificate: key.credential, signature: key.sign(digest) };
 }
 
+/** The same for the recovery key, if the user has one. It takes the phrase. */
+export function cosignWithPhrase({ key }: User, digest: Hash): ReturnType<typeof cosign> {
+  if (!key.certificate) return null;
+  if (!key.phrase) throw new KeyError("NeedsPhrase");
+  return { certificate: key.certificate, signature: key.phrase.recovery().sign(digest) };
+}
+
+/**
+ * What the owner's next record follows: `chain`, and the record that names their recovery key if that is due. The
+ * authority takes no other from their first key.
+ */
+export async function chainToExtend(parts: GroupParts, chain: Chain): Promise<Chain> {
+  const { key } = parts.user;
+  if (!key.certificate || chain.provisions.owner_key !== key.public) return chain;
+  if (!key.phrase) throw new KeyError("NeedsPhrase");
+  const amended = await amend(parts, chain, { kind: "OwnerKey", value: key.certificate.recovery });
+  return amended.current.record === chain.current.record ? amended : chain;
+}
+
 /** How the next record of `chain` begins. */
 export function nextRecord({ group, last, records }: Chain): { version: number; group: Hash; previous: Hash } {
   if (records.length >= LIMITS.records) throw new ChainFull();

@@ -9,7 +9,7 @@ import { MemberCalls } from "./calls.js";
 import type { Group } from "./group.js";
 import { handOff } from "./handoff.js";
 import { protectOwnership } from "./keys.js";
-import { latest, type Named, nextRecord, ownerKey, spreadChain } from "./orders.js";
+import { chainToExtend, latest, type Named, nextRecord, ownerKey, spreadChain } from "./orders.js";
 import { finishHandoff } from "./parcels.js";
 import { reopen, setStandingOrder } from "./reopen.js";
 import { type Branch, branches, settle } from "./settle.js";
@@ -42,7 +42,7 @@ export abstract class OwnerCalls extends MemberCalls {
   /** Steps down to moderator in `stream`, and makes `user` its owner. */
   async passOwnership(this: Group, stream: Hash, user: Key): Promise<Receipt> {
     const passing = async (): Promise<Content> => {
-      const chain = stream === this.id ? (await latest(this.parts)).chain : null;
+      const chain = stream === this.id ? await chainToExtend(this.parts, (await latest(this.parts)).chain) : null;
       const record =
         chain && ownerKey(this.parts.user, chain).signed(hash.ownerChange, { ...nextRecord(chain), owner: user });
       return { kind: "PassOwnership", user, record };

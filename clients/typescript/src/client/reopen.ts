@@ -12,7 +12,8 @@ import {
   amend,
   authorityOf,
   chainAt,
-  cosign,
+  chainToExtend,
+  cosignWithPhrase,
   knownChain,
   latest,
   linkTo,
@@ -52,7 +53,7 @@ export async function orderLoss(
   const order = ownerKey(user, chain).signed(hash.lossOrder, lossOrderFor(chain, link.server, copy));
   const [whole, cosignature] = [
     { skipped: 0, records: chain.records, card: null },
-    cosign(user, hash.lossOrder(order.value)),
+    cosignWithPhrase(user, hash.lossOrder(order.value)),
   ];
   const request = { kind: "Reopen", chain: whole, order, cosignature, is_rescue: isRescue } as const;
   // The order goes to one replica alone, so this finds one that answers. A handoff's target may not know the chain.
@@ -89,6 +90,6 @@ export async function serving(parts: GroupParts): Promise<Tenure> {
 export async function setStandingOrder(parts: GroupParts, value: boolean): Promise<void> {
   const chain = owned(parts.user, (await latest(parts)).chain);
   if (chain.provisions.has_standing_order === value) return;
-  const amended = await amend(parts, chain, { kind: "StandingOrder", value });
+  const amended = await amend(parts, await chainToExtend(parts, chain), { kind: "StandingOrder", value });
   if (amended.provisions.has_standing_order !== value) throw new Refused("StaleChain");
 }

@@ -6,7 +6,7 @@ import type { Hint } from "../wire/records.js";
 import type { Key } from "../wire/state.js";
 import { Declined, Refused } from "./errors.js";
 import { confirmStay } from "./handoff.js";
-import { amend, chainAt, cosign, knownChain, latest, linkTo, type Named, owned } from "./orders.js";
+import { amend, chainAt, chainToExtend, cosign, knownChain, latest, linkTo, type Named, owned } from "./orders.js";
 import { orderLoss, reopen } from "./reopen.js";
 import type { GroupParts } from "./session.js";
 import { soleCall } from "./sole-call.js";
@@ -19,12 +19,13 @@ export interface Standby {
 }
 
 export async function setStandby(parts: GroupParts, server: Named | null): Promise<void> {
-  const [{ user, directory }, { chain, homes }, value] = [parts, await latest(parts), server?.server ?? null];
+  const [{ user, directory }, { chain: known, homes }, value] = [parts, await latest(parts), server?.server ?? null];
   const isWhereNamed = !server || `${homes[0]?.addresses}` === `${server.addresses}`;
-  if (owned(user, chain).provisions.standby === value && isWhereNamed) {
+  if (owned(user, known).provisions.standby === value && isWhereNamed) {
     if (server) directory.expect(0, [server]);
     return;
   }
+  const chain = await chainToExtend(parts, known);
   const amended = await amend(parts, chain, { kind: "Standby", value }, server);
   if (amended.last === chain.last) {
     if (directory.card) await confirmStay(parts, chain, directory.card.value.hint);

@@ -48,6 +48,7 @@ export const Refusal = choice(
   "InvitePaused",
   "InviteBusy",
   "GroupClosed",
+  "NeedsPhrase",
 );
 export type Refusal = Infer<typeof Refusal>;
 

@@ -14,7 +14,7 @@ use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
 
 use super::mandate::check_admission;
 use crate::Authority;
-use crate::certificates::has_present_key;
+use crate::cosignatures::has_present_key;
 use crate::peers::Peer;
 use crate::rollback::begin_ticks;
 

@@ -183,6 +183,7 @@ impl Group {
         let locate = self.once_finished(target, || self.locate());
         let (chain, homes, heads) = futures::try_join!(locate, homes, heads)?;
         let is_there = chain.current().server == target.server && wish != Wish::NewTenure;
+        let chain = if is_there { chain } else { self.chain_to_extend(chain).await? };
         let mut terms = self.terms(&homes);
         if wish != Wish::MoveDespiteLoss {
             self.pin(&mut terms, chain.current().number, heads.as_ref());
@@ -372,7 +373,7 @@ impl Group {
         let content = async move {
             let record = match stream == group.id().stream() {
                 true => {
-                    let chain = group.locate().await?;
+                    let chain = group.chain_to_extend(group.locate().await?).await?;
                     Some(
                         group
                             .client()

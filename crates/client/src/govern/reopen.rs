@@ -64,7 +64,7 @@ impl Group {
             }
             let due = chain.loss_order_for(link.server(), &copy);
             let order = self.client().owner_key(&chain)?.sign(due.clone());
-            let cosignature = self.client().keyring().cosign(&due);
+            let cosignature = self.client().keyring().cosign_with_phrase(&due)?;
             let request =
                 Request::Reopen { chain: chain.part(0, None), order, cosignature, is_rescue };
             let part = self.chain_from(&link, &request).await?;
@@ -98,6 +98,7 @@ impl Group {
         let is_done =
             || self.chain().is_some_and(|it| it.provisions().has_standing_order == is_given);
         if let Some((_, link)) = self.location().filter(|_| !is_done()) {
+            let chain = self.chain_to_extend(chain).await?;
             let amendment =
                 crate::govern::with_room(&chain)?.amendment(Provision::StandingOrder(is_given));
             self.amend_at(&link, &Request::Amend(self.client().owner_key(&chain)?.sign(amendment)))

@@ -37,6 +37,7 @@ impl Group {
             server.into_iter().for_each(|hint| self.add_hint(hint.clone()));
             return Ok(());
         }
+        let chain = self.chain_to_extend(chain).await?;
         let amendment = with_room(&chain)?.amendment(Provision::Standby(named));
         let amendment = self.client().owner_key(&chain)?.sign(amendment);
         let request = match server {

@@ -2,6 +2,8 @@
 
 pub mod recovery;
 
+use std::sync::Arc;
+
 use guildhall_protocol::verify::{VerifiedSnapshot, Verifier};
 use guildhall_protocol::{
     Ask, Chain, Frame, KeyError, Operation, Provision, PublicKey, Refusal, Request, Role, SecretKey,
@@ -14,6 +16,11 @@ use crate::question::{Question, Routing, Setback};
 use crate::{Client, Error, Fault, Group};
 
 impl Client {
+    /// The user's recovery key, if their first still signs in `chain`.
+    fn due_recovery_key(&self, chain: &Chain) -> Option<PublicKey> {
+        self.keyring().recovery().filter(|_| chain.provisions().owner_key == self.user())
+    }
+
     /// What signs for the user in `chain`: their recovery key if it says so, and else their first.
     pub(crate) fn owner_key(&self, chain: &Chain) -> Result<SecretKey, Error> {
         let keyring = self.keyring();
@@ -109,16 +116,31 @@ impl Group {
     /// If the user owns the group, makes their recovery key the one that signs in its chain. From
     /// then on a handoff, a reopening and a change of owner or provisions take the phrase.
     pub async fn protect_ownership(&self) -> Result<(), Error> {
-        let (client, keyring) = (self.client(), self.client().keyring());
-        let is_due = || self.chain().is_some_and(|it| it.provisions().owner_key == client.user());
-        let recovery = keyring.recovery().filter(|_| client.options().protects_ownership);
-        let Some(recovery) = recovery.filter(|_| is_due()) else { return Ok(()) };
-        let chain = self.locate().await?;
-        if let Some((_, link)) = self.location().filter(|_| is_due()) {
-            let amendment = with_room(&chain)?.amendment(Provision::OwnerKey(recovery));
-            self.amend_at(&link, &Request::Amend(keyring.first().sign(amendment))).await?;
+        let client = self.client();
+        let is_due = || self.chain().is_some_and(|it| client.due_recovery_key(&it).is_some());
+        if !client.options().protects_ownership || !is_due() {
+            return Ok(());
         }
+        self.name_recovery_key(&*self.locate().await?).await?;
         if is_due() { Err(Refusal::StaleChain.into()) } else { Ok(()) }
+    }
+
+    /// What the owner's next record follows: `chain`, and the record that names their recovery key if
+    /// that is due. The authority takes no other from their first key.
+    pub(crate) async fn chain_to_extend(&self, chain: Arc<Chain>) -> Result<Arc<Chain>, Error> {
+        if self.client().due_recovery_key(&chain).is_none() {
+            return Ok(chain);
+        }
+        self.client().keyring().phrase().ok_or(KeyError::NeedsPhrase)?;
+        self.name_recovery_key(&chain).await?;
+        Ok(self.chain().filter(|now| now.current() == chain.current()).unwrap_or(chain))
+    }
+
+    async fn name_recovery_key(&self, chain: &Chain) -> Result<(), Error> {
+        let due = self.client().due_recovery_key(chain).zip(self.location());
+        let Some((recovery, (_, link))) = due else { return Ok(()) };
+        let amendment = with_room(chain)?.amendment(Provision::OwnerKey(recovery));
+        self.amend_at(&link, &Request::Amend(self.client().keyring().first().sign(amendment))).await
     }
 
     /// Supplies what `snapshot` shows to be missing, as after a loss or a change of owner. What fails

@@ -85,6 +85,55 @@ fn a_new_owners_stolen_first_key_can_only_make_way_for_their_recovery_key() {
     });
 }
 
+/// Eve has just been made the owner of a group with a standby, so its chain names her first key.
+async fn newly_eves() -> Federation {
+    let world = Federation::new(Policy::Full).await;
+    world.victim(eve()).await;
+    world.owner.set_standby(Some(&world.second)).await.unwrap();
+    world.owner.pass_ownership(world.stream, eve().user()).await.unwrap();
+    sleep(Duration::from_secs(30)).await;
+    world
+}
+
+/// Each of the five ways in which an owner adds a record.
+async fn govern(world: &Federation, group: &Group, way: u8) -> Result<(), Error> {
+    match way {
+        0 => group.pass_ownership(world.stream, world.owner.client().user()).await.map(drop),
+        1 => group.hand_off(&world.second).await.map(drop),
+        2 => group.set_standing_order(false).await,
+        3 => group.set_standby(None).await,
+        _ => group.rescue(Some(&world.second)).await.map(drop),
+    }
+}
+
+#[test]
+fn the_servers_take_a_new_owners_orders_only_with_her_phrase() {
+    for way in 0..5 {
+        run(async move {
+            let world = newly_eves().await;
+            // With no certificate, the library does not know that there is a phrase.
+            let stolen = world.under(eve().first().clone());
+            let before = stolen.locate().await.unwrap();
+            assert!(govern(&world, &stolen, way).await.is_err(), "the thief's order {way}");
+            assert_eq!(stolen.locate().await.unwrap(), before);
+            govern(&world, &world.under(eve()), way).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_return_under_the_first_key_alone_does_not_free_an_owner_of_her_phrase() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        world.victim(eve()).await.leave(world.stream).await.unwrap();
+        let stolen = world.under(eve().first().clone());
+        stolen.join(&world.link, &View::default()).await.unwrap();
+        world.owner.pass_ownership(world.stream, eve().user()).await.unwrap();
+        assert!(govern(&world, &stolen, 0).await.is_err());
+        govern(&world, &world.under(eve()), 0).await.unwrap();
+    });
+}
+
 #[test]
 fn an_owners_phone_governs_nothing_even_before_its_key_is_replaced() {
     run(async {

@@ -1,9 +1,7 @@
 //! How a user's certificate takes effect: in all their streams, in one command. The group-wide
 //! stream alone says which key is theirs, so no answer about a key depends on a circle.
 
-use guildhall_protocol::{
-    Certificate, Content, Keys, Provision, PublicKey, Refusal, Salt, StreamId, recovery_id,
-};
+use guildhall_protocol::{Certificate, Content, Keys, PublicKey, Refusal, Salt, StreamId};
 
 use crate::{Caused, Changes, Group, Outcome, TenureId, View};
 
@@ -27,18 +25,6 @@ impl Group {
     pub fn caused_by(&self, user: PublicKey, certificate: &Certificate) -> Caused {
         let content = Content::Certify { user, certificate: certificate.clone().into() };
         Caused::key(self.id().group, user, &content, self.streams_for(user, certificate).len())
-    }
-
-    /// Whether the tenure may witness `change`. A new owner's first key signs in the chain although
-    /// a thief may have it. So it can make way only for the recovery key that the roster has, and
-    /// once it is replaced it can do nothing else.
-    pub fn may_amend(&self, change: Provision) -> bool {
-        let (owner, provisions) = (self.tenure.chain.owner(), self.tenure.chain.provisions());
-        let keys = self.member(&owner).map(|member| member.keys).unwrap_or_default();
-        match change {
-            Provision::OwnerKey(key) => keys.recovery == Some(recovery_id(owner, key)),
-            _ => provisions.owner_key != owner || keys.number == 0,
-        }
     }
 }
 
