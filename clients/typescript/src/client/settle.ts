@@ -10,7 +10,7 @@ import { takeChain } from "./branches.js";
 import { SOURCE_LIMIT_MS } from "./directory.js";
 import { Declined, Refused } from "./errors.js";
 import type { Link } from "./link.js";
-import { cosign, linkTo, type Named, nextRecord, ownerKey, spreadChain } from "./orders.js";
+import { cosignWithPhrase, linkTo, type Named, nextRecord, ownerKey, spreadChain } from "./orders.js";
 import { serving } from "./reopen.js";
 import type { GroupParts } from "./session.js";
 import { soleCall } from "./sole-call.js";
@@ -96,7 +96,10 @@ async function orderSettlement(parts: GroupParts, link: Link, kept: Chain, rival
   const due = { ...plainLossOrder(kept, link.server), settles: settlementFor(kept, rivals) };
   const { owner, owner_key } = giverOf(due, kept);
   const hers = rivals.find((it) => it.owner === owner && it.provisions.owner_key === owner_key) ?? kept;
-  const [order, cosignature] = [ownerKey(user, hers).signed(hash.lossOrder, due), cosign(user, hash.lossOrder(due))];
+  const [order, cosignature] = [
+    ownerKey(user, hers).signed(hash.lossOrder, due),
+    cosignWithPhrase(user, hash.lossOrder(due)),
+  ];
   const whole = { skipped: 0, records: kept.records, card: null };
   const request = { kind: "Reopen", chain: whole, order, cosignature, is_rescue: true } as const;
   const { value } = await soleCall(link, request, "Chain", user.timeLimitMs);

@@ -85,7 +85,7 @@ impl Group {
         let is_hers = |it: &&Chain| (it.owner(), it.provisions().owner_key) == (owner, key);
         let hers = rivals.iter().chain([&kept]).find(is_hers).filter(|_| owner == client.user());
         let order = client.owner_key(hers.ok_or(Refusal::NotAllowed)?)?.sign(due.clone());
-        let (chain, cosignature) = (kept.part(0, None), client.keyring().cosign(&due));
+        let (chain, cosignature) = (kept.part(0, None), client.keyring().cosign_with_phrase(&due)?);
         let request = Request::Reopen { chain, order, cosignature, is_rescue: true };
         let part = self.chain_from(&client.link(hint), &request).await?;
         let chain = Chain::verify(self.id(), &part.records)
