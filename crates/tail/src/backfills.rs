@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use crate::Batch;
 use crate::ring::RING_AGE;
-use crate::{Batch, Feed};
 
 /// One batch for a reader who is behind the feed, if they may have it.
 pub type Backfill = BoxFuture<'static, Option<Arc<Batch>>>;
@@ -68,38 +68,18 @@ impl Backfills {
     pub fn age(&self, now: Instant) {
         self.0.lock().age(now);
     }
-}
 
-impl Feed {
-    /// A batch that holds `from`. The reader's own `fetch` is made only if no other's will do.
-    pub(crate) fn backfill(self: &Arc<Self>, from: u64, need: Need, fetch: Backfill) -> Backfill {
-        let found = self.backfills.0.lock().find(from, need);
-        if let Some(batch) = found.filter(|batch| batch.end <= self.end()) {
-            return ready(Some(batch)).boxed();
-        }
-        let (feed, turns) = (self.clone(), self.backfills.0.lock().turns(need));
-        let fetch_in_turn = async move {
-            let (_turn, state) = (turns.acquire().await, &feed.backfills.0);
-            let found = state.lock().find(from, need);
-            if let Some(batch) = found {
-                feed.until_reached(batch.end, batch.tenure()).await;
-                if batch.end <= feed.end() {
-                    return Some(batch);
-                }
-            }
-            let Some(batch) = fetch.await else {
-                // It may be this user's fault or everyone's. The others need not find out one by one.
-                turns.close();
-                return None;
-            };
-            let kept = &mut state.lock().kept;
-            kept.truncate(KEPT_MAX - 1);
-            kept.push_front((Instant::now(), batch.clone()));
-            Some(batch)
-        };
-        // Others wait for it, so it must not wait for a slow reader to be polled.
-        let (task, fetched) = fetch_in_turn.remote_handle();
-        tokio::spawn(task);
-        fetched.boxed()
+    pub fn find(&self, from: u64, need: Need) -> Option<Arc<Batch>> {
+        self.0.lock().find(from, need)
+    }
+
+    pub fn turns(&self, need: Need) -> Arc<Semaphore> {
+        self.0.lock().turns(need)
+    }
+
+    pub fn keep(&self, batch: Arc<Batch>) {
+        let kept = &mut self.0.lock().kept;
+        kept.truncate(KEPT_MAX - 1);
+        kept.push_front((Instant::now(), batch));
     }
 }

@@ -4,17 +4,19 @@
 //! back until it has waited for [`TRUNK_HOLD`] or [`HOLD`]. None of that looks at any other stream.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::future::ready;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::FutureExt;
 use guildhall_protocol::{Positions, PublicKey, Slots, StreamId, TailMode, Tip};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::Batch;
-use crate::backfills::Backfills;
+use crate::backfills::{Backfill, Backfills, Need};
 use crate::listener::{Listener, Waker};
 use crate::ring::Ring;
 use crate::stretch::{Audience, Stretch};
@@ -164,6 +166,35 @@ impl Feed {
         if self.end() == 0 {
             self.release(TailMode::Heads, end, &mut Wakes::default());
         }
+    }
+
+    /// A batch that holds `from`. The reader's own `fetch` is made only if no other's will do.
+    pub(crate) fn backfill(self: &Arc<Self>, from: u64, need: Need, fetch: Backfill) -> Backfill {
+        let found = self.backfills.find(from, need);
+        if let Some(batch) = found.filter(|batch| batch.end <= self.end()) {
+            return ready(Some(batch)).boxed();
+        }
+        let (feed, turns) = (self.clone(), self.backfills.turns(need));
+        let fetch_in_turn = async move {
+            let _turn = turns.acquire().await;
+            if let Some(batch) = feed.backfills.find(from, need) {
+                feed.until_reached(batch.end, batch.tenure()).await;
+                if batch.end <= feed.end() {
+                    return Some(batch);
+                }
+            }
+            let Some(batch) = fetch.await else {
+                // It may be this user's fault or everyone's. The others need not find out one by one.
+                turns.close();
+                return None;
+            };
+            feed.backfills.keep(batch.clone());
+            Some(batch)
+        };
+        // Others wait for it, so it must not wait for a slow reader to be polled.
+        let (task, fetched) = fetch_in_turn.remote_handle();
+        tokio::spawn(task);
+        fetched.boxed()
     }
 
     /// The source has sent all before `end` for `user`, ahead of their grants.
