@@ -5,10 +5,8 @@
 //! once the feed has come as far: the word of a block goes ahead of the feed, but not of a backfill.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::future::ready;
 use std::sync::Arc;
 
-use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
