@@ -13,6 +13,8 @@
 **The design.** The chain says that a copy has all from before `copied`. So all up to the last dated commit before that has survived, and the rest is told.
 Of 33 dates, the one whose neighbours lie closest for their age goes, which spaces them geometrically and keeps the ends of each stay.
 With one commit a second for 100,000 s, a copy 2 s old is met exactly. One that is 1,000 s old has 183 survivors told as lost beside the 1,000 that are. These are vectors.
+`copied` itself is rounded down to a minute, and for a copy that is neither a backup nor a standby's it is the time of the last group-wide commit. The range starts earlier by as much.
+The first test in TypeScript overlooked that, and passed only when a minute began during it.
 The cursor goes back as far, so a survivor that becomes readable comes again.
 
 **Merging.** Dates and rises are facts, so two processes' trails are joined. What was taken out must stay out, and TypeScript merges with no base, so each removal raises an `edition`, and the higher wins.

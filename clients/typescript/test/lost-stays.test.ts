@@ -115,7 +115,10 @@ test("a loss takes an admission, a return and a join", { timeout: 240_000 }, asy
     assert.deepEqual(await show(returned, early, "new"), all(["new", "old", "read", "reopened", "unread"]));
   });
   await context.test("the join", async () => {
-    assert.deepEqual(await each(joined, (app) => app.read("nothing")), all(["old"]));
+    // An outsider goes by the copy's time, which is in whole minutes.
+    const { time } = (await cluster.lines("owner", "history", "Stays")).find(({ text }) => text === "old");
+    const sure = time < (group.chain?.current.copied ?? assert.fail()) ? ["old"] : [];
+    assert.deepEqual(await each(joined, (app) => app.read("nothing")), all(sure));
     await each(joined, (app) => assert.rejects(app.group.resume(), { refusal: "NoAccess" }));
   });
   await context.test("a name that is purged during a roster accuses nobody", async ({ mock }) => {
