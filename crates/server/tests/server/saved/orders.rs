@@ -76,3 +76,18 @@ fn an_operators_late_order_undoes_no_later_one_whether_or_not_it_was_carried_out
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "K744: a late registration")]
+fn a_closing_that_finds_no_account_shuts_out_an_earlier_registration() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, wire, key) = (&scene.first, scene.wire(None), key_of("late"));
+        let (user, home) = (key.public(), site.key());
+        let word = Unregistration { user, home, handle: "late".into(), place: 0 };
+        assert_eq!(wire.call((site, 0), &Request::Unregister(key.sign(word))).await, Frame::Done);
+        let first = Registration { user, home, handle: "late".into(), certificate: None, place: 0 };
+        wire.call((site, 0), &Request::Register(key.sign(first))).await;
+        assert!(site.status(0).accounts == 0, "K744: a late registration has opened the account");
+    });
+}
