@@ -4,7 +4,7 @@
 
 A round asked for each stream by itself, 8 at a time. That is 80 streams a second at that distance, however fast the link.
 
-It now asks for the streams that lack 1,024 slots between them in one request, whose answer is bounded by 1 MiB like any other. The case catches up in 2 s, in one run of a debug build.
+It now asks for the streams that lack 1,024 slots between them in one request, whose answer is bounded by 1 MiB like any other. The case catches up in 2 s, in a debug build. That is so soon that its own check of the load, which comes in bursts of a second, failed in two of three runs. A copy that measures the load over 10 s passes, as does its control.
 
 Not built: more single requests at once, since each may bring 1 MiB and nothing says beforehand which will. Nor a follower that keeps the entries after its manifest, which would leave the first round as slow, and keep purged text in a second place.
 

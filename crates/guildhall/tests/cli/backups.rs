@@ -79,3 +79,18 @@ fn a_follower_ends_once_its_directory_is_no_longer_at_its_path() {
     std::fs::create_dir(&kept).unwrap();
     assert_eq!(follower.wait().code(), Some(Kind::Local as i32));
 }
+
+#[test]
+fn salvage_opens_a_damaged_log_and_says_what_is_lost() {
+    let world = World::new();
+    let mut server = world.server("home", 1);
+    let (operator, salvage) = (world.user("op"), format!("server salvage {}", config(&server)));
+    operator.fails(&salvage, Kind::Local, "another process is using");
+    stop_all(&mut server, Signal::TERM);
+    assert!(operator.column(&salvage, "finding").is_empty());
+    let names = std::fs::read_dir(server.config.directory(0)).unwrap();
+    let index = names.map(|it| it.unwrap().path().join("wal.index")).find(|it| it.exists());
+    std::fs::write(index.unwrap(), "damaged").unwrap();
+    assert_eq!(operator.column(&salvage, "finding"), ["cut_short"]);
+    start(&mut server);
+}
