@@ -19,3 +19,8 @@ It keeps that among its refusals until the invite expires, so checkpoints and ha
 
 **Cost.** `invite list` shows a stream's own count, so it can list a spent link as live. While a group's refusals are flooded, such a request gets `Busy`.
 An authority of 0.3.0 does not enforce these uses. Holders who cut a link apart together can still use each invite as often as it says.
+
+## Cut apart
+
+**Fixed** for links made from 0.6.0 on. The case `limits/20` cut a link of one use into its three invites, and each admitted someone else. [Its invites are now tied](../decisions/tied-invites.md), and share one count of people.
+The test is `a_link_that_is_cut_apart_admits_one_person_for_each_use_also_after_a_handoff_or_a_rescue` in `whole/doors.rs`, with a shorter one in TypeScript's `moderation.test.ts`.

@@ -11,3 +11,11 @@
 
 These held: a `clear-raid` of 13,645 texts, 600 of them of 60 KiB, during a handoff and after a declared loss had undone an earlier one; warrants through a home across changes of owner and guard;
 and a moderator's large purges and retention in a group from 0.4.0. An `Own` over 1,024 messages of 60 KiB took 21 to 24 ms, just after they were written. It was not timed on a cold disk.
+
+## A new name by coming back
+
+**Fixed** after 0.5.0. Under `--slow 1h` the case `limits/24` left and joined ten times, and so published ten names. The fold meters `SetName`, but not the name in a `Join`.
+
+The authority now counts a former member's named join as a change of name, and refuses it with `SlowMode`. That is a rule of admission: in the fold it would make audits refuse older history.
+Counting first joins too was rejected, since a newcomer could then not mend a typing error. The cost is that whoever has just renamed or returned, and leaves, must wait or come back with no name.
+A standby does not count these, so a rescue allows one more. The test is `coming_back_under_a_new_name_counts_as_a_change_of_name` in `whole/doors.rs`.

@@ -6,17 +6,18 @@ import { Client, clearRaid, type Group, parseLink, type Rule, retractAll, Secret
 import { pinned } from "./resident.js";
 import { cluster } from "./running.js";
 
-async function join(link: string, name: string): Promise<Group> {
-  const { group, session } = await new Client({ key: new SecretKey(), transport: pinned, name }).join(link);
+async function join(link: string, name: string, key = new SecretKey()): Promise<Group> {
+  const { group, session } = await new Client({ key, transport: pinned, name }).join(link);
   session.close();
   return group;
 }
 
 async function moderated(name: string) {
   const link = await cluster.found(name);
-  const moe = await join(link, "moe");
+  const key = new SecretKey();
+  const moe = await join(link, "moe", key);
   await cluster.owner("role", name, "moe", "moderator");
-  return { link, moe, invite: new SecretKey(parseLink(link).invites[0]?.[1]).public };
+  return { link, moe, moesKey: key.public, invite: new SecretKey(parseLink(link).invites[0]?.[1]).public };
 }
 
 /** The messages and names that the user can read. */
@@ -59,7 +60,13 @@ test("a moderator clears a raid, and a member retracts all after a return", { ti
     await moe.submit(await Promise.all(Array.from({ length: 80 }, () => [eve, mal, moe].map(post)).flat()));
   await eve.write(id, { kind: "Leave" });
   const raid = { stream: id, invite, since: 1 };
-  assert.deepEqual(await clearRaid(moe, raid), { banned: 2, purged: 1122, unmoderated: [] });
+  assert.deepEqual(await clearRaid(moe, raid), {
+    banned: 2,
+    purged: 1122,
+    unmoderated: [],
+    unbanned: [],
+    unpurged: [],
+  });
   assert.deepEqual(await texts(moe), ["moe", ...Array(560).fill("text")]);
   await assert.rejects(join(link, "late"), /the invite is paused/);
 
@@ -80,4 +87,23 @@ test("an owner bans again, and once, whom a moderator has cleared out", { timeou
   await cluster.owner("owner", "Twice", "heir");
   const banned = async (user: Group) => (await clearRaid(user, raid)).banned;
   assert.deepEqual([await banned(moe), await banned(heir), await banned(heir), await banned(moe)], [1, 1, 0, 0]);
+});
+
+test("a ban that is refused keeps no raider's message from being purged", { timeout: 60_000 }, async () => {
+  const [{ link, moe, moesKey, invite }, evesKey] = [await moderated("Den"), new SecretKey()];
+  const [eve, mal] = [await join(link, "eve", evesKey), await join(link, "mal")];
+  const den = await eve.createCircle("Den");
+  await eve.add(den, moesKey);
+  await moe.accept(den);
+  for (const raider of [eve, mal]) await raider.sendText(moe.id, "spam");
+  const { banned, purged, unbanned } = await clearRaid(moe, { stream: moe.id, invite, since: 1 });
+  assert.deepEqual([banned, purged, unbanned], [1, 4, [evesKey.public]]);
+});
+
+test("a link of one use admits one person, although it is cut apart", { timeout: 60_000 }, async () => {
+  const { link, moe } = await moderated("Cut");
+  const [bob, circle] = [await join(link, "bob"), await moe.createCircle("Council")];
+  const whole = parseLink(await moe.invite([moe.id, circle], { uses: 1 }));
+  (await bob.join({ ...whole, invites: whole.invites.slice(1) })).close();
+  await assert.rejects(join(await moe.link(whole.invites.slice(0, 1)), "cy"), { refusal: "InviteInvalid" });
 });

@@ -202,6 +202,9 @@ impl Authority {
             PeerRequest::Foretold { tenure, attempt, rows } => {
                 handoff::foretold(&self.tenure(tenure), caller, attempt, rows).await?
             }
+            PeerRequest::Waits { tenure, attempt, waits } => {
+                handoff::take_waits(&self.tenure(tenure), caller, attempt, waits).await?
+            }
             PeerRequest::Purges { tenure, attempt, runs } => {
                 handoff::take_purges(&self.tenure(tenure), caller, attempt, runs).await?
             }

@@ -287,6 +287,8 @@ pub enum TargetStep {
     },
     /// Purges that a standby has not come to, and whose signed entries the proposer has checked.
     Purged(Vec<Foretold>),
+    /// Slow mode's waits, as the source has counted them.
+    Waits(Vec<crate::Wait>),
 }
 
 /// What the target does after importing.

@@ -1,6 +1,7 @@
 //! How the refusal of an entry is made final, and whom that counts against.
 
-use guildhall_protocol::{Addressed, Content, GroupId, NO_TURN, PublicKey};
+use guildhall_protocol::limits::DEADLINE_S_MAX;
+use guildhall_protocol::{Addressed, Content, GroupId, NO_TURN, PublicKey, Tag, hash};
 
 use crate::Group;
 
@@ -8,6 +9,8 @@ use crate::Group;
 const MEMBER_REFUSALS_MAX: u32 = 1024;
 /// Refusals kept for all the strangers who hold one invite to the group.
 const INVITE_REFUSALS_MAX: u32 = 1 << 16;
+/// The same for those whose deadlines are days or years off, for each doubling of that.
+const FAR_REFUSALS_MAX: u32 = 64;
 
 /// What of an entry decides how its refusal is made final.
 #[derive(Clone, Copy)]
@@ -44,6 +47,25 @@ impl Sender {
             is_void: is_misaddressed
                 || entry.content.takes_turn() && entry.annex.turn == Some(NO_TURN),
         }
+    }
+
+    /// What a refusal counts against in place of the invite `shared`, and its limit. Anyone can fill
+    /// that account, and must not keep it full for longer than they go on.
+    ///
+    /// So a former member keeps their own. Deadlines that are `ahead_s` off have one for each doubling,
+    /// each half as large as the last, which is full for no longer than twice that.
+    pub(crate) fn account_apart(
+        self,
+        group: &Group,
+        shared: PublicKey,
+        ahead_s: u32,
+    ) -> Option<(PublicKey, u32)> {
+        if shared == self.author || group.group_wide()?.state().turn(&self.author) > 0 {
+            return Some((self.author, MEMBER_REFUSALS_MAX));
+        }
+        let doublings = (ahead_s.checked_sub(1)? / DEADLINE_S_MAX).checked_ilog2()?;
+        let account = PublicKey(hash(Tag::Server, &("far", shared, doublings)).0);
+        Some((account, FAR_REFUSALS_MAX.max(INVITE_REFUSALS_MAX >> (doublings + 1))))
     }
 
     /// It depends on the group-wide stream alone, so it is the same for hidden and absent circles.

@@ -56,6 +56,12 @@ pub(crate) enum Rule {
     /// A standby folds a cut whose purges are still to come. A handoff that overflows its backlog
     /// makes a second copy.
     StandbysOwePurges,
+    /// The invites that an entry's salt ties together share one count of people.
+    TiedInvites,
+    /// Former members, and deadlines that are too far off, leave an invite's refusals alone.
+    StrangersApart,
+    /// Slow mode counts the name with which someone comes back.
+    SlowReturns,
     /// No purge is counted without its slot, or takes the name that a group was founded with.
     PurgesAreChecked,
     /// A reopening takes any released copy, and passes over an unfinished one, which it erases.
@@ -80,6 +86,7 @@ impl Rule {
             Proposers => 5,
             OwnersPhrase | StandingDeclines => 5,
             CopiesHaveNoRates | PurgesAreChecked | StandbysOwePurges => 5,
+            TiedInvites | StrangersApart | SlowReturns => 5,
             AnyWholeCopy => 5,
             ContactsWithCommits | FormersAreKept => 5,
             Disputes => 5,

@@ -72,9 +72,11 @@ mod target;
 #[cfg(test)]
 mod tests;
 mod ticks;
+mod ties;
 mod update;
 mod vaults;
 mod view;
+mod waits;
 
 pub use ancestry::{Ancestry, Keeper, Process, Span, process_of};
 pub use backlog::Backlog;
@@ -111,3 +113,4 @@ pub use ticks::{Ticks, Witnessed};
 pub use update::Update;
 pub use vaults::Vaults;
 pub use view::{Changes, View};
+pub use waits::Wait;

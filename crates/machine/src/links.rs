@@ -1,4 +1,5 @@
 //! A link has an invite for each of its streams, and whoever it admits spends a use of them all.
+//! This is for invites that are not [tied](crate::ties), so that only a request shows them together.
 //!
 //! The fold counts only the joins that it commits. A use of an invite to a stream that the user is in
 //! already, or is banned from, cannot go in that stream: it would show that they have entered
@@ -43,18 +44,24 @@ impl Group {
     }
 
     fn uncounted_join(&self, sent: &Addressed, time: Time) -> Option<LimitedJoin> {
-        self.limited_join(sent, time).filter(|join| join.is_member || join.is_banned)
+        let join = self.limited_join(sent, time).filter(|join| join.is_member || join.is_banned);
+        join.filter(|_| self.link_of(sent).is_none())
     }
 
     /// Whether these could add a refusal that lasts as long as an invite.
     pub fn may_keep_uses(&self, writes: &[Write], time: Time) -> bool {
         Joins::of(self, writes, time).0.iter().any(|(.., uncounted)| uncounted.is_some())
+            || writes.iter().any(|write| write.addressed.entry.tie().is_some())
     }
 
     /// Whether this is a newcomer's join by an invite whose last uses were spent in other streams.
     pub(crate) fn is_spent(&self, sent: &Addressed, time: Time) -> bool {
         self.limited_join(sent, time).is_some_and(|join| {
-            !join.is_member && self.tenure.refusals.count(&join.row.account) >= join.uses
+            !join.is_member
+                && match self.link_of(sent) {
+                    Some(link) => link.is_shut_to(sent.entry.author, self),
+                    None => self.tenure.refusals.count(&join.row.account) >= join.uses,
+                }
         })
     }
 }

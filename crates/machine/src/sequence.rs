@@ -182,6 +182,10 @@ impl Sequencer<'_> {
     ) -> Refusal {
         let (account, most) = match sender.finality(self.group) {
             _ if !self.rules.has(Rule::CountedRefusals) => (PublicKey::ZERO, u32::MAX),
+            Finality::Kept(account, most) if self.rules.has(Rule::StrangersApart) => {
+                let ahead_s = deadline.saturating_sub(self.time);
+                sender.account_apart(self.group, account, ahead_s).unwrap_or((account, most))
+            }
             Finality::Kept(account, most) => (account, most),
             Finality::Inherent => return refusal,
             Finality::None => return Refusal::NotMember,
@@ -433,6 +437,9 @@ impl Sequencer<'_> {
         if self.rules.has(Rule::PurgesAreChecked) {
             self.group.check_purge(&write)?;
         }
+        let rows_of_link =
+            self.rules.has(Rule::TiedInvites).then(|| self.group.rows_of_link(&write.addressed));
+        let slows_returns = self.rules.has(Rule::SlowReturns);
         let Write { addressed: Addressed { stream: id, entry }, hashes, cited } = write;
         let (tenure, change) = (&self.group.tenure, RosterChange::of(&entry));
         // Also one who enters the group may have a tail here, opened through a replica that is ahead.
@@ -448,8 +455,12 @@ impl Sequencer<'_> {
         let former_offer = offer(self.group);
         // The fold refuses to admit a member.
         let former_home = if is_newcomer { None } else { home_of_mover(self.group) };
-        let commit =
-            |stream: &mut Stream| stream.commit(&tenure.chain, entry, &hashes, self.time, cited);
+        let commit = |stream: &mut Stream| {
+            if slows_returns {
+                stream.meter_return(&tenure.chain, &entry, self.time)?;
+            }
+            stream.commit(&tenure.chain, entry, &hashes, self.time, cited)
+        };
         let header = match self.group.streams.get_mut(&id) {
             Some(stream) => commit(Arc::make_mut(stream))?,
             None => {
@@ -462,6 +473,9 @@ impl Sequencer<'_> {
             }
         };
         self.note_run();
+        if let Some(rows) = rows_of_link.flatten() {
+            self.group.keep_rows_of_link(rows);
+        }
         let (tenure, home) = (self.group.id(), home_of_mover(self.group));
         self.group.homes.moved(former_home, home);
         self.changes.streams.insert((tenure, id));

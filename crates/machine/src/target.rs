@@ -193,6 +193,10 @@ impl View {
             TargetStep::Purged(rows) if matches!(held.tenure.phase, Phase::Standby) => {
                 self.purge_ahead(id, &rows)
             }
+            TargetStep::Waits(waits) => {
+                self.group_mut(id)?.inherit_waits(&waits);
+                Some(Outcome::Done)
+            }
             // Only this clone is changed, so a command that fails leaves nothing.
             TargetStep::Import { runs, mut then } => {
                 if let NextStep::UntimedCut { heads, time } = then {

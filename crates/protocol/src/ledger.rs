@@ -194,6 +194,27 @@ impl Ledger {
         self.clone().fold(chain, self.end(), entry, time, cited, Counter::Authority).is_ok()
     }
 
+    /// Counts the name in a former member's join as a change of name, if the fold will take that. Only an
+    /// authority does, just before the commit, since older history did not keep to it.
+    pub fn meter_return(
+        &mut self,
+        chain: &Chain,
+        entry: &Entry,
+        time: Time,
+    ) -> Result<(), Refusal> {
+        let (slow_s, time) = (self.state.settings.rules.slow_s, time.max(self.tip.time()));
+        let counts = slow_s > 0
+            && matches!(&entry.content, Content::Join { profile, .. } if !profile.name.is_empty())
+            && self.state.turn(&entry.author) > 0
+            && self.allows(chain, entry, time, None);
+        let meter = crate::Meter::Changes(entry.author, slow_s);
+        if counts {
+            self.state.meters.spend(meter, 1, 1, time).map_err(Refusal::SlowMode)
+        } else {
+            Ok(())
+        }
+    }
+
     /// Repeats a recorded commit, and checks that it has the recorded effect. Signatures are not
     /// checked. After an error the ledger is of no further use.
     pub fn replay(

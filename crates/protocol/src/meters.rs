@@ -7,6 +7,7 @@
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
+use crate::limits::SLOW_S_MAX;
 use crate::{PublicKey, Time};
 
 /// Who counts, which decides what becomes of a commit that is over its rate.
@@ -36,6 +37,10 @@ pub enum Meter {
 }
 
 impl Meter {
+    fn is_wait(self) -> bool {
+        matches!(self, Self::Posts(_, ..=SLOW_S_MAX) | Self::Changes(_, ..=SLOW_S_MAX))
+    }
+
     fn period_s(self) -> u32 {
         match self {
             Self::Posts(_, slow_s) | Self::Changes(_, slow_s) => slow_s,
@@ -72,6 +77,21 @@ impl Meters {
     /// All that is stored of them.
     pub fn rows(&self) -> &MeterRows {
         &self.rows
+    }
+
+    /// Slow mode's waits that last beyond `now`, each with its end.
+    pub fn waits(&self, now: Time) -> impl Iterator<Item = (Meter, Time)> {
+        let ends = self.rows.iter().map(|(meter, (end, _))| (*meter, *end));
+        ends.filter(move |(meter, end)| meter.is_wait() && now < *end)
+    }
+
+    /// Takes on one of another server's [`Self::waits`], which began by the time `latest`.
+    pub fn inherit(&mut self, (meter, end): (Meter, Time), latest: Time) {
+        let began = end.saturating_sub(meter.period_s()).min(latest);
+        let last_second = began.saturating_add(meter.period_s()).saturating_sub(1);
+        if meter.is_wait() && !self.is_running(meter, last_second) {
+            self.restart(meter, 1, began);
+        }
     }
 
     /// Adds `count` if that makes at most `most`, or else says in how many seconds the period ends.

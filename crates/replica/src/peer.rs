@@ -78,6 +78,8 @@ pub enum PeerRequest {
     Addresses { card: Signed<Card> },
     /// By a source, to a standby that has no room: commits that purge, each as a run of its own.
     Purges { tenure: TenureId, attempt: u64, runs: Vec<Run> },
+    /// By a handoff's source: who must still wait in slow mode.
+    Waits { tenure: TenureId, attempt: u64, waits: Vec<guildhall_machine::Wait> },
 }
 
 #[doc(hidden)]

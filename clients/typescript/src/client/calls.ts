@@ -92,12 +92,13 @@ export abstract class MemberCalls {
     // A key for each stream, so that the group-wide stream shows no trace of a circle's.
     const wideFirst = [...new Set(streams)].sort((a, b) => Number(b === this.id) - Number(a === this.id));
     const keys = wideFirst.map((stream) => [stream, new SecretKey()] as const);
-    const writes = keys.map(([stream, key]) =>
-      this.writer.writeOnceKnown(
-        stream,
-        expiry.then((expires) => ({ kind: "Invite", key: key.public, terms: { expires, uses } })),
-      ),
-    );
+    const first = keys[0]?.[1].public;
+    const writes = keys.map(([stream, { public: key }]) => {
+      const content = expiry.then((expires): Content => ({ kind: "Invite", key, terms: { expires, uses } }));
+      return uses !== null && first && key !== first
+        ? this.writer.writeTied(stream, first, content)
+        : this.writer.writeOnceKnown(stream, content);
+    });
     const failed = (await Promise.allSettled(writes)).filter((write) => write.status === "rejected");
     if (failed[0]) throw failed.length < writes.length ? new PartlyDone(failed[0].reason) : failed[0].reason;
     return linkWith(

@@ -41,37 +41,57 @@ export async function raiders(group: Group, raid: Raid): Promise<Map<Key, { name
 
 /**
  * Pauses the invite, bans its raiders, and purges their messages and names since that time. For a raid on the group it
- * also purges in each of the user's circles but the `unmoderated`. After an error it can be repeated.
+ * also purges in each of the user's circles but the `unmoderated`. It goes on past a refusal, and names the raiders
+ * who are `unbanned` and the streams that are `unpurged`. After an error it can be repeated.
  */
 export async function clearRaid(
   group: Group,
   raid: Raid,
-): Promise<{ banned: number; purged: number; unmoderated: Hash[] }> {
+): Promise<{ banned: number; purged: number; unmoderated: Hash[]; unbanned: Key[]; unpurged: Hash[] }> {
   await group.write(raid.stream, { kind: "PauseInvite", key: raid.invite, is_paused: true }).catch((error: unknown) => {
     // Only a moderator is told that it is gone, and it then admits nobody.
     if (!(error instanceof Refused && error.refusal === "NoSuchTarget")) throw error;
   });
   const found = await raiders(group, raid);
   const bans = [...found].flatMap(([user, { isBanned }]): Content[] => (isBanned ? [] : [{ kind: "Ban", user }]));
-  await writeAll(group, raid.stream, bans);
+  const [unbanned, unpurged] = [[] as Key[], new Set<Hash>()];
+  await writeAll(group, raid.stream, bans, (ban) => ban.kind === "Ban" && unbanned.push(ban.user));
   // They wrote until they were banned, so the history is read again.
-  const [authors, cleared] = [new Set(found.keys()), { banned: bans.length, purged: 0, unmoderated: [] as Hash[] }];
+  const [authors, cleared] = [
+    new Set(found.keys()),
+    { banned: bans.length - unbanned.length, purged: 0, unmoderated: [] as Hash[] },
+  ];
   for (const { state, member } of (await group.snapshot()).streams) {
     const { stream } = state.head;
     if (raid.stream !== group.id && raid.stream !== stream) continue;
     if (member.role === "Member") cleared.unmoderated.push(stream);
-    else cleared.purged += await purgeAuthors(group, stream, authors, raid.since);
+    else cleared.purged += await purgeTexts(group, stream, authors, raid.since, () => unpurged.add(stream));
   }
-  return cleared;
+  return { ...cleared, unbanned, unpurged: [...unpurged] };
 }
 
 /** Purges the messages and names of `authors` from the time `since` and the user's floor on, and says how many. */
 export async function purgeAuthors(group: Group, stream: Hash, authors: ReadonlySet<Key>, since = 0): Promise<number> {
+  return purgeTexts(group, stream, authors, since);
+}
+
+async function purgeTexts(
+  group: Group,
+  stream: Hash,
+  authors: ReadonlySet<Key>,
+  since: number,
+  beyondRights?: () => void,
+): Promise<number> {
   const texts: [bigint, boolean][] = [];
   for await (const [position, entry] of scan(group, stream, since))
     if (authors.has(entry.author) && isAuthorsText(entry)) texts.push([position, entry.content.kind === "Message"]);
-  await writeAll(group, stream, purgesOf(texts));
-  return texts.length;
+  let count = texts.length;
+  const leaveOut = (purge: Content) => {
+    if (purge.kind === "Purge") for (const { start, end } of purge.ranges) count -= Number(end - start);
+    beyondRights?.();
+  };
+  await writeAll(group, stream, purgesOf(texts), beyondRights && leaveOut);
+  return count;
 }
 
 /** Retracts all the user's messages and names in one stream, also those of earlier stays, and says how many. */
@@ -99,10 +119,19 @@ async function* scan(group: Group, stream: Hash, since: number): AsyncGenerator<
     for (const { position, entry } of page) if (entry) yield [position, entry];
 }
 
-async function writeAll(group: Group, stream: Hash, contents: readonly Content[]): Promise<void> {
+/** With `beyondRights` it goes on past those that only someone of a higher role may write. */
+async function writeAll(
+  group: Group,
+  stream: Hash,
+  contents: readonly Content[],
+  beyondRights?: (content: Content) => void,
+): Promise<void> {
   for (let done = 0; done < contents.length; done += REQUEST_ENTRIES) {
     const entries = await Promise.all(contents.slice(done, done + REQUEST_ENTRIES).map((it) => group.sign(stream, it)));
-    for (const [at, result] of (await group.submit(entries)).entries())
-      if (typeof result === "string") throw errorForEntry(entries[at] as Addressed, result);
+    for (const [at, result] of (await group.submit(entries)).entries()) {
+      const sent = entries[at] as Addressed;
+      if (beyondRights && (result === "Guarded" || result === "NotAllowed")) beyondRights(sent.entry.content);
+      else if (typeof result === "string") throw errorForEntry(sent, result);
+    }
   }
 }

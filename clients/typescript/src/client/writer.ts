@@ -1,6 +1,6 @@
 // The writes whose callers wait for a verdict: each is signed, takes its place in the order, and is stored before it leaves.
 
-import { NO_TURN, saltNotBefore, takesTurn, tightensHistory } from "../rules/entry.js";
+import { NO_TURN, saltNotBefore, saltTiedTo, takesTurn, tightensHistory } from "../rules/entry.js";
 import { contentFits, LIMITS } from "../rules/limits.js";
 import type { InviteLink } from "../rules/link.js";
 import { indexOf } from "../rules/positions.js";
@@ -8,7 +8,7 @@ import { newest } from "../rules/window.js";
 import type { Receipt } from "../verify/statement.js";
 import { encode } from "../wire/bcs.js";
 import { Addressed, type Content } from "../wire/entries.js";
-import { Hash } from "../wire/state.js";
+import { Hash, type Key } from "../wire/state.js";
 import { headPosition } from "./courier/signing.js";
 import {
   Blocked,
@@ -70,6 +70,15 @@ export class Writer {
   /** For content that takes a request to make. It has its place at once. */
   writeOnceKnown(stream: Hash, content: Promise<Content>): Promise<Receipt> {
     return this.writeSigned(content.then((known) => this.signOwn(stream, known)));
+  }
+
+  /** The same for an invite whose salt ties it to the `first` of its link, so that they share their uses. */
+  writeTied(stream: Hash, first: Key, content: Promise<Content>): Promise<Receipt> {
+    const tied = async (known: Content) => {
+      const { annex, salt } = (await this.signOwn(stream, known)).entry;
+      return this.parts.requester.signEntry(stream, known, annex.turn, saltTiedTo(salt, first));
+    };
+    return this.writeSigned(content.then(tied));
   }
 
   private async writeInTurn(stream: Hash, content: Content, place: Place): Promise<Receipt> {

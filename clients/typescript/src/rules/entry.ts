@@ -166,3 +166,8 @@ export function marked(hex: string, history: Policy): string {
 export function markedPolicy(hex: string): Policy | null {
   return hex.endsWith(`${MARK}00`) ? "SinceJoin" : hex.endsWith(`${MARK}01`) ? "Full" : null;
 }
+
+/** The salt of an invite that is tied to the `first` of its link. It ends with "ty" and the start of that key. */
+export function saltTiedTo(salt: string, first: Key): string {
+  return `${salt.slice(0, 12)}7479${first.slice(0, 16)}`;
+}

@@ -25,6 +25,7 @@ mod stand_in;
 mod superseded;
 mod target;
 mod unfed;
+mod waits;
 mod witnesses;
 
 use std::collections::BTreeMap;
@@ -46,6 +47,7 @@ pub use stand_in::{reaches, stand_in};
 pub use target::{
     copy, erased, fits, is_from, misdated, offer, ping, settled, spent, take_checked, time,
 };
+pub use waits::take_waits;
 pub use witnesses::inquire;
 
 /// On the leader, keeps one task running for each handoff that the log is part of, each stopped tenure,

@@ -40,7 +40,11 @@ impl Group {
             let key = secret.public();
             let content =
                 preparing.clone().map_ok(move |(_, terms)| Content::Invite { key, terms });
-            writes.push(self.write_once_known(*stream, content));
+            let first = invites[0].1.public();
+            writes.push(match uses.is_some() && key != first {
+                true => self.write_tied(*stream, first, content).left_future(),
+                false => self.write_once_known(*stream, content).right_future(),
+            });
         }
         Error::of_all(join_all(writes).await)?;
         let (homes, _) = preparing.await?;

@@ -159,6 +159,21 @@ impl Group {
         Writer::ordered(self).commit_once_signed(signing, Signer::Library).await
     }
 
+    /// The same for an invite that is [tied](Entry::tied_to) to the `first` of its link.
+    async fn write_tied(
+        &self,
+        stream: StreamId,
+        first: PublicKey,
+        content: impl Future<Output = Result<Content, Error>> + Send + 'static,
+    ) -> Result<Receipt, Error> {
+        let group = self.clone();
+        let signing = async move {
+            let entry = group.sign_own(stream, content.await?).await?.entry.tied_to(&first);
+            Ok(Addressed { stream, entry: entry.signed(group.client().key(), group.id(), stream) })
+        };
+        Writer::ordered(self).commit_once_signed(signing, Signer::Library).await
+    }
+
     /// Posts a message.
     pub async fn send(
         &self,

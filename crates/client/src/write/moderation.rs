@@ -55,6 +55,10 @@ pub struct Cleared {
     pub purged: usize,
     /// The user's circles that it left alone, since they are no moderator there.
     pub unmoderated: Vec<StreamId>,
+    /// The raiders whom the user may not ban, such as the owner of one of their circles.
+    pub unbanned: Vec<PublicKey>,
+    /// The streams in which the user may not purge all of it.
+    pub unpurged: Vec<StreamId>,
 }
 
 impl Group {
@@ -114,7 +118,8 @@ impl Group {
 
     /// Pauses the invite, bans its [raiders](Self::raiders), and purges their messages and names
     /// since that time. For a raid on the group it also purges in each circle that the user
-    /// moderates. After an error it can be repeated, and does what is left.
+    /// moderates. It goes on past what the user may not do, and names that.
+    /// After an error it can be repeated, and does what is left.
     pub async fn clear_raid(&self, raid: &Raid) -> Result<Cleared, Error> {
         match self.pause_invite(raid.stream, raid.invite, true).await {
             // Only a moderator is told that it is gone, and it then admits nobody.
@@ -128,7 +133,8 @@ impl Group {
         let raiders = self.raiders(raid).await?;
         let unbanned = raiders.iter().filter(|(_, raider)| !raider.is_banned);
         let bans = Vec::from_iter(unbanned.map(|(&user, _)| Content::Ban { user }));
-        self.write_all(raid.stream, &bans).await?;
+        let refused = self.write_allowed(raid.stream, &bans, is_beyond_rights).await?;
+        let unbanned = Vec::from_iter(refused.iter().filter_map(Entry::removes));
         // They wrote until they were banned, so the history is read again.
         let (raiders, mut cleared) = (raiders.into_keys().collect(), Cleared::default());
         let (snapshot, is_group) = (self.snapshot().await?, raid.stream == self.id().stream());
@@ -136,11 +142,17 @@ impl Group {
             match stream.member().role {
                 Role::Member => cleared.unmoderated.push(stream.id()),
                 _ => {
-                    cleared.purged += self.purge_authors(stream.id(), &raiders, raid.since).await?
+                    let texts = self.texts_of(stream.id(), &raiders, raid.since).await?;
+                    let refused =
+                        self.write_allowed(stream.id(), &purges(&texts), is_beyond_rights).await?;
+                    let left =
+                        refused.iter().flat_map(|it| it.content.purged().into_owned()).flatten();
+                    cleared.purged += texts.len() - left.count();
+                    cleared.unpurged.extend(refused.first().map(|_| stream.id()));
                 }
             }
         }
-        Ok(Cleared { banned: bans.len(), ..cleared })
+        Ok(Cleared { banned: bans.len() - unbanned.len(), unbanned, ..cleared })
     }
 
     /// Purges the messages and names of `authors` from the time `since` and the user's floor on, and
@@ -151,6 +163,17 @@ impl Group {
         authors: &BTreeSet<PublicKey>,
         since: Time,
     ) -> Result<usize, Error> {
+        let texts = self.texts_of(stream, authors, since).await?;
+        self.write_all(stream, &purges(&texts)).await.map(|()| texts.len())
+    }
+
+    /// Their positions, each with whether it holds a message.
+    async fn texts_of(
+        &self,
+        stream: StreamId,
+        authors: &BTreeSet<PublicKey>,
+        since: Time,
+    ) -> Result<Vec<(u64, bool)>, Error> {
         let mut texts = Vec::new();
         let note = |position, entry: &Entry| {
             if authors.contains(&entry.author) && entry.is_authors_text() {
@@ -158,7 +181,7 @@ impl Group {
             }
         };
         self.scan(stream, since, note).await?;
-        self.write_all(stream, &purges(&texts)).await.map(|()| texts.len())
+        Ok(texts)
     }
 
     /// Shows `each` every readable entry from the time `since` to the head, in order, with its position.
@@ -203,19 +226,44 @@ impl Group {
         stream: StreamId,
         contents: &[Content],
     ) -> Result<(), Error> {
-        for (done, wave) in contents.chunks(WAVE_ENTRIES).enumerate() {
-            let requests = wave.chunks(REQUEST_ENTRIES).map(|some| self.write_some(stream, some));
-            Error::of_all(join_all(requests).await).map_err(|it| it.after_changes(done))?;
-        }
-        Ok(())
+        self.write_allowed(stream, contents, |_| false).await.map(drop)
     }
 
-    async fn write_some(&self, stream: StreamId, contents: &[Content]) -> Result<(), Error> {
+    /// The same, but it goes on past the refusals that `is_passed_over`, and returns their entries.
+    async fn write_allowed(
+        &self,
+        stream: StreamId,
+        contents: &[Content],
+        is_passed_over: fn(Refusal) -> bool,
+    ) -> Result<Vec<Entry>, Error> {
+        let mut passed_over = Vec::new();
+        for (done, wave) in contents.chunks(WAVE_ENTRIES).enumerate() {
+            let write = |some| self.write_some(stream, some, is_passed_over);
+            let mut results = join_all(wave.chunks(REQUEST_ENTRIES).map(write)).await;
+            results.iter_mut().flatten().for_each(|some| passed_over.append(some));
+            Error::of_all(results).map_err(|it| it.after_changes(done))?;
+        }
+        Ok(passed_over)
+    }
+
+    async fn write_some(
+        &self,
+        stream: StreamId,
+        contents: &[Content],
+        is_passed_over: fn(Refusal) -> bool,
+    ) -> Result<Vec<Entry>, Error> {
         let entries = try_join_all(contents.iter().map(|it| self.sign(stream, it.clone()))).await?;
         let verdicts = self.submit(entries.clone()).await?;
-        let results = entries.iter().zip(verdicts.results());
-        Error::of_all(results.map(|(entry, result)| result.map_err(|it| refused(entry, it))))
+        let (passed_over, rest): (Vec<_>, Vec<_>) = (entries.iter().zip(verdicts.results()))
+            .partition(|(_, result)| result.is_err_and(is_passed_over));
+        Error::of_all(rest.iter().map(|(entry, result)| result.map_err(|it| refused(entry, it))))?;
+        Ok(passed_over.iter().map(|(sent, _)| sent.entry.clone()).collect())
     }
+}
+
+/// Whether only someone of a higher role could have written it.
+fn is_beyond_rights(refusal: Refusal) -> bool {
+    matches!(refusal, Refusal::Guarded | Refusal::NotAllowed)
 }
 
 /// Purges of a moderator's size for ascending positions, each with whether it holds a message. A

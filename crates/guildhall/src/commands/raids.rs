@@ -9,7 +9,7 @@ use serde_json::json;
 use super::invites::named_invites;
 use super::values::{self, Since};
 use crate::account::Account;
-use crate::failure::{Failure, Outcome};
+use crate::failure::{Failure, Kind, Outcome};
 use crate::names::short;
 use crate::output::{quoted, timestamp};
 use crate::visit::Place;
@@ -54,7 +54,7 @@ impl ClearRaid {
             });
         }
         let failure = |error| super::repeatable(error, Some(since));
-        let Cleared { banned, purged, unmoderated } =
+        let Cleared { banned, purged, unmoderated, unbanned, unpurged } =
             visit.group.clear_raid(&raid).await.map_err(failure)?;
         // The rest of a leaked link would let any member into its circles.
         for &(other, key) in invites.iter().filter(|it| it.0 != stream) {
@@ -81,6 +81,17 @@ impl ClearRaid {
                 timestamp(since)
             ),
         );
-        Ok(())
+        let bans = unbanned.iter().map(|user| format!("ban {user}"));
+        let purges = unpurged.iter().map(|stream| format!("purge all of it in {}", short(stream)));
+        let left = Vec::from_iter(bans.chain(purges)).join(", or ");
+        match left.is_empty() {
+            true => Ok(()),
+            false => Err(Failure::new(Kind::Refused, format_args!("you may not {left}"))
+                .after_change()
+                .next(format_args!(
+                    "have the owner repeat this command with --since {}",
+                    timestamp(since)
+                ))),
+        }
     }
 }

@@ -145,7 +145,10 @@ impl Saver<'_> {
         old: Option<&Arc<Stream>>,
         new: &Arc<Stream>,
     ) -> Result<(), StoreError> {
-        if !new.has_unsaved() && old.is_some_and(|old| old.head() == new.head()) {
+        let is_same = |old: &Arc<Stream>| {
+            old.head() == new.head() && old.state().meters.rows() == new.state().meters.rows()
+        };
+        if !new.has_unsaved() && old.is_some_and(is_same) {
             return Ok(());
         }
         let spaces @ [_, space, names, _] = spaces_of_stream(new.space);

@@ -81,6 +81,7 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         | PeerRequest::News { tenure, .. }
         | PeerRequest::Dependents { tenure }
         | PeerRequest::Purges { tenure, .. }
+        | PeerRequest::Waits { tenure, .. }
         | PeerRequest::Foretold { tenure, .. }
         | PeerRequest::Fate { tenure, .. } => Some(tenure.group),
     }

@@ -18,6 +18,7 @@ use crate::handoff::courier::{Courier, Failure, Pace, again};
 use crate::handoff::foretelling::Foreteller;
 use crate::handoff::sender::Sender;
 use crate::handoff::shares;
+use crate::handoff::waits::send_waits;
 
 struct Driver {
     local: LocalTenure,
@@ -261,6 +262,7 @@ impl Driver {
 
     /// Also with no dates to tell, or the target would take a delay of the seals for a lead of its own.
     async fn send_dates(&self, target_lead_s: u32) -> Result<Done, Failure> {
+        send_waits(&self.local, &self.courier, self.number, &self.group).await?;
         let mut misdated = self.group.tenure.dating.misdated(&self.local.shard().misdated());
         misdated.extend((target_lead_s > 0).then(|| Misdated::everything(target_lead_s)));
         let (tenure, attempt) = (self.local.id.next(), self.number);

@@ -149,6 +149,16 @@ impl Stream {
         self.settings_bytes.0
     }
 
+    /// See [`Ledger::meter_return`].
+    pub(crate) fn meter_return(
+        &mut self,
+        chain: &Chain,
+        entry: &Entry,
+        time: Time,
+    ) -> Result<(), Refusal> {
+        self.ledger.meter_return(chain, entry, time)
+    }
+
     /// See [`Ledger::set_meters`].
     pub fn set_meters(&mut self, meters: guildhall_protocol::Meters) {
         self.ledger.set_meters(meters);

@@ -1,6 +1,7 @@
 //! Whole: what a reader gets is proven and has no gap, whoever lies.
 
 pub mod disputes;
+mod doors;
 pub mod failed_checks;
 pub mod false_histories;
 pub mod false_purges;

@@ -1,0 +1,27 @@
+# A standby may owe purges
+
+**Problem.** A source no longer has a purged text, so it sends the slot withheld. A standby [folded no cut](whole-cuts.md) until that slot's purge had come, and the purge can lie any distance ahead.
+One retraction during an outage thus cost a second copy ([K922](../bugs/K922-one-retraction-strands-a-standby.md)) or a handoff ([K921](../bugs/K921-a-handoff-to-a-lagging-standby-is-called-false.md)).
+And a standby with no room could never reach the purge that would make some ([K910](../bugs/K910-a-full-standby-takes-no-purge.md)).
+
+Only the chosen options were built. The other verdicts rest on reading.
+
+| Going on without a purge | Verdict |
+|---|---|
+| A larger backlog, bounded by memory | It moves the edge. Each checkpoint rewrites the backlog, and one command folds it. |
+| A second copy that shares the first one's blocks | Its purges would reach into the first, and a rescue would have to shorten stored blocks |
+| **Fold the cut, and let a rescue list the owed texts as missing** | Chosen. "Let a loss excuse a withheld slot" had been rejected, but `Missing` now does so openly, for damaged blocks. Such a rescue has more than it would have had by waiting. |
+
+| Getting a purge to a full standby | Verdict |
+|---|---|
+| Take imports from the reserve | Any amount of kept text may lie before the purge |
+| Foretell it, as to a first copy | That is the source's bare word, and a liar could erase every text |
+| **Send the signed entry, and try its held part on a clone of the standby's ledger** | Chosen. What passes is what the source could have committed there anyway. |
+
+**What holds it together.** The lag does not move while a purge is owed. A copy owes no more than one `Missing` can name exactly. The machine adds the owed ranges itself, in the command that reopens,
+so no import can slip in after a search. A stream's own name or topic is never owed, since no purge takes one that is in use.
+
+**What went wrong.** After the first rescue with a purge taken ahead, pages could not be read. The range counted as covered, so `Missing` passed over it, and its slots went on naming the lost purge. `Purges::take_back` mends that.
+
+**Left.** The second copy remains for over 8 MiB in one second, and for over 8 MiB between a purge and a former topic, or about 2,000 separate ranges. The first copy then takes no purges until it is replaced.
+A full standby cannot judge a purge by a role, a key or a retention that it has not come to, and erases no circle. The owner's purge always works, unless her key or the owner has changed meanwhile.
