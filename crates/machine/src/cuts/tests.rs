@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{
-    Content, Entry, Handoff, Hash, Hint, Ledger, Policy, Slot, Slots, StreamId, Succession, Tag,
-    Time, hash,
+    Content, Entry, Handoff, Hash, Hint, InviteTerms, Ledger, Meter, Policy, Slot, Slots, StreamId,
+    Succession, Tag, Time, hash,
 };
 
 use crate::fixture::*;
@@ -294,4 +294,27 @@ fn a_restored_standby_takes_its_sources_word_until_its_next_cut() {
         assert!(!has_cut || pair.send(&[], pair.cut()));
         assert_eq!(pair.step(TargetStep::Erased(vec![pair.circle])), !has_cut);
     }
+}
+
+#[test]
+fn a_standby_takes_a_post_that_only_it_would_have_held_back() {
+    let (mut pair, invite) = (Pair::with_standby(false), key(SERVER));
+    let (member, terms) = (key(STRANGER).public(), InviteTerms { expires: NOW, uses: None });
+    pair.commit(OWNER, wide(), Content::Invite { key: invite.public(), terms });
+    pair.commit(
+        STRANGER,
+        wide(),
+        Content::join(id().group, wide(), &invite, member, <_>::default()),
+    );
+    pair.commit(OWNER, wide(), guildhall_protocol::Rule::SlowS(3600).into());
+    // Its source has not counted the first, as after a handoff by release 0.5.0.
+    for start in [1, 5] {
+        let post = Content::Message { content_type: "text/plain".into(), body: vec![start].into() };
+        pair.streams.get_mut(&wide()).unwrap().0.set_meters(<_>::default());
+        pair.commit(STRANGER, wide(), post);
+        assert!(pair.send(&[(wide(), start.into())], pair.cut()));
+        assert_eq!(pair.kept(), Ok(pair.heads()));
+    }
+    let wait = (wide(), (Meter::Posts(member, 3600), NOW + 3600));
+    assert!(pair.target.groups[&id()].waits(NOW).eq([wait]), "it holds back a third");
 }

@@ -10,6 +10,7 @@ mod harness;
 
 mod equal_draws;
 mod greedy_users;
+mod lagging_standbys;
 mod last_disks;
 mod leaving;
 mod silent_standbys;

@@ -1,10 +1,9 @@
 //! Rates, which no root covers, so that two servers may count differently.
 
-use guildhall_protocol::{Content, Policy, Rule, Setting};
+use guildhall_protocol::{Content, Policy};
 
 use super::one;
 use crate::harness::*;
-use crate::saved::standbys::Guarded;
 
 #[test]
 fn a_purge_of_what_is_recent_never_counts_as_old() {
@@ -27,28 +26,5 @@ fn a_purge_of_what_is_recent_never_counts_as_old() {
         // And what these cite is not there yet.
         let purges = vec![purge(last + 4..last + 204); 6];
         all_land([vec![text("fresh"); 200], purges].concat()).await;
-    });
-}
-
-#[test]
-fn a_standby_takes_a_post_that_only_it_would_have_held_back() {
-    run(async {
-        let it = Guarded::new().await;
-        let (scene, member, stream) = (&it.scene, &it.member.group, it.scene.stream);
-        scene.owner.set(stream, Setting::Rule(Rule::SlowS(3600))).await.unwrap();
-        let first = member.send_text(stream, "first").await.unwrap().position();
-        sleep(seconds(2)).await;
-        member.retract(stream, first).await.unwrap();
-        let third = scene.hand_off("third").await;
-        member.send_text(stream, "second").await.unwrap();
-        sleep(seconds(20)).await;
-
-        third.crash_all();
-        scene.owner.rescue(None).await.unwrap();
-        assert_eq!(texts(&history(&scene.owner, stream).await).last().unwrap(), "second");
-        // An auditor counts from the second post, and so must the standby.
-        let refused = member.send_text(stream, "third").await.unwrap_err();
-        assert!(matches!(refused, guildhall_client::Error::Refused(_)), "{refused}");
-        scene.audit().await;
     });
 }
