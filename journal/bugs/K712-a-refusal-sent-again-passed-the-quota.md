@@ -10,6 +10,9 @@ Found by the tester of rules and guards, a model (the case `guards/08`). Under a
 - Once a member had 1,024 kept refusals, further ones were not kept, and so not charged. They are now.
 - The reverse: a circle's creation that anyone sent to a wrong stream was charged to its author each time, 7 KiB a go. It no longer is.
 
+At first every copy waited. But clients repeat unanswered entries ahead of new ones, so their requests then went through the log in turn, and `fifty_messages_at_once_land_in_order_in_the_time_of_one`
+failed on 19 of 30 seeds, against none of 0.5.0's. A request with something new now waits only behind 16 copies. So at each replica the log can still carry 16 times a quota, and no more.
+
 Not tried: a stranger's messages that share a request with a join still reach the log uncharged, by the code. New keys are free, so no quota of theirs could stop that.
 
 **Tests.** In `bounded/caused_commits.rs`: `an_entry_enters_the_log_once_however_often_it_is_sent`, `refusals_count_also_once_no_more_are_kept`

@@ -17,7 +17,7 @@ The list is that of the callers of `Sequencer::author`, through which a tenure m
 | A home's card | The same | 16 an hour for each home |
 | An upgrade of a stream's format | Once in each stream | |
 | An expiry | In one stream for each command | The messages that it purges |
-| A refused or repeated entry | Nothing, but it goes through the log | It goes there once, and counts then |
+| A refused or repeated entry | Nothing, but it goes through the log | It counts once, and goes there at most 16 times through each replica |
 
 All of them count towards the next checkpoint, and the log waits for one when they reach a sixteenth of the memory.
 

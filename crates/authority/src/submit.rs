@@ -147,7 +147,7 @@ impl LocalTenure {
         });
         let counted = Vec::from_iter(counted.map(|(write, _)| write.hashes.entry));
         let is_counted = !counted.is_empty();
-        let _first = self.authority.under_way.enter(counted).await;
+        let _under_way = self.authority.under_way.enter(counted).await;
         if is_counted {
             recent = self.recent().await?;
         }

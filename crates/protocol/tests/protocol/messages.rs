@@ -6,7 +6,7 @@ use crate::story::*;
 
 #[test]
 fn the_answer_to_another_version_keeps_the_form_that_every_release_reads() {
-    let sentence = "format version 9 is not supported; this release speaks version 4";
+    let sentence = "format version 9 is not supported; this release speaks version 5";
     let error = Request::from_bytes(&[9, 0xff]).unwrap_err();
     let frame = Frame::Problem(Problem::BadRequest(error.to_string())).to_bytes();
     let text = format!("{sentence}; the server needs an upgrade");
