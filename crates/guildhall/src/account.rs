@@ -14,9 +14,10 @@ use tokio::time::timeout;
 use crate::failure::{Failure, Kind, Outcome};
 use crate::group_file::GroupFile;
 use crate::joins::SavedJoins;
-use crate::keys::{SavedKeys, read_phrase};
+use crate::keys::SavedKeys;
 use crate::names::Search;
 use crate::output::Output;
+use crate::phrase_input::read_phrase;
 use crate::store::{Hold, Home, Store};
 use crate::visit::{Place, Visit, check_name};
 

@@ -1,13 +1,11 @@
 //! A profile's keys: `user.key`, the first, and `keys.json`, which has the rest if there is a recovery key.
 
-use std::io::{IsTerminal, stdin};
-
 use guildhall_client::Error;
 use guildhall_host::{Random, SystemRandom};
-use guildhall_protocol::{Keyring, Phrase, PhraseError};
+use guildhall_protocol::{Keyring, Phrase};
 use serde::{Deserialize, Serialize};
 
-use crate::failure::{Failure, OrFail, Outcome};
+use crate::failure::{Failure, Outcome};
 use crate::files;
 use crate::store::{Store, load, save};
 
@@ -92,24 +90,4 @@ const KEYS_FILE: &str = "keys.json";
 /// For a new phrase.
 pub fn random() -> [u8; 16] {
     <dyn Random>::bytes(&SystemRandom)
-}
-
-/// Reads the phrase from standard input. A terminal does not show it, and may take several lines.
-pub fn read_phrase() -> Outcome<Phrase> {
-    let mut text = String::new();
-    if stdin().is_terminal() {
-        while let Err(PhraseError::Count(count @ ..12)) = text.parse::<Phrase>() {
-            let prompt = format!("Recovery phrase, from word {} (not shown): ", count + 1);
-            match rpassword::prompt_password(prompt).cannot("read the phrase")? {
-                line if line.is_empty() => break,
-                line => text += &(line + "\n"),
-            }
-        }
-    } else {
-        text = files::read_text(stdin()).cannot("read the phrase from standard input")?;
-    }
-    let wrong = |error| {
-        Failure::usage(error).next("type its twelve words, or end the command with: < FILE")
-    };
-    text.parse().map_err(wrong)
 }

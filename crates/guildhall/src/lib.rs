@@ -26,6 +26,7 @@ mod locks;
 mod names;
 mod output;
 mod people;
+mod phrase_input;
 mod process;
 mod serve;
 mod store;

@@ -174,7 +174,7 @@ async fn replace(account: &mut Account) -> Outcome<String> {
         client.replacement(&account.saved_groups(&client)?).await?;
     keep(account, client.keyring())?;
     let count = groups.len();
-    announce(account, &client, &groups).await?;
+    report(account, &groups, client.announce_keys(&groups).await)?;
     let saved = |group: &Group| account.store.group(group.id()).ok().flatten();
     groups.retain(|group| saved(group).is_some_and(|it| it.name.is_empty()));
     find(account, groups).await?;
@@ -186,11 +186,19 @@ async fn replace(account: &mut Account) -> Outcome<String> {
 async fn sync(account: &mut Account) -> Outcome {
     account.hold_home(Hold::Keep)?;
     let client = account.client(None)?;
-    announce(account, &client, &account.saved_groups(&client)?).await
+    let groups = account.saved_groups(&client)?;
+    let mut untold = client.announce_keys(&groups).await;
+    // A device whose key was replaced has nothing to tell, however often it tries.
+    let is_wrong_key =
+        |(_, error): &mut (_, Error)| matches!(error, Error::Refused(Refusal::WrongKey(_)));
+    let by_group = untold.groups.extract_if(.., is_wrong_key).last().map(|(_, error)| error);
+    let by_home = untold.home.take_if(|error| *error == KeyError::Outdated.into());
+    let rest = report(account, &groups, untold);
+    by_group.or(by_home).map_or(rest, |error| Err(error.into()))
 }
 
-async fn announce(account: &mut Account, client: &Client, groups: &[Group]) -> Outcome {
-    let Untold { home, groups: untold } = client.announce_keys(groups).await;
+fn report(account: &mut Account, groups: &[Group], untold: Untold) -> Outcome {
+    let Untold { home, groups: untold } = untold;
     let mut missed = home.map(|error| warn(account, "your home was not told", error));
     for group in groups {
         let error = untold.iter().find(|(id, _)| *id == group.id()).map(|(_, error)| error.clone());

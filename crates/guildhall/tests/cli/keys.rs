@@ -10,19 +10,19 @@ use crate::fixture::*;
 impl User {
     /// Runs a command that reads `phrase`, and returns its standard error.
     #[track_caller]
-    fn with(&self, phrase: &str, line: &str, code: i32) -> String {
+    pub fn with(&self, phrase: &str, line: &str, code: i32) -> String {
         let (found, output, errors) = self.run(line, phrase.as_bytes());
         assert_eq!(found, code, "{}: {line}\n{output}{errors}", self.name);
         errors
     }
 
-    fn save_phrase(&self) -> String {
+    pub fn save_phrase(&self) -> String {
         let phrase = self.ok("key phrase");
         self.with(&phrase, "key saved", 0);
         phrase
     }
 
-    fn copied(&self, world: &World, name: &str) -> Self {
+    pub fn copied(&self, world: &World, name: &str) -> Self {
         let copy = world.user(name);
         copy_tree(&self.profile, &copy.profile);
         copy
@@ -264,4 +264,15 @@ fn a_thief_who_has_used_up_the_quota_is_shut_out_all_the_same() {
     thief.fails("send Guild more", Kind::OutcomeUnknown, "all that you may");
     ada.with(&phrase, "key replace", 0);
     thief.fails("history Guild", Kind::Refused, "has been replaced");
+}
+
+#[test]
+fn key_sync_on_a_replaced_device_says_to_restore() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, _) = world.guild(&server);
+    let (phrase, phone) = (ada.save_phrase(), ada.copied(&world, "phone"));
+    ada.with(&phrase, "key replace", 0);
+    let errors = phone.with("", "key sync", REFUSED);
+    assert!(errors.contains("key restore") && !errors.contains("may still work"), "{errors}");
 }

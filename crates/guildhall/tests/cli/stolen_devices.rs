@@ -1,0 +1,113 @@
+//! Expected failures: replacements that leave a stolen device working, or lose the user's home.
+
+use guildhall::local::LocalServer;
+use rustix::process::Signal;
+
+use crate::backups::{config, destroy};
+use crate::fixture::*;
+
+/// A user who has registered at a home, and has saved their phrase.
+struct Bob {
+    laptop: User,
+    phrase: String,
+    ada: User,
+    link: String,
+    home: LocalServer,
+    server: LocalServer,
+    world: World,
+}
+
+impl Bob {
+    fn new() -> Self {
+        let world = World::new();
+        let (server, home) = (world.server("ember", 3), world.server("hearth", 1));
+        let ((ada, link), laptop) = (world.guild(&server), world.user("laptop"));
+        laptop.ok(&format!("register {} bob", home.hint));
+        Self { phrase: laptop.save_phrase(), laptop, ada, link, home, server, world }
+    }
+
+    /// Whether `device` says that the key is replaced, while `thief` can still write.
+    fn is_misled(&self, device: &User, thief: &User) -> bool {
+        device.run("key replace", self.phrase.as_bytes()).0 == 0
+            && thief.run("--direct send Guild still here", b"").0 == 0
+    }
+
+    fn home_in_roster(&self) -> serde_json::Value {
+        let mut rows = self.ada.json("roster Guild").into_iter();
+        rows.find(|row| row["name"] == "bob").unwrap()["home"].clone()
+    }
+}
+
+#[test]
+#[should_panic(expected = "K754: the stolen phone still writes")]
+fn a_replacement_reaches_a_group_that_only_the_former_home_lists() {
+    let bob = Bob::new();
+    let (phone, next) = (bob.laptop.copied(&bob.world, "phone"), bob.world.server("den", 1));
+    bob.laptop.ok(&format!("home change {}", next.hint));
+    phone.ok(&format!("join {}", bob.link));
+    assert!(!bob.is_misled(&bob.laptop, &phone), "K754: the stolen phone still writes");
+}
+
+#[test]
+#[should_panic(expected = "K756: the stolen laptop still writes")]
+fn a_new_device_with_no_home_does_not_take_the_stolen_key_for_a_new_one() {
+    let bob = Bob::new();
+    bob.laptop.ok(&format!("join {}", bob.link));
+    bob.laptop.with(&bob.phrase, "key replace", 0);
+    let device = bob.world.user("new");
+    device.with(&bob.phrase, "key restore", 0);
+    assert!(!bob.is_misled(&device, &bob.laptop), "K756: the stolen laptop still writes");
+}
+
+#[test]
+#[should_panic(expected = "K757: the stolen phone still writes")]
+fn a_replacement_reaches_a_group_that_a_restored_home_has_forgotten() {
+    let mut bob = Bob::new();
+    let (phone, config) = (bob.laptop.copied(&bob.world, "phone"), config(&bob.home));
+    bob.ada.ok(&format!("backup kept {config}"));
+    phone.ok(&format!("join {}", bob.link));
+    destroy(&mut bob.home);
+    bob.ada.ok(&format!("restore kept {config}"));
+    start(&mut bob.home);
+    assert!(!bob.is_misled(&bob.laptop, &phone), "K757: the stolen phone still writes");
+}
+
+#[test]
+#[should_panic(expected = "K758: the stolen key has rejoined")]
+fn a_ninth_replacement_holds_in_a_group_that_the_user_has_left() {
+    let bob = Bob::new();
+    let join = format!("--direct join {}", bob.link);
+    drop((bob.laptop.ok(&join), bob.laptop.ok("leave Guild")));
+    (0..8).for_each(|_| drop(bob.laptop.with(&bob.phrase, "key replace", 0)));
+    let thief = bob.laptop.copied(&bob.world, "thief");
+    bob.laptop.run("key replace", bob.phrase.as_bytes());
+    assert!(thief.run(&join, b"").0 != 0, "K758: the stolen key has rejoined");
+}
+
+#[test]
+#[should_panic(expected = "K904: the group names the former home again")]
+fn key_sync_on_another_device_undoes_no_change_of_home() {
+    let bob = Bob::new();
+    bob.laptop.ok(&format!("join {}", bob.link));
+    bob.laptop.with(&bob.phrase, "key replace", 0);
+    let (phone, next) = (bob.laptop.copied(&bob.world, "phone"), bob.world.server("den", 1));
+    bob.laptop.ok(&format!("home change {}", next.hint));
+    let named = bob.home_in_roster();
+    phone.run("key sync", b"");
+    assert!(bob.home_in_roster() == named, "K904: the group names the former home again");
+}
+
+#[test]
+#[should_panic(expected = "K905: the roster has lost the home")]
+fn a_key_that_the_home_brings_later_leaves_that_home_in_the_roster() {
+    let mut bob = Bob::new();
+    bob.laptop.ok(&format!("join {}", bob.link));
+    let thief = bob.laptop.copied(&bob.world, "thief");
+    stop_all(&mut bob.server, Signal::TERM);
+    bob.laptop.run("--timeout 5s key replace", bob.phrase.as_bytes());
+    start(&mut bob.server);
+    eventually("the home brings the key", || {
+        thief.run("--direct roster Guild", b"").2.contains("has been replaced")
+    });
+    assert!(!bob.home_in_roster().is_null(), "K905: the roster has lost the home");
+}
