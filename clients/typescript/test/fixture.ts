@@ -36,6 +36,10 @@ export async function startFixture(format = "1") {
       const profile = ["--json", "--profile", join(directory, "users/bob")];
       const run = async (...command: string[]) => (await promisify(execFile)(program, [...profile, ...command])).stdout;
       const ember = JSON.parse(await run("server", "show", "--config", join(directory, "ember/guildhall.toml")));
+      // The data is long past, and no group changes servers until their time is confirmed.
+      const now = `${new Date().toISOString().slice(0, 19)}Z`;
+      for (const server of ["ember", "frost"])
+        await run("server", "confirm-time", now, "--config", join(directory, server, "guildhall.toml"));
       await run("register", frost, "bob");
       await run("handoff", "Guild", ember.server);
     },

@@ -2,9 +2,15 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import type { GroupReader } from "../src/client/reader.js";
 import { Client, type Group, Keyring, parseHint } from "../src/index.js";
 import { pinned as transport } from "./resident.js";
 import { cluster } from "./running.js";
+
+/** What fetches the pages of a listing. */
+function pagerOf(group: Group): GroupReader {
+  return Reflect.get(group, "parts").reader;
+}
 
 async function join(link: string, name: string) {
   const client = new Client({ key: Keyring.generate(), transport, name, home: parseHint(cluster.hearth) });
@@ -38,8 +44,9 @@ test("it is right whether or not its pages show what happens meanwhile", { timeo
       await replaced.client.announceKeys(replaced.groups);
       await owner.passOwnership(id, reader.user);
     };
-    const list = reader.group.list.bind(reader.group);
-    mock.method(reader.group, "list", async function* (...call: Parameters<Group["list"]>) {
+    const pager = pagerOf(reader.group);
+    const list = pager.list.bind(pager);
+    mock.method(pager, "list", async function* (...call: Parameters<GroupReader["list"]>) {
       if (isShown) await churn();
       yield* list(...call);
       if (!isShown) await churn();
@@ -60,8 +67,8 @@ test("it is right whether or not its pages show what happens meanwhile", { timeo
 test("it fails if the rows do not make the signed root", { timeout: 120_000 }, async ({ mock }) => {
   const { group, user } = await join(await cluster.found("Short"), "reader");
   const own = await group.members(group.id, [user]);
-  mock.method(group, "list", async function* () {
-    yield* own;
+  mock.method(pagerOf(group), "list", async function* () {
+    yield { rows: [...own] };
   });
   await assert.rejects(group.roster(group.id), /Rows/);
 });

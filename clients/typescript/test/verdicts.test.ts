@@ -27,7 +27,7 @@ function at(position: bigint, tenure = 0): Held {
 function authority(head: Held) {
   const statement = { value: { heads: [head], tenure: head.tenure, verdicts: [] } };
   const streams = [
-    { state: { head, tip: { tree: Tree.EMPTY } }, member: { floor: 0n }, page: [], numbering: Numbering.PLAIN },
+    { state: { head, tip: { tree: Tree.EMPTY } }, storedMember: { floor: 0n }, page: [], numbering: Numbering.PLAIN },
   ];
   const ask = async (operation: Operation | (() => Operation)) => {
     const { kind } = typeof operation === "function" ? operation() : operation;

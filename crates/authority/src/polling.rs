@@ -19,13 +19,16 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Authority;
-use crate::comparing::{COMPARE_PERIOD, Comparisons};
+use crate::comparing::Comparisons;
 use crate::peers::Peer;
 use crate::rollback::{hold_if_lost, keep_ticking, signed_tick};
 use crate::witnesses::{possible_rivals, predecessor_of, witnesses_of};
 
 /// A reader takes a vouch for 10 s, so two in a row can be lost.
 const PERIOD: Duration = Duration::from_secs(3);
+/// The longest wait between two calls to a witness that has never answered. Any member can name one,
+/// but two servers with rival branches must meet within a minute.
+const PAUSE_MAX: Duration = Duration::from_secs(30);
 
 /// The chains of the groups that one server is a witness of.
 type Witnessed = Vec<Arc<Chain>>;
@@ -128,7 +131,7 @@ async fn poll(
         else {
             // While a real witness has no vouch here, every joiner calls it instead. Any member
             // can name one that never answers.
-            pause = if has_answered { PERIOD } else { COMPARE_PERIOD.min(2 * pause) };
+            pause = if has_answered { PERIOD } else { PAUSE_MAX.min(2 * pause) };
             sleep(pause).await;
             continue;
         };
