@@ -139,7 +139,8 @@ async function prying({ root, keep, den, dice, note }: Stage): Promise<void> {
     // How a backlog is cut into flushes depends on the moment.
     const [there, absent] = twins.map(({ flushes }, at) => {
       const sections = flushes.flatMap((it) => (it?.kind === "Flush" ? it.sections : []));
-      const news = sections.flatMap(({ grants, offers, batches, skips, end }) => [
+      const news = sections.flatMap(({ grants, offers, early, batches, skips, end }) => [
+        ...early,
         ...grants,
         ...offers,
         ...batches,

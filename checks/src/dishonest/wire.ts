@@ -132,6 +132,7 @@ const Section = struct({
   terms: list(struct({ stream: Hash, size: u64, floor: option(u64) })),
   readers: list(pair(Key, list(struct({ number: u32, joined: u64 })))),
   offers: list(pair(Key, Hash)),
+  early: list(struct({ stream: Hash, user: Key, end: u64 })),
   batches: list(
     struct({
       tenure: u32,
