@@ -28,6 +28,8 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [Consent to circles, and empty ones](decisions/circles.md)
 - [Testing that hidden circles stay hidden](decisions/privacy.md)
 - [Builds that cannot talk](decisions/builds-that-cannot-talk.md)
+- [Who may refuse a commit by a rate](decisions/rates-in-replays.md)
+- [The invites of a link are tied by a salt](decisions/tied-invites.md)
 
 ### Finding the authority
 
@@ -56,6 +58,10 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [Work that follows what a request changes](decisions/bounded-work.md)
 - [Cheaper applying, and what it bought](decisions/applying-in-place.md)
 - [A million members in 4 GiB](decisions/a-million-in-4-gib.md)
+- [Cost goes by what a command commits](decisions/cost-by-commits.md)
+- [A command that breaks an invariant holds only its group](decisions/a-failed-command.md)
+- [Telling the operator that upkeep keeps failing](decisions/failing-duties.md)
+- [A leap after a stop is on trial](decisions/a-leap-after-a-stop-is-on-trial.md)
 
 ### Handoffs
 
@@ -83,6 +89,11 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [Positions after a loss](decisions/positions-after-a-loss.md)
 - [A standby](decisions/standby.md), in part superseded by [A copy folds only whole cuts](decisions/whole-cuts.md)
 - [Erasing a circle in a group with a standby](decisions/erasing-with-a-standby.md)
+- [Store a loss, then show it](decisions/store-a-loss-then-show-it.md)
+- [A backup is published in one step, and keeps twice what the rest depends on](decisions/a-backup-is-one-cut.md)
+- [A cut is timed by its standby](decisions/a-cut-is-timed-by-its-standby.md)
+- [A standby may owe purges](decisions/a-standby-may-owe-purges.md)
+- [What a last disk lacks](decisions/what-a-last-disk-lacks.md)
 
 ### Homes and readers
 
@@ -133,6 +144,7 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [An operator's say over accounts and groups](decisions/operators.md)
 - [Quotas](decisions/quotas.md)
 - [Reloading, growing and metrics](decisions/reloading-growing-and-metrics.md)
+- [An order names its place in a sequence](decisions/an-order-has-a-place.md)
 
 ### Libraries and the page
 
@@ -145,6 +157,7 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [An outbox that lands each item once](decisions/an-outbox-that-lands-once.md)
 - [Unread counts, and the newest screen first](decisions/unread-counts-and-the-newest-screen.md)
 - [The page as a daily client](decisions/the-page.md)
+- [Trails: following a loss that changes the user's membership](decisions/trails.md)
 
 ### Testing
 
