@@ -136,11 +136,12 @@ export async function formerAuthority({ root, keep, dice, note }: Stage): Promis
   for (const spy of spies) spy.hangUp();
 
   // It offers the group again on the owner's old order, in the hope that the target starts afresh.
-  const [genesis, handoff] = (await heir.seenBy(founder.key).locate()).records;
-  if (!genesis || handoff?.kind !== "Handoff") throw new Error("the chain has no handoff");
+  const records = [...(await heir.seenBy(founder.key).locate()).records];
+  const handoff = records.pop();
+  if (handoff?.kind !== "Handoff") throw new Error("the chain has no handoff");
   for (const attempt of [1n, 2n, 99n]) {
     const { order } = handoff.succession.value;
-    const offer = { kind: "Offer", attempt, records: [genesis], order, source: parseHint(ash.hint) } as const;
+    const offer = { kind: "Offer", attempt, records, order, source: parseHint(ash.hint) } as const;
     const copy = { kind: "Copy", group, tenure: 1, attempt, nothing: "000000" } as const;
     for (const request of [offer, copy]) {
       const answer = await dice.pick(spies).first("server", versioned(Peer, request));
