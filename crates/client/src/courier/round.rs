@@ -138,7 +138,12 @@ impl Courier<'_> {
                 self.sign(item, item.deadline(), breaks).await?;
                 self.group.hasten_outbox();
             }
-            Step::Sign => self.change(item, Outgoing::unsign),
+            Step::Sign => self.change(item, |it| {
+                it.unsign();
+                if refusal == Refusal::DeadlineTooFar {
+                    it.last_deadline = 0;
+                }
+            }),
             Step::Fail => self.change(item, |it| {
                 it.status = Status::Refused(refusal);
                 it.is_told &= refusal == Refusal::NoSuchTarget;

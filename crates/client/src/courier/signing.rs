@@ -105,7 +105,7 @@ impl Courier<'_> {
             (Refusal::WrongKey(_), _) if !item.landings.is_empty() => {
                 group.client().keyring().sign_entry(entry.clone(), group.id(), *stream) != *entry
             }
-            (Refusal::StaleChain, _) => {
+            (Refusal::StaleChain | Refusal::DeadlineTooFar, _) => {
                 item.epoch().zip(group.chain()).is_some_and(|(own, it)| own != it.epoch())
             }
             _ => false,

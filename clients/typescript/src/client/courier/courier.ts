@@ -109,7 +109,7 @@ export class Courier {
       await sign(this.parts, item, deadlineOf(item), breaks);
       this.parts.hastenOutbox();
     } else if (step === "Sign") {
-      record.change(item, unsigned(item));
+      record.change(item, { ...unsigned(item), lastDeadline: refusal === "DeadlineTooFar" ? 0 : item.lastDeadline });
     } else if (step === "Fail") {
       // Those bytes could land if the user joined.
       record.change(item, {

@@ -82,7 +82,8 @@ async function fit(parts: GroupParts, stream: Hash, entry: Entry): Promise<Entry
 export function isStale(parts: GroupParts, { addressed, landings }: Item, refusal: Refusal): boolean {
   if (!addressed) return false;
   const [{ stream, entry }, { chain, losses }] = [addressed, parts.requester];
-  if (refusal === "StaleChain") return epochOf(entry) !== null && epochOf(entry) !== chain?.epoch;
+  if (refusal === "StaleChain" || refusal === "DeadlineTooFar")
+    return epochOf(entry) !== null && epochOf(entry) !== chain?.epoch;
   if (refusal === "WrongKey")
     return landings.length > 0 && signed(parts, stream, entry).entry.signature !== entry.signature;
   const [{ content }, numbering] = [entry, losses.numbering(stream)];
