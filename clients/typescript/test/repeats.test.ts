@@ -174,9 +174,23 @@ test("an id that the store would change is refused", limit, async (context) => {
   await owner.outbox.addText("😀", id, "whole").then(() => owner.outbox.landed("😀"));
 });
 
-test("the group under a new key keeps the store", limit, async (context) => {
+test("the group under a new key keeps the store, and sends what waited", limit, async (context) => {
   const { client, start } = await device(context, joining((await guild(context)).link), { key: Keyring.generate() });
-  const [group = assert.fail()] = (await client.replacement([await start()])).groups;
-  await group.outbox.addText("greeting", group.id, "hello").then(() => group.outbox.landed("greeting"));
-  assert.ok((await start()).outbox.get("greeting"));
+  const old = await start();
+  old.outbox.close();
+  await old.outbox.addText("greeting", old.id, "hello");
+  const abandoned = assert.rejects(old.outbox.landed("greeting"), NotSent);
+  const next = await client.replacement([old]);
+  const [group = assert.fail()] = next.groups;
+  const sent = new Promise((resolve) =>
+    group.outbox.onChange(() => group.outbox.get("greeting")?.position && resolve(null)),
+  );
+  await Promise.all([next.client.announceKeys(next.groups), sent, abandoned]).then(() => group.persist());
+  assert.equal((await start()).outbox.get("greeting")?.status, "Sent");
+});
+
+test("a message is what its buffer held at the call", limit, async (context) => {
+  const [{ owner, id }, body] = [await guild(context), Buffer.from("first")];
+  await Promise.all([owner.send(id, "text/plain", body), body.write("other")]);
+  assert.deepEqual(await said(owner), ["first"]);
 });

@@ -28,6 +28,17 @@ impl Group {
         outbox
     }
 
+    /// Puts the outbox in use from the group's next snapshot on.
+    pub(crate) fn ready_outbox(&self) {
+        let (group, sending) = (self.downgrade(), Arc::<Sending>::default());
+        let own = sending.clone();
+        let task = spawn(async move {
+            own.wake.notified().await;
+            run(group, own).await;
+        });
+        self.writes().sending = Some((sending, task));
+    }
+
     /// Has an outbox that is in use try at once.
     pub(crate) fn hasten_outbox(&self) {
         self.writes().sending.iter().for_each(|(it, _)| it.wake.notify_one());

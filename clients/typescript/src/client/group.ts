@@ -126,7 +126,7 @@ export class Group extends OwnerCalls {
 
   /** @internal Has `heir`, a copy under another key, take this group's place in its store. The outbox is then the heir's to send. */
   handOn(heir: Group): void {
-    this.outbox.handOn();
+    this.outbox.handOn(heir.outbox);
     heir.parts.requester.record.merge(this.parts.requester.record.saved());
     heir.parts.keeper.store = this.parts.keeper.store;
   }
@@ -334,6 +334,7 @@ export class Group extends OwnerCalls {
     const snapshot = await this.snapshot();
     const [wide] = snapshot.streams;
     if (wide && wide.member.profile.home !== home?.server) await setHome();
+    this.outbox.hasten();
     await supplyKeys(this.parts, snapshot);
   }
 

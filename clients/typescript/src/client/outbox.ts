@@ -42,7 +42,11 @@ export class NotSent extends Error {
   override readonly name = "NotSent";
 
   constructor(readonly item: Outgoing | undefined) {
-    super(item ? `the outbox could not send it: ${item.failure}` : "the outbox has no such item");
+    super(
+      item
+        ? `the outbox could not send it: ${item.failure ?? "the group under the new key has it"}`
+        : "the outbox has no such item",
+    );
   }
 }
 
@@ -117,14 +121,14 @@ export class Outbox {
     return new Promise((resolve, reject) => {
       const look = () => {
         const item = this.get(id);
-        if (item?.status === "Waiting") return;
+        if (item?.status === "Waiting" && this.isInUse) return;
         stop();
         if (item?.status === "Sent") resolve(item);
         else reject(new NotSent(item));
       };
       const stop = this.onChange(look);
-      look();
       this.isInUse = true;
+      look();
       this.start();
     });
   }
@@ -180,9 +184,10 @@ export class Outbox {
     this.pause?.abort();
   }
 
-  /** @internal Sends no more until it is used again, since another group has its items. */
-  handOn(): void {
-    this.isInUse = false;
+  /** @internal Sends no more until it is used again. `heir` has its items, and sends them once it has reached the authority. */
+  handOn(heir: Outbox): void {
+    [heir.isInUse, this.isInUse] = [this.isInUse, false];
+    this.changed();
     this.pause?.abort();
   }
 

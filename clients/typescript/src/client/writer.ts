@@ -6,8 +6,8 @@ import type { InviteLink } from "../rules/link.js";
 import { indexOf } from "../rules/positions.js";
 import { newest } from "../rules/window.js";
 import type { Receipt } from "../verify/statement.js";
-import { encode } from "../wire/bcs.js";
-import { Addressed, type Content } from "../wire/entries.js";
+import { decode, encode } from "../wire/bcs.js";
+import { Addressed, Content } from "../wire/entries.js";
 import { Hash, type Key } from "../wire/state.js";
 import { headPosition } from "./courier/signing.js";
 import {
@@ -58,7 +58,10 @@ export class Writer {
     );
   }
 
-  write(stream: Hash, content: Content): Promise<Receipt> {
+  write(stream: Hash, given: Content): Promise<Receipt> {
+    checkSize(given);
+    // The record keeps it, so the caller must not be able to change it.
+    const content = decode(Content, encode(Content, given));
     if (content.kind === "Purge") return this.writes.hold((place) => this.writePurge(stream, content, place));
     if (!takesTurn(content)) return this.writeSigned(this.signOwn(stream, content));
     // An earlier write may end the turn.

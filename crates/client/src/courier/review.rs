@@ -129,7 +129,8 @@ impl Courier<'_> {
                 let deadline = if is_outdated { 0 } else { item.deadline() };
                 match Step::after_search(deadline, snapshot.time(), is_whole) {
                     Step::Sign => record.change(&item, Outgoing::unsign),
-                    Step::Fail => record.change(&item, |it| it.status = Status::Unknown),
+                    Step::Fail => record
+                        .change(&item, |it| (it.status, it.is_told) = (Status::Unknown, false)),
                     _ => {}
                 }
             }

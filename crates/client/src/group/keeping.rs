@@ -118,7 +118,10 @@ impl Group {
     /// Has `heir`, a copy under another key, take this group's place in its store. The outbox is
     /// then the heir's to send.
     pub(crate) fn hand_on(&self, heir: &Self) {
-        self.writes().sending = None;
+        let was_in_use = self.writes().sending.take().is_some();
+        if was_in_use {
+            heir.ready_outbox();
+        }
         if let Some(kept) = self.0.kept.lock().clone() {
             let base = kept.base.lock().clone().map(|it| GroupState { rewinds: Vec::new(), ..it });
             heir.keep(kept.store.clone(), base);

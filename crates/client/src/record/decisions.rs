@@ -45,8 +45,9 @@ pub(crate) fn follows_removals(content: &Content) -> bool {
 
 /// The same bytes make the same circle again, and the others are signed for the stream as it is.
 pub(crate) fn may_name_epoch(content: &Content) -> bool {
-    !(content.takes_turn() || content.tightens_history())
-        && !matches!(content, Content::Create { .. })
+    !(content.takes_turn()
+        || content.tightens_history()
+        || matches!(content, Content::Create { .. }))
 }
 
 /// Has the salt of a decision show when it was first made, whenever it lands.

@@ -135,8 +135,9 @@ impl Outgoing {
 
     /// Whether it waits for the application to retry or discard it.
     pub(crate) fn has_failed(&self) -> bool {
-        !matches!(self.status, Status::Waiting | Status::Sent { .. } | Status::Discarded)
-            && !(self.is_moot || self.is_told)
+        let is_fine =
+            matches!(self.status, Status::Waiting | Status::Sent { .. } | Status::Discarded);
+        !(is_fine || self.is_moot || self.is_told)
     }
 
     pub(crate) fn epoch(&self) -> Option<u32> {

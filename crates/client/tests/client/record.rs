@@ -5,7 +5,7 @@ use guildhall_client::{Error, FileStore, OUTBOX_ITEMS_MAX, Status, View};
 use guildhall_protocol::{
     Content, Frame, Keyring, NO_TURN, Policy, Problem, Quota, Refusal, Request, StreamId,
 };
-use guildhall_testhost::run;
+use guildhall_testhost::{Node, run};
 use tokio::time::{sleep, timeout};
 
 use crate::federation::*;
@@ -139,5 +139,24 @@ fn own_messages_are_not_unread_once_they_are_retracted() {
             group.retract(stream, own.position()).await.unwrap();
         }
         assert_eq!(device.user.client.inbox(&[group]).next().await.count, Some(1));
+    });
+}
+
+#[test]
+fn what_waits_when_a_key_is_replaced_goes_once_the_new_key_is_announced() {
+    run(async {
+        let device = Device::new(Policy::Full).await;
+        let world = &device.world;
+        let client = world.homeless().client.with_keys(Keyring::generate([1; 16]));
+        let group = client.join(&world.link, &View::default()).await.unwrap().group().clone();
+        world.each_replica(&world.first, Node::pause);
+        // It needs a snapshot, so nothing is signed with the old key.
+        group.outbox().add_text("waiting", StreamId([6; 32]), "unplaced").await.unwrap();
+        group.outbox().add_text("greeting", world.stream, "hello").await.unwrap();
+        let next = client.replacement(&[group]).await.unwrap();
+        world.each_replica(&world.first, Node::resume);
+        next.client.announce_keys(&next.groups).await;
+        sleep(HOUR / 12).await;
+        assert_eq!(device.texts().await, ["hello"]);
     });
 }

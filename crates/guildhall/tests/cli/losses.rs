@@ -34,6 +34,7 @@ fn a_restored_group_is_reopened_and_its_owner_repeats_a_ban_that_was_lost() {
     assert_eq!(eve.column("send Guild back", "position"), [loss * ONE + said + 1]);
     assert!(ada.run("group show Guild", b"").2.contains("guildhall lost"));
     assert_eq!(ada.column("lost Guild", "kind"), ["ban", "message"]);
+    ada.fails("lost Guild --repeat --only 99", Kind::Usage, "at position 99");
     ada.ok("lost Guild --repeat");
     assert!(ada.json("lost Guild").is_empty());
     assert_eq!(eve.run("send Guild again", b"").0, Kind::Refused as i32);

@@ -13,6 +13,7 @@ mod greedy_users;
 mod lagging_standbys;
 mod last_disks;
 mod leaving;
+mod lost_decisions;
 mod silent_standbys;
 mod slow_phones;
 #[allow(dead_code)]

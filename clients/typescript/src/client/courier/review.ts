@@ -102,7 +102,8 @@ export class Reviewer {
       // Its salt names a size that the stream may no longer have, and landing twice does no harm.
       const deadline = tightensHistory(content) ? 0 : deadlineOf(item);
       const step = afterSearch(deadline, snapshot.statement.value.time, this.isWhole(item, view));
-      if (step !== "Keep") record.change(item, step === "Sign" ? unsigned(item) : { status: { kind: "Unknown" } });
+      if (step !== "Keep")
+        record.change(item, step === "Sign" ? unsigned(item) : { status: { kind: "Unknown" }, isTold: false });
     }
   }
 

@@ -278,3 +278,16 @@ fn an_outbox_that_asks_names_a_lost_message_and_sends_it_only_when_told() {
         assert_eq!(said(&scene, scene.stream).await, ["doubtful"]);
     });
 }
+
+#[test]
+fn ownership_that_a_reopening_keeps_is_not_listed_as_lost() {
+    run(async {
+        let (scene, _home, heir) = witnessed().await;
+        let backup = back_up(&scene.first).await;
+        scene.owner.pass_ownership(scene.stream, heir.id).await.unwrap();
+        sleep(seconds(10)).await;
+        lose(&scene, &backup).await;
+        scene.owner.snapshot().await.unwrap();
+        assert_eq!((scene.owner.chain().unwrap().owner(), scene.owner.lost()), (heir.id, vec![]));
+    });
+}

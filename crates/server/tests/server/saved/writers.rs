@@ -10,6 +10,8 @@ use super::repeats::{Memory, lose, repeat_all};
 use crate::harness::*;
 
 const SEEDS: u64 = 24;
+/// Each has found a bug.
+const PAST_SEEDS: [u64; 2] = [33, 103];
 const STEPS: usize = 60;
 const STRANGER: PublicKey = PublicKey([7; 32]);
 
@@ -145,7 +147,8 @@ impl Play {
 
 #[test]
 fn each_write_lands_once_and_the_last_decision_stands_through_any_crashes_and_losses() {
-    for seed in 0..std::env::var("WRITES_SEEDS").map_or(SEEDS, |it| it.parse().unwrap()) {
+    let count = std::env::var("WRITES_SEEDS").map_or(SEEDS, |it| it.parse().unwrap());
+    for seed in PAST_SEEDS.into_iter().chain(0..count) {
         run(async {
             let (scene, _home, member) = witnessed().await;
             let (writer, moderator) =
