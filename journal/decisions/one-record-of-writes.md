@@ -27,10 +27,11 @@ Testers showed 25 cases that come down to this: K760, K768 to K770, K773 to K788
 
 ## What failed on the way
 
-The seeded tests found two mistakes that the single stories had not.
+The seeded tests found three mistakes that the single stories had not.
 
 - `retract` mapped a position to the message's repeat by what the client knew. A client that had not heard of a second loss turned a live position into a lost one. It now reads first.
 - A retraction named a repeat, and a later backup brought the first commit back. The retraction was then "needless". It now follows the message to whichever place survives.
+- A repeat landed with no receipt, and was retracted at a position that the record did not know. After the next loss it was posted again. A retraction now finds its text by the salt. I first blamed a stale mark, which was a fault but not this one.
 
 The test of two restores found that a needless retraction was listed again after each loss. My first guess at the cause, that taking it up again cleared the mark, was only half of it: signing cleared it too.
 

@@ -59,7 +59,7 @@ impl Outbox {
         {
             let record = &mut self.0.writes().record;
             if record.get(id).is_none() {
-                record.note_retraction(stream, &draft.entry.content);
+                record.note_retraction(&draft.entry);
                 if !record.add(id, draft) {
                     return Err(Error::OutboxFull);
                 }

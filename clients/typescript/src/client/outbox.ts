@@ -99,7 +99,7 @@ export class Outbox {
       const draft = signEntry(this.parts.user.key, this.parts.directory.group, stream, content, UNSIGNED);
       // A copy, which the caller cannot change and which is sure to load again.
       const addressed = decode(Addressed, encode(Addressed, draft));
-      noteRetraction(this.saved, stream, content);
+      noteRetraction(this.saved, addressed.entry);
       this.saved.add(id, addressed);
     }
     this.wake();

@@ -28,15 +28,17 @@ impl Record {
                 (it.addressed, it.last_deadline) = (Some(own.clone()), own.entry.deadline);
                 it.signings += 1;
             });
-            self.note_retraction(own.stream, &own.entry.content);
+            self.note_retraction(&own.entry);
         }
         is_news
     }
 
-    /// The user's wish is enough, whatever becomes of the entry.
-    pub fn note_retraction(&mut self, stream: StreamId, content: &Content) {
-        if matches!(content, Content::Retract { .. }) {
-            self.note_purge(stream, content);
+    /// The user's wish is enough, whatever becomes of `entry`. It names its text by the salt too,
+    /// which finds one that has landed with no receipt.
+    pub fn note_retraction(&mut self, entry: &Entry) {
+        if let Content::Retract { salt_hash, .. } = entry.content {
+            let target = Entry::author_hash(entry.author, salt_hash);
+            self.change_all(|it| it.author_hash == target, Outgoing::withdraw);
         }
     }
 
@@ -117,6 +119,7 @@ impl Record {
                     |it: &Landing| is_later(position, &entry.salt, (it.position, it.time));
                 self.note_decision(stream, entry, is_earlier);
                 if entry.author == user {
+                    self.note_retraction(entry);
                     self.follow_retracted(stream, entry, position);
                 }
             }

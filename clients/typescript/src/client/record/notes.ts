@@ -30,13 +30,14 @@ export function noteLeaving(record: WriteRecord, own: Addressed, head: bigint): 
   if (!isFirstSending(item) || (item.unanswered !== null && hasBytes(item, own))) return false;
   const [lastDeadline, signings] = [own.entry.deadline, item.signings + 1];
   record.change(item, { status: { kind: "Unknown" }, unanswered: head, addressed: own, lastDeadline, signings });
-  noteRetraction(record, own.stream, own.entry.content);
+  noteRetraction(record, own.entry);
   return true;
 }
 
-/** The user's wish is enough, whatever becomes of the entry. */
-export function noteRetraction(record: WriteRecord, stream: Hash, content: Content): void {
-  if (content.kind === "Retract") notePurge(record, stream, content);
+/** The user's wish is enough, whatever becomes of the entry. Its salt hash also finds a text that has landed with no receipt. */
+export function noteRetraction(record: WriteRecord, { author, content }: Entry): void {
+  const target = content.kind === "Retract" && record.find(hash.author([author, content.salt_hash]));
+  if (target) record.change(target, WITHDRAWN);
 }
 
 /** A plain write's caller is told, so nothing of it need be kept. */
@@ -90,7 +91,9 @@ export function noteCommits(record: WriteRecord, user: Key, chain: Chain | null,
     notePurge(record, stream, entry.content);
     if (own?.landings.length) continue;
     noteDecision(record, { stream, entry }, (first) => isLater(position, entry.salt, first));
-    if (entry.author === user) followRetracted(record, { stream, entry }, position);
+    if (entry.author !== user) continue;
+    noteRetraction(record, entry);
+    followRetracted(record, { stream, entry }, position);
   }
 }
 
