@@ -27,11 +27,15 @@ Testers showed 25 cases that come down to this: K760, K768 to K770, K773 to K788
 
 ## What failed on the way
 
-The seeded tests found three mistakes that the single stories had not.
+The seeded tests found four mistakes that the single stories had not.
 
 - `retract` mapped a position to the message's repeat by what the client knew. A client that had not heard of a second loss turned a live position into a lost one. It now reads first.
 - A retraction named a repeat, and a later backup brought the first commit back. The retraction was then "needless". It now follows the message to whichever place survives.
 - A repeat landed with no receipt, and was retracted at a position that the record did not know. After the next loss it was posted again. A retraction now finds its text by the salt. I first blamed a stale mark, which was a fault but not this one.
+- One process failed lost items while the user was out, and sent a later one. The other had missed that, and its signing outranked the failure, so they landed out of order. A failure now counts as a signing.
+
+For that last one I twice blamed a backup from another line of restores, which can be later than a commit that it lacks. Neither change mended the seed. Both stay, since by the code the hole is real, but no test fails without them:
+a snapshot is asked before a copy's time is believed, and an item fails unsent while earlier ones of its stream are out of sight.
 
 The test of two restores found that a needless retraction was listed again after each loss. My first guess at the cause, that taking it up again cleared the mark, was only half of it: signing cleared it too.
 

@@ -188,8 +188,8 @@ test("what a declared loss takes is sent again, once", { timeout: 300_000 }, asy
   for (const isLate of [true, false]) {
     await Promise.all([restore(), isLate && outwait()]);
     const { group, outbox } = await start();
-    const { length } = (await group.locate()).tenures;
-    const isRepeated = () => (outbox.get("b")?.position ?? 0n) >> 40n === BigInt(length - 1);
+    const { loss } = (await group.locate()).current;
+    const isRepeated = () => (outbox.get("b")?.position ?? 0n) >> 40n === BigInt(loss);
     await new Promise((resolve) => outbox.onChange(() => isRepeated() && resolve(null)));
     assert.deepEqual([await texts(), group.lost()], [["kept", "a", "b"], []]);
     await group.persist();

@@ -15,6 +15,7 @@ use guildhall_protocol::StreamId;
 
 use crate::Group;
 use crate::record::decisions::Kind;
+use crate::record::rules::Fate;
 use crate::record::{Outgoing, Status};
 
 /// The writes that a courier sees to.
@@ -35,10 +36,26 @@ pub(crate) struct Courier<'a> {
 impl Courier<'_> {
     /// How many items wait, or may have to.
     pub fn work(&self) -> usize {
+        usize::from(self.is_unsure())
+            + self.group.with_record(|record, sight| {
+                record.settle(sight);
+                let own = record.all().iter().filter(|it| self.covers(it));
+                own.filter(|it| it.status == Status::Waiting || sight.is_due(it)).count()
+            })
+    }
+
+    /// Whether only a copy's time speaks for an item, and no snapshot has been asked. A copy from
+    /// another line of restores can be later than a commit that it lacks.
+    fn is_unsure(&self) -> bool {
+        let breaks = self.group.reader().breaks;
+        let is_reviewed = self.group.writes().reviewed == Some(breaks);
+        !is_reviewed && self.has_unseen(|_| true)
+    }
+
+    fn has_unseen(&self, is_wanted: impl Fn(&Outgoing) -> bool) -> bool {
         self.group.with_record(|record, sight| {
-            record.settle(sight);
-            let own = record.all().iter().filter(|it| self.covers(it));
-            own.filter(|it| it.status == Status::Waiting || sight.is_due(it)).count()
+            let mut own = record.all().iter().filter(|it| self.covers(it) && is_wanted(it));
+            own.any(|it| sight.fate(it).is_some_and(|it| it.0 == Fate::Unseen))
         })
     }
 

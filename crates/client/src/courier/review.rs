@@ -44,7 +44,10 @@ impl Courier<'_> {
     pub(super) async fn review(&self) -> Result<Review, Error> {
         let group = self.group;
         let mut review = Review { breaks: group.reader().breaks, ..Review::default() };
-        if self.due().is_empty() && !self.queues().values().flatten().any(|it| has_left(it)) {
+        if self.due().is_empty()
+            && !self.is_unsure()
+            && !self.queues().values().flatten().any(|it| has_left(it))
+        {
             return Ok(review);
         }
         self.persist().await?;
@@ -57,6 +60,7 @@ impl Courier<'_> {
             }
         };
         review.has_snapshot = true;
+        group.writes().reviewed = Some(review.breaks);
         self.due().iter().for_each(|it| self.take_up(it, &snapshot));
         group.with_record(|record, sight| record.settle(sight));
         for (stream, mut queue) in self.queues() {

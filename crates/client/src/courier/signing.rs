@@ -54,6 +54,17 @@ impl Courier<'_> {
         mut entry: Entry,
     ) -> Result<Result<Entry, Status>, Error> {
         let (group, chain) = (self.group, self.group.chain());
+        // The user is out. If they came back just now, it would overtake what may be lost.
+        if !group.reader().heads.has(stream)
+            && self.has_unseen(|it| !it.is_plain && it.stream == stream)
+        {
+            let is_member = group.reader().heads.has(group.id().stream());
+            return Ok(Err(Status::Refused(if is_member {
+                Refusal::NoAccess
+            } else {
+                Refusal::NotMember
+            })));
+        }
         let numbering = group.reader().losses.numbering(stream);
         // An older numbering knows nothing of the latest positions.
         let is_shown = chain.as_ref().is_some_and(|it| numbering.is_under(it.current()));

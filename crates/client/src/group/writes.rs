@@ -17,6 +17,8 @@ pub(crate) struct Writes {
     /// Those whose callers wait for a verdict.
     pub ordered: Weak<Mutex<Queue>>,
     pub record: Record,
+    /// The reader's breaks at the last review's snapshot.
+    pub reviewed: Option<u64>,
     /// How far each lost write has been searched for: after how many breaks, where, and up to which position.
     pub searched: BTreeMap<Hash, (u64, StreamId, u64)>,
     /// With the outbox's task, once it is in use.

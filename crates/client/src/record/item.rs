@@ -59,6 +59,7 @@ pub struct Outgoing {
     pub(crate) kind: Kind,
     /// Its place in the order.
     pub(crate) number: u64,
+    /// A failure counts as one.
     pub(crate) signings: u32,
     /// Since the last signing.
     pub(crate) changes: u32,

@@ -141,6 +141,10 @@ fn apply(item: &mut Arc<Outgoing>, change: impl FnOnce(&mut Outgoing)) {
     let mut changed = Outgoing::clone(item);
     change(&mut changed);
     if changed != **item {
+        // Later items may now go ahead, so no process that has missed this may sign it.
+        if item.status == Status::Waiting && changed.has_failed() {
+            changed.signings += 1;
+        }
         // So no changes before it make a signing outrank one that is stored, and may have left.
         changed.changes = if changed.signings > item.signings { 0 } else { item.changes + 1 };
         *item = changed.into();

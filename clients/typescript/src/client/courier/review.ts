@@ -40,13 +40,14 @@ export class Reviewer {
 
   async review(scope: Scope): Promise<Review> {
     const { keeper, reader, directory } = this.parts;
-    const hasSnapshot = scope.due().length > 0 || [...scope.queues().values()].flat().some(hasLeft);
+    const hasSnapshot = scope.due().length > 0 || scope.isUnsure || [...scope.queues().values()].flat().some(hasLeft);
     if (hasSnapshot) await keeper.persist();
     const review: Review = { breaks: directory.breaks, hasSnapshot, searched: new Set(), failures: [] };
     if (!hasSnapshot) return review;
     const snapshot = await reader.probe(never());
     // A snapshot from before a loss says nothing of what is there now.
     if (review.breaks !== directory.breaks) return this.review(scope);
+    this.parts.requester.fates.reviewed = review.breaks;
     for (const item of scope.due()) this.takeUp(item, snapshot);
     for (const [stream, waiting] of scope.queues()) {
       const queue = waiting.filter(hasLeft);

@@ -21,7 +21,13 @@ export class Scope {
   /** How many items wait, or may have to. */
   work(): number {
     this.requester.fates.settle();
-    return this.items().filter(isWaiting).length + this.due().length;
+    return this.items().filter(isWaiting).length + this.due().length + Number(this.isUnsure);
+  }
+
+  /** Whether only a copy's time speaks for an item, and no snapshot has been asked. A copy from another line of restores can be later than a commit that it lacks. */
+  get isUnsure(): boolean {
+    const { fates, breaks } = this.requester;
+    return fates.reviewed !== breaks && this.items().some((item) => fates.of(item) === "Unseen");
   }
 
   /** Those that a loss may have taken, and that have not been taken up since. */

@@ -24,7 +24,8 @@ export function headPosition({ reader, requester }: GroupParts, stream: Hash): b
 export async function sign(parts: GroupParts, item: Item, deadline: number, breaks: number): Promise<void> {
   const [{ record }, content] = [parts.requester, meant(item)];
   if (!item.addressed || !content) return;
-  const fitted = await fit(parts, item.stream, { ...item.addressed.entry, deadline, content });
+  const fitted =
+    overtaking(parts, item) ?? (await fit(parts, item.stream, { ...item.addressed.entry, deadline, content }));
   // A loss has just set the heads aside. With none, no search could show that it has not landed.
   if (breaks !== parts.requester.breaks) return;
   if ("kind" in fitted)
@@ -43,6 +44,13 @@ export async function sign(parts: GroupParts, item: Item, deadline: number, brea
     lastDeadline: deadline,
     signings: item.signings + 1,
   });
+}
+
+/** The refusal for an item whose user is out of its stream. If they came back just now, it would overtake what may be lost. */
+function overtaking({ reader, requester, directory }: GroupParts, { isPlain, stream }: Item): Status | null {
+  const isUnseen = (it: Item) => !it.isPlain && it.stream === stream && requester.fates.of(it) === "Unseen";
+  if (isPlain || reader.heads.has(stream) || !requester.record.all().some(isUnseen)) return null;
+  return { kind: "Refused", refusal: reader.heads.has(directory.group) ? "NoAccess" : "NotMember" };
 }
 
 function signed({ user: { key }, directory: { group } }: GroupParts, to: Hash, draft: Entry): Addressed {

@@ -25,6 +25,9 @@ interface Sight {
 }
 
 export class Fates {
+  /** The directory's `breaks` at the last review's snapshot. */
+  reviewed: number | null = null;
+
   constructor(
     private readonly record: WriteRecord,
     private readonly sight: Sight,

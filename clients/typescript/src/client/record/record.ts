@@ -67,9 +67,11 @@ export class WriteRecord {
   change(from: Item, change: Change): void {
     const isNews = Object.entries(change).some(([name, value]) => from[name as keyof Item] !== value);
     if (this.latest(from) !== from || !isNews) return;
+    const next = { ...from, ...change };
+    // A failure counts as a signing. Later items may now go ahead, so no process that has missed it may sign this one.
+    const signings = next.signings + Number(isWaiting(from) && hasFailed(next));
     // So no changes before it make a signing outrank one that is stored, and may have left.
-    const changes = change.signings === undefined ? from.changes + 1 : 0;
-    this.byKey.set(keyOf(from), { ...from, ...change, changes });
+    this.byKey.set(keyOf(from), { ...next, signings, changes: signings > from.signings ? 0 : from.changes + 1 });
     this.changed();
   }
 

@@ -11,7 +11,7 @@ use crate::harness::*;
 
 const SEEDS: u64 = 24;
 /// Each has found a bug.
-const PAST_SEEDS: [u64; 2] = [33, 103];
+const PAST_SEEDS: [u64; 3] = [24, 33, 103];
 const STEPS: usize = 60;
 const STRANGER: PublicKey = PublicKey([7; 32]);
 
