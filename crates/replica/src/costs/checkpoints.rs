@@ -76,7 +76,7 @@ fn a_new_group_circle_or_account_costs_the_same_however_many_there_are() {
             rig.checkpoint();
         }));
     }
-    assert!(costs[1].written < 40 * KIB && costs[1].work < costs[0].work + 2 * MIB);
+    assert!(costs[1].written < 34 * KIB && costs[1].work < costs[0].work + 2 * MIB);
 }
 
 #[test]

@@ -132,6 +132,7 @@ fn an_owner_who_saw_the_release_goes_on_after_the_operator_has_reopened_a_restor
             (tenure.number, tenure.copied.is_some(), tenure.server),
             (2, true, scene.first.key())
         );
+        assert!(tenure.loss > other.chain().unwrap().current().loss);
         for device in [&scene.owner, &also_saw, &other] {
             device.send_text(scene.stream, "after").await.unwrap();
             device.snapshot().await.unwrap();

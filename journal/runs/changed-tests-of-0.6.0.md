@@ -1,0 +1,43 @@
+# The tests that changed after 0.5.0
+
+A model that wrote none of these changes read them, from 4bba2ad5 to 6f8d8745, and ran nothing.
+
+## Looser, worst first
+
+| Test | Change | No longer shows | Remedy |
+|---|---|---|---|
+| `rival_branches::one_users_link_to_a_rival…` | The honest home under test drops everyone's `Compare`, `Tell` and `Chain`. | That a home stays on the true branch while the rival and clients can make those calls | Let it handle them, and hide its answers from the rival. |
+| `handoff_times::a_source_whose_time_passes_the_targets_limit…` | The leap is 540 s, from 5 h. | What its name says: that limit is 2 h. It meets the same guard, but passes only the 300 s wait for a release. | Run both leaps. |
+| `leaps::after_an_outage_one_slow_clock…`, log `time::ordinary_outages…`, `rollbacks::three_clocks…` | They wait two minutes more. | That time is right, and an invite can be had, straight after an outage. K67's fix gave that up. | Assert the early refusal with one slow clock too, as `wrong_boots` does with none. |
+| `costs::checkpoints::a_new_group_circle…` | The limit is 40 KiB, from 32. | The old bound. State is now stored twice, but the reported cost is 33,675 bytes. | 34 KiB |
+| `stranded::an_owner_who_saw_the_release…` | "Loss 2" became "some loss". | That the owner's number exceeds the operator's, so that no position repeats | Compare them. |
+| cli `quotas::a_members_quotas…`, `administration::a_blocked_groups…` | Exit 6 or 7 passes, if the message agrees. | Which is due. The strict test in `whole/refusals.rs` covers only blocks, in the library. | Demand 6 from one replica. |
+| `losses::one_backup_restored_twice…` | A second device bans and purges. | One device's order of removals and messages across two losses: the test now supplies it. | Add the one-device story. |
+| `backups_taken::a_damaged_partial_or_foreign…` | A missing file is only checked, not restored. | That a restore refused for a missing sealed pack writes nothing. `damaged_backups` shows the refusal. | Restore that case. |
+
+Two tests that are newer than 0.5.0 were loosened too. `lost-stays.test.ts` demands that an outsider keeps a survivor only if a minute begins during the run. K900's test became a unit test, with no rescue or audit, when K920's fix removed its trigger.
+
+`losses::two_copies_that_are_reopened_at_once…` is unchanged, but its numbers now differ only by chance (K721).
+
+## Rightly changed
+
+- A source keeps the last copy of a group that was deleted as it arrived. The old test demanded erasure.
+- `two_clocks_that_start_days_ahead_end_an_invite` asserted K67, and `ranges_are_sorted_and_joined` asserted K906. Both have replacements.
+- Three joins that a circle refuses no longer exit 0.
+- A damaged backup opens, to be mended. A damaged long message costs a block, not its group.
+- The page asks before it repeats a message, and returns a draft to its circle. A woken device lists nothing that is already repeated.
+- Outbox vectors: `DeadlineTooFar` keeps the bytes, since signing anew doubled an item. The last 1,024 ids stay.
+
+## As strict
+
+- Other loss numbers are read from the chain. Tests that restore twice demand that they rise. The vectors probe both sides of the new bound.
+- Other waits for a leap, and confirmations of time, are set-up. That in `is_taken_late` keeps five refusals from passing for the wrong reason.
+- Elsewhere, servers that play liars are kept from hearing the true branch, or they would stop. `vouches.rs` cuts off the successor, so that only witnesses can tell.
+- Exact counts of stored copies rose. `Keeper::rot` strikes every copy. Old data is staged without skeletons.
+- Both clients' tests of the outbox vectors moved, whole. Every old case in `answers.json` keeps its verdict.
+- The network's certificate test passes text, and the CLI has its own.
+- Mocks, probes, judges and checks follow new fields and names. The simulation's rules only gained demands, and its slower writers are in the new `Partitions` alone.
+
+## Since then
+
+The limit of `a_new_group_circle…` is 34 KiB, and `an_owner_who_saw_the_release…` checks again that the number rose. The other looser ones stand.
