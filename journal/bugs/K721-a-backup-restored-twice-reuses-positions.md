@@ -8,3 +8,8 @@ A tenure that its own server's earlier reopening outranks now fails `status`, an
 **Cost.** Positions jump by a multiple of 2⁴⁰. Tests that expected the numbers 1 and 2 now read them from the chain.
 
 **Test.** `one_backup_that_is_restored_again_and_again_with_no_witness_shares_no_position_and_goes_on`. `known/equal_draws.rs` is the expected failure for what stays open.
+
+## A lower second draw
+
+The tester of the clients' fixes, a model, restored one backup twice with `--anyway` and no witness. Half the time the second reopening draws a lower number than the first. TypeScript members who saw the first are then locked out,
+while `status` passes and `server reopen` says that no group is held. A member of the command line makes the server stand down, and a further reopening then mends it. This is open, and has no test.

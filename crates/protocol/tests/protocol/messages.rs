@@ -14,9 +14,9 @@ fn the_answer_to_another_version_keeps_the_form_that_every_release_reads() {
 
     let reported = |text: &str| Mismatch::reported_by(&Problem::BadRequest(text.into()));
     for text in [sentence, &text] {
-        assert_eq!(reported(text), Some(Mismatch { caller: 9, called: 4 }));
+        assert_eq!(reported(text), Some(Mismatch { caller: 9, called: 5 }));
     }
-    for text in ["", "format version 9", &sentence.replace('9', "4"), &format!("{sentence}000")] {
+    for text in ["", "format version 9", &sentence.replace('9', "5"), &format!("{sentence}000")] {
         assert_eq!(reported(text), None, "{text}");
     }
 }
