@@ -31,10 +31,13 @@ export async function finishHandoff(parts: GroupParts, target: Named): Promise<b
 /** Returns once `target` serves `tenure`, whose record shows only that the source has released it. */
 export async function untilServed(parts: GroupParts, tenure: number, target: Named): Promise<void> {
   const probe = (signal: AbortSignal) => parts.requester.learnTime(signal);
-  const ways = (signal: AbortSignal) => [
-    probe(signal),
-    seeThrough(parts, tenure, target, signal).then(() => probe(signal)),
-  ];
+  // The source waits for the target before it gives a parcel, so the first try need not wait. If that try fails, as for
+  // an owner who has passed the group on meanwhile, the servers may still finish by themselves.
+  const carried = async (signal: AbortSignal) => {
+    const hasBegun = await carry(parts, tenure, target, signal).catch(() => false);
+    if (!hasBegun) await seeThrough(parts, tenure, target, signal);
+  };
+  const ways = (signal: AbortSignal) => [probe(signal), carried(signal).then(() => probe(signal))];
   await onceFinished(parts, target, () => race(ways, Infinity, never()));
 }
 

@@ -35,10 +35,16 @@ impl Group {
     /// Returns once `target` serves `tenure`, whose record shows only that the source has released it.
     pub(crate) async fn until_served(&self, tenure: u32, target: &Hint) -> Result<(), Error> {
         let probe = || async move {
+            // The source waits for the target before it gives a parcel, so the first try need not wait.
+            let carried = async {
+                if self.carry(tenure, target).await.is_none() {
+                    self.see_through(tenure, target).await;
+                }
+            };
             tokio::select! {
                 biased;
                 served = self.probe() => served,
-                () = self.see_through(tenure, target) => self.probe().await,
+                () = carried => self.probe().await,
             }
         };
         self.once_finished(target, probe).await.map(drop)

@@ -89,6 +89,20 @@ fn an_owner_who_has_learnt_of_the_release_still_carries() {
     });
 }
 
+/// K923: the source waits 5 s for the target before it gives a parcel, so the owner need not as well.
+#[test]
+fn an_owner_who_has_learnt_of_the_release_carries_at_once() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (target, _wait) = strand(&scene).await;
+        assert!(scene.owner.locate().await.is_err());
+        let began = Instant::now();
+        within(seconds(30), "the new tenure", || target.status(0).groups == 1).await;
+        scene.say("served").await;
+        assert!(began.elapsed() < seconds(10), "{:?}", began.elapsed());
+    });
+}
+
 #[test]
 fn a_waiting_owner_still_carries_after_a_restart_of_the_source() {
     run(async {
