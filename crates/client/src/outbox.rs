@@ -58,7 +58,12 @@ impl Outbox {
         let draft = self.0.sign_until(stream, content, UNSIGNED, None);
         {
             let record = &mut self.0.writes().record;
-            if record.get(id).is_none() {
+            if let Some(item) = record.get(id).cloned() {
+                // Its repeat may have come before what it answers was back.
+                if matches!(item.status, Status::Refused(_)) && !item.landings.is_empty() {
+                    record.change(&item, |it| it.status = Status::Waiting);
+                }
+            } else {
                 record.note_retraction(&draft.entry);
                 if !record.add(id, draft) {
                     return Err(Error::OutboxFull);
@@ -83,7 +88,11 @@ impl Outbox {
     ) -> Result<StreamId, Error> {
         let content = Content::Create { name: name.into(), history, profile: Profile::default() };
         self.add(id, StreamId::ZERO, content).await?;
-        Ok(self.landed(id).await?.stream)
+        match (self.landed(id).await, self.get(id)) {
+            // It was made, and a loss has taken it for good.
+            (Err(Error::NotSent(Status::Lost)), Some(item)) => Ok(item.stream),
+            (landed, _) => Ok(landed?.stream),
+        }
     }
 
     /// Waits until the item is sent, through any outage. Fails with [`Error::NotSent`].

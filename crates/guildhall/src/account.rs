@@ -355,7 +355,7 @@ impl Account {
                 let has = if lost.iter().all(|it| it.is_certain) { "has" } else { "may have" };
                 self.output.warn(format_args!(
                     "your commits that a declared loss {has} taken: {count}; any bans and purges among \
-                     them are undone until you next write, or repeat all: guildhall lost {:.8} --repeat",
+                     them are undone until you repeat them: guildhall lost {:.8} --repeat",
                     group.id()
                 ));
             }

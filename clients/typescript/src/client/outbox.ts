@@ -1,6 +1,7 @@
 // Writes that the library sees through by itself, each under an id of the application's.
 
 import { signEntry, takesTurn, tightensHistory } from "../rules/entry.js";
+import { randomHex } from "../rules/keys.js";
 import { contentFits, fits } from "../rules/limits.js";
 import { decode, encode, utf8 } from "../wire/bcs.js";
 import { Addressed, type Content } from "../wire/entries.js";
@@ -8,6 +9,7 @@ import type { Refusal } from "../wire/frames.js";
 import { type Hash, type Policy, ZERO } from "../wire/state.js";
 import type { Courier } from "./courier/courier.js";
 import { Scope } from "./courier/scope.js";
+import { stamped } from "./record/decisions.js";
 import { DISCARDED, hasFailed, type Item, isWaiting, meant, unsigned } from "./record/item.js";
 import { noteRetraction } from "./record/notes.js";
 import type { WriteRecord } from "./record/record.js";
@@ -95,8 +97,21 @@ export class Outbox {
     if (!contentFits(content)) throw new RangeError("the content is beyond the protocol's limits");
     if (takesTurn(content) || tightensHistory(content))
       throw new RangeError("that content is signed for the stream as it is now, so `write` it");
-    if (!this.saved.get(id)) {
-      const draft = signEntry(this.parts.user.key, this.parts.directory.group, stream, content, UNSIGNED);
+    const known = this.saved.get(id);
+    // Its repeat may have come before what it answers was back.
+    if (known?.status.kind === "Refused" && known.landings.length > 0)
+      this.saved.change(known, { status: { kind: "Waiting" } });
+    if (!known) {
+      const salt = stamped(randomHex(16), content, this.parts.requester.deadline());
+      const draft = signEntry(
+        this.parts.user.key,
+        this.parts.directory.group,
+        stream,
+        content,
+        UNSIGNED,
+        undefined,
+        salt,
+      );
       // A copy, which the caller cannot change and which is sure to load again.
       const addressed = decode(Addressed, encode(Addressed, draft));
       noteRetraction(this.saved, addressed.entry);
@@ -113,7 +128,12 @@ export class Outbox {
   /** Creates one circle for `id`, however often this is called, and waits for its stream. */
   async createCircle(id: string, name: string, history: Policy = "SinceJoin"): Promise<Hash> {
     await this.add(id, ZERO, { kind: "Create", name, history, profile: { name: "", home: null } });
-    return (await this.landed(id)).stream;
+    const made = await this.landed(id).catch((error: unknown) => {
+      // It was made, and a loss has taken it for good.
+      if (error instanceof NotSent && error.item?.failure === "Lost") return error.item;
+      throw error;
+    });
+    return made.stream;
   }
 
   /** Waits until the item is `Sent`, through any outage. Throws `NotSent`. */

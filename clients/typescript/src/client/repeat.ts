@@ -4,9 +4,9 @@ import type { Receipt } from "../verify/statement.js";
 import type { Courier } from "./courier/courier.js";
 import { Scope } from "./courier/scope.js";
 import { errorForEntry, NotMember, OutcomeUnknown, OverQuota, Refused, Unreachable } from "./errors.js";
-import { followsRemovals, overrules } from "./record/decisions.js";
+import { followsRemovals } from "./record/decisions.js";
 import type { Lost } from "./record/fates.js";
-import { DISCARDED, type Item } from "./record/item.js";
+import { DISCARDED, type Item, meant } from "./record/item.js";
 import type { GroupParts } from "./session.js";
 import { never } from "./timing.js";
 
@@ -79,16 +79,17 @@ export class Repeats {
   }
 
   /** Whether a repeat that did not land leaves the stream as the user wanted it. */
-  private isNeedless({ status, addressed, stream }: Item): boolean {
+  private isNeedless({ status, addressed, stream, number }: Item): boolean {
     if (status.kind !== "Refused" || !addressed) return status.kind === "Lost";
     if (status.refusal !== "NoSuchTarget") return status.refusal === "AlreadyMember";
-    const { kind } = addressed.entry.content;
-    const isUndone = (it: Item) =>
-      it.isMoot && it.stream === stream && it.addressed !== null && overrules(addressed.entry, it.addressed.entry);
-    // If the ban or the invite was another's, they may yet repeat it.
-    return (
-      kind === "Kick" || ((kind === "Unban" || kind === "Revoke") && this.parts.requester.record.all().some(isUndone))
-    );
+    const own = addressed.entry.content;
+    // If the join, the ban or the invite was another's, they may yet repeat it.
+    return this.parts.requester.record.all().some((it) => {
+      const other = it.stream === stream ? meant(it) : null;
+      if (own.kind === "Kick") return other?.kind === "Unban" && other.user === own.user && number < it.number;
+      if (own.kind === "Unban") return other?.kind === "Kick" && other.user === own.user && it.number < number;
+      return own.kind === "Revoke" && other?.kind === "Invite" && other.key === own.key;
+    });
   }
 
   /** Until none of `scope` waits. Gives the last round's last receipt. */

@@ -165,7 +165,25 @@ impl Outgoing {
         (self.addressed, self.intent) = (None, None);
     }
 
+    /// A ban that was lifted has still put its user out.
+    pub(crate) fn overrule(&mut self) {
+        match self.addressed.as_mut().map(|it| &mut it.entry.content) {
+            Some(content) if let Content::Ban { user } = *content => {
+                *content = Content::Kick { user };
+                self.unsign();
+            }
+            _ => self.is_moot = true,
+        }
+    }
+
+    /// A join loses only its name.
     pub(crate) fn withdraw(&mut self) {
+        if let Some(Addressed { entry, .. }) = &mut self.addressed
+            && let Content::Join { profile, .. } = &mut entry.content
+        {
+            (profile.name, entry.annex.covers) = (String::new(), vec![None]);
+            return self.unsign();
+        }
         self.is_moot = true;
         self.forget_content();
     }

@@ -138,7 +138,7 @@ impl Record {
                     && it.landings.first().is_some_and(&is_earlier)
                     && undoes(it, later)
             };
-            self.change_all(is_overruled, |it| it.is_moot = true);
+            self.change_all(is_overruled, Outgoing::overrule);
         }
     }
 

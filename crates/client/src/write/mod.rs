@@ -87,7 +87,12 @@ impl Group {
         turn: Option<u32>,
     ) -> Addressed {
         let (key, salt) = (self.client().key(), self.client().random().bytes());
-        let salt = if deadline == UNSIGNED { salt } else { stamped(salt, &content, deadline) };
+        let first = if deadline == UNSIGNED {
+            self.guess_time().saturating_add(LIFETIME_S)
+        } else {
+            deadline
+        };
+        let salt = stamped(salt, &content, first);
         let entry = Entry {
             annex: Annex { turn, ..Annex::default() },
             ..Entry::unsigned(key, salt, deadline, content)

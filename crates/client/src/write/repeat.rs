@@ -8,7 +8,7 @@ use guildhall_protocol::{Addressed, Content, Refusal, Time};
 
 use crate::ask::CORRECTIONS_MAX;
 use crate::courier::{Courier, Scope};
-use crate::record::decisions::{Kind, follows_removals, overrules};
+use crate::record::decisions::{Kind, follows_removals};
 use crate::record::rules::Fate;
 use crate::record::{Outgoing, Sight, Status};
 use crate::{Error, Group};
@@ -107,22 +107,22 @@ impl Group {
 
     /// Whether a repeat that did not land leaves the stream as the user wanted it.
     fn is_needless(&self, item: &Outgoing) -> bool {
-        let user = self.client().user();
-        match (item.status, item.meant()) {
-            (Status::Lost | Status::Refused(Refusal::AlreadyMember), _)
-            | (Status::Refused(Refusal::NoSuchTarget), Some(Content::Kick { .. })) => true,
-            // If the ban or the invite was another's, they may yet repeat it.
-            (
-                Status::Refused(Refusal::NoSuchTarget),
-                Some(later @ (Content::Unban { .. } | Content::Revoke { .. })),
-            ) => {
-                let writes = self.writes();
-                let earlier =
-                    writes.record.all().iter().filter(|it| it.is_moot && it.stream == item.stream);
-                earlier.filter_map(|it| it.meant()).any(|it| overrules((user, later), (user, it)))
-            }
-            _ => false,
+        if item.status != Status::Refused(Refusal::NoSuchTarget) {
+            return matches!(item.status, Status::Lost | Status::Refused(Refusal::AlreadyMember));
         }
+        // If the join, the ban or the invite was another's, they may yet repeat it.
+        let writes = self.writes();
+        let mut own = writes.record.all().iter().filter(|it| it.stream == item.stream);
+        own.any(|other| match (item.meant(), other.meant()) {
+            (Some(Content::Kick { user }), Some(Content::Unban { user: same })) => {
+                user == same && item.number < other.number
+            }
+            (Some(Content::Unban { user }), Some(Content::Kick { user: same })) => {
+                user == same && other.number < item.number
+            }
+            (Some(Content::Revoke { key }), Some(Content::Invite { key: same, .. })) => key == same,
+            _ => false,
+        })
     }
 
     /// Repeats the user's lost removals, if there are any. Boxed, since few calls find any.

@@ -1,6 +1,6 @@
 //! A repeat that is made unasked does not undo a decision which the same loss took.
 
-use guildhall_protocol::Policy;
+use guildhall_protocol::{Policy, Role};
 
 use crate::harness::*;
 
@@ -45,5 +45,24 @@ fn a_repeated_kick_does_not_undo_a_return_that_its_author_never_saw() {
         losing(&scene, returned).await;
         scene.say("after").await;
         assert!(member.group.snapshot().await.is_ok(), "K971: a repeated kick has undone a return");
+    });
+}
+
+#[test]
+#[should_panic(expected = "K978: the ban is not repeated")]
+fn a_ban_that_was_refused_once_goes_ahead_of_a_write_after_its_authors_role_is_back() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (stream, moderator, rude) = (scene.stream, scene.member().await, scene.member().await);
+        let promote = || scene.owner.set_role(stream, moderator.id, Role::Moderator);
+        let banned = async {
+            promote().await.unwrap();
+            moderator.group.ban(stream, rude.id).await.unwrap();
+        };
+        losing(&scene, banned).await;
+        moderator.group.send_text(stream, "one").await.unwrap();
+        promote().await.unwrap();
+        moderator.group.send_text(stream, "two").await.unwrap();
+        assert!(rude.group.snapshot().await.is_err(), "K978: the ban is not repeated");
     });
 }

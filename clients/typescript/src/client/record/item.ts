@@ -66,7 +66,6 @@ export type Item = Infer<typeof Item>;
 export type Change = Partial<Item>;
 
 export const FORGOTTEN: Change = { addressed: null, intent: null };
-export const WITHDRAWN: Change = { ...FORGOTTEN, isMoot: true };
 export const DISCARDED: Change = { ...FORGOTTEN, status: { kind: "Discarded" } };
 export const UNLANDED = { unanswered: null, intent: null, landings: [], isMoot: false, judged: null, isTold: false };
 
@@ -122,6 +121,24 @@ export function unsigned({ addressed }: Item): Change {
     unanswered: null,
     addressed: isDone ? addressed : { ...addressed, entry: { ...addressed.entry, deadline: UNSIGNED } },
   };
+}
+
+function reworded({ stream, entry }: Addressed, content: Content): Change {
+  const annex = { ...entry.annex, covers: entry.annex.covers.map(() => null) };
+  return { unanswered: null, addressed: { stream, entry: { ...entry, content, annex, deadline: UNSIGNED } } };
+}
+
+/** A ban that was lifted has still put its user out. */
+export function overruled({ addressed }: Item): Change {
+  if (addressed?.entry.content.kind !== "Ban") return { isMoot: true };
+  return reworded(addressed, { kind: "Kick", user: addressed.entry.content.user });
+}
+
+/** A join loses only its name. */
+export function withdrawn({ addressed }: Item): Change {
+  if (addressed?.entry.content.kind !== "Join") return { ...FORGOTTEN, isMoot: true };
+  const { content } = addressed.entry;
+  return content.profile.name ? reworded(addressed, { ...content, profile: { ...content.profile, name: "" } }) : {};
 }
 
 export function sentAt({ status }: Item, { position, stream, record }: Landing): Change {

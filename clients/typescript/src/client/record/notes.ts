@@ -13,7 +13,17 @@ import type { Refusal } from "../../wire/frames.js";
 import type { Hash, Key } from "../../wire/state.js";
 import { smaller } from "../progress.js";
 import { isLater, overrules } from "./decisions.js";
-import { FORGOTTEN, type Item, type Landing, meant, newItem, sentAt, WITHDRAWN, withLanding } from "./item.js";
+import {
+  FORGOTTEN,
+  type Item,
+  type Landing,
+  meant,
+  newItem,
+  overruled,
+  sentAt,
+  withdrawn,
+  withLanding,
+} from "./item.js";
 import type { WriteRecord } from "./record.js";
 import { isFinal, isSameContent } from "./rules.js";
 
@@ -37,7 +47,7 @@ export function noteLeaving(record: WriteRecord, own: Addressed, head: bigint): 
 /** The user's wish is enough, whatever becomes of the entry. Its salt hash also finds a text that has landed with no receipt. */
 export function noteRetraction(record: WriteRecord, { author, content }: Entry): void {
   const target = content.kind === "Retract" && record.find(hash.author([author, content.salt_hash]));
-  if (target) record.change(target, WITHDRAWN);
+  if (target) record.change(target, withdrawn(target));
 }
 
 /** A plain write's caller is told, so nothing of it need be kept. */
@@ -86,7 +96,7 @@ export function noteCommits(record: WriteRecord, user: Key, chain: Chain | null,
     const own = !entry || entry.author === user ? record.find(header.author) : undefined;
     const tenure = chain?.tenures[header.tenure];
     if (own && tenure) noteLanding(record, own, { position, time: header.time, stream, record: tenure.record });
-    if (own && (!entry || isStripped(entry))) record.change(record.latest(own) ?? own, WITHDRAWN);
+    if (own && (!entry || isStripped(entry))) record.change(record.latest(own) ?? own, withdrawn(own));
     if (!entry) continue;
     notePurge(record, stream, entry.content);
     if (own?.landings.length) continue;
@@ -102,7 +112,7 @@ const undoes = ({ addressed }: Item, later: Entry) => addressed !== null && over
 function noteDecision(record: WriteRecord, { stream, entry }: Addressed, isEarlier: (first: Landing) => boolean): void {
   if (classOf(entry.content) !== "State") return;
   record.changeAll(
-    (it) => it.stream === stream && undoes(it, entry) && it.landings.slice(0, 1).some(isEarlier) && { isMoot: true },
+    (it) => it.stream === stream && undoes(it, entry) && it.landings.slice(0, 1).some(isEarlier) && overruled(it),
   );
 }
 
@@ -163,6 +173,6 @@ export function withdrawWhere(
   record.changeAll((item) => {
     const hasText =
       item.addressed !== null && (item.kind === "Message" || item.addressed.entry.annex.covers.some(Boolean));
-    return hasText && item.landings.some((at) => at.stream === stream && isNamed(at.position, item)) && WITHDRAWN;
+    return hasText && item.landings.some((at) => at.stream === stream && isNamed(at.position, item)) && withdrawn(item);
   });
 }

@@ -291,3 +291,69 @@ fn ownership_that_a_reopening_keeps_is_not_listed_as_lost() {
         assert_eq!((scene.owner.chain().unwrap().owner(), scene.owner.lost()), (heir.id, vec![]));
     });
 }
+
+#[test]
+fn a_lifted_ban_and_a_kick_that_is_repeated_too_early_both_still_put_their_users_out() {
+    run(async {
+        let (scene, _home, lifted) = witnessed().await;
+        let (stream, owner, backup) = (scene.stream, &scene.owner, back_up(&scene.first).await);
+        let kicked = scene.member().await;
+        sleep(seconds(5)).await;
+        owner.ban(stream, lifted.id).await.unwrap();
+        owner.unban(stream, lifted.id).await.unwrap();
+        owner.kick(stream, kicked.id).await.unwrap();
+        lose(&scene, &backup).await;
+        repeat_all(owner).await.unwrap_err();
+        repeat_all(&kicked.group).await.unwrap();
+        repeat_all(owner).await.unwrap();
+        for user in [&lifted, &kicked] {
+            assert_eq!(user.group.snapshot().await.err(), Some(Error::NotMember));
+        }
+        scene.join(&lifted).await;
+    });
+}
+
+#[test]
+fn an_outboxs_repeat_does_not_pass_for_a_later_decision() {
+    run(async {
+        let (scene, _home, _) = witnessed().await;
+        let (stream, outbox) = (scene.stream, scene.owner.outbox());
+        let (phone, backup) =
+            (scene.owner.client().restore(scene.owner.state()), back_up(&scene.first).await);
+        outbox.add("topic", stream, Content::Set(Setting::Topic("old".into()))).await.unwrap();
+        sleep(seconds(5)).await;
+        phone.set(stream, Setting::Topic("new".into())).await.unwrap();
+        lose(&scene, &backup).await;
+        scene.owner.snapshot().await.unwrap();
+        sleep(seconds(5)).await;
+        repeat_all(&phone).await.unwrap();
+        assert_eq!(phone.snapshot().await.unwrap().streams()[0].settings().topic, "new");
+    });
+}
+
+#[test]
+fn a_bot_can_answer_again_once_a_newcomer_with_a_retracted_name_has_repeated_their_join() {
+    run(async {
+        let (scene, _home, _) = witnessed().await;
+        let (circle, outbox) = (scene.circle(&[]).await, scene.owner.outbox());
+        let backup = back_up(&scene.first).await;
+        let newcomer =
+            scene.device(&key_of("newcomer"), Options { name: "Yan".into(), ..Options::default() });
+        scene.join(&newcomer).await;
+        assert_eq!(newcomer.group.retract_all(scene.stream).await, Ok(1));
+        let answer = async || {
+            outbox.add("offer", circle, Content::Offer { user: newcomer.id }).await.unwrap();
+            outbox.landed("offer").await.unwrap();
+            outbox.create_circle("match", "Match", Policy::Full).await.unwrap()
+        };
+        let left = answer().await;
+        scene.owner.leave(left).await.unwrap();
+        lose(&scene, &backup).await;
+        scene.owner.snapshot().await.unwrap();
+        sleep(seconds(5)).await;
+        newcomer.group.snapshot().await.unwrap_err();
+        newcomer.group.repeat(&newcomer.group.lost().pop().unwrap()).await.unwrap();
+        assert_eq!(newcomer.group.snapshot().await.unwrap().streams()[0].member().profile.name, "");
+        assert_eq!(answer().await, left);
+    });
+}
