@@ -21,6 +21,11 @@ export async function startFixture(format = "1") {
   const { value: line } = await createInterface(servers.stdout)[Symbol.asyncIterator]().next();
   assert.ok(line, "the fixture's servers did not start");
   const { directory, frost } = JSON.parse(line);
+  // Format 1 saved no time, so its upgrade ends with the operator's word on how old the data is.
+  for (const server of format === "1" ? ["ember", "frost", "hearth"] : []) {
+    const [now, config] = [`${new Date().toISOString().slice(0, 19)}Z`, join(directory, server, "guildhall.toml")];
+    await promisify(execFile)(program, ["server", "confirm-time", now, "--config", config]);
+  }
   const transport = new PinnedTransport();
   return {
     frost: parseHint(frost),
@@ -36,10 +41,6 @@ export async function startFixture(format = "1") {
       const profile = ["--json", "--profile", join(directory, "users/bob")];
       const run = async (...command: string[]) => (await promisify(execFile)(program, [...profile, ...command])).stdout;
       const ember = JSON.parse(await run("server", "show", "--config", join(directory, "ember/guildhall.toml")));
-      // The data is long past, and no group changes servers until their time is confirmed.
-      const now = `${new Date().toISOString().slice(0, 19)}Z`;
-      for (const server of ["ember", "frost"])
-        await run("server", "confirm-time", now, "--config", join(directory, server, "guildhall.toml"));
       await run("register", frost, "bob");
       await run("handoff", "Guild", ember.server);
     },

@@ -12,7 +12,9 @@ use guildhall_client::{Direction, Error, Group, View};
 use guildhall_host::Task;
 use guildhall_protocol::Rule::{Guarded, SlowS};
 use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{Content, InviteLink, Keyring, Policy, Setting, StreamId, TailMode};
+use guildhall_protocol::{
+    Content, InviteLink, Keyring, Policy, Refusal, Setting, StreamId, TailMode,
+};
 use guildhall_server::backup::Backup;
 use tokio::time::sleep;
 
@@ -183,7 +185,7 @@ impl<'a> Plot<'a> {
         Ok(())
     }
 
-    /// The next authority cannot count a post that is withheld, but the standby has.
+    /// The next authority cannot count a post that is withheld, so the handoff must carry the wait.
     async fn outrun_slow_mode(&self) -> Result<(), Error> {
         let (member, hall) = (&self.members[1].0, self.hall.0);
         self.owner.set(hall, Setting::Rule(SlowS(3600))).await?;
@@ -192,7 +194,10 @@ impl<'a> Plot<'a> {
         member.retract(hall, first).await?;
         let is_first = Arc::ptr_eq(self.authority().await?, &self.cast.operators[0]);
         self.owner.hand_off(&self.cast.operators[usize::from(is_first)].hint()).await?;
-        member.send_text(hall, "second").await?;
+        match member.send_text(hall, "second").await {
+            Err(Error::Refused(Refusal::SlowMode(_))) => {}
+            other => self.judge(Err((Rule::Live, format!("slow mode let pass: {other:?}")))),
+        }
         self.judge(aftermath::no_duty_fails(self.cast).await);
         Ok(())
     }
