@@ -97,7 +97,7 @@ spec:
                 matchLabels: { app: guildhall, role: replica }
       containers:
         - name: guildhall
-          image: registry.example.org/guildhall:0.5.0
+          image: registry.example.org/guildhall:0.6.0
           args: [serve, --replica, $(INDEX)]
           env:
             - name: INDEX
@@ -191,7 +191,7 @@ spec:
             matchLabels: { app: guildhall, role: front }
       containers:
         - name: guildhall
-          image: registry.example.org/guildhall:0.5.0
+          image: registry.example.org/guildhall:0.6.0
           args: [serve, --front, $(INDEX)]
           env:
             - name: INDEX
