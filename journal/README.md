@@ -158,6 +158,7 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [Unread counts, and the newest screen first](decisions/unread-counts-and-the-newest-screen.md)
 - [The page as a daily client](decisions/the-page.md)
 - [Trails: following a loss that changes the user's membership](decisions/trails.md)
+- [One record of a user's writes](decisions/one-record-of-writes.md)
 
 ### Testing
 

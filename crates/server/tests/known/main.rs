@@ -12,6 +12,7 @@ mod equal_draws;
 mod greedy_users;
 mod lagging_standbys;
 mod last_disks;
+mod late_losses;
 mod leaving;
 mod lost_decisions;
 mod silent_standbys;
