@@ -184,6 +184,7 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [The baseline](runs/baseline.md)
 - [How long each call takes](runs/calls-before-0.2.0.md)
 - [Are the changed tests as strict?](runs/changed-tests.md), and [those of 0.6.0](runs/changed-tests-of-0.6.0.md)
+- [What the fixes of 0.6.0 cost](runs/what-the-fixes-of-0.6.0-cost.md), and [leads that nobody has followed](runs/leads-of-0.6.0.md)
 - [Checks that fail, and whom a seal accuses](runs/checks-that-fail.md)
 - [Timing every call, and three faults](runs/every-call.md)
 - [Every call, beside 0.4.0](runs/every-call-beside-0.4.0.md)
