@@ -1,5 +1,7 @@
 //! The runs that a copy has received beyond its last whole cut. They are linked, and not yet folded.
 
+use std::sync::Arc;
+
 use guildhall_protocol::{Opening, Slot, StreamId, Tip, encode};
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
@@ -18,7 +20,8 @@ pub struct Backlog {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Queue {
-    runs: Vector<Checked>,
+    /// Behind pointers, since a vector takes room for 64 items once one is too large to lie within it.
+    runs: Vector<Arc<Checked>>,
     /// What follows them.
     end: Opening,
     /// The last purge that a withheld slot among them names.
@@ -52,11 +55,11 @@ impl Backlog {
     }
 
     pub fn runs_of(&self, stream: &StreamId) -> impl Iterator<Item = &Checked> + use<'_> {
-        self.streams.get(stream).into_iter().flat_map(|queue| &queue.runs)
+        self.streams.get(stream).into_iter().flat_map(|queue| &queue.runs).map(Arc::as_ref)
     }
 
     pub fn runs(&self) -> impl Iterator<Item = &Checked> {
-        self.streams.values().flat_map(|queue| &queue.runs)
+        self.streams.values().flat_map(|queue| &queue.runs).map(Arc::as_ref)
     }
 
     /// Whether a withheld slot has come without its purge.
@@ -73,7 +76,7 @@ impl Backlog {
         self.growth += row_bytes::of_slots(run.start, &run.slots);
         let (mut runs, earlier) =
             self.streams.get(&stream).map(|it| (it.runs.clone(), it.purge)).unwrap_or_default();
-        runs.push_back(checked);
+        runs.push_back(Arc::new(checked));
         self.streams.insert(stream, Queue { runs, end, purge: purge.max(earlier) });
         Some(())
     }

@@ -53,7 +53,8 @@ pub struct Changes {
     /// Each entry that was judged for the first time.
     pub charges: Vec<crate::Charge>,
     pub caused: Vec<crate::Caused>,
-    /// What the tenures' own commits take until they are stored. No command's size shows that.
+    /// What the tenures' own commits take until they are stored, in copies too. No command's size
+    /// shows that.
     pub authored_bytes: u64,
     /// The whole view was replaced, so changes were missed.
     pub reset: bool,

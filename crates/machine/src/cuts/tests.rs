@@ -18,6 +18,7 @@ struct Pair {
     streams: std::collections::BTreeMap<StreamId, (Ledger, Vec<Slot>)>,
     circle: StreamId,
     target: View,
+    changes: Changes,
     now: Time,
 }
 
@@ -31,8 +32,8 @@ fn wide() -> StreamId {
 
 impl Pair {
     fn new() -> Self {
-        let (streams, target) = Default::default();
-        let mut pair = Self { streams, circle: StreamId::ZERO, target, now: NOW };
+        let (streams, target, changes) = Default::default();
+        let mut pair = Self { streams, circle: StreamId::ZERO, target, changes, now: NOW };
         let (name, history, profile) = ("stream".into(), Policy::Full, <_>::default());
         let create = Content::Create { name, history, profile };
         pair.commit(OWNER, wide(), create.clone());
@@ -99,7 +100,7 @@ impl Pair {
 
     fn step(&mut self, step: TargetStep) -> bool {
         let command = Command::Target { tenure: id(), attempt: 1, step };
-        matches!(self.target.apply(self.now, command, &mut Changes::default()), Outcome::Done)
+        matches!(self.target.apply(self.now, command, &mut self.changes), Outcome::Done)
     }
 
     /// Sends each of these streams from a position on.
@@ -317,4 +318,25 @@ fn a_standby_takes_a_post_that_only_it_would_have_held_back() {
     }
     let wait = (wide(), (Meter::Posts(member, 3600), NOW + 3600));
     assert!(pair.target.groups[&id()].waits(NOW).eq([wait]), "it holds back a third");
+}
+
+#[test]
+fn a_seal_in_each_circle_takes_little_room_and_counts_towards_a_checkpoint() {
+    let mut pair = Pair::new();
+    for number in 0..200 {
+        let (name, history, profile) = (number.to_string(), Policy::Full, <_>::default());
+        pair.commit(OWNER, StreamId::ZERO, Content::Create { name, history, profile });
+    }
+    let streams = Vec::from_iter(pair.streams.keys().copied());
+    let from = |start| Vec::from_iter(streams.iter().map(|stream| (*stream, start)));
+    assert!(pair.send(&from(0), NextStep::Ready(pair.heads())));
+    assert_eq!(pair.changes.authored_bytes, 0);
+
+    streams.iter().for_each(|stream| pair.seal(*stream));
+    let waiting = allocation_counter::measure(|| assert!(pair.send(&from(1), NextStep::Wait)));
+    let succession = pair.target.groups[&id()].tenure.incoming().unwrap().succession.clone();
+    assert!(pair.send(&[], NextStep::Activate(Handoff::release(succession, &key(TENURE)))));
+    let [taken, counted] = [waiting.bytes_current as u64, pair.changes.authored_bytes]
+        .map(|bytes| bytes / streams.len() as u64);
+    assert!(taken < 2 << 10 && counted >= row_bytes::VERSION_BYTES, "{taken}, {counted}");
 }

@@ -8,12 +8,18 @@ use guildhall_protocol::{Class, Content, Counter, Entry, Slots};
 use super::Fault;
 use crate::format::Rule;
 use crate::goings::Goings;
+use crate::row_bytes::VERSION_BYTES;
 use crate::{Changes, Checked, Group, Incoming, NextStep, Outcome, Phase, Run, View};
 
 /// The most circles that one user of a copy may be in. Entering one, and being removed from the
 /// group, take time in proportion. Format 1 did not hold to [`CIRCLES_MAX`], and while one stream is
 /// ahead of another a user can seem to be in twice as many as they are.
 pub(super) const COPIED_CIRCLES_MAX: usize = 4 * CIRCLES_MAX;
+
+/// Whether the authority has made one of `slots`. Such commits come in thousands of streams at once.
+fn has_authored(slots: &Slots) -> bool {
+    slots.iter().flatten().any(|slot| slot.entry().is_some_and(|it| it.content.is_by_authority()))
+}
 
 impl View {
     pub(super) fn take_runs(
@@ -108,7 +114,10 @@ impl View {
         }
         for checked in runs {
             match self.import_run(&mut group, checked)? {
-                Ok(imported) => bytes += imported,
+                Ok(new) => {
+                    bytes += new.0.len();
+                    changes.authored_bytes += VERSION_BYTES * u64::from(has_authored(&new));
+                }
                 Err(fault) => return Some(self.reject(group, fault, changes)),
             }
         }
@@ -137,13 +146,13 @@ impl View {
         (new.0.is_empty() || !is_overtaken).then_some(new)
     }
 
-    /// Adds what is new of a run to `group`, and returns how many bytes that is. `None` if the run
-    /// does not begin where its stream ends.
-    fn import_run(&mut self, group: &mut Group, checked: &Checked) -> Option<Result<usize, Fault>> {
+    /// Adds what is new of a run to `group`, and returns that. `None` if the run does not begin
+    /// where its stream ends.
+    fn import_run(&mut self, group: &mut Group, checked: &Checked) -> Option<Result<Slots, Fault>> {
         let (stream, size) = (checked.run.stream, group.received(&checked.run.stream));
         let new = self.new_slots(&checked.run, size)?;
         if new.0.is_empty() {
-            return Some(Ok(0));
+            return Some(Ok(new));
         }
         if let Some(spare) = self.groups.get(&group.id().spare())
             && group.pass(spare, checked, &new).is_none()
@@ -176,7 +185,7 @@ impl View {
                     _ => Ok(()),
                 }
             });
-        Some(imported.map(|()| new.0.len()))
+        Some(imported.map(|()| new))
     }
 
     /// A copy that does not verify is dropped, unless the source may already rely on it.
