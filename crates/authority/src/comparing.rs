@@ -99,10 +99,17 @@ impl Comparisons {
         (chains, vouched): (&[Arc<Chain>], &VouchTree),
     ) -> Option<()> {
         let (replica, own) = (&authority.replica, authority.replica.config.key.public());
+        // The answer may have been lost by which the witness said that it has filed a stored loss.
+        for chain in chains.iter().filter(|it| it.current().copied.is_some()) {
+            let stored = authority.stored_loss(chain.group());
+            if stored.is_some_and(|it| vouched.has(it.chain.last())) {
+                authority.compare((link, Lane::Live), chain.group(), None).await?;
+            }
+        }
         let known = chains.iter().filter_map(|chain| replica.known(chain.group()));
         let (agreed, lacking): (Vec<_>, Vec<_>) = (known
             .filter(|it| it.chain.current().server == own))
-        .partition(|it| vouched.has(it.chain.last()) && !authority.awaits_witness(&it.chain));
+        .partition(|it| vouched.has(it.chain.last()));
         for known in agreed {
             authority.drop_rivals_at(link.server(), &known).await.ok()?;
         }
@@ -130,7 +137,7 @@ impl Authority {
         is_repeat: bool,
     ) -> Option<bool> {
         let (group, way) = (ours.chain.group(), (link, Lane::Live));
-        if !is_repeat && !self.awaits_witness(&ours.chain) {
+        if !is_repeat {
             let Some(theirs) = self.compare(way, group, None).await? else {
                 // A home that has filed the chain, and now lacks it, was put back from a backup.
                 let local = self.tenure(ours.tenure());
@@ -145,15 +152,8 @@ impl Authority {
                 return Some(true);
             }
         }
-        if self.compare(way, group, Some(ours)).await?.is_some_and(|it| it.has(&ours.chain)) {
-            self.serve_stored_loss(&ours.chain).await.ok()?;
-        }
+        self.compare(way, group, Some(ours)).await?;
         Some(true)
-    }
-
-    fn awaits_witness(&self, chain: &Chain) -> bool {
-        let view = || self.replica.shard(chain.group()).view();
-        chain.current().copied.is_some() && view().unwitnessed(chain.group()).is_some()
     }
 
     /// `server` has vouched for the chain, so it serves no rival. One that stops nothing needs no settling.

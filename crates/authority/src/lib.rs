@@ -18,6 +18,7 @@ mod founding;
 mod handoff;
 mod local_tenure;
 mod openings;
+mod outage;
 mod peers;
 #[cfg(feature = "planted")]
 mod planted;
@@ -32,6 +33,7 @@ mod rollback;
 mod showing;
 mod snapshot;
 mod stapling;
+mod stored_loss;
 mod submit;
 mod trunks;
 mod under_way;

@@ -111,7 +111,7 @@ impl LocalTenure {
             self.redirect()?;
             match cut {
                 // The witness that files its loss may call before it has heard so.
-                Some(cut) if cut.group.tenure.is_unwitnessed() => {}
+                _ if self.is_stored_loss(cut.as_ref()) => {}
                 Some(cut) if matches!(cut.group.tenure.phase, Phase::Halted(_)) => {
                     let known = self.replica().known(self.id.group);
                     let has_lost = |it: &Arc<Known>| !it.chain.has(cut.group.tenure.chain.last());
@@ -143,6 +143,17 @@ impl LocalTenure {
                 .await
                 .or(Err(Problem::Unavailable))?;
         }
+    }
+
+    /// Whether the caller asks for a tenure that a stored loss is about to begin.
+    fn is_stored_loss(&self, cut: Option<&Cut>) -> bool {
+        cut.is_none_or(|cut| !cut.group.tenure.governs())
+            && self.authority.stored_loss(self.id.group).is_some_and(|it| {
+                it.may_be_filed
+                    && TenureId::current(&it.chain) == self.id
+                    && self.record.is_none_or(|record| record == it.chain.last())
+                    && self.replica().known(self.id.group).is_some_and(|it| !it.is_disputed())
+            })
     }
 
     /// A cut with everything that was committed before the call, from a tenure that has not ended.

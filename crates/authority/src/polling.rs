@@ -93,6 +93,12 @@ fn witnessed(authority: &Authority, views: &[Arc<View>]) -> BTreeMap<Hint, Witne
         if let Some(source) = tenure.source().filter(|_| tenure.last_cut().is_some()) {
             witnessed.entry(source.clone()).or_default().push(tenure.chain.clone());
         }
+        if let Some(stored) = authority.stored_loss(tenure.id.group).filter(|it| it.may_be_filed) {
+            let hints = witnesses_of(group, now).chain(tenure.counterpart());
+            for hint in BTreeSet::from_iter(hints.filter(|hint| hint.server != own)) {
+                witnessed.entry(hint.clone()).or_default().push(stored.chain.clone());
+            }
+        }
         // Until the promise the homes have had no notice, and could time a copy by these calls.
         let is_promised = tenure.incoming().is_some_and(|copy| copy.ready.is_some());
         // The members of a stopped group can be sent on, once a witness shows where it is served.

@@ -1,8 +1,8 @@
 //! Declares the loss by which a stopped group goes on.
 //!
 //! The server first asks the group's other servers what they have heard. It then stores its record, and
-//! only then shows it, so its log decides between two attempts and no crash loses one. The tenure serves
-//! once another server has filed the record, whether in this call or [later](crate::comparing).
+//! only then shows it, so its log decides between two attempts and no crash loses one. The tenure begins
+//! once another server is known to have filed the record, in this call or [later](crate::comparing).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,10 +12,10 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, stream};
 use guildhall_flow::{RETRY_MAX, WAIT_LIMIT, backoff};
 use guildhall_host::Lane;
-use guildhall_machine::{Command, Group, Halt, Known, NoCopy, Outcome, Phase, TenureId};
+use guildhall_machine::{Command, Group, Halt, Known, NoCopy, Phase, TenureId};
 use guildhall_protocol::{
-    Amendment, Chain, ChainPart, Cosignature, Frame, GroupId, Hint, Loss, LossOrder, Problem,
-    Provision, PublicKey, Record, SecretKey, Signed, Time,
+    Amendment, Chain, ChainPart, Cosignature, Frame, GroupId, Hint, LossOrder, Problem, Provision,
+    PublicKey, Signed, Time,
 };
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
 use parking_lot::Mutex;
@@ -26,7 +26,9 @@ use tokio::time::{sleep, timeout};
 use crate::Authority;
 use crate::comparing::Filed;
 use crate::cosignatures::has_phrase;
+use crate::outage::Outage;
 use crate::peers::Peer;
+use crate::stored_loss::lacks_settlement;
 use crate::witnesses::{possible_rivals, witnesses_of};
 
 /// Groups that are reopened at once.
@@ -61,6 +63,8 @@ pub enum Reopening {
     OneReplica,
     /// A disk does not give some of its history, or no fellow has said yet whether it has that.
     Unreadable,
+    /// Its owner's order may be from an outage that is over: a witness answers, or its server has fed this copy since.
+    OldOrder,
 }
 
 /// A server that is asked, about any number of groups.
@@ -77,7 +81,9 @@ enum Caller {
     Owner,
     Operator,
     /// It also goes on with no answer, or against another reopening of this server's.
-    OperatorAnyway,
+    OperatorAnyway {
+        is_named: bool,
+    },
 }
 
 /// One operator's or owner's command.
@@ -89,10 +95,11 @@ struct Run<'a> {
 }
 
 impl Authority {
-    /// Reopens every stopped group that it may, and says what became of each. Safe to repeat, and
-    /// to cancel.
+    /// Reopens every stopped group that it may, or only the `named` one, and says what became of each.
+    /// Safe to repeat, and to cancel.
     pub async fn reopen_all(
         self: &Arc<Self>,
+        named: Option<GroupId>,
         anyway: bool,
     ) -> Result<Vec<(GroupId, Reopening)>, Problem> {
         let mut groups = Vec::new();
@@ -111,7 +118,11 @@ impl Authority {
             groups.extend(view.groups.keys().filter_map(|id| is_due(&id.group)));
         }
         groups.dedup();
-        let caller = if anyway { Caller::OperatorAnyway } else { Caller::Operator };
+        groups.retain(|group| named.is_none_or(|it| it == *group));
+        let caller = match anyway {
+            true => Caller::OperatorAnyway { is_named: named.is_some() },
+            false => Caller::Operator,
+        };
         let run = &Run { authority: self, caller, witnesses: Mutex::default() };
         let reopen = |group| async move { Some((group, run.reopen(group).await?)) };
         let outcomes = stream::iter(groups).map(reopen).buffer_unordered(GROUPS_AT_ONCE);
@@ -147,8 +158,7 @@ impl Authority {
         let served = view.groups.get(&ours.tenure()).filter(|it| it.tenure.governs());
         let served = served
             .filter(|it| settles.is_some() || it.tenure.chain.contest(&known.chain).is_better());
-        let waiting = view.unwitnessed(group).filter(|it| it.tenure.chain == known.chain);
-        if waiting.is_some() && settles.is_none() {
+        if view.filed_loss(group) == Some(&known.chain) && settles.is_none() {
             self.run_for_owner(group, ticket).await?;
         } else if let Some(copy) = view.stopped(group).or(served) {
             let due = match settles {
@@ -183,7 +193,7 @@ impl Authority {
                 && (copy.tenure.governs()
                     || matches!(copy.tenure.phase, Phase::Halted(Halt::Disputed)));
             if is_whole {
-                answer_owner(self.declare_loss(copy, known, true).await)?;
+                answer_owner(self.declare_loss(copy, known).await)?;
             } else {
                 replica.file(&known).await?;
                 self.run_for_owner(group, ticket).await?;
@@ -207,50 +217,11 @@ impl Authority {
         outcome.await.or(Err(Problem::Unavailable))?.map_or(Ok(()), answer_owner)
     }
 
-    /// Signs and stores the loss by which `copy` goes on after `known`, by the order there if any. Unless
-    /// it `serves` at once, its tenure then waits for a witness.
-    async fn declare_loss(&self, copy: &Group, known: Known, serves: bool) -> Reopening {
-        let (replica, group) = (&self.replica, copy.id().group);
-        let order = known.order.as_deref().cloned();
-        if lacks_settlement(&known) {
-            return Reopening::Disputed;
-        }
-        let (own, random) = (replica.config.key.public(), &replica.host.random);
-        let taken =
-            Vec::from_iter(known.rivals.iter().flat_map(|it| it.chain.tenures()).map(|it| it.loss));
-        let number = known.chain.draw_loss_number(known.rival_loss, &taken, random.below(u64::MAX));
-        let (key, salt, copied) =
-            (SecretKey::from_seed(random.bytes()), random.bytes(), copy.copied());
-        let loss = known.chain.loss((own, key.public()), number, copied, order);
-        let loss = Loss { entrustment: copy.entrustment(&known.chain, own), ..loss };
-        let record = Record::Loss(replica.config.key.sign(loss));
-        let Ok(chain) = Chain::clone(&known.chain).appended(&[record]) else {
-            return Reopening::ChainFull;
-        };
-        let known = Known { rivals: known.rivals, ..Arc::new(chain).into() };
-        let Ok(missing) = replica.shard(group).state.missing_texts(copy).await else {
-            return Reopening::Unreadable;
-        };
-        let command = Command::StoreLoss { known, key, salt, missing, serves };
-        if !matches!(replica.shard(group).propose(&command).await, Ok(Outcome::Done)) {
-            return Reopening::Unsaved;
-        }
-        tracing::warn!(%group, loss = number, copied, "reopened by a declared loss");
-        replica.announce_chain(group);
-        Reopening::Reopened { loss: number, copied }
-    }
-
-    /// Lets the tenure that ends `chain` serve, if it waits for a witness.
-    pub(crate) async fn serve_stored_loss(&self, chain: &Chain) -> Answer<()> {
-        let (shard, tenure) = (self.replica.shard(chain.group()), TenureId::current(chain));
-        if shard.view().unwitnessed(tenure.group).is_some() && self.replica.config.can_govern() {
-            // The witness may have shown a rival too, which must be in the log first.
-            if let Some(known) = self.replica.known(tenure.group).filter(|it| it.is_disputed()) {
-                self.replica.file(&known).await?;
-            }
-            shard.propose(&Command::Serve { tenure, record: chain.last() }).await?;
-        }
-        Ok(())
+    /// Does again what has stored the loss of `group`.
+    pub(crate) async fn resume_loss(self: &Arc<Self>, group: GroupId) {
+        let is_ordered = self.replica.known(group).is_some_and(|it| it.order.is_some());
+        let caller = if is_ordered { Caller::Owner } else { Caller::Operator };
+        Run { authority: self, caller, witnesses: Mutex::default() }.reopen(group).await;
     }
 
     /// Takes an amendment that names no standby, and answers with the chain.
@@ -303,14 +274,9 @@ impl Authority {
     }
 }
 
-/// A plain loss could outrank the rival, and make two servers take turns.
-fn lacks_settlement(known: &Known) -> bool {
-    known.is_disputed() && known.order.as_ref().is_none_or(|it| it.value.settles.is_none())
-}
-
 fn answer_owner(outcome: Reopening) -> Answer<()> {
     match outcome {
-        Reopening::NoAnswer | Reopening::Objections => Err(Problem::Stopped)?,
+        Reopening::NoAnswer | Reopening::Objections | Reopening::OldOrder => Err(Problem::Stopped)?,
         Reopening::OtherBranch | Reopening::Torn | Reopening::ChainFull | Reopening::OneReplica => {
             Err(Problem::NotAllowed)?
         }
@@ -331,59 +297,87 @@ impl Run<'_> {
         if !self.authority.replica.config.can_govern() {
             return Some(Reopening::OneReplica);
         }
-        let shard = self.authority.replica.shard(group);
-        let waiting = || shard.view().unwitnessed(group).cloned();
-        let outcome = if waiting().is_none() { self.store(group).await } else { None };
-        // Another call may have stored it.
-        let Some(stored) = waiting() else { return outcome };
-        let (chain, anyway) = (&stored.tenure.chain, self.caller == Caller::OperatorAnyway);
-        if !anyway && !self.show(&stored).await {
+        let Run { authority, caller, .. } = *self;
+        let view = || authority.replica.shard(group).view();
+        let stored = match self.filed_loss(group) {
+            Some(chain) => Ok(chain),
+            None => self.store(group).await?,
+        };
+        let chain = match stored {
+            Ok(chain) => chain,
+            // Another call may have reopened it.
+            Err(refusal) => return view().stopped(group).map(|_| refusal),
+        };
+        let copy = view().stopped(group).cloned();
+        if let Some(copy) = copy
+            && !matches!(caller, Caller::OperatorAnyway { .. })
+            && self.filed_loss(group).is_none()
+            && !self.show(&copy, &chain).await
+        {
             return Some(Reopening::NoAnswer);
         }
-        let is_saved = self.authority.serve_stored_loss(chain).await.is_ok();
-        Some(match &shard.view().groups.get(&stored.id())?.tenure.phase {
-            Phase::Halted(Halt::Disputed) => Reopening::Disputed,
-            phase if !is_saved || matches!(phase, Phase::Halted(_)) => Reopening::Unsaved,
-            _ => {
-                Reopening::Reopened { loss: chain.current().loss, copied: chain.current().copied? }
-            }
-        })
+        Some(authority.begin_stored_loss(&chain).await)
+    }
+
+    /// The chain of the stored loss, if another server is known to have filed it.
+    fn filed_loss(&self, group: GroupId) -> Option<Arc<Chain>> {
+        let (stored, known) =
+            (self.authority.stored_loss(group)?, self.authority.replica.known(group)?);
+        (known.chain == stored.chain && !known.is_disputed()).then(|| stored.chain.clone())
     }
 
     /// Asks the other servers, and stores a loss if their answers allow one.
-    async fn store(&self, group: GroupId) -> Option<Reopening> {
-        let replica = &self.authority.replica;
-        let (own, anyway) = (replica.config.key.public(), self.caller == Caller::OperatorAnyway);
+    async fn store(&self, group: GroupId) -> Option<Result<Arc<Chain>, Reopening>> {
+        let (replica, caller) = (&self.authority.replica, self.caller);
+        let (own, anyway) =
+            (replica.config.key.public(), matches!(caller, Caller::OperatorAnyway { .. }));
         let stopped = || replica.shard(group).view().stopped(group).cloned();
         let is_answered = self.ask(&*stopped()?, &*replica.known(group)?).await;
-        let copy = stopped().filter(|it| !it.tenure.is_unwitnessed())?;
-        let mut known = Known::clone(&*replica.known(group)?);
-        // An order that takes the group from another server may be from an outage long over. The operator
-        // stands in only for the witnesses: while one answers, the owner can give it again.
+        if let Some(chain) = self.filed_loss(group) {
+            return Some(Ok(chain));
+        }
+        let (copy, mut known) = (stopped()?, Known::clone(&*replica.known(group)?));
+        // An order that takes the group from another server may be from an outage long over.
         if known.chain.current().server != own
-            && self.caller != Caller::Owner
-            && (is_answered || !anyway)
+            && !matches!(caller, Caller::Owner | Caller::OperatorAnyway { is_named: true })
         {
-            known.order = None;
+            known.order.take_if(|_| !anyway);
+            if known.order.is_some() && self.may_be_old(group, is_answered).await {
+                return Some(Err(Reopening::OldOrder));
+            }
         }
         let is_overruled = known.order.as_ref().is_some_and(|it| it.value.overrules.is_some());
         let is_outranked = known.order.is_none() && known.chain.only_outranks(&copy.tenure.chain);
         if is_outranked && !anyway {
-            return Some(Reopening::Objections);
+            return Some(Err(Reopening::Objections));
         }
         if is_overruled || is_outranked {
             let rival_loss = known.rival_loss.max(known.chain.current().loss);
             known = Known { rival_loss, order: known.order, ..copy.tenure.chain.clone().into() };
         }
         Some(match self.refusal(&known)? {
-            _ if lacks_settlement(&known) => Reopening::Disputed,
-            Some(refusal) => refusal,
-            None if self.caller == Caller::Owner && known.order.is_none() => {
-                Reopening::NeedsOwner { owner: known.chain.owner() }
+            _ if lacks_settlement(&known) => Err(Reopening::Disputed),
+            Some(refusal) => Err(refusal),
+            None if caller == Caller::Owner && known.order.is_none() => {
+                Err(Reopening::NeedsOwner { owner: known.chain.owner() })
             }
-            None if !is_answered && !anyway => Reopening::NoAnswer,
-            None => self.authority.declare_loss(&copy, known, anyway).await,
+            None if is_answered || anyway => self.authority.store_loss(&copy, &known, true).await,
+            None if caller == Caller::Owner => {
+                self.authority.store_loss(&copy, &known, false).await.and(Err(Reopening::NoAnswer))
+            }
+            None => Err(Reopening::NoAnswer),
         })
+    }
+
+    /// Whether the kept order of `group` is no longer the operator's to use unnamed. That stands in only for
+    /// the witnesses: if one answers that did not then, the owner can give it again.
+    async fn may_be_old(&self, group: GroupId, is_answered: bool) -> bool {
+        match self.authority.stored_loss(group) {
+            Some(stored) if is_answered && stored.may_be_filed => {
+                self.authority.outage(&stored).await == Outage::IsOver
+            }
+            stored => is_answered || stored.is_some_and(|it| self.authority.is_fed_since(&it)),
+        }
     }
 
     /// Why no loss can follow `known` here, if so.
@@ -426,10 +420,12 @@ impl Run<'_> {
         is_answered
     }
 
-    /// Whether any other server files the loss that `stored` begins with.
-    async fn show(&self, stored: &Group) -> bool {
-        let known = Known::from(stored.tenure.chain.clone());
-        let witnesses = self.witnesses_of(stored, possible_rivals(stored, None));
+    /// Whether any other server files the loss that ends `chain`.
+    async fn show(&self, copy: &Group, chain: &Arc<Chain>) -> bool {
+        let (known, before) =
+            (Known::from(chain.clone()), self.authority.replica.known(chain.group()));
+        let given_up = before.as_ref().and_then(|it| it.hint());
+        let witnesses = self.witnesses_of(copy, possible_rivals(copy, None).chain(given_up));
         let mut answers = FuturesUnordered::new();
         for witness in &witnesses {
             answers.push(self.call(witness, &known));

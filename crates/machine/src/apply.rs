@@ -49,13 +49,13 @@ impl View {
             Command::Reopen { known, key, salt } => {
                 self.reopen(known, (key, salt), <_>::default(), changes)
             }
-            Command::StoreLoss { known, key, salt, missing, serves: true } => {
+            Command::DeclareLoss { known, key, salt, missing } => {
                 self.reopen(known, (key, salt), missing, changes)
             }
-            Command::StoreLoss { known, key, salt, missing, .. } => {
-                self.store_loss(known, (key, salt), missing, changes)
+            Command::StoreLoss(loss) => self.store_loss(loss, changes),
+            Command::BeginLoss { group, record, salt, missing } => {
+                self.begin_loss((group, record), salt, missing, changes)
             }
-            Command::Serve { tenure, record } => self.serve(tenure, record, changes),
             Command::DropRival { group, last } => self.drop_rival(group, last),
             Command::Amend { tenure, amendment } => self.amend(tenure, amendment, changes),
             Command::Certify { tenure, user, certificate, salt } => {
@@ -132,12 +132,14 @@ impl View {
             // The command that calls this may have begun a tenure, or changed the branch.
             if let Some(filed) = self.directory.get(&group).filter(|_| has_disputes).cloned() {
                 self.halt_outdone(&filed, changes);
+                self.review_stored_loss(&filed, changes);
             }
             return Outcome::Done;
         };
         self.halt_outdone(&known, changes);
         if has_disputes {
             self.forget_offers_on_left_branch(&known);
+            self.review_stored_loss(&known, changes);
         }
         if known.chain.provisions().standby.is_some() && self.groups.contains_key(&last) {
             changes.phases.insert(last);

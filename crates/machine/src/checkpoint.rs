@@ -6,9 +6,10 @@
 //! | Tenure | Its state, with the key | Its streams, its refusals, its homes |
 //! | Stream | The head, the settings and the open block | Roster, bans, invites, purged ranges, warrants, turns, slots with names, meters |
 //!
-//! The log also has its [orders], each tenure its [retries], and each stream its [names]. A stream's header ends with the two indexes that only entries of
+//! The log also has its [orders] and [losses], each tenure its [retries], and each stream its [names]. A stream's header ends with the two indexes that only entries of
 //! earlier formats fill.
 
+mod losses;
 mod names;
 mod orders;
 mod retries;
@@ -97,7 +98,7 @@ fn spaces(view: &View) -> BTreeSet<Space> {
     let streams = streams.flat_map(|stream| spaces_of_stream(stream.space));
     streams
         .chain(tenures)
-        .chain([ROOT.space, orders::SPACE])
+        .chain([ROOT.space, orders::SPACE, losses::SPACE])
         .flat_map(|it| [it, seconds::second(it)])
         .collect()
 }
@@ -180,6 +181,7 @@ fn load_from(
         vaults: (fold(vaults).collect(), closures).into(),
         rulings: fold(rulings).collect(),
         orders: orders::load(store)?,
+        stored_losses: losses::load(store)?,
         ..View::default()
     };
     Ok((view, mark))

@@ -139,19 +139,21 @@ pub enum Command {
         tenure: TenureId,
         circles: Vec<StreamId>,
     },
-    /// [`Self::Reopen`], which also purges the texts that the copy lacks. Unless it `serves`, the new
-    /// tenure waits for [`Self::Serve`].
-    StoreLoss {
+    /// [`Self::Reopen`], which also purges the texts that the copy lacks.
+    DeclareLoss {
         known: Known,
         key: SecretKey,
         salt: Salt,
         missing: crate::history::MissingTexts,
-        serves: bool,
     },
-    /// Another server has filed the loss `record`, which began the tenure, or the operator does without.
-    Serve {
-        tenure: TenureId,
+    /// Keeps a loss until a witness has it. Of two on the same grounds, one that may be filed stays.
+    StoreLoss(crate::StoredLoss),
+    /// [`Self::DeclareLoss`], by the stored loss `record`. Another server has filed it, or the operator does without.
+    BeginLoss {
+        group: guildhall_protocol::GroupId,
         record: Hash,
+        salt: Salt,
+        missing: crate::history::MissingTexts,
     },
     /// Forgets the rival branch that ends with `last`.
     DropRival {

@@ -79,16 +79,16 @@ impl Command {
             | Source { tenure, .. }
             | Target { tenure, .. }
             | Homes { tenure, .. }
-            | Serve { tenure, .. }
             | Amend { tenure, .. }
             | Certify { tenure, .. }
             | Appoint { tenure, .. } => Some(tenure.group),
             Found { known, .. }
             | Learn(known)
             | ChangeBranch { known, .. }
-            | StoreLoss { known, .. }
+            | DeclareLoss { known, .. }
             | Reopen { known, .. } => Some(known.chain.group()),
-            DropRival { group, .. } => Some(*group),
+            StoreLoss(loss) => Some(loss.chain.group()),
+            BeginLoss { group, .. } | DropRival { group, .. } => Some(*group),
             Tick | Ticked { .. } | Witnessed(_) | WentBack { .. } | Admin(_) | Deposit(_) => None,
             Register { .. } | RegisterWithToken { .. } | Unregister { .. } | Placed { .. } => None,
         }

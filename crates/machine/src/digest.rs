@@ -80,6 +80,9 @@ impl Digest {
         changed(&mut rows, &old.offers, &new.offers, |group, offer| row("offer", group, offer));
         let mandates = [&old, &new].map(|view| &view.mandates.rows);
         changed(&mut rows, mandates[0], mandates[1], |key, it| row("mandate", key, it));
+        changed(&mut rows, &old.stored_losses, &new.stored_losses, |group, it| {
+            row("loss", group, (it.chain.last(), it.may_be_filed, it.time, it.cut))
+        });
         let handles = [&old, &new].map(|view| view.accounts.handles());
         changed(&mut rows, handles[0], handles[1], |handle, user| row("account", handle, user));
         changed(&mut rows, old.vaults.rows(), new.vaults.rows(), |user, it| row("vault", user, it));

@@ -28,6 +28,7 @@ impl View {
             directory,
             offers,
             mandates,
+            stored_losses,
             accounts,
             vaults,
             rulings,
@@ -45,7 +46,7 @@ impl View {
         add("the log", &[("time", time), ("directory", directory), ("offers", offers)]);
         add("the log", &[("mandates", mandates), ("accounts", accounts), ("vaults", vaults)]);
         add("the log", &[("rulings", rulings), ("ticks", ticks), ("lineage", lineage)]);
-        add("the log", &[("orders", orders)]);
+        add("the log", &[("orders", orders), ("stored losses", stored_losses)]);
         for (id, group) in groups {
             let Group { tenure, streams, circles, homes, outsiders, sealed } = &**group;
             let of = format!("{id:?}");

@@ -177,8 +177,6 @@ pub enum Halt {
     Failed(Box<Phase>),
     /// Its branch [yields to](Chain::yields_to) a rival.
     Disputed,
-    /// It begins with a loss that no other server is known to have filed, and has not served yet.
-    Unwitnessed,
 }
 
 impl TenureState {
@@ -232,11 +230,6 @@ impl TenureState {
             return true;
         }
         matches!(self.phase, Phase::Serving | Phase::Copying(_) | Phase::Frozen(_))
-    }
-
-    /// See [`Halt::Unwitnessed`].
-    pub fn is_unwitnessed(&self) -> bool {
-        matches!(self.phase, Phase::Halted(Halt::Unwitnessed))
     }
 
     pub fn takes_writes(&self) -> bool {

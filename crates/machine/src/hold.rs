@@ -9,11 +9,9 @@ use super::{Changes, Halt, Outcome, Phase, TenureState, View};
 
 impl TenureState {
     /// Whether its key may have signed more than this data shows. A copy that was ready may have
-    /// been activated since, and a loss witnessed. A released tenure has signed its last, and must still send the seals.
+    /// been activated since. A released tenure has signed its last, and must still send the seals.
     fn may_have_gone_on(&self) -> bool {
-        self.governs()
-            || self.is_unwitnessed()
-            || self.incoming().is_some_and(|copy| copy.ready.is_some())
+        self.governs() || self.incoming().is_some_and(|copy| copy.ready.is_some())
     }
 
     /// Whether it is a copy that has not been activated, even if it is held.
@@ -56,6 +54,7 @@ impl View {
 
     /// See [`crate::contain`].
     pub(super) fn hold_failed(&mut self, group: GroupId, changes: &mut Changes) {
+        self.stored_losses.remove(&group);
         let tenures = self.held(group).map(|group| group.tenure.clone());
         for tenure in Vec::from_iter(tenures.filter(|tenure| tenure.may_have_gone_on())) {
             let held = Halt::Failed(Box::new(tenure.phase.clone()));
@@ -64,6 +63,8 @@ impl View {
     }
 
     fn hold_as(&mut self, halt: impl Fn(Box<Phase>) -> Halt, changes: &mut Changes) {
+        // Their tenures may have begun since.
+        self.stored_losses.clear();
         let tenures = self.groups.values().map(|group| group.tenure.clone());
         for tenure in tenures.filter(|tenure| tenure.may_have_gone_on()).collect::<Vec<_>>() {
             let held = halt(Box::new(tenure.phase.clone()));

@@ -67,6 +67,7 @@ mod source;
 mod spare;
 mod standby;
 mod stored_chain;
+mod stored_loss;
 mod sweep;
 mod target;
 #[cfg(test)]
@@ -109,6 +110,7 @@ pub use panics::is_panic_contained;
 pub use refusals::{Refusals, Refused};
 pub use reopen::NoCopy;
 pub use rulings::{AdminStep, Ruling, Rulings, Subject, TokenTerms, token_digest};
+pub use stored_loss::{StoredLoss, StoredLosses};
 pub use ticks::{Ticks, Witnessed};
 pub use update::Update;
 pub use vaults::Vaults;

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use guildhall_protocol::{
-    Amendment, Chain, Content, Contest, GroupId, Hash, PublicKey, Record, Salt, SecretKey,
-    Signature, Signed, StreamId, Time,
+    Amendment, Chain, Content, Contest, GroupId, PublicKey, Record, Salt, SecretKey, Signature,
+    Signed, StreamId, Time,
 };
 
 use super::format::Rule;
@@ -135,37 +135,6 @@ impl View {
         group.homes.forget_telling();
         changes.homes.insert(id);
         Some(self.learn(chain.into(), changes))
-    }
-
-    /// The tenure of `group` that waits for a witness of its loss.
-    pub fn unwitnessed(&self, group: GroupId) -> Option<&Arc<Group>> {
-        self.held(group).find(|held| held.tenure.is_unwitnessed())
-    }
-
-    /// See [`super::Command::StoreLoss`].
-    pub(super) fn store_loss(
-        &mut self,
-        known: Known,
-        (key, salt): (SecretKey, Salt),
-        missing: MissingTexts,
-        changes: &mut Changes,
-    ) -> Option<Outcome> {
-        let id = known.tenure();
-        self.reopen(known, (key, salt), missing, changes)?;
-        self.set_phase(id, Phase::Halted(Halt::Unwitnessed), changes)
-    }
-
-    /// See [`super::Command::Serve`].
-    pub(super) fn serve(
-        &mut self,
-        id: TenureId,
-        record: Hash,
-        changes: &mut Changes,
-    ) -> Option<Outcome> {
-        self.unwitnessed(id.group)
-            .filter(|it| it.id() == id && it.tenure.chain.last() == record)?;
-        changes.homes.insert(id);
-        self.set_phase(id, Phase::Serving, changes)
     }
 
     /// Begins the last tenure of `known`, which is a loss, under `key`. `None` if anything that was

@@ -65,7 +65,7 @@ impl TenureState {
                 (has_left && next != Some(attempt.target.server)).then_some(Halt::LongerChain)
             }
             Phase::Halted(Halt::Disputed) => is_outdone().then_some(Halt::LongerChain),
-            _ if !self.governs() && !self.is_unwitnessed() => None,
+            _ if !self.governs() => None,
             _ if is_outdone() => Some(Halt::LongerChain),
             _ => {
                 known.branches().any(|it| self.chain.yields_to(&it.chain)).then_some(Halt::Disputed)

@@ -23,6 +23,7 @@ pub struct View {
     /// The latest tenure and attempt that each group has offered this server.
     pub offers: OrdMap<GroupId, (u32, u64)>,
     pub mandates: Mandates,
+    pub stored_losses: crate::StoredLosses,
     /// Only the first log has any.
     pub accounts: Arc<Accounts>,
     pub vaults: crate::Vaults,
@@ -149,4 +150,4 @@ macro_rules! compare_by_identity {
         }
     )*};
 }
-compare_by_identity!(Group, Known, Stream);
+compare_by_identity!(Group, Known, Stream, crate::StoredLoss);

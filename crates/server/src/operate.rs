@@ -54,7 +54,16 @@ impl Server {
     /// Reopens every stopped group that it may, each by a declared loss, and says what became of each.
     /// With `anyway` it goes on even if no witness answers, at the risk of using positions twice.
     pub async fn reopen(&self, anyway: bool) -> Result<Vec<(GroupId, Reopening)>, Problem> {
-        self.authority.reopen_all(anyway).await
+        self.authority.reopen_all(None, anyway).await
+    }
+
+    /// The same for one group. With `anyway` it uses the owner's kept order, however old that is.
+    pub async fn reopen_group(
+        &self,
+        group: GroupId,
+        anyway: bool,
+    ) -> Result<Vec<(GroupId, Reopening)>, Problem> {
+        self.authority.reopen_all(Some(group), anyway).await
     }
 
     /// Waits until a log has stopped by itself, and says why. The process should then end.

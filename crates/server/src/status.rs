@@ -186,7 +186,6 @@ impl GroupStatus {
                 "held: one of its commands met a bug in this program, which the log names. Nothing is lost"
             }
             Phase::Halted(Halt::Disputed) => "disputed: shown a rival branch of its chain",
-            Phase::Halted(Halt::Unwitnessed) => "waiting: no other server has filed its loss yet",
             Phase::Halted(Halt::LostCommits) => "stopped: shown a head that it signed and has lost",
         };
         let target = tenure.outgoing().map(|attempt| &attempt.target);

@@ -36,6 +36,7 @@ use guildhall_machine::Phase;
 use guildhall_replica::Shard;
 
 use crate::Authority;
+use crate::outage::finish_loss;
 pub use fate::heed_owner;
 pub use feeders::feed_for_leader;
 pub use foretelling::foretold;
@@ -51,10 +52,11 @@ pub use waits::take_waits;
 pub use witnesses::inquire;
 
 /// On the leader, keeps one task running for each handoff that the log is part of, each stopped tenure,
-/// each standby and each standby's copy.
+/// each standby, each standby's copy and each stored loss.
 pub async fn supervise(authority: Arc<Authority>, shard: Shard) {
     let (mut leads, mut phases) = (shard.log.leads(), shard.state.phases.subscribe());
     let (mut tasks, mut feeds) = (BTreeMap::new(), BTreeMap::new());
+    let mut losses = BTreeMap::new();
     loop {
         let (mut running, mut feeding) = (std::mem::take(&mut tasks), std::mem::take(&mut feeds));
         let leading = *leads.borrow_and_update();
@@ -91,7 +93,14 @@ pub async fn supervise(authority: Arc<Authority>, shard: Shard) {
             };
             tasks.insert(key, task);
         }
-        drop((running, feeding));
+        let (view, mut finishing) = (shard.view(), std::mem::take(&mut losses));
+        for (&group, loss) in view.stored_losses.iter().filter(|(_, it)| leading && it.may_be_filed)
+        {
+            let key = (loss.chain.last(), loss.time, view.filed_loss(group).is_some());
+            let start = || Task::spawn(finish_loss(authority.clone(), group));
+            losses.insert(key, finishing.remove(&key).unwrap_or_else(start));
+        }
+        drop((running, feeding, finishing, view));
         tokio::select! {
             biased;
             Ok(()) = phases.changed() => {}

@@ -19,6 +19,8 @@ pub const UNDONE: &str = "whatever was saved after the copy is lost: bans, kicks
 
 #[derive(clap::Args)]
 pub struct Reopen {
+    /// Only the group with this id. With --anyway, its owner's kept order is used however old it is
+    group: Option<GroupId>,
     /// Go on even if no other server that knows a group answers. Only if no other copy of this server runs
     #[arg(long)]
     anyway: bool,
@@ -30,7 +32,7 @@ impl Reopen {
     pub fn run(self, output: Output) -> Outcome {
         output.note("Asking each held group's other servers. If you interrupt this, repeat it.");
         let next = "start all three replicas, and see `guildhall status`, on a replica's host";
-        let order = operator::Order::Reopen { anyway: self.anyway };
+        let order = operator::Order::Reopen { group: self.group, anyway: self.anyway };
         let reopen =
             |line, key: &_| operator::give::<Vec<(GroupId, Reopening)>>(line, key, order.clone());
         let (_, mut groups) = self.recipient.first_to_take("nothing was reopened", next, reopen)?;
@@ -69,6 +71,12 @@ fn explain(outcome: &Reopening) -> (String, Option<&'static str>) {
             (format!("reopened by loss {loss}, with all from before {}", timestamp(copied)), None)
         }
         Reopening::Elsewhere { server } => (format!("has gone on at {}", short(server)), None),
+        Reopening::OldOrder => (
+            "was not rescued, since its server may be back; if its owner still wants that: \
+             guildhall server reopen GROUP --anyway"
+                .into(),
+            None,
+        ),
         Reopening::NeedsOwner { owner } => held(
             &format!("it needs the order of its owner, {owner}"),
             "ask each owner to run `guildhall group reopen GROUP`",

@@ -222,7 +222,7 @@ async fn settle(
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Order {
     /// Have the held groups go on.
-    Reopen { anyway: bool },
+    Reopen { group: Option<GroupId>, anyway: bool },
     /// Find out who still needs this server.
     Retire,
     /// Erase a stopped copy.
@@ -245,7 +245,10 @@ async fn obey(
     check_fresh(confirmation.check(server, order.digest(confirmation.time))?)?;
     let unserved = "it is not serving";
     let outcome = match order {
-        Order::Reopen { anyway } => {
+        Order::Reopen { group: Some(group), anyway } => {
+            server.reopen_group(group, anyway).await.map(|it| json!(it)).or(Err(unserved))
+        }
+        Order::Reopen { group: None, anyway } => {
             server.reopen(anyway).await.map(|it| json!(it)).or(Err(unserved))
         }
         Order::Retire => server.retirement().await.map(|it| json!(it)).or(Err(unserved)),

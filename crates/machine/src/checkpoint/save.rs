@@ -10,7 +10,7 @@ use imbl::OrdMap;
 
 use super::names::{self, Nameless};
 use super::table::{self, rows};
-use super::{ROOT, Root, orders, retries, seconds, spaces_of_stream, spaces_of_tenure};
+use super::{ROOT, Root, losses, orders, retries, seconds, spaces_of_stream, spaces_of_tenure};
 use crate::history::{Archive, BlockWriter, Purges, Stream};
 use crate::{FORMAT, Group, Refusals, TenureId, TenureState, View, diff};
 
@@ -56,6 +56,11 @@ pub fn save(
                 saver.saved.to_erase.insert(spaces_of_tenure(old.id(), old.tenure.arrival)[0]);
             }
         }
+    }
+    let has_other_losses = diff(&last.stored_losses, &view.stored_losses).next().is_some();
+    if has_other_losses || rewrite && !view.stored_losses.is_empty() {
+        losses::save(saver.output(), &view.stored_losses);
+        saver.saved.to_erase.insert(losses::SPACE);
     }
     let (last, empty) = (Some(last).filter(|_| !rewrite), OrdMap::new());
     for (_, old, new) in diff(last.map_or(&empty, |last| &last.groups), &view.groups) {

@@ -19,30 +19,6 @@ async fn guarded() -> (Scene, Site, [Site; 2]) {
 }
 
 #[test]
-#[should_panic(expected = "K926: the failed rescue has struck the working server")]
-fn a_rescue_that_failed_does_nothing_once_its_standby_is_dismissed() {
-    run(async {
-        let (scene, standby, [home, dead]) = guarded().await;
-        scene.first.crash_all();
-        dead.each(|node| node.pause());
-        let cut_off = async {
-            sleep(seconds(2)).await;
-            part(&scene, &standby, &home);
-            part(&scene, &standby, &scene.first);
-            standby.each(|node| scene.world.cut("owner:0", node.address()));
-        };
-        assert!(tokio::join!(scene.owner.rescue(None), cut_off).0.is_err());
-        scene.first.start_all().await;
-        scene.owner.set_standby(None).await.unwrap();
-        scene.world.heal();
-        sleep(seconds(120)).await;
-        let sent = scene.owner.send_text(scene.stream, "as before").await;
-        let goes_on = sent.is_ok_and(|receipt| receipt.header().tenure == 0);
-        assert!(goes_on, "K926: the failed rescue has struck the working server");
-    });
-}
-
-#[test]
 #[should_panic(expected = "K927: the standby has erased the only newer copy")]
 fn a_reopening_from_a_backup_leaves_the_standby_its_newer_copy() {
     run(async {

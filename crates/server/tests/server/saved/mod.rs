@@ -5,6 +5,7 @@ pub mod backups_taken;
 pub mod damaged_backups;
 pub mod divergence;
 pub mod dormant_circles;
+mod failed_rescues;
 pub mod far_refills;
 pub mod feeds;
 pub mod full_disks;

@@ -25,7 +25,8 @@ async fn rescue_halfway() -> Guarded {
         _ => response,
     });
     assert_eq!(it.scene.owner.rescue(None).await, Err(Error::Stopped { server: it.standby.key() }));
-    assert_eq!((it.standby.status(0).groups, it.standby.status(0).held_groups), (0, 1));
+    let status = it.standby.status(0);
+    assert_eq!((status.groups, status.kept_orders), (0, vec![it.scene.owner.id()]));
     it
 }
 

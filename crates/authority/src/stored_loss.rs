@@ -1,0 +1,113 @@
+//! Signs a loss, and begins the tenure that goes on by it.
+//!
+//! A loss takes effect when another server files it. Until then it is only [stored](StoredLoss), and is
+//! shown to nobody unless its owner or the operator [asks](crate::reopening), or the [outage](crate::outage) lasts.
+
+use std::sync::Arc;
+
+use guildhall_machine::{Command, Group, Known, Outcome, StoredLoss, TenureId};
+use guildhall_protocol::{Chain, GroupId, Loss, Record, SecretKey};
+
+use crate::{Authority, Reopening};
+
+/// A plain loss could outrank the rival, and make two servers take turns.
+pub fn lacks_settlement(known: &Known) -> bool {
+    known.is_disputed() && known.order.as_ref().is_none_or(|it| it.value.settles.is_none())
+}
+
+impl Authority {
+    pub(crate) fn stored_loss(&self, group: GroupId) -> Option<Arc<StoredLoss>> {
+        self.replica.shard(group).view().stored_losses.get(&group).cloned()
+    }
+
+    /// The chain that ends with a loss by which `copy` goes on after `known`, and the new tenure's key.
+    fn sign_loss(&self, copy: &Group, known: &Known) -> Result<(Arc<Chain>, SecretKey), Reopening> {
+        if lacks_settlement(known) {
+            return Err(Reopening::Disputed);
+        }
+        let (server, random) = (&self.replica.config.key, &self.replica.host.random);
+        let taken =
+            Vec::from_iter(known.rivals.iter().flat_map(|it| it.chain.tenures()).map(|it| it.loss));
+        let number = known.chain.draw_loss_number(known.rival_loss, &taken, random.below(u64::MAX));
+        let (key, order) = (SecretKey::from_seed(random.bytes()), known.order.as_deref().cloned());
+        let loss = known.chain.loss((server.public(), key.public()), number, copy.copied(), order);
+        let loss = Loss { entrustment: copy.entrustment(&known.chain, server.public()), ..loss };
+        let chain = Chain::clone(&known.chain).appended(&[Record::Loss(server.sign(loss))]);
+        Ok((Arc::new(chain.or(Err(Reopening::ChainFull))?), key))
+    }
+
+    /// Has `copy` go on after `known` at once, by the order there if any.
+    pub(crate) async fn declare_loss(&self, copy: &Group, known: Known) -> Reopening {
+        let (chain, key) = match self.sign_loss(copy, &known) {
+            Ok(signed) => signed,
+            Err(refusal) => return refusal,
+        };
+        let shard = self.replica.shard(chain.group());
+        let Ok(missing) = shard.state.missing_texts(copy).await else {
+            return Reopening::Unreadable;
+        };
+        let known = Known { rivals: known.rivals, ..chain.clone().into() };
+        let salt = self.replica.host.random.bytes();
+        self.propose_loss(&chain, &Command::DeclareLoss { known, key, salt, missing }).await
+    }
+
+    /// Stores such a loss instead, and returns the one that the log has kept.
+    pub(crate) async fn store_loss(
+        &self,
+        copy: &Group,
+        known: &Known,
+        may_be_filed: bool,
+    ) -> Result<Arc<Chain>, Reopening> {
+        let ((chain, key), group) = (self.sign_loss(copy, known)?, copy.id().group);
+        let (time, cut) = (self.replica.shard(group).log.now(), copy.tenure.last_cut());
+        let loss = StoredLoss { chain, key, may_be_filed, time, cut };
+        let outcome = self.replica.shard(group).propose(&Command::StoreLoss(loss)).await;
+        let stored = self.stored_loss(group).filter(|_| matches!(outcome, Ok(Outcome::Done)));
+        stored.map(|it| it.chain.clone()).ok_or(Reopening::Unsaved)
+    }
+
+    /// Begins the tenure of the stored loss that ends `chain`, from the copy as it is now.
+    pub(crate) async fn begin_stored_loss(&self, chain: &Chain) -> Reopening {
+        let (replica, group, record) = (&self.replica, chain.group(), chain.last());
+        if !replica.config.can_govern() {
+            return Reopening::OneReplica;
+        }
+        // The witness may have shown a rival too, which must be in the log first.
+        if let Some(known) = replica.known(group).filter(|it| !it.rivals.is_empty())
+            && replica.file(&known).await.is_err()
+        {
+            return Reopening::Unsaved;
+        }
+        let shard = replica.shard(group);
+        let Some(copy) = shard.view().stopped(group).cloned() else { return self.fate_of(chain) };
+        let Ok(missing) = shard.state.missing_texts(&copy).await else {
+            return Reopening::Unreadable;
+        };
+        let salt = replica.host.random.bytes();
+        self.propose_loss(chain, &Command::BeginLoss { group, record, salt, missing }).await
+    }
+
+    async fn propose_loss(&self, chain: &Chain, command: &Command) -> Reopening {
+        let (group, tenure) = (chain.group(), chain.current());
+        if matches!(self.replica.shard(group).propose(command).await, Ok(Outcome::Done)) {
+            tracing::warn!(%group, loss = tenure.loss, copied = tenure.copied, "reopened by a declared loss");
+            self.replica.announce_chain(group);
+        }
+        self.fate_of(chain)
+    }
+
+    /// What has become of the loss that ends `chain`. Another call may have begun it.
+    fn fate_of(&self, chain: &Chain) -> Reopening {
+        let (view, tenure) = (self.replica.shard(chain.group()).view(), chain.current());
+        let held = view.groups.get(&TenureId::current(chain));
+        let serves =
+            held.is_some_and(|it| it.tenure.governs() && it.tenure.chain.has(tenure.record));
+        match tenure.copied {
+            Some(copied) if serves => Reopening::Reopened { loss: tenure.loss, copied },
+            _ if view.directory.get(&chain.group()).is_some_and(|it| it.is_disputed()) => {
+                Reopening::Disputed
+            }
+            _ => Reopening::Unsaved,
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! A loss that this server has signed, and by which it has not gone on yet.
+//!
+//! It lies beside the copy, which stays as it is: a standby's is still fed. No directory has the record
+//! until a witness has filed it, so one that reached nobody changes nothing.
+
+use std::sync::Arc;
+
+use guildhall_protocol::{Chain, GroupId, Hash, LossOrder, Record, Salt, SecretKey, Time};
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use crate::history::MissingTexts;
+use crate::{Changes, Known, Outcome, TenureId, View};
+
+/// At most one for each group.
+pub type StoredLosses = OrdMap<GroupId, Arc<StoredLoss>>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoredLoss {
+    /// It ends with the loss.
+    #[serde(with = "crate::stored_chain")]
+    pub chain: Arc<Chain>,
+    pub key: SecretKey,
+    /// If not, no other server has been sent the record.
+    pub may_be_filed: bool,
+    /// When it was last ordered.
+    pub time: Time,
+    /// The last cut of a standby's copy then.
+    pub cut: Option<Time>,
+}
+
+impl StoredLoss {
+    /// The record that it follows, and the order that it rests on.
+    fn grounds(&self) -> Option<(Hash, Option<&LossOrder>)> {
+        let Record::Loss(loss) = self.chain.records().last()? else { return None };
+        Some((loss.value.previous, loss.value.order.as_ref().map(|it| &it.value)))
+    }
+
+    /// Whether the group can still go on by it, once `known` is filed.
+    fn may_follow(&self, known: &Known) -> bool {
+        known.chain.last() == self.chain.last() || known.chain.contest(&self.chain).is_better()
+    }
+}
+
+impl View {
+    /// The chain of the stored loss of `group`, if it is filed here too, and so is due to begin.
+    pub fn filed_loss(&self, group: GroupId) -> Option<&Arc<Chain>> {
+        let (stored, filed) = (self.stored_losses.get(&group)?, self.directory.get(&group)?);
+        (filed.chain.last() == stored.chain.last() && !filed.is_disputed()).then_some(&stored.chain)
+    }
+
+    /// See [`crate::Command::StoreLoss`].
+    pub(super) fn store_loss(&mut self, new: StoredLoss, changes: &mut Changes) -> Option<Outcome> {
+        let group = new.chain.group();
+        self.stopped(group)?;
+        new.may_follow(self.directory.get(&group)?).then_some(())?;
+        // A second record would be a rival of the first.
+        let stored = match self.stored_losses.get(&group) {
+            Some(old) if old.may_be_filed && old.grounds() == new.grounds() => {
+                let (time, cut) = (old.time.max(new.time), old.cut.max(new.cut));
+                StoredLoss { time, cut, ..StoredLoss::clone(old) }
+            }
+            Some(old) if old.may_be_filed && !new.may_be_filed => return Some(Outcome::Done),
+            _ => new,
+        };
+        changes.phases.insert(TenureId::current(&stored.chain));
+        self.stored_losses.insert(group, Arc::new(stored));
+        Some(Outcome::Done)
+    }
+
+    /// See [`crate::Command::BeginLoss`].
+    pub(super) fn begin_loss(
+        &mut self,
+        (group, record): (GroupId, Hash),
+        salt: Salt,
+        missing: MissingTexts,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
+        let stored = self.stored_losses.get(&group).filter(|it| it.chain.last() == record)?.clone();
+        let outcome =
+            self.reopen(stored.chain.clone().into(), (stored.key.clone(), salt), missing, changes)?;
+        self.stored_losses.remove(&group);
+        Some(outcome)
+    }
+
+    /// Forgets a stored loss that `known` has overtaken, and wakes whoever waits for one that it has.
+    pub(super) fn review_stored_loss(&mut self, known: &Known, changes: &mut Changes) {
+        let group = known.chain.group();
+        let Some(stored) = self.stored_losses.get(&group) else { return };
+        changes.phases.insert(TenureId::current(&stored.chain));
+        if !stored.may_follow(known) {
+            self.stored_losses.remove(&group);
+        }
+    }
+}
