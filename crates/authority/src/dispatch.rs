@@ -197,6 +197,10 @@ impl Authority {
             PeerRequest::Continues { tenure, earlier, head, run } => {
                 self.tenure(tenure).continues(caller, earlier, (head, run)).await?
             }
+            PeerRequest::HasMore { group, size } => self.has_more(caller, group, size).await?,
+            PeerRequest::PurgedIn { tenure, heads, period } => {
+                self.tenure(tenure).purged_in(caller, heads, period).await?
+            }
             PeerRequest::News { tenure, chain } => self.take_news(caller, tenure, chain).await?,
             PeerRequest::Dependents { tenure } => self.tenure(tenure).dependents(caller).await?,
             PeerRequest::Foretold { tenure, attempt, rows } => {

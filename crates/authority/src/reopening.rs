@@ -14,8 +14,8 @@ use guildhall_flow::{RETRY_MAX, WAIT_LIMIT, backoff};
 use guildhall_host::Lane;
 use guildhall_machine::{Command, Group, Halt, Known, NoCopy, Phase, TenureId};
 use guildhall_protocol::{
-    Amendment, Chain, ChainPart, Cosignature, Frame, GroupId, Hint, LossOrder, Problem, Provision,
-    PublicKey, Signed, Time,
+    Amendment, Chain, ChainPart, CopyChoice, Cosignature, Frame, GroupId, Hint, LossOrder, Problem,
+    Provision, PublicKey, Signed, Time,
 };
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
 use parking_lot::Mutex;
@@ -137,7 +137,7 @@ impl Authority {
         chain: ChainPart,
         order: Signed<LossOrder>,
         cosignature: Option<Cosignature>,
-        is_rescue: bool,
+        choice: CopyChoice,
     ) -> Answer<Frame> {
         let (replica, group, own) = (&self.replica, order.value.group, order.value.server);
         if own != replica.config.key.public() {
@@ -170,6 +170,7 @@ impl Authority {
             if order.value != due {
                 return Ok(Frame::Chain(replica.chain_part(&Known::new(branch, known.card), 0)));
             }
+            let is_rescue = choice == CopyChoice::Rescue;
             let (owner, owner_key) = due.giver(&known.chain);
             let claim = order.claim(owner_key);
             if !replica.config.can_govern()
@@ -186,6 +187,11 @@ impl Authority {
             // It would stop a server that works, for one that will not serve the group.
             if is_rescue {
                 view.check_member(group, known.chain.owner())?;
+            }
+            if let CopyChoice::Newest(standby) = &choice
+                && !self.is_newest(copy, &known.chain, standby.as_ref()).await
+            {
+                return Err(Problem::OlderCopy.into());
             }
             known.order = Some(Arc::new(order));
             // Such a tenure has every commit of its branch, so no witness knows better.

@@ -267,6 +267,7 @@ fn after_quota(quota: Quota) -> &'static str {
 fn after_problem(problem: &Problem) -> &'static str {
     match problem {
         Problem::HandleTaken => "choose another handle, or give the one that you registered there",
+        Problem::OlderCopy => "rescue the group there, or name this server to go on without it",
         _ => "ask its operator",
     }
 }

@@ -56,6 +56,7 @@ impl View {
             Command::BeginLoss { group, record, salt, missing } => {
                 self.begin_loss((group, record), salt, missing, changes)
             }
+            Command::Withhold { tenure, rows } => self.withhold(tenure, &rows),
             Command::DropRival { group, last } => self.drop_rival(group, last),
             Command::Amend { tenure, amendment } => self.amend(tenure, amendment, changes),
             Command::Certify { tenure, user, certificate, salt } => {

@@ -155,6 +155,11 @@ pub enum Command {
         salt: Salt,
         missing: crate::history::MissingTexts,
     },
+    /// Takes the texts from a stopped copy that a later tenure has purged.
+    Withhold {
+        tenure: TenureId,
+        rows: Vec<Foretold>,
+    },
     /// Forgets the rival branch that ends with `last`.
     DropRival {
         group: guildhall_protocol::GroupId,

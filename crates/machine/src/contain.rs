@@ -79,6 +79,7 @@ impl Command {
             | Source { tenure, .. }
             | Target { tenure, .. }
             | Homes { tenure, .. }
+            | Withhold { tenure, .. }
             | Amend { tenure, .. }
             | Certify { tenure, .. }
             | Appoint { tenure, .. } => Some(tenure.group),

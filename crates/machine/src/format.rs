@@ -64,7 +64,8 @@ pub(crate) enum Rule {
     SlowReturns,
     /// No purge is counted without its slot, or takes the name that a group was founded with.
     PurgesAreChecked,
-    /// A reopening takes any released copy, and passes over an unfinished one, which it erases.
+    /// A reopening takes any released copy, and passes over an unfinished one, which it erases. It
+    /// leaves a standby its copy.
     AnyWholeCopy,
     /// Only an entry that is committed brings a home's addresses.
     ContactsWithCommits,

@@ -177,6 +177,8 @@ pub enum Halt {
     Failed(Box<Phase>),
     /// Its branch [yields to](Chain::yields_to) a rival.
     Disputed,
+    /// It is a standby's copy of that tenure, and the group has gone on by a loss from another copy.
+    FormerStandby,
 }
 
 impl TenureState {

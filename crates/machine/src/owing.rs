@@ -2,7 +2,7 @@
 //!
 //! Its source no longer has those texts, and their purges may lie any distance ahead. So the copy goes
 //! on without them, and a rescue lists them as [missing](Content::Missing). It owes
-//! no more than that one commit can name exactly.
+//! no more than that one commit can name exactly. So does a stopped copy, of what its successor purges.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use guildhall_protocol::limits::MISSING_RANGES_MAX;
 use guildhall_protocol::{Chain, Content, Positions, Slot, decode, index_of};
 
 use crate::history::Stream;
-use crate::{Foretold, Group, Outcome, TenureId, View};
+use crate::{Foretold, Group, Outcome, Phase, TenureId, View};
 
 impl Stream {
     /// How many more ranges a rescue could list, once the purges before `end` have come. A name needs
@@ -46,7 +46,7 @@ impl Stream {
 }
 
 /// The fewest ascending ranges that hold just `ranges`, and span none of `edges`.
-fn merged(mut ranges: Vec<Positions>, edges: &BTreeSet<u64>) -> Vec<Positions> {
+pub(crate) fn merged(mut ranges: Vec<Positions>, edges: &BTreeSet<u64>) -> Vec<Positions> {
     ranges.sort_unstable_by_key(|range| range.start);
     ranges.dedup_by(|next, kept| {
         let meets = next.start <= kept.end;
@@ -98,6 +98,12 @@ fn ranges_owed<'a>(slots: impl Iterator<Item = &'a [u8]>, end: u64) -> Option<us
 }
 
 impl View {
+    /// See [`crate::Command::Withhold`].
+    pub(crate) fn withhold(&mut self, id: TenureId, rows: &[Foretold]) -> Option<Outcome> {
+        matches!(self.groups.get(&id)?.tenure.phase, Phase::Halted(_)).then_some(())?;
+        self.purge_ahead(id, rows)
+    }
+
     /// See [`crate::TargetStep::Purged`].
     pub(crate) fn purge_ahead(&mut self, id: TenureId, rows: &[Foretold]) -> Option<Outcome> {
         let streams = &mut self.group_mut(id)?.streams;

@@ -43,6 +43,7 @@ impl Group {
         // A copy that never began has signed nothing, so a loss may have taken its tenure's number.
         let is_own = match chain.tenure(tenure.id.number) {
             Some(it) if it.key == tenure.key.public() => true,
+            _ if matches!(tenure.phase, Phase::Halted(Halt::FormerStandby)) => true,
             other => {
                 tenure.is_copy()
                     && self.sealed == 0

@@ -14,8 +14,8 @@ use guildhall_protocol::{
 
 use super::format::Rule;
 use super::{
-    Awaited, Caused, Changes, Following, Group, Keeper, Known, LastCut, NextStep, Outcome, Phase,
-    TenureId, TenureState, View,
+    Awaited, Caused, Changes, Following, Group, Halt, Keeper, Known, LastCut, NextStep, Outcome,
+    Phase, TenureId, TenureState, View,
 };
 use crate::history::Stream;
 
@@ -267,15 +267,13 @@ impl View {
     }
 
     /// Erases a standby's copies once the filed chain has gone on to end the appointment, unless
-    /// that was by coming here: this server may have been restored since, and have no other.
+    /// that was by coming here: this server may have been restored since, and have no other. A whole
+    /// one is only stopped if a loss has ended it, since it may be all that is left of what was lost.
     pub(super) fn erase_if_dismissed(&mut self, group: GroupId, changes: &mut Changes) {
         let Some(Known { chain, .. }) = self.directory.get(&group).map(|it| &**it) else { return };
         // Nobody waited for it meanwhile, so a copy from before cannot serve a new appointment.
         let has_had_other = |own: &Chain| {
-            chain.records()[own.records().len()..].iter().any(|record| {
-                matches!(record, Record::Amendment { amendment, .. }
-                    if matches!(amendment.value.change, Provision::Standby(it) if it != own.provisions().standby))
-            })
+            chain.records()[own.records().len()..].iter().any(|it| names_other(it, own))
         };
         let is_dismissed = |it: &&Arc<Group>| {
             let own = it.tenure.chain.provisions().standby;
@@ -290,8 +288,31 @@ impl View {
                 && own != Some(chain.current().server)
                 && has_ended
         };
-        for id in Vec::from_iter(self.held(group).filter(is_dismissed).map(|it| it.id())) {
-            self.erase(id, changes);
+        let is_kept = |TenureState { chain: own, .. }: &TenureState| {
+            let mut later = chain.records().iter().skip(own.records().len());
+            let end = later.find(|it| matches!(it, Record::Loss(_)) || names_other(it, own));
+            self.rules().has(Rule::AnyWholeCopy)
+                && chain.has(own.last())
+                && matches!(end, Some(Record::Loss(_)))
+        };
+        let dismissed = self.held(group).filter(is_dismissed).map(|it| it.tenure.clone());
+        for (is_kept, copy) in Vec::from_iter(dismissed.map(|it| (is_kept(&it), it))) {
+            let id = TenureId::current(&copy.chain);
+            if !is_kept || copy.last_cut().is_none() || self.groups.contains_key(&id) {
+                self.erase(copy.id, changes);
+                continue;
+            }
+            let stopped = TenureState::of_standby(id, copy.stored_as.1, copy.chain.clone());
+            let phase = Phase::Halted(Halt::FormerStandby);
+            self.rename(copy.id, TenureState { phase, ..stopped }, changes);
+            self.stop_following(id, changes);
+            self.group_mut(id).into_iter().for_each(Group::cease_to_be_copy);
         }
     }
+}
+
+/// Whether `record` dismisses or replaces the standby of `chain`.
+fn names_other(record: &Record, chain: &Chain) -> bool {
+    matches!(record, Record::Amendment { amendment, .. }
+        if matches!(amendment.value.change, Provision::Standby(it) if it != chain.provisions().standby))
 }

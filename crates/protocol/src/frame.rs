@@ -228,6 +228,9 @@ pub enum Problem {
     /// The request may be older than the account's last change. Its giver signs it again with `place`.
     #[error("the account is being changed from elsewhere")]
     Overtaken { place: u64 },
+    /// See [`crate::CopyChoice::Newest`].
+    #[error("the group's standby has a newer copy, or has not answered")]
+    OlderCopy,
 }
 
 /// A stream's commit at one position.

@@ -123,8 +123,8 @@ pub use policy::{Block, Blocked, Quota};
 pub use positions::{Numbering, index_of, loss_of};
 pub use refusal::Refusal;
 pub use request::{
-    Ask, Lookup, MapName, Nonce, Open, Operation, Registration, Relayed, Request, Secret, Submit,
-    TailMode, Want,
+    Ask, CopyChoice, Lookup, MapName, Nonce, Open, Operation, Registration, Relayed, Request,
+    Secret, Submit, TailMode, Want,
 };
 pub use rows::{Gate, Invite, InviteTerms, Member, Origin, Profile, Role};
 pub use rules::{Rule, Rules};

@@ -68,13 +68,12 @@ pub enum Request {
     Vouch { servers: Vec<PublicKey>, root: Hash, tick: Option<Signed<Tick>> },
     /// To anyone: file this chain, if there is one, and answer with every branch that is filed.
     Compare { group: GroupId, chain: Option<ChainPart> },
-    /// From the owner, to a server that holds a stopped copy: go on from it. A rescue takes no copy of
-    /// an earlier tenure.
+    /// From the owner, to a server that holds a stopped copy: go on from it.
     Reopen {
         chain: ChainPart,
         order: Signed<LossOrder>,
         cosignature: Option<crate::Cosignature>,
-        is_rescue: bool,
+        choice: CopyChoice,
     },
     /// From the owner, to the authority: any amendment that names no standby.
     Amend(Signed<crate::Amendment>),
@@ -92,6 +91,17 @@ pub enum Request {
     Lag { word: Signed<Endorsement>, cosignature: Option<crate::Cosignature> },
     /// As [`Self::Register`], with a token that the home's operator has made.
     RegisterWithToken { registration: Signed<Registration>, token: String },
+}
+
+/// Which copy an owner means by [`Request::Reopen`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CopyChoice {
+    /// Any whole one at the server, which she has named.
+    Named,
+    /// None of an earlier tenure.
+    Rescue,
+    /// None that lacks a member's commit which the standby's group-wide stream has. The standby may be here.
+    Newest(Option<Hint>),
 }
 
 /// What a home carries. Its tenure is the least that may answer.

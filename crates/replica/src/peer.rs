@@ -1,6 +1,7 @@
 //! What servers say to each other, and replicas to their fellows.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -80,6 +81,11 @@ pub enum PeerRequest {
     Purges { tenure: TenureId, attempt: u64, runs: Vec<Run> },
     /// By a handoff's source: who must still wait in slow mode.
     Waits { tenure: TenureId, attempt: u64, waits: Vec<guildhall_machine::Wait> },
+    /// By the group's server, whose stopped copy has a group-wide stream of this size: has the standby's
+    /// a member's commit beyond that?
+    HasMore { group: GroupId, size: u64 },
+    /// By a server with a stopped copy: what up to these heads has been purged in this time?
+    PurgedIn { tenure: TenureId, heads: Vec<Head>, period: RangeInclusive<Time> },
 }
 
 #[doc(hidden)]
@@ -199,6 +205,11 @@ pub enum PeerFrame {
         is_whole: bool,
     },
     Time(Time),
+    /// The group's time, and for each head that the history has, the purged ranges up to it.
+    Purged {
+        time: Time,
+        ranges: Vec<Option<Vec<guildhall_protocol::Positions>>>,
+    },
 }
 
 /// Where an import goes in a copy, and the room that it needs.

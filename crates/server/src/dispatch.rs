@@ -97,8 +97,8 @@ impl ServesUsers for Server {
             Request::Compare { group, chain } => {
                 Box::pin(self.authority.branches(group, chain)).await?
             }
-            Request::Reopen { chain, order, cosignature, is_rescue } => {
-                Box::pin(self.authority.reopen(chain, order, cosignature, is_rescue)).await?
+            Request::Reopen { chain, order, cosignature, choice } => {
+                Box::pin(self.authority.reopen(chain, order, cosignature, choice)).await?
             }
             Request::Amend(signed) => Box::pin(self.authority.amend(signed)).await?,
             Request::Certify { group, tenure, user, certificate } => {

@@ -186,6 +186,9 @@ impl GroupStatus {
                 "held: one of its commands met a bug in this program, which the log names. Nothing is lost"
             }
             Phase::Halted(Halt::Disputed) => "disputed: shown a rival branch of its chain",
+            Phase::Halted(Halt::FormerStandby) => {
+                "stopped: a standby's copy, of a group that was reopened from another"
+            }
             Phase::Halted(Halt::LostCommits) => "stopped: shown a head that it signed and has lost",
         };
         let target = tenure.outgoing().map(|attempt| &attempt.target);

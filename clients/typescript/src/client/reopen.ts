@@ -5,6 +5,7 @@ import type { Chain, Tenure } from "../verify/chain.js";
 import { plainLossOrder } from "../verify/records.js";
 import { encode, list } from "../wire/bcs.js";
 import { ChainRecord, type LossOrder } from "../wire/records.js";
+import type { CopyChoice } from "../wire/requests.js";
 import type { Key } from "../wire/state.js";
 import { Declined, isDeclined, Refused, Stopped } from "./errors.js";
 import type { Link } from "./link.js";
@@ -26,7 +27,7 @@ import type { GroupParts } from "./session.js";
 import { soleCall } from "./sole-call.js";
 import { never } from "./timing.js";
 
-export async function reopen(parts: GroupParts, server?: Named, isRescue = false): Promise<Tenure> {
+export async function reopen(parts: GroupParts, server?: Named, choice = choiceOf(parts, server)): Promise<Tenure> {
   if (server) parts.directory.expect(0, [server]);
   try {
     // If the source of a handoff still answers, its parcels lose nothing.
@@ -34,19 +35,21 @@ export async function reopen(parts: GroupParts, server?: Named, isRescue = false
   } catch {
     const link = server ? linkTo(parts, server) : authorityOf(parts);
     // It may show that the user has become the owner.
-    return orderLoss(parts, link, await chainAt(parts, link).catch(() => knownChain(parts)), isRescue);
+    return orderLoss(parts, link, await chainAt(parts, link).catch(() => knownChain(parts)), choice);
   }
 }
 
-/**
- * Orders the server at `link` to go on from its copy, and gives its tenure once that serves.
- * A rescue takes no copy of an earlier tenure.
- */
+function choiceOf({ directory }: GroupParts, server?: Named): CopyChoice {
+  const standby = directory.hints.find((hint) => hint.server === directory.chain?.provisions.standby);
+  return server ? { kind: "Named" } : { kind: "Newest", value: standby ?? null };
+}
+
+/** Orders the server at `link` to go on from its copy, and gives its tenure once that serves. */
 export async function orderLoss(
   parts: GroupParts,
   link: Link,
   chain: Chain,
-  isRescue: boolean,
+  choice: CopyChoice,
   copy = chain,
 ): Promise<Tenure> {
   const { user, directory } = parts;
@@ -55,7 +58,7 @@ export async function orderLoss(
     { skipped: 0, records: chain.records, card: null },
     cosignWithPhrase(user, hash.lossOrder(order.value)),
   ];
-  const request = { kind: "Reopen", chain: whole, order, cosignature, is_rescue: isRescue } as const;
+  const request = { kind: "Reopen", chain: whole, order, cosignature, choice } as const;
   // The order goes to one replica alone, so this finds one that answers. A handoff's target may not know the chain.
   const ping = { kind: "Chain", group: chain.group, known: chain.records.length, last: null } as const;
   await soleCall(link, ping, "Chain", user.timeLimitMs).catch(() => {});
@@ -66,12 +69,12 @@ export async function orderLoss(
   // The server may hold a rival branch, or know of records that the order must come after.
   const rival = chain.rival(value)?.chain;
   if (rival && chain.contest(rival) !== "Wins" && !order.value.overrules)
-    return orderLoss(parts, link, chain, isRescue, rival);
+    return orderLoss(parts, link, chain, choice, rival);
   const next = directory.learn(value, link.server);
   if (next.last === chain.last) throw new Declined({ kind: "NotAllowed" });
   return next.current.copied !== null && !chain.has(next.current.record)
     ? serving(parts)
-    : orderLoss(parts, link, next, isRescue);
+    : orderLoss(parts, link, next, choice);
 }
 
 /** A `copy` with commits of a rival branch can only go on along that branch, so its order overrules `chain`. */

@@ -101,7 +101,7 @@ async function orderSettlement(parts: GroupParts, link: Link, kept: Chain, rival
     cosignWithPhrase(user, hash.lossOrder(due)),
   ];
   const whole = { skipped: 0, records: kept.records, card: null };
-  const request = { kind: "Reopen", chain: whole, order, cosignature, is_rescue: true } as const;
+  const request = { kind: "Reopen", chain: whole, order, cosignature, choice: { kind: "Rescue" } } as const;
   const { value } = await soleCall(link, request, "Chain", user.timeLimitMs);
   const chain = Chain.verify(group, value.records);
   if (chain.last === kept.last) throw new Declined({ kind: "NotAllowed" });

@@ -54,9 +54,9 @@ export async function rescue(parts: GroupParts, named?: Named): Promise<Tenure> 
   // The standby may know that it has been named, or that this user has become the owner.
   const isEnough = known?.owner === user.key.public && rescuer(known) === server.server;
   const chain = owned(user, isEnough ? known : await chainAt(parts, link));
-  if (chain.provisions.standby === server.server) return orderLoss(parts, link, chain, true);
+  if (chain.provisions.standby === server.server) return orderLoss(parts, link, chain, { kind: "Rescue" });
   // It serves already, or an earlier rescue or a handoff has stopped halfway.
-  if (chain.current.server === server.server) return reopen(parts, server, true);
+  if (chain.current.server === server.server) return reopen(parts, server, { kind: "Rescue" });
   throw new Refused("NoSuchTarget");
 }
 

@@ -196,6 +196,7 @@ export const Problem = variants({
   OverQuota: { value: Quota },
   BadToken: {},
   Overtaken: { place: u64 },
+  OlderCopy: {},
 });
 export type Problem = Infer<typeof Problem>;
 

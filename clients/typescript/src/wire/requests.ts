@@ -27,6 +27,9 @@ export const Registration = struct({
   place: u64,
 });
 
+export const CopyChoice = variants({ Named: {}, Rescue: {}, Newest: { value: option(Hint) } });
+export type CopyChoice = Infer<typeof CopyChoice>;
+
 export const Submit = struct({
   group: Hash,
   tenure: u32,
@@ -120,7 +123,7 @@ export const Request = variants({
   Tell: UNUSED,
   Vouch: UNUSED,
   Compare: { group: Hash, chain: option(ChainPart) },
-  Reopen: { chain: ChainPart, order: signed(LossOrder), cosignature: option(Cosignature), is_rescue: bool },
+  Reopen: { chain: ChainPart, order: signed(LossOrder), cosignature: option(Cosignature), choice: CopyChoice },
   Amend: { value: signed(Amendment) },
   Certify: { group: Hash, tenure: u32, user: Key, certificate: Certificate },
   Deposit: { value: signed(Deposit) },

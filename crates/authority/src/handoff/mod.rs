@@ -9,9 +9,11 @@ mod feeders;
 mod foretelling;
 mod fragments;
 mod import;
+mod later_purges;
 mod mandate;
 #[cfg(test)]
 mod model_tests;
+mod newer_copy;
 mod order;
 mod parcels;
 mod patience;

@@ -1,7 +1,8 @@
 //! A tenure that has stopped or is released is kept because it may be all that is left of its group. Once the
 //! group is safe with a later authority, it only keeps text that has been purged there, and a key.
 //!
-//! One that may have commits which the later authority lacks is erased only on the operator's word.
+//! One that may have commits which the later authority lacks is erased only on the operator's word. Until
+//! then it [follows that one's purges](super::later_purges).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -10,11 +11,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use guildhall_flow::{CALL_LIMIT, backoff};
 use guildhall_host::Lane;
-use guildhall_machine::{Command, Known, Outcome, Phase, SourceStep, TenureId};
+use guildhall_machine::{Command, Halt, Known, Outcome, Phase, SourceStep, TenureId};
 use guildhall_protocol::{Chain, Contest, GroupId, Hint};
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
 use tokio::time::sleep;
 
+use super::later_purges::Common;
 use crate::comparing::COMPARE_PERIOD;
 use crate::debts::authority_of;
 use crate::peers::Peer;
@@ -26,27 +28,37 @@ const LOOK_PAUSE_MAX: Duration = Duration::from_secs(10);
 
 /// Runs on the leader, and erases a stopped tenure when it can.
 pub async fn await_successor(local: LocalTenure, attempt: u64) {
+    let (mut common, mut is_kept) = (None::<Common>, false);
     for looks in 1.. {
         sleep(backoff(looks, LOOK_PAUSE_MAX, local.replica().host.random.below(u64::MAX))).await;
-        let Some((cut, known)) = local.glance().zip(local.later_chain()) else { continue };
-        if !local.is_safe_further_on().await {
-            continue;
-        }
-        // A copy that never began has signed nothing.
-        let is_spare = match cut.group.tenure.is_copy() {
-            true => Some(true),
-            false => local.is_continued_by(&known).await,
-        };
-        match is_spare {
-            Some(true) => {
+        let tenure = local.glance().map(|cut| cut.group.tenure.clone());
+        let Some((tenure, known)) = tenure.zip(local.later_chain()) else { continue };
+        common.take_if(|it| it.record != known.chain.current().record);
+        if !is_kept && local.is_safe_further_on().await {
+            let is_spare = match (&tenure.phase, &common) {
+                // A copy that never began has signed nothing.
+                _ if tenure.is_copy() => Some(true),
+                (Phase::Halted(Halt::FormerStandby), None) => None,
+                (Phase::Halted(Halt::FormerStandby), Some(common)) => {
+                    common.has_members_commits(&local).await
+                }
+                _ => local.is_continued_by(&known).await,
+            };
+            if is_spare == Some(true) {
                 let erase = Command::Source { tenure: local.id, attempt, step: SourceStep::Erase };
                 let _ = local.shard().propose(&erase).await;
+                continue;
             }
-            Some(false) => {
+            is_kept = is_spare.is_some();
+            if is_kept {
                 tracing::error!(group = %local.id.group, "keeping a stopped group: it may have commits that its present authority lacks");
-                return;
             }
-            None => {}
+        }
+        if common.is_none() {
+            common = Common::find(&local, &known).await;
+        }
+        if let Some(common) = &mut common {
+            common.follow_purges(&local, &known).await;
         }
     }
 }

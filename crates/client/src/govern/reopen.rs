@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
-    Chain, ChainPart, Frame, Hint, Problem, Provision, Refusal, Request, Tenure,
+    Chain, ChainPart, CopyChoice, Frame, Hint, Problem, Provision, Refusal, Request, Tenure,
 };
 
 use crate::{Error, Group, Incident, Link};
@@ -15,16 +15,19 @@ impl Group {
     /// Returns the tenure that serves. If one does already, nothing is ordered.
     ///
     /// [`Error::Stopped`] means that no witness has answered that server. It then keeps the order
-    /// for its operator.
+    /// for its operator. With no `server`, it is declined with [`Problem::OlderCopy`] if the group's
+    /// standby has more, or does not answer.
     pub async fn reopen(&self, server: Option<&Hint>) -> Result<Tenure, Error> {
-        self.order_loss_if_stopped(server, false).await
+        let standby = || self.known_hint(self.chain()?.provisions().standby?);
+        let choice = server.map_or_else(|| CopyChoice::Newest(standby()), |_| CopyChoice::Named);
+        self.order_loss_if_stopped(server, choice).await
     }
 
     /// Returns the tenure that serves, or else [orders a loss](Self::order_loss).
     pub(crate) async fn order_loss_if_stopped(
         &self,
         server: Option<&Hint>,
-        is_rescue: bool,
+        choice: CopyChoice,
     ) -> Result<Tenure, Error> {
         server.into_iter().for_each(|server| self.add_hint(server.clone()));
         let probed = match server {
@@ -41,16 +44,15 @@ impl Group {
         let link = server.map(|hint| self.client().link(hint));
         let link = link.or_else(|| Some(self.location()?.1));
         let (link, chain) = link.zip(self.chain()).ok_or(stopped)?;
-        self.order_loss(link, chain, is_rescue).await
+        self.order_loss(link, chain, choice).await
     }
 
     /// Orders the server at `link` to go on from its copy, and returns its tenure once that serves.
-    /// A rescue takes no copy of an earlier tenure.
     pub(crate) async fn order_loss(
         &self,
         link: Arc<Link>,
         mut chain: Arc<Chain>,
-        is_rescue: bool,
+        choice: CopyChoice,
     ) -> Result<Tenure, Error> {
         // The order goes to one replica alone, so this finds one that answers. The target of
         // a handoff may not know the chain.
@@ -65,8 +67,12 @@ impl Group {
             let due = chain.loss_order_for(link.server(), &copy);
             let order = self.client().owner_key(&chain)?.sign(due.clone());
             let cosignature = self.client().keyring().cosign_with_phrase(&due)?;
-            let request =
-                Request::Reopen { chain: chain.part(0, None), order, cosignature, is_rescue };
+            let request = Request::Reopen {
+                chain: chain.part(0, None),
+                order,
+                cosignature,
+                choice: choice.clone(),
+            };
             let part = self.chain_from(&link, &request).await?;
             let rival = chain.rival(&part).filter(|it| !chain.contest(it).is_better());
             if let Some(rival) = rival.filter(|_| due.overrules.is_none()) {

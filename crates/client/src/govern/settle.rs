@@ -6,7 +6,7 @@ use futures::future::join_all;
 use guildhall_flow::WAIT_LIMIT;
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
-    Chain, ChainPart, Contest, Frame, Hint, Problem, Refusal, Request, Tagged, Tenure,
+    Chain, ChainPart, Contest, CopyChoice, Frame, Hint, Problem, Refusal, Request, Tagged, Tenure,
 };
 
 use crate::govern::with_room;
@@ -86,7 +86,7 @@ impl Group {
         let hers = rivals.iter().chain([&kept]).find(is_hers).filter(|_| owner == client.user());
         let order = client.owner_key(hers.ok_or(Refusal::NotAllowed)?)?.sign(due.clone());
         let (chain, cosignature) = (kept.part(0, None), client.keyring().cosign_with_phrase(&due)?);
-        let request = Request::Reopen { chain, order, cosignature, is_rescue: true };
+        let request = Request::Reopen { chain, order, cosignature, choice: CopyChoice::Rescue };
         let part = self.chain_from(&client.link(hint), &request).await?;
         let chain = Chain::verify(self.id(), &part.records)
             .map_err(|error| Error::Lied { server, lie: error.into() })?;

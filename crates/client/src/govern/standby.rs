@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
-    Chain, Endorsement, Frame, Hint, Problem, Provision, PublicKey, Refusal, Request, Tenure,
+    Chain, CopyChoice, Endorsement, Frame, Hint, Problem, Provision, PublicKey, Refusal, Request,
+    Tenure,
 };
 
 use crate::govern::with_room;
@@ -109,10 +110,10 @@ impl Group {
         }
         let chain = self.owned(self.known_chain().await?)?;
         if chain.provisions().standby == Some(hint.server) {
-            self.order_loss(link, chain, true).await
+            self.order_loss(link, chain, CopyChoice::Rescue).await
         } else if chain.current().server == hint.server {
             // It serves already, or an earlier rescue or a handoff has stopped halfway.
-            self.order_loss_if_stopped(Some(&hint), true).await
+            self.order_loss_if_stopped(Some(&hint), CopyChoice::Rescue).await
         } else {
             Err(Refusal::NoSuchTarget.into())
         }
@@ -129,10 +130,13 @@ impl Group {
         (chain.owner() == self.client().user()).then_some(chain).ok_or(Refusal::NotAllowed.into())
     }
 
+    pub(crate) fn known_hint(&self, server: PublicKey) -> Option<Hint> {
+        self.finder().directory.sources().find(|it| it.server == server).cloned()
+    }
+
     /// From this client's hints, or else from the authority.
     async fn standby_hint(&self, server: PublicKey) -> Result<Hint, Error> {
-        let known = self.finder().directory.sources().find(|it| it.server == server).cloned();
-        let hint = match known {
+        let hint = match self.known_hint(server) {
             Some(hint) => Some(hint),
             None => self.homes().await?.0.into_iter().find(|it| it.server == server),
         };

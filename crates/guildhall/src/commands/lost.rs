@@ -113,7 +113,8 @@ fn shown(Lost { position, time, addressed, is_certain }: &Lost) -> (serde_json::
 pub async fn reopen(account: &mut Account, name: &str, server: Option<Hint>) -> Outcome {
     let group = open(account, name)?;
     let no_copy = "name one that has governed it and holds it, with --server";
-    declare_loss(account, &group, group.reopen(server.as_ref()), ("Reopened", no_copy)).await?;
+    let order = group.reopen(server.as_ref());
+    declare_loss(account, &group, (order, server.as_ref()), ("Reopened", no_copy)).await?;
     // A reopening ends any appointment, even one that was made after the backup.
     if group.chain().is_some_and(|chain| chain.provisions().standby.is_none()) {
         account.output.note(super::standby::NONE);
@@ -124,16 +125,18 @@ pub async fn reopen(account: &mut Account, name: &str, server: Option<Hint>) -> 
 pub async fn rescue(account: &mut Account, name: &str, server: Option<Hint>) -> Outcome {
     let group = open(account, name)?;
     let no_copy = "repeat this if a handoff to it was under way; if its copy never became whole and the group's server is lost, that one's operator must restore a backup";
-    declare_loss(account, &group, group.rescue(server.as_ref()), ("Rescued", no_copy)).await?;
+    declare_loss(account, &group, (group.rescue(server.as_ref()), None), ("Rescued", no_copy))
+        .await?;
     account.output.note(super::standby::NONE);
     Ok(())
 }
 
-/// Waits for the owner's `order`, and reports it. `no_copy` is the next step if there is none.
+/// Waits for the owner's `order`, to any `server` that she named, and reports it.
+/// `no_copy` is the next step if there is none.
 async fn declare_loss(
     account: &Account,
     group: &Group,
-    order: impl Future<Output = Result<Tenure, Error>>,
+    (order, server): (impl Future<Output = Result<Tenure, Error>>, Option<&Hint>),
     (done, no_copy): (&str, &str),
 ) -> Outcome {
     let before = group.chain().map(|chain| chain.current().record);
@@ -150,8 +153,20 @@ async fn declare_loss(
             format!("server {server:.12} holds no stopped copy that the group can go on from"),
         )
         .next(no_copy),
+        Error::Declined { problem: problem @ Problem::OlderCopy, .. } => {
+            let server = group.card().map_or("SERVER".into(), |card| card.hint.to_string());
+            Failure::new(Kind::Refused, problem.to_string()).next(format!(
+                "run `guildhall rescue GROUP`; or, to give up what only the standby has, add --server {server}"
+            ))
+        }
         error => error.into(),
     })?;
+    if server.is_some_and(|it| it.server != tenure.server) {
+        let cause = format!("{} serves the group, so nothing was reopened", short(tenure.server));
+        return Err(Failure::new(Kind::Refused, cause).next(
+            "to move it, run `guildhall handoff`; members get back what a loss took with `guildhall lost GROUP --repeat`",
+        ));
+    }
     // Until a stream is shown, every commit in it from about the copy's time counts as lost.
     drop(group.snapshot().await);
     let value = json!({ "group": group.id(), "tenure": tenure });

@@ -79,7 +79,7 @@ fn explain(outcome: &Reopening) -> (String, Option<&'static str>) {
         ),
         Reopening::NeedsOwner { owner } => held(
             &format!("it needs the order of its owner, {owner}"),
-            "ask each owner to run `guildhall group reopen GROUP`",
+            "ask each owner to run `guildhall group reopen GROUP`, or `guildhall rescue GROUP` if it has a standby",
         ),
         Reopening::NoAnswer => held(
             "no other server that knows it has answered, or it has none",

@@ -11,6 +11,7 @@ mod page;
 mod purges;
 mod reader;
 mod retries;
+mod searches;
 mod skeleton;
 mod stream;
 mod writer;

@@ -112,21 +112,6 @@ fn a_server_that_is_cut_off_confirms_nothing_after_a_rescue() {
 }
 
 #[test]
-#[should_panic(expected = "K87: the stopped copy keeps purged text")]
-fn a_stopped_copy_erases_what_its_successor_purges() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let position = scene.say("REGRETTED").await;
-        let _rescued = rescued_from_a_cut_off_server(&scene).await;
-        scene.world.heal();
-        scene.owner.retract(scene.stream, position).await.unwrap();
-        sleep(seconds(600)).await;
-        let files = scene.first.files_with(b"REGRETTED");
-        assert!(files.is_empty(), "K87: the stopped copy keeps purged text");
-    });
-}
-
-#[test]
 #[should_panic(expected = "K68: nobody serves the released group")]
 fn a_member_who_reaches_both_sides_of_a_parted_handoff_is_served() {
     run(async {

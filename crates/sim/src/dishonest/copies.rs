@@ -66,7 +66,7 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         PeerRequest::Offer { order, .. } => Some(order.value.group),
         PeerRequest::Consent { amendment, .. } => Some(amendment.value.group),
         PeerRequest::Addresses { .. } => None,
-        PeerRequest::Follow { group, .. } => Some(*group),
+        PeerRequest::Follow { group, .. } | PeerRequest::HasMore { group, .. } => Some(*group),
         PeerRequest::Copy { tenure, .. }
         | PeerRequest::Erased { tenure, .. }
         | PeerRequest::Spent { tenure, .. }
@@ -78,6 +78,7 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         | PeerRequest::Fits { tenure, .. }
         | PeerRequest::Misdated { tenure, .. }
         | PeerRequest::Continues { tenure, .. }
+        | PeerRequest::PurgedIn { tenure, .. }
         | PeerRequest::News { tenure, .. }
         | PeerRequest::Dependents { tenure }
         | PeerRequest::Purges { tenure, .. }

@@ -144,6 +144,7 @@ fn frames() -> Vec<Frame> {
         Problem::OverQuota(Quota::Registrations { retry_after_s: 60 }),
         Problem::BadToken,
         Problem::Overtaken { place: 7 },
+        Problem::OlderCopy,
         Problem::BadRequest("why".into()),
     ];
     let answered = [

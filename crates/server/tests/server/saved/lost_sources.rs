@@ -143,7 +143,7 @@ fn only_the_owner_has_a_promised_copy_reopened() {
             chain: chain.part(0, None),
             order,
             cosignature: None,
-            is_rescue: false,
+            choice: guildhall_protocol::CopyChoice::Named,
         };
         let answer = scene.wire(None).call((&target, 0), &request).await;
         assert_eq!(answer, Frame::Problem(Problem::NotAllowed));

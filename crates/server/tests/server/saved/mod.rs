@@ -9,6 +9,7 @@ mod failed_rescues;
 pub mod far_refills;
 pub mod feeds;
 pub mod full_disks;
+mod kept_copies;
 pub mod lagging_replicas;
 mod lagging_standbys;
 pub mod last_copies;

@@ -450,7 +450,7 @@ fn it_signs_no_rescue_before_its_copy_is_whole_and_tells_only_the_owner_when_tha
                 chain: chain.part(0, None),
                 order,
                 cosignature: None,
-                is_rescue: true,
+                choice: CopyChoice::Rescue,
             },
         ];
         let probe = async || {
@@ -504,7 +504,7 @@ fn a_former_owner_gets_no_rescue_and_a_new_one_finds_the_standby_by_herself() {
             chain: chain.part(0, None),
             order,
             cosignature: None,
-            is_rescue: true,
+            choice: CopyChoice::Rescue,
         };
         scene.wire(None).call((&it.standby, 0), &request).await;
         let refused = former.rescue(Some(&it.standby.hint())).await;

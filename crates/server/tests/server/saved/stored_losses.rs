@@ -70,7 +70,7 @@ fn an_order_that_reaches_every_replica_at_once_makes_one_loss() {
             chain: chain.part(0, None),
             order,
             cosignature: None,
-            is_rescue: true,
+            choice: CopyChoice::Rescue,
         };
         it.home.each(|node| node.pause());
         let at_replica = async |replica| {

@@ -177,7 +177,7 @@ impl Twin {
                 chain: part.clone(),
                 order: outsider.sign(chain.loss_order(server)),
                 cosignature: None,
-                is_rescue: false,
+                choice: guildhall_protocol::CopyChoice::Named,
             },
             Request::Lag {
                 word: outsider.sign(guildhall_protocol::Endorsement { server, group, chain: part }),

@@ -1,0 +1,215 @@
+//! A stopped copy that stays loses the texts that its successor purges.
+//!
+//! It takes the successor's word, which could have it erased whole. But it does so only for commits that
+//! both have. Of circles the successor speaks only across a loss, and names only what the asker holds.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use guildhall_machine::history::Reader;
+use guildhall_machine::{Command, FORETOLD_MAX, Foretold, Group, Known, TenureId};
+use guildhall_protocol::limits::MISSING_RANGES_MAX;
+use guildhall_protocol::{Hash, Head, Positions, PublicKey, StreamId, Time};
+use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
+use guildhall_replica::{Answer, Load, bad_request};
+
+use crate::LocalTenure;
+use crate::debts::authority_of;
+use crate::peers::Peer;
+
+/// Streams in one question.
+const HEADS_MAX: usize = 256;
+/// Commits that one answer searches. Past that it is `No`, and the asker takes a shorter period.
+const SEARCHED_MAX: u64 = 1 << 17;
+const PERIOD_S_MAX: Time = 1 << 20;
+
+type Ranges = Vec<Option<Vec<Positions>>>;
+
+/// What a stopped copy has in common with one later tenure, and how far it has followed that one's purges.
+pub struct Common {
+    /// The record that began that tenure.
+    pub record: Hash,
+    /// The last commit of each stream that both have.
+    heads: Vec<Head>,
+    since: Time,
+    period_s: Time,
+}
+
+impl Common {
+    /// Halves its way to the last common commit, in all streams at once. `None` if an answer fails.
+    pub async fn find(local: &LocalTenure, known: &Known) -> Option<Self> {
+        let copy = local.glance()?.group;
+        let mut open = BTreeMap::from_iter(copy.streams.iter().map(|(id, it)| (*id, 0..it.size())));
+        let (mut found, mut is_first) = (BTreeMap::new(), true);
+        while !open.is_empty() {
+            // Most streams have nothing of their own.
+            let guess =
+                |it: &Positions| if is_first { it.end - 1 } else { it.start.midpoint(it.end - 1) };
+            let probes =
+                local.heads_at(open.iter().map(|(id, it)| (*id, guess(it))).collect()).await?;
+            let heads = Vec::from_iter(probes.iter().map(|(head, _)| *head));
+            let (_, answers) = ask(local, known, &heads, 0..=0).await?.ok()?;
+            for ((head, time), answer) in probes.into_iter().zip(answers) {
+                let range = open.get_mut(&head.stream)?;
+                if answer.is_some() {
+                    range.start = head.position + 1;
+                    found.insert(head.stream, (head, time));
+                } else {
+                    range.end = head.position;
+                }
+            }
+            open.retain(|_, range| !range.is_empty());
+            is_first = false;
+        }
+        // No commit is dated before the group-wide head of its time.
+        let since = found.get(&local.id.group.stream()).map_or(0, |(_, time)| *time);
+        let heads = found.into_values().map(|(head, _)| head).collect();
+        Some(Self { record: known.chain.current().record, heads, since, period_s: PERIOD_S_MAX })
+    }
+
+    /// Whether it has every commit of the copy that a member has made, but for circles that are spent.
+    pub async fn has_members_commits(&self, local: &LocalTenure) -> Option<bool> {
+        let sizes = BTreeMap::from_iter(self.heads.iter().map(|it| (it.stream, it.position + 1)));
+        let copy = local.glance()?.group;
+        let read = move |archive: &_, reach| {
+            for (id, stream) in &copy.streams {
+                let size = sizes.get(id).copied().unwrap_or(0);
+                if !(size == 0 && stream.state().roster.is_empty())
+                    && Reader::new(stream, archive, reach).has_members_commit_from(size)?
+                {
+                    return Ok(false);
+                }
+            }
+            Ok(true)
+        };
+        local.shard().state.read_at_leisure(read).await.ok()
+    }
+
+    /// Withholds what has been purged since the last call.
+    pub async fn follow_purges(&mut self, local: &LocalTenure, known: &Known) -> Option<()> {
+        loop {
+            let until = self.since.saturating_add(self.period_s);
+            let Ok((time, answers)) = ask(local, known, &self.heads, self.since..=until).await?
+            else {
+                self.period_s = Some(self.period_s / 2).filter(|it| *it > 0)?;
+                continue;
+            };
+            let rows = news(&*local.glance()?.group, &self.heads, answers);
+            for rows in rows.chunks(FORETOLD_MAX) {
+                let withhold = Command::Withhold { tenure: local.id, rows: rows.to_vec() };
+                local.shard().propose(&withhold).await.ok()?;
+            }
+            (self.since, self.period_s) = (until.min(time), PERIOD_S_MAX.min(2 * self.period_s));
+            if until >= time {
+                return Some(());
+            }
+        }
+    }
+}
+
+/// What `copy` has still to withhold, by the `answers` on `heads`.
+fn news(copy: &Group, heads: &[Head], answers: Ranges) -> Vec<Foretold> {
+    let mut rows = Vec::new();
+    for (&Head { stream, position, .. }, ranges) in heads.iter().zip(answers) {
+        let Some(held) = copy.streams.get(&stream) else { continue };
+        // A circle that the successor had, and now lacks, has been erased.
+        let erased = (!held.tip().is_group_wide()).then_some(0..position + 1);
+        for range in ranges.unwrap_or_else(|| Vec::from_iter(erased)) {
+            let positions = range.start..range.end.min(position + 1);
+            let row = Foretold { stream, purge: held.size(), positions };
+            rows.extend(held.news_in_purge(&row).map(|_| row));
+        }
+    }
+    rows
+}
+
+/// Asks the last tenure of `known`, and returns its time too. `Err` if it says no.
+async fn ask(
+    local: &LocalTenure,
+    known: &Known,
+    heads: &[Head],
+    period: RangeInclusive<Time>,
+) -> Option<Result<(Time, Ranges), ()>> {
+    let link = Peer::new(local.replica(), &authority_of(local.replica(), known)?);
+    let (mut earliest, mut all) = (None, Vec::new());
+    for heads in heads.chunks(HEADS_MAX) {
+        let (tenure, period) = (TenureId::current(&known.chain), period.clone());
+        let request = PeerRequest::PurgedIn { tenure, heads: heads.to_vec(), period };
+        match local.authority.call_peer(&link, request).await? {
+            Heard::Peer(PeerFrame::Purged { time, ranges }) if ranges.len() == heads.len() => {
+                earliest.get_or_insert(time);
+                all.extend(ranges);
+            }
+            Heard::Peer(PeerFrame::No) => return Some(Err(())),
+            _ => return None,
+        }
+    }
+    Some(Ok((earliest?, all)))
+}
+
+impl LocalTenure {
+    /// The commit at each of `places`, with its date.
+    async fn heads_at(&self, places: Vec<(StreamId, u64)>) -> Option<Vec<(Head, Time)>> {
+        let copy = self.glance()?.group;
+        let read = move |archive: &_, reach| {
+            let mut heads = Vec::new();
+            for (stream, position) in places {
+                let Some(held) = copy.streams.get(&stream) else { return Ok(None) };
+                let header = Reader::new(held, archive, reach).header(position)?;
+                heads.push((Head { stream, position, id: header.id() }, header.time));
+            }
+            Ok(Some(heads))
+        };
+        self.shard().state.read_at_leisure(read).await.ok()?
+    }
+
+    /// The successor's end.
+    pub(crate) async fn purged_in(
+        &self,
+        caller: PublicKey,
+        heads: Vec<Head>,
+        period: RangeInclusive<Time>,
+    ) -> Answer<PeerFrame> {
+        if heads.len() > HEADS_MAX {
+            return Err(bad_request("too many heads"));
+        }
+        let _ticket = self.replica().admission.admit(vec![Load::Errands])?;
+        let cut = self.current().await?;
+        let (group, time) = (cut.group.clone(), cut.time);
+        let (chain, keepers) = (&group.tenure.chain, &group.tenure.ancestry.keepers);
+        let own = chain.tenures().iter().rev().skip(1).filter(|it| it.server == caller);
+        let first_loss = own.map(|it| it.loss).min();
+        if first_loss.is_none()
+            && !chain.has_had_standby(caller)
+            && keepers.iter().all(|it| it.hint.server != caller)
+        {
+            return Ok(PeerFrame::No);
+        }
+        let has_loss = chain.current().loss > first_loss.unwrap_or(0);
+        let read = move |archive: &_, reach| {
+            let (mut ranges, mut searched) = (vec![None; heads.len()], 0);
+            for (head, answer) in heads.iter().zip(&mut ranges) {
+                let stream = group.streams.get(&head.stream);
+                let Some(stream) = stream.filter(|it| has_loss || it.tip().is_group_wide()) else {
+                    continue;
+                };
+                let reader = Reader::new(stream, archive, reach);
+                if !reader.has(head)? {
+                    continue;
+                }
+                let commits = match stream.purged_since(head.position) {
+                    true => reader.dated_in(head.position + 1, &period)?,
+                    false => 0..0,
+                };
+                searched += commits.end - commits.start;
+                if searched > SEARCHED_MAX {
+                    return Ok(PeerFrame::No);
+                }
+                let purged = answer.insert(reader.purged_by(commits, head.position + 1)?);
+                purged.truncate(MISSING_RANGES_MAX);
+            }
+            Ok(PeerFrame::Purged { time, ranges })
+        };
+        Ok(self.shard().state.read_at_leisure(read).await?)
+    }
+}

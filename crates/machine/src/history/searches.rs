@@ -1,0 +1,70 @@
+//! What a stopped copy and its successor look up, to compare their histories.
+
+use std::ops::RangeInclusive;
+
+use guildhall_protocol::{Head, Positions, Slot, Time, decode};
+
+use super::{BLOCK_SLOTS, ReadError, Reader};
+
+/// Read at once.
+const SCAN_BYTES: usize = 1 << 20;
+
+impl Reader<'_> {
+    pub fn has(&self, head: &Head) -> Result<bool, ReadError> {
+        Ok(head.position < self.stream.size() && self.id(head.position)? == head.id)
+    }
+
+    /// Whether a member may have made a commit from `start` on. It looks at one block's worth.
+    pub fn has_members_commit_from(&self, start: u64) -> Result<bool, ReadError> {
+        let end = self.stream.size().min(start.saturating_add(BLOCK_SLOTS));
+        for position in start..end {
+            if self.slot(position)?.entry().is_none_or(|it| !it.content.is_by_authority()) {
+                return Ok(true);
+            }
+        }
+        Ok(end < self.stream.size())
+    }
+
+    /// The commits from `start` on that are dated in `period`.
+    pub fn dated_in(
+        &self,
+        start: u64,
+        period: &RangeInclusive<Time>,
+    ) -> Result<Positions, ReadError> {
+        let first = self.first_dated(start, |time| time >= *period.start())?;
+        Ok(first..self.first_dated(first, |time| time > *period.end())?)
+    }
+
+    fn first_dated(&self, start: u64, is_late: impl Fn(Time) -> bool) -> Result<u64, ReadError> {
+        let mut open = start..self.stream.size();
+        while !open.is_empty() {
+            let middle = open.start.midpoint(open.end - 1);
+            match is_late(self.slot(middle)?.time()) {
+                true => open.end = middle,
+                false => open.start = middle + 1,
+            }
+        }
+        Ok(open.start)
+    }
+
+    /// What the `commits` purge of the first `size` slots.
+    pub fn purged_by(
+        &self,
+        mut commits: Positions,
+        size: u64,
+    ) -> Result<Vec<Positions>, ReadError> {
+        let mut ranges = Vec::new();
+        while !commits.is_empty() {
+            let slots = self.slots(commits.clone(), SCAN_BYTES)?;
+            commits.start += slots.count().max(1);
+            let others = slots.encoded().filter(|it| Slot::message_time(it).is_none());
+            for slot in others.flat_map(decode::<Slot>) {
+                let purged = slot.entry().map(|it| it.content.purged()).unwrap_or_default();
+                let held = purged.iter().map(|it| it.start..it.end.min(size));
+                ranges.extend(held.filter(|it| !it.is_empty()));
+            }
+            ranges = crate::owing::merged(ranges, &<_>::default());
+        }
+        Ok(ranges)
+    }
+}
