@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use guildhall_flow::SWEEP_PERIOD;
+use guildhall_flow::{SWEEP_PERIOD, WAIT_LIMIT};
 use guildhall_host::Lane;
 use guildhall_machine::StoredLoss;
 use guildhall_protocol::{Frame, GroupId, Hash, Hint, Request};
@@ -36,10 +36,8 @@ pub async fn finish_loss(authority: Arc<Authority>, group: GroupId) {
         let Some(stored) = authority.stored_loss(group).filter(|_| filed.is_none()) else {
             continue;
         };
-        match authority.outage(&stored).await {
-            Outage::Lasts => authority.resume_loss(group).await,
-            Outage::Unknown => {}
-            Outage::IsOver => return,
+        if authority.outage(&stored).await == Outage::Lasts {
+            authority.resume_loss(group).await;
         }
     }
 }
@@ -59,11 +57,11 @@ impl Authority {
             return Outage::Unknown;
         };
         let given_up = known.chain.current().server;
+        if !stored.may_follow(&known) || self.is_fed_since(stored) {
+            return Outage::IsOver;
+        }
         if given_up == own {
             return Outage::Lasts;
-        }
-        if self.is_fed_since(stored) {
-            return Outage::IsOver;
         }
         let request = Request::Vouch { servers: vec![given_up], root: Hash::ZERO, tick: None };
         let ask = async |hint: &Hint| match self

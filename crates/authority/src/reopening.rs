@@ -170,7 +170,7 @@ impl Authority {
             if order.value != due {
                 return Ok(Frame::Chain(replica.chain_part(&Known::new(branch, known.card), 0)));
             }
-            let is_rescue = choice == CopyChoice::Rescue;
+            let is_rescue = matches!(choice, CopyChoice::Rescue | CopyChoice::Kept { .. });
             let (owner, owner_key) = due.giver(&known.chain);
             let claim = order.claim(owner_key);
             if !replica.config.can_govern()
@@ -192,6 +192,9 @@ impl Authority {
                 && !self.is_newest(copy, &known.chain, standby.as_ref()).await
             {
                 return Err(Problem::OlderCopy.into());
+            }
+            if let CopyChoice::Kept { rival_loss } = choice {
+                known.rival_loss = known.rival_loss.max(rival_loss);
             }
             known.order = Some(Arc::new(order));
             // Such a tenure has every commit of its branch, so no witness knows better.

@@ -114,7 +114,6 @@ impl View {
         if !anyway && tenures.iter().any(|it| it.outgoing().is_some() || it.incoming().is_some()) {
             return Outcome::NotNow;
         }
-        self.stored_losses.remove(&group);
         for tenure in tenures {
             self.erase(tenure.id, changes);
             let ruling = Ruling { since: self.time, ..block.clone() };

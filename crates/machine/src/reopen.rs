@@ -72,8 +72,10 @@ impl Group {
     /// Whether a rescue at `own` server may go on from this copy. That is a standby's whole one, or
     /// else what that server has of the last tenure. An older one would lose more than the lag shows.
     pub fn is_for_rescue(&self, chain: &Chain, own: PublicKey) -> bool {
+        let is_standbys = matches!(self.tenure.phase, Phase::Halted(Halt::FormerStandby));
+        let id = if is_standbys { self.id().next() } else { self.id() };
         self.tenure.last_cut().is_some()
-            || chain.current().server == own && self.id() >= TenureId::current(chain)
+            || chain.current().server == own && id >= TenureId::current(chain)
     }
 
     /// What the first commit of `chain`'s last tenure says in `stream`.

@@ -269,6 +269,7 @@ impl View {
     /// Erases a standby's copies once the filed chain has gone on to end the appointment, unless
     /// that was by coming here: this server may have been restored since, and have no other. A whole
     /// one is only stopped if a loss has ended it, since it may be all that is left of what was lost.
+    /// So is one whose own loss a witness may have.
     pub(super) fn erase_if_dismissed(&mut self, group: GroupId, changes: &mut Changes) {
         let Some(Known { chain, .. }) = self.directory.get(&group).map(|it| &**it) else { return };
         // Nobody waited for it meanwhile, so a copy from before cannot serve a new appointment.
@@ -293,7 +294,7 @@ impl View {
             let end = later.find(|it| matches!(it, Record::Loss(_)) || names_other(it, own));
             self.rules().has(Rule::AnyWholeCopy)
                 && chain.has(own.last())
-                && matches!(end, Some(Record::Loss(_)))
+                && (matches!(end, Some(Record::Loss(_))) || self.stored_losses.contains_key(&group))
         };
         let dismissed = self.held(group).filter(is_dismissed).map(|it| it.tenure.clone());
         for (is_kept, copy) in Vec::from_iter(dismissed.map(|it| (is_kept(&it), it))) {

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::{Chain, GroupId, Hash, LossOrder, Record, Salt, SecretKey, Time};
+use guildhall_protocol::{Chain, Contest, GroupId, Hash, LossOrder, Record, Salt, SecretKey, Time};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
@@ -36,8 +36,8 @@ impl StoredLoss {
         Some((loss.value.previous, loss.value.order.as_ref().map(|it| &it.value)))
     }
 
-    /// Whether the group can still go on by it, once `known` is filed.
-    fn may_follow(&self, known: &Known) -> bool {
+    /// Whether `known` has no record that it lacks, unless that loses against it.
+    pub fn may_follow(&self, known: &Known) -> bool {
         known.chain.last() == self.chain.last() || known.chain.contest(&self.chain).is_better()
     }
 }
@@ -46,7 +46,9 @@ impl View {
     /// The chain of the stored loss of `group`, if it is filed here too, and so is due to begin.
     pub fn filed_loss(&self, group: GroupId) -> Option<&Arc<Chain>> {
         let (stored, filed) = (self.stored_losses.get(&group)?, self.directory.get(&group)?);
-        (filed.chain.last() == stored.chain.last() && !filed.is_disputed()).then_some(&stored.chain)
+        let is_filed = filed.branches().any(|it| it.chain.last() == stored.chain.last());
+        let is_stuck = filed.chain.last() == stored.chain.last() && filed.is_disputed();
+        (is_filed && !is_stuck && self.copy_for(&stored.chain).is_ok()).then_some(&stored.chain)
     }
 
     /// See [`crate::Command::StoreLoss`].
@@ -77,18 +79,28 @@ impl View {
         changes: &mut Changes,
     ) -> Option<Outcome> {
         let stored = self.stored_losses.get(&group).filter(|it| it.chain.last() == record)?.clone();
+        self.copy_for(&stored.chain).ok()?;
+        // Another record of the owner's has come here first. This server's branch is its own all the same.
+        let filed = self.directory.get(&group)?;
+        if filed.rivals.iter().any(|it| it.chain.last() == record) {
+            let own = Known::from(stored.chain.clone()).improved_by(filed)?;
+            self.directory.insert(group, Arc::new(own));
+            changes.phases.insert(TenureId::current(&stored.chain));
+        }
         let outcome =
             self.reopen(stored.chain.clone().into(), (stored.key.clone(), salt), missing, changes)?;
         self.stored_losses.remove(&group);
         Some(outcome)
     }
 
-    /// Forgets a stored loss that `known` has overtaken, and wakes whoever waits for one that it has.
+    /// Forgets a stored loss that `known` has overtaken, unless it may be a rival at a witness. Wakes
+    /// whoever waits for one.
     pub(super) fn review_stored_loss(&mut self, known: &Known, changes: &mut Changes) {
         let group = known.chain.group();
         let Some(stored) = self.stored_losses.get(&group) else { return };
         changes.phases.insert(TenureId::current(&stored.chain));
-        if !stored.may_follow(known) {
+        let is_rival = known.chain.contest(&stored.chain) == Contest::Undecided;
+        if !(stored.may_follow(known) || stored.may_be_filed && is_rival) {
             self.stored_losses.remove(&group);
         }
     }

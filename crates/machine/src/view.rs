@@ -93,6 +93,9 @@ impl View {
         if self.groups.remove(&id).is_some() {
             self.erasures += 1;
             changes.phases.insert(id);
+            if self.held(id.group).next().is_none() {
+                self.stored_losses.remove(&id.group);
+            }
         }
     }
 

@@ -102,6 +102,8 @@ pub enum CopyChoice {
     Rescue,
     /// None that lacks a member's commit which the standby's group-wide stream has. The standby may be here.
     Newest(Option<Hint>),
+    /// As for a rescue, by a settlement that leaves branches with loss numbers up to this.
+    Kept { rival_loss: u32 },
 }
 
 /// What a home carries. Its tenure is the least that may answer.

@@ -101,7 +101,8 @@ async function orderSettlement(parts: GroupParts, link: Link, kept: Chain, rival
     cosignWithPhrase(user, hash.lossOrder(due)),
   ];
   const whole = { skipped: 0, records: kept.records, card: null };
-  const request = { kind: "Reopen", chain: whole, order, cosignature, choice: { kind: "Rescue" } } as const;
+  const choice = { kind: "Kept", rival_loss: Math.max(0, ...rivals.map((it) => it.current.loss)) } as const;
+  const request = { kind: "Reopen", chain: whole, order, cosignature, choice } as const;
   const { value } = await soleCall(link, request, "Chain", user.timeLimitMs);
   const chain = Chain.verify(group, value.records);
   if (chain.last === kept.last) throw new Declined({ kind: "NotAllowed" });

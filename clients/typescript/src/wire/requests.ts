@@ -1,6 +1,6 @@
 // The formats of what a client sends.
 
-import { bool, choice, type Infer, list, option, string, struct, UNUSED, u32, u64, variants } from "./bcs.js";
+import { choice, type Infer, list, option, string, struct, UNUSED, u32, u64, variants } from "./bcs.js";
 import { Addressed, Head } from "./entries.js";
 import { Attestation, Parcel, Statement } from "./frames.js";
 import { Certificate, Deposit, Recall, Unregistration } from "./keys.js";
@@ -27,7 +27,12 @@ export const Registration = struct({
   place: u64,
 });
 
-export const CopyChoice = variants({ Named: {}, Rescue: {}, Newest: { value: option(Hint) } });
+export const CopyChoice = variants({
+  Named: {},
+  Rescue: {},
+  Newest: { value: option(Hint) },
+  Kept: { rival_loss: u32 },
+});
 export type CopyChoice = Infer<typeof CopyChoice>;
 
 export const Submit = struct({

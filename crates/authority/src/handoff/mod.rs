@@ -98,7 +98,7 @@ pub async fn supervise(authority: Arc<Authority>, shard: Shard) {
         let (view, mut finishing) = (shard.view(), std::mem::take(&mut losses));
         for (&group, loss) in view.stored_losses.iter().filter(|(_, it)| leading && it.may_be_filed)
         {
-            let key = (loss.chain.last(), loss.time, view.filed_loss(group).is_some());
+            let key = (loss.chain.last(), view.filed_loss(group).is_some());
             let start = || Task::spawn(finish_loss(authority.clone(), group));
             losses.insert(key, finishing.remove(&key).unwrap_or_else(start));
         }
