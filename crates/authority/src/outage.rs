@@ -64,8 +64,8 @@ impl Authority {
             return Outage::Lasts;
         }
         let request = Request::Vouch { servers: vec![given_up], root: Hash::ZERO, tick: None };
-        let ask = async |hint: &Hint| match self
-            .call_home(&Peer::new(replica, hint), Lane::History, &request)
+        let ask = async |hint: &Hint| match Peer::new(replica, hint)
+            .request(&request, Lane::History, WAIT_LIMIT)
             .await
         {
             Some(_) if hint.server == given_up => Outage::IsOver,

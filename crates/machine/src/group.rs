@@ -177,7 +177,7 @@ pub enum Halt {
     Failed(Box<Phase>),
     /// Its branch [yields to](Chain::yields_to) a rival.
     Disputed,
-    /// It is a standby's copy of that tenure, and the group has gone on by a loss from another copy.
+    /// It is a standby's copy of that tenure, which may still be needed although the appointment has ended.
     FormerStandby,
 }
 
@@ -232,6 +232,11 @@ impl TenureState {
             return true;
         }
         matches!(self.phase, Phase::Serving | Phase::Copying(_) | Phase::Frozen(_))
+    }
+
+    /// See [`Halt::FormerStandby`].
+    pub fn is_former_standbys(&self) -> bool {
+        matches!(self.phase, Phase::Halted(Halt::FormerStandby))
     }
 
     pub fn takes_writes(&self) -> bool {

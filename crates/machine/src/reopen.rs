@@ -43,7 +43,7 @@ impl Group {
         // A copy that never began has signed nothing, so a loss may have taken its tenure's number.
         let is_own = match chain.tenure(tenure.id.number) {
             Some(it) if it.key == tenure.key.public() => true,
-            _ if matches!(tenure.phase, Phase::Halted(Halt::FormerStandby)) => true,
+            _ if tenure.is_former_standbys() => true,
             other => {
                 tenure.is_copy()
                     && self.sealed == 0
@@ -53,9 +53,13 @@ impl Group {
         if !chain.has(tenure.chain.last()) || !is_own {
             return Err(NoCopy::OtherBranch);
         }
-        let is_settled = || self.streams.values().all(|stream| stream.is_settled());
-        let is_whole = || tenure.last_cut().is_some() || !self.is_unfinished_copy() && is_settled();
-        if tenure.is_copy() && !is_whole() { Err(NoCopy::Torn) } else { Ok(()) }
+        if self.is_torn() { Err(NoCopy::Torn) } else { Ok(()) }
+    }
+
+    fn is_torn(&self) -> bool {
+        self.tenure.is_copy()
+            && self.tenure.last_cut().is_none()
+            && (self.is_unfinished_copy() || self.streams.values().any(|it| !it.is_settled()))
     }
 
     /// What lets `own` server declare a loss after `chain` from this copy, although no record names it.
@@ -69,12 +73,12 @@ impl Group {
             || is_ordered && self.entrustment(chain, own).is_some()
     }
 
-    /// Whether a rescue at `own` server may go on from this copy. That is a standby's whole one, or
+    /// Whether a rescue at `own` server may go on from this copy. That is a whole or promised one, or
     /// else what that server has of the last tenure. An older one would lose more than the lag shows.
     pub fn is_for_rescue(&self, chain: &Chain, own: PublicKey) -> bool {
-        let is_standbys = matches!(self.tenure.phase, Phase::Halted(Halt::FormerStandby));
-        let id = if is_standbys { self.id().next() } else { self.id() };
+        let id = if self.tenure.is_former_standbys() { self.id().next() } else { self.id() };
         self.tenure.last_cut().is_some()
+            || !self.is_unfinished_copy() && self.id() == TenureId::current(chain).next()
             || chain.current().server == own && id >= TenureId::current(chain)
     }
 
@@ -106,7 +110,12 @@ impl View {
             filed.is_some_and(|it| held.tenure.chain.contest(&it.chain) == Contest::Wins)
         };
         let rank = |held: &&Arc<Group>| {
-            (takes_any && !held.is_unfinished_copy(), !is_left(held), held.id())
+            // A spare is older than the copy beside it, unless that cannot go on.
+            let age = match takes_any && held.id() == held.id().spare() {
+                true => (TenureId::current(&held.tenure.chain).next(), 1),
+                false => (held.id(), if held.is_torn() { 0 } else { 2 }),
+            };
+            (takes_any && !held.is_unfinished_copy(), !is_left(held), age)
         };
         let best = held().filter(has_stopped).max_by_key(rank);
         best.filter(|_| !held().any(|held| held.tenure.governs()))

@@ -95,6 +95,7 @@ impl View {
                 if self.rules().has(Rule::HaltsEnd)
                     && self.directory.get(&id.group).is_some_and(|known| {
                         known.tenure() > id
+                            || tenure.is_former_standbys()
                             || self.rules().has(Rule::Disputes)
                                 && known.chain.fork(&tenure.chain).is_some()
                     }) =>

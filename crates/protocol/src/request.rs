@@ -103,6 +103,7 @@ pub enum CopyChoice {
     /// None that lacks a member's commit which the standby's group-wide stream has. The standby may be here.
     Newest(Option<Hint>),
     /// As for a rescue, by a settlement that leaves branches with loss numbers up to this.
+    #[allow(missing_docs)]
     Kept { rival_loss: u32 },
 }
 

@@ -187,7 +187,7 @@ impl GroupStatus {
             }
             Phase::Halted(Halt::Disputed) => "disputed: shown a rival branch of its chain",
             Phase::Halted(Halt::FormerStandby) => {
-                "stopped: a standby's copy, of a group that was reopened from another"
+                "stopped: a former standby's copy, which may have commits that the group has lost"
             }
             Phase::Halted(Halt::LostCommits) => "stopped: shown a head that it signed and has lost",
         };

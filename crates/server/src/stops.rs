@@ -31,7 +31,9 @@ impl Stop {
         let has_gone_on = || {
             known.is_some_and(|known| {
                 let last = known.chain.current();
-                (known.tenure() > id || known.chain.fork(&tenure.chain).is_some())
+                (known.tenure() > id
+                    || tenure.is_former_standbys()
+                    || known.chain.fork(&tenure.chain).is_some())
                     && (last.server != own
                         || view.held(id.group).any(|it| it.tenure.key.public() == last.key))
             })

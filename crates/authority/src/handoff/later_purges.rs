@@ -67,6 +67,12 @@ impl Common {
         Some(Self { record: known.chain.current().record, heads, since, period_s: PERIOD_S_MAX })
     }
 
+    pub fn is_all_of(&self, local: &LocalTenure) -> bool {
+        local.glance().is_some_and(|cut| {
+            cut.group.streams.values().map(|it| it.head().head()).eq(self.heads.iter().copied())
+        })
+    }
+
     /// Whether it has every commit of the copy that a member has made, but for circles that are spent.
     pub async fn has_members_commits(&self, local: &LocalTenure) -> Option<bool> {
         let sizes = BTreeMap::from_iter(self.heads.iter().map(|it| (it.stream, it.position + 1)));

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use guildhall_flow::{CALL_LIMIT, backoff};
 use guildhall_host::Lane;
-use guildhall_machine::{Command, Halt, Known, Outcome, Phase, SourceStep, TenureId};
+use guildhall_machine::{Command, Known, Outcome, Phase, SourceStep, TenureId};
 use guildhall_protocol::{Chain, Contest, GroupId, Hint};
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
 use tokio::time::sleep;
@@ -35,14 +35,16 @@ pub async fn await_successor(local: LocalTenure, attempt: u64) {
         let Some((tenure, known)) = tenure.zip(local.later_chain()) else { continue };
         common.take_if(|it| it.record != known.chain.current().record);
         if !is_kept && local.is_safe_further_on().await {
-            let is_spare = match (&tenure.phase, &common) {
+            let is_spare = match &common {
                 // A copy that never began has signed nothing.
                 _ if tenure.is_copy() => Some(true),
-                (Phase::Halted(Halt::FormerStandby), None) => None,
-                (Phase::Halted(Halt::FormerStandby), Some(common)) => {
+                None if tenure.is_former_standbys() => None,
+                None => local.is_continued_by(&known).await.filter(|is_continued| *is_continued),
+                Some(common) if tenure.is_former_standbys() => {
                     common.has_members_commits(&local).await
                 }
-                _ => local.is_continued_by(&known).await,
+                Some(common) if common.is_all_of(&local) => Some(true),
+                Some(_) => local.is_continued_by(&known).await,
             };
             if is_spare == Some(true) {
                 let erase = Command::Source { tenure: local.id, attempt, step: SourceStep::Erase };
@@ -190,7 +192,8 @@ impl LocalTenure {
         let own = self.glance()?.group.tenure.clone();
         self.replica().known(self.id.group).filter(|known| match own.chain.contest(&known.chain) {
             Contest::Known | Contest::Longer => {
-                known.tenure() > self.id && known.chain.has(own.chain.last())
+                (known.tenure() > self.id || own.is_former_standbys())
+                    && known.chain.has(own.chain.last())
             }
             Contest::Wins => true,
             Contest::Undecided => !own.is_copy(),

@@ -286,3 +286,23 @@ fn copies_of_the_branch_that_was_left_neither_follow_it_nor_hide_a_standbys_new_
         assert!(!other.is_in_phase(""), "the other branch's standby keeps its copy");
     });
 }
+
+#[test]
+fn a_settlement_at_a_server_that_has_not_met_the_rival_sets_no_position_back() {
+    run(async {
+        let it = Guarded::new().await;
+        let (scene, owner) = (&it.scene, &it.scene.owner);
+        it.split(&[&scene.first]).set_standby(None).await.unwrap();
+        owner.rescue(None).await.unwrap();
+        // A first loss draws a number below this.
+        while owner.chain().unwrap().current().loss < 1000 {
+            it.standby.settle().await;
+            it.standby.restore(&vec![it.standby.back_up().remove(2); 3]).await;
+            owner.reopen(None).await.unwrap();
+        }
+        let rescued = scene.say("rescued").await;
+        scene.world.heal();
+        [&it.standby, &it.home].iter().for_each(|site| part(scene, &scene.first, site));
+        assert!(owner.settle(&scene.first.hint()).await.unwrap().position(0) > rescued);
+    });
+}

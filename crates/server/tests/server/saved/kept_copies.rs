@@ -118,3 +118,16 @@ fn a_stopped_copy_erases_what_its_successor_purges_and_can_still_go_on() {
         scene.audit().await;
     });
 }
+
+#[test]
+fn a_rescue_that_has_lost_nothing_leaves_the_old_server_no_copy() {
+    run(async {
+        let it = Guarded::new().await;
+        it.scene.owner.send_text(it.scene.circle(&[]).await, "IN BOTH").await.unwrap();
+        sleep(seconds(12)).await;
+        it.rescue().await;
+        it.scene.first.start_all().await;
+        sleep(seconds(90)).await;
+        assert!(!holds(&it.scene.first, "IN BOTH"));
+    });
+}
