@@ -51,7 +51,6 @@ impl Group {
     /// Whether these could add a refusal that lasts as long as an invite.
     pub fn may_keep_uses(&self, writes: &[Write], time: Time) -> bool {
         Joins::of(self, writes, time).0.iter().any(|(.., uncounted)| uncounted.is_some())
-            || writes.iter().any(|write| write.addressed.entry.tie().is_some())
     }
 
     /// Whether this is a newcomer's join by an invite whose last uses were spent in other streams.

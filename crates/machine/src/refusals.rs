@@ -20,11 +20,27 @@ pub struct Refused {
     pub account: PublicKey,
 }
 
+/// Marks the rows that [count a link's people](crate::ties). No entry's refusal is kept as this.
+pub(crate) const OF_LINK: Refusal = Refusal::Unsettled;
+
+/// By deadline and entry hash. Past its deadline an entry is refused in any case.
+type Rows = OrdMap<(Time, Hash), (Refusal, PublicKey)>;
+type Counts = OrdMap<PublicKey, u32>;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "(Rows, Counts)")]
 pub struct Refusals {
-    /// By deadline and entry hash. Past its deadline an entry is refused in any case.
-    rows: OrdMap<(Time, Hash), (Refusal, PublicKey)>,
-    counts: OrdMap<PublicKey, u32>,
+    rows: Rows,
+    counts: Counts,
+    #[serde(skip)]
+    rows_of_links: usize,
+}
+
+impl From<(Rows, Counts)> for Refusals {
+    fn from((rows, counts): (Rows, Counts)) -> Self {
+        let rows_of_links = rows.values().filter(|(refusal, _)| *refusal == OF_LINK).count();
+        Self { rows, counts, rows_of_links }
+    }
 }
 
 impl Refusals {
@@ -37,6 +53,11 @@ impl Refusals {
         &self.rows
     }
 
+    /// How many rows no commit has paid for.
+    pub fn unpaid(&self) -> usize {
+        self.rows.len() - self.rows_of_links
+    }
+
     pub(super) fn count(&self, account: &PublicKey) -> u32 {
         self.counts.get(account).copied().unwrap_or(0)
     }
@@ -45,6 +66,7 @@ impl Refusals {
         if self.find(deadline, entry).is_none() {
             self.rows.insert((deadline, entry), (refusal, account));
             *self.counts.entry(account).or_default() += 1;
+            self.rows_of_links += usize::from(refusal == OF_LINK);
         }
     }
 
@@ -70,11 +92,23 @@ impl Refusals {
     }
 
     pub(super) fn forget_before(&mut self, now: Time) {
-        while let Some(&(key, (_, account))) = self.rows.get_min().filter(|(key, _)| key.0 < now) {
-            self.rows.remove(&key);
-            if let Some(count) = self.counts.remove(&account).filter(|count| *count > 1) {
-                self.counts.insert(account, count - 1);
-            }
+        while let Some(&(key, _)) = self.rows.get_min().filter(|(key, _)| key.0 < now) {
+            self.remove(key);
+        }
+    }
+
+    /// Removes the rows of `account`, which all have this `deadline`.
+    pub(crate) fn close(&mut self, account: PublicKey, deadline: Time) {
+        let rows = self.rows.range((deadline, Hash::ZERO)..).filter(|(_, row)| row.1 == account);
+        let keys = Vec::from_iter(rows.take(self.count(&account) as usize).map(|(key, _)| *key));
+        keys.into_iter().for_each(|key| self.remove(key));
+    }
+
+    pub(crate) fn remove(&mut self, key: (Time, Hash)) {
+        let Some((refusal, account)) = self.rows.remove(&key) else { return };
+        self.rows_of_links -= usize::from(refusal == OF_LINK);
+        if let Some(count) = self.counts.remove(&account).filter(|count| *count > 1) {
+            self.counts.insert(account, count - 1);
         }
     }
 }

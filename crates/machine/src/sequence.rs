@@ -437,8 +437,8 @@ impl Sequencer<'_> {
         if self.rules.has(Rule::PurgesAreChecked) {
             self.group.check_purge(&write)?;
         }
-        let rows_of_link =
-            self.rules.has(Rule::TiedInvites).then(|| self.group.rows_of_link(&write.addressed));
+        let change_of_link =
+            self.rules.has(Rule::TiedInvites).then(|| self.group.change_of_link(&write.addressed));
         let slows_returns = self.rules.has(Rule::SlowReturns);
         let Write { addressed: Addressed { stream: id, entry }, hashes, cited } = write;
         let (tenure, change) = (&self.group.tenure, RosterChange::of(&entry));
@@ -473,8 +473,8 @@ impl Sequencer<'_> {
             }
         };
         self.note_run();
-        if let Some(rows) = rows_of_link.flatten() {
-            self.group.keep_rows_of_link(rows);
+        if let Some(change) = change_of_link.flatten() {
+            self.group.change_link(change);
         }
         let (tenure, home) = (self.group.id(), home_of_mover(self.group));
         self.group.homes.moved(former_home, home);

@@ -1,14 +1,15 @@
 //! Counts the people whom a link's [tied](Entry::tie) invites admit, in whichever of its streams.
 //!
-//! No stream can show that count. So it is kept among the refusals until the link expires, like
+//! No stream can show that count. So it is kept among the refusals until the link ends, like
 //! [the uses of invites that are not tied](crate::links), and handoffs and standbys carry it.
 
 use std::sync::Arc;
 
 use guildhall_protocol::{
-    Addressed, Content, Entry, Hash, InviteTag, PublicKey, Refusal, Tag, Time, hash, invite_tag,
+    Addressed, Content, Entry, Hash, InviteTag, PublicKey, StreamId, Tag, Time, hash, invite_tag,
 };
 
+use crate::refusals::OF_LINK;
 use crate::{Group, Refused};
 
 /// A link of limited uses. Each of its invites has a row in the account `name`.
@@ -34,11 +35,15 @@ impl Link {
     }
 
     fn row(&self, account: PublicKey, entry: Hash) -> Refused {
-        Refused { deadline: self.expires, entry, refusal: Refusal::InviteInvalid, account }
+        Refused { deadline: self.expires, entry, refusal: OF_LINK, account }
+    }
+
+    fn people(&self) -> PublicKey {
+        PublicKey(hash(Tag::Server, &("people", self.name)).0)
     }
 
     fn use_by(&self, user: PublicKey) -> Refused {
-        let account = PublicKey(hash(Tag::Server, &("people", self.name)).0);
+        let account = self.people();
         self.row(account, hash(Tag::Server, &("use", account, user)))
     }
 
@@ -50,30 +55,68 @@ impl Link {
     }
 }
 
+/// What a commit does to a link.
+pub(crate) enum LinkChange {
+    Keep(Vec<Refused>),
+    /// The invite with this row goes.
+    Revoke(Link, Hash),
+}
+
 impl Group {
     /// The link of a join's invite, if that is tied to others.
     pub(crate) fn link_of(&self, Addressed { stream, entry }: &Addressed) -> Option<Link> {
-        let Content::Join { invite: key, .. } = &entry.content else { return None };
+        let Content::Join { invite, .. } = &entry.content else { return None };
+        Some(self.link_and_row(stream, invite)?.0)
+    }
+
+    fn link_and_row(&self, stream: &StreamId, key: &PublicKey) -> Option<(Link, Hash)> {
         let invite = self.streams.get(stream)?.state().invites.get(key)?;
         let (maker, expires) = (invite.uses.and(invite.origin)?.maker, invite.expires);
-        let (_, name) =
-            *self.tenure.refusals.rows().get(&(expires, tie(maker, invite_tag(key))))?;
-        Some(Link { name, expires })
+        let row = tie(maker, invite_tag(key));
+        let (_, name) = *self.tenure.refusals.rows().get(&(expires, row))?;
+        Some((Link { name, expires }, row))
     }
 
-    /// What must be kept if `sent` is committed.
-    pub(crate) fn rows_of_link(&self, sent: &Addressed) -> Option<Vec<Refused>> {
+    /// Whether one of the `maker`'s streams has their invite with this tag and expiry.
+    fn has_invite(&self, maker: PublicKey, tag: InviteTag, expires: Time) -> bool {
+        let circles = self.circles_of(&maker).iter().filter_map(|id| self.streams.get(id));
+        self.group_wide().into_iter().chain(circles).any(|stream| {
+            stream.state().invites.get_by_path(tag).is_some_and(|invite| {
+                invite.expires == expires
+                    && invite.origin.is_some_and(|origin| origin.maker == maker)
+            })
+        })
+    }
+
+    /// What follows if `sent` is committed.
+    pub(crate) fn change_of_link(&self, sent: &Addressed) -> Option<LinkChange> {
         let Entry { author, content, .. } = &sent.entry;
-        let Content::Invite { key, terms } = content else {
-            return Some(vec![self.link_of(sent)?.use_by(*author)]);
-        };
-        let ties = [sent.entry.tie()?, invite_tag(key)].map(|invite| tie(*author, invite));
-        let link = Link::new(ties[0], terms.uses?, terms.expires);
-        Some(ties.map(|tie| link.row(link.name, tie)).into())
+        Some(match content {
+            Content::Invite { key, terms } => {
+                let (uses, first) = (terms.uses?, sent.entry.tie()?);
+                self.has_invite(*author, first, terms.expires).then_some(())?;
+                let ties = [first, invite_tag(key)].map(|invite| tie(*author, invite));
+                let link = Link::new(ties[0], uses, terms.expires);
+                LinkChange::Keep(ties.map(|tie| link.row(link.name, tie)).into())
+            }
+            Content::Revoke { key } => {
+                let (link, row) = self.link_and_row(&sent.stream, key)?;
+                LinkChange::Revoke(link, row)
+            }
+            _ => LinkChange::Keep(vec![self.link_of(sent)?.use_by(*author)]),
+        })
     }
 
-    pub(crate) fn keep_rows_of_link(&mut self, rows: Vec<Refused>) {
+    pub(crate) fn change_link(&mut self, change: LinkChange) {
         let refusals = &mut Arc::make_mut(&mut self.tenure).refusals;
-        rows.into_iter().for_each(|row| refusals.insert(row));
+        match change {
+            LinkChange::Keep(rows) => rows.into_iter().for_each(|row| refusals.insert(row)),
+            LinkChange::Revoke(link, row) => {
+                refusals.remove((link.expires, row));
+                if refusals.count(&link.name) == 0 {
+                    refusals.close(link.people(), link.expires);
+                }
+            }
+        }
     }
 }

@@ -1,31 +1,36 @@
 //! How the invites of one link are tied together.
 //!
-//! Each but the first names that one in its entry's salt. The group's comes first, so the group-wide
-//! stream shows no trace of a circle's.
+//! Each but the first names that one in its entry's salt. To anyone who cannot read the first, that
+//! looks like any other salt.
 
+use crate::map::path_of;
 use crate::{Content, Entry, PublicKey};
-
-const MARK: &[u8; 2] = b"ty";
 
 /// Tells an invite from its maker's others that expire in the same second.
 pub type InviteTag = [u8; 8];
 
-/// That of the invite whose public half is `key`.
+/// That of the invite whose public half is `key`, by which [a map finds it](crate::MerkleMap::get_by_path).
 pub fn invite_tag(key: &PublicKey) -> InviteTag {
-    std::array::from_fn(|index| key.0[index])
+    let path = path_of(key);
+    std::array::from_fn(|index| path.0[index])
 }
 
 impl Entry {
     /// Ties this invite to the `first` of its link. It must then be signed.
     pub fn tied_to(mut self, first: &PublicKey) -> Self {
-        self.salt[6..8].copy_from_slice(MARK);
-        self.salt[8..].copy_from_slice(&invite_tag(first));
+        if let Some(masked) = self.masked(invite_tag(first)) {
+            self.salt[8..].copy_from_slice(&masked);
+        }
         self
     }
 
-    /// The invite that this one is tied to.
+    /// The invite that this one is tied to, if its maker has one with that tag.
     pub fn tie(&self) -> Option<InviteTag> {
-        let (rest, tag) = self.salt.split_last_chunk()?;
-        (matches!(self.content, Content::Invite { .. }) && rest.ends_with(MARK)).then_some(*tag)
+        self.masked(*self.salt.last_chunk()?)
+    }
+
+    fn masked(&self, tag: InviteTag) -> Option<InviteTag> {
+        let Content::Invite { key, .. } = &self.content else { return None };
+        Some(std::array::from_fn(|index| tag[index] ^ key.0[index]))
     }
 }

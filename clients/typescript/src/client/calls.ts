@@ -96,7 +96,7 @@ export abstract class MemberCalls {
     const writes = keys.map(([stream, { public: key }]) => {
       const content = expiry.then((expires): Content => ({ kind: "Invite", key, terms: { expires, uses } }));
       return uses !== null && first && key !== first
-        ? this.writer.writeTied(stream, first, content)
+        ? this.writer.writeTied(stream, first, key, content)
         : this.writer.writeOnceKnown(stream, content);
     });
     const failed = (await Promise.allSettled(writes)).filter((write) => write.status === "rejected");

@@ -76,10 +76,10 @@ export class Writer {
   }
 
   /** The same for an invite whose salt ties it to the `first` of its link, so that they share their uses. */
-  writeTied(stream: Hash, first: Key, content: Promise<Content>): Promise<Receipt> {
+  writeTied(stream: Hash, first: Key, own: Key, content: Promise<Content>): Promise<Receipt> {
     const tied = async (known: Content) => {
       const { annex, salt } = (await this.signOwn(stream, known)).entry;
-      return this.parts.requester.signEntry(stream, known, annex.turn, saltTiedTo(salt, first));
+      return this.parts.requester.signEntry(stream, known, annex.turn, saltTiedTo(salt, first, own));
     };
     return this.writeSigned(content.then(tied));
   }

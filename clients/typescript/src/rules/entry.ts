@@ -167,7 +167,8 @@ export function markedPolicy(hex: string): Policy | null {
   return hex.endsWith(`${MARK}00`) ? "SinceJoin" : hex.endsWith(`${MARK}01`) ? "Full" : null;
 }
 
-/** The salt of an invite that is tied to the `first` of its link. It ends with "ty" and the start of that key. */
-export function saltTiedTo(salt: string, first: Key): string {
-  return `${salt.slice(0, 12)}7479${first.slice(0, 16)}`;
+/** The salt of an invite that is tied to the `first` of its link. It ends with that key's path XOR its `own`. */
+export function saltTiedTo(salt: string, first: Key, own: Key): string {
+  const tag = (hex: string): bigint => BigInt(`0x${hex.slice(0, 16)}`);
+  return salt.slice(0, 16) + (tag(hash.mapPath(first)) ^ tag(own)).toString(16).padStart(16, "0");
 }

@@ -228,9 +228,13 @@ impl InviteCommand {
     }
 }
 
+pub fn is_link(invite: &str) -> bool {
+    invite.contains(':')
+}
+
 /// The stream and the key of each invite in a link, or of the one with this id.
 pub async fn named_invites(visit: &Visit, wanted: &str) -> Outcome<Vec<(StreamId, PublicKey)>> {
-    Ok(match wanted.contains(':') {
+    Ok(match is_link(wanted) {
         true => {
             let link: InviteLink = wanted.parse()?;
             if link.group != visit.group.id() {

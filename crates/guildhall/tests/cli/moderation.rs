@@ -162,6 +162,22 @@ fn one_command_clears_five_thousand_raiders() {
 }
 
 #[test]
+fn a_raid_that_is_named_by_an_id_closes_the_links_circles_too() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, quiet) = world.guild(&server);
+    ada.ok("circle create Guild Council");
+    let other = ada.invite("Guild/Council --expires 1d");
+    let leaked = &ada.json("invite create Guild --with Council")[0];
+    let [link, id] =
+        [&leaked["link"], &leaked["invites"][0]["invite"]].map(|it| it.as_str().unwrap());
+    ada.ok(&format!("clear-raid Guild {id} --since 1h"));
+    let bob = world.member("bob", &quiet);
+    bob.fails(&format!("join {link}"), Kind::InviteNotValid, "has not put you in circle");
+    bob.ok(&format!("join {other}"));
+}
+
+#[test]
 fn those_who_have_left_are_found_and_earlier_joiners_are_spared() {
     let world = World::new();
     let server = world.server("ember", 3);

@@ -43,7 +43,7 @@ thread_local! {
 }
 
 /// An entry's author is sought about ten times in a row, so each thread remembers the last path.
-fn path_of(key: &PublicKey) -> Hash {
+pub(crate) fn path_of(key: &PublicKey) -> Hash {
     thread_local!(static LAST: Cell<Option<(PublicKey, Hash)>> = const { Cell::new(None) });
     let known = LAST.get().filter(|(last, _)| last == key);
     let (_, path) = known.unwrap_or_else(|| (*key, hash(Tag::MapPath, key)));
@@ -96,11 +96,23 @@ impl<V: MapValue> MerkleMap<V> {
         if let Some(rows @ ([] | [_])) = self.root.node.list() {
             return rows.iter().find(|row| row.leaf.0 == *key).map(|row| &row.leaf.1);
         }
-        let (path, mut node, mut depth) = (path_of(key), &self.root.node, 0);
+        let path = path_of(key);
+        self.rows_near(&path).iter().find(|row| row.is(key, &path)).map(|row| &row.leaf.1)
+    }
+
+    fn rows_near(&self, path: &Hash) -> &[Row<V>] {
+        let (mut node, mut depth) = (&self.root.node, 0);
         while let Node::Branch(halves) = node {
-            (node, depth) = (&halves[bit(&path, depth)].node, depth + 1);
+            (node, depth) = (&halves[bit(path, depth)].node, depth + 1);
         }
-        node.list()?.iter().find(|row| row.is(key, &path)).map(|row| &row.leaf.1)
+        node.list().unwrap_or_default()
+    }
+
+    /// The value of a key whose hash begins with `start`. It sees no deferred edit.
+    pub fn get_by_path(&self, start: [u8; 8]) -> Option<&V> {
+        let mut path = Hash::ZERO;
+        path.0[..8].copy_from_slice(&start);
+        self.rows_near(&path).iter().find(|row| row.may_be_at(&path)).map(|row| &row.leaf.1)
     }
 
     /// The last of the rows with the highest [rank](MapValue::rank). It costs as much as a lookup.

@@ -91,7 +91,7 @@ impl Memory {
         writes: &[Write],
     ) -> Result<Option<Booking<'_>>, Problem> {
         let entries = writes.iter().map(|write| &write.addressed);
-        let refusals = footprint::of_refusals(group.tenure.refusals.rows().len());
+        let refusals = footprint::of_refusals(group.tenure.refusals.unpaid());
         let is_flooded = refusals > self.least_bytes() / REFUSALS_DIVISOR;
         // Such an entry cannot commit, and its refusal would be kept for as long as its author likes.
         let is_far = |it: &Addressed| it.entry.check_form(time) == Err(Refusal::DeadlineTooFar);

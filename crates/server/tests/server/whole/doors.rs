@@ -3,6 +3,7 @@
 use guildhall_client::{Error, Raid, View};
 use guildhall_protocol::*;
 
+use crate::bounded::growth::shrink;
 use crate::harness::*;
 use crate::saved::standbys::Guarded;
 
@@ -60,6 +61,41 @@ fn a_rate_that_holds_someone_back_from_a_circle_keeps_their_place_there() {
         assert_eq!([streams_after(&ann, &link).await, streams_after(&bob, &link).await], [2, 1]);
         sleep(seconds(62)).await;
         assert_eq!([streams_after(&cat, &link).await, streams_after(&bob, &link).await], [1, 2]);
+    });
+}
+
+#[test]
+fn a_tied_invites_salt_looks_like_any_other() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let circles = [scene.circle(&[]).await, scene.circle(&[]).await, scene.circle(&[]).await];
+        scene.owner.invite(&circles, HOUR, Some(5)).await.unwrap();
+        let salt = async |circle| {
+            history(&scene.owner, circle).await.last().unwrap().entry().unwrap().salt
+        };
+        let (one, other) = (salt(circles[1]).await, salt(circles[2]).await);
+        let shared = one.iter().zip(other).skip(6).filter(|(a, b)| *a == b).count();
+        assert!(shared < 3, "{one:?} and {other:?}");
+    });
+}
+
+#[test]
+fn a_popular_link_is_no_flood_and_its_count_goes_when_it_is_revoked() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        shrink(&scene.first, 2 << 20).await;
+        let streams = [scene.stream, scene.circle(&[]).await];
+        let link = scene.owner.invite(&streams, HOUR, Some(1000)).await.unwrap();
+        for _ in 0..150 {
+            assert_eq!(streams_after(&scene.user(), &link).await, 2);
+        }
+        scene.owner.invite(&streams, HOUR, Some(1)).await.unwrap();
+        let before = scene.first.status(0).group_memory_bytes;
+        for (stream, key) in &link.invites {
+            scene.owner.write(*stream, Content::Revoke { key: key.public() }).await.unwrap();
+        }
+        sleep(seconds(2)).await;
+        assert!(scene.first.status(0).group_memory_bytes < before - 150 * 100);
     });
 }
 
