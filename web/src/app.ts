@@ -68,6 +68,7 @@ async function enter(account: Account, keys: Keys, id: string, link: InviteLink 
     showMe(account.home, keys, group);
     await new Hall(kept, client, account, checks).follow(session);
   } catch (error) {
+    if (account.isReplacing) return;
     // The group may have given up a former authority's heads, which must not stop the next visit too.
     if (error instanceof Forked) await kept.save();
     if (link || !(error instanceof Refused && error.refusal === "NoAccess")) throw error;

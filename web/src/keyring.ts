@@ -12,30 +12,8 @@ import {
   WebTransport,
 } from "guildhall";
 import { outlast } from "./retry.js";
-import { KeptGroup, loadGroups } from "./storage.js";
-
-interface Stored {
-  readonly keyring: string;
-  /** The phrase, until the user has shown that they have it elsewhere. */
-  readonly unsaved?: string | undefined;
-  /** The groups that the home has listed under these keys. */
-  readonly listed?: string;
-}
-
-function load(): Stored {
-  const [text, first] = [localStorage.getItem("guildhall.keys"), localStorage.getItem("guildhall.key")];
-  if (text) return JSON.parse(text);
-  return first ? { keyring: first } : storeNew(Keyring.generate());
-}
-
-function store(stored: Stored): Stored {
-  localStorage.setItem("guildhall.keys", JSON.stringify(stored));
-  return stored;
-}
-
-function storeNew(keyring: Keyring): Stored {
-  return store({ keyring: keyring.export(), unsaved: keyring.phrase?.words() });
-}
+import { KeptGroup, loadGroup, loadGroups } from "./storage.js";
+import { load, store, storeNew } from "./stored-keys.js";
 
 export function loadKey(): Keyring {
   return Keyring.import(load().keyring);
@@ -77,13 +55,17 @@ export class Account {
     readonly transport: WebTransport;
     readonly asksBeforeRepeating: true;
   };
+  /** This tab is ending the key that its open group still uses. */
+  isReplacing = false;
 
   constructor(readonly home: Home) {
     this.options = { home, transport: new WebTransport(), asksBeforeRepeating: true };
   }
 
   client(name = ""): Client {
-    return new Client({ ...this.options, key: loadKey(), name, protectsOwnership: !unsavedPhrase() });
+    // If the home has no list any more, it has lost one, which may have had other browsers' groups.
+    const mayLackGroups = Boolean(load().listed);
+    return new Client({ ...this.options, key: loadKey(), name, protectsOwnership: !unsavedPhrase(), mayLackGroups });
   }
 
   /** A user who came by their phrase may have another handle here. */
@@ -99,12 +81,11 @@ export class Account {
     await Promise.race([outlast(() => this.register(client)), patience]);
   }
 
-  /** Has the home list `group` and all others for the phrase, unless it has. */
+  /** Has the home list `group` and all others for the phrase. It may have been restored since the last time. */
   async list(client: Client, group: Group): Promise<void> {
-    const listed = [...new Set([group.id, ...loadGroups().map(({ id }) => id)])].sort().join();
-    if (load().listed === listed || !client.keyring.certificate) return;
+    if (!client.keyring.certificate) return;
     await client.deposit(handleOf(client), [group, ...(await savedGroups(client))]);
-    store({ ...load(), listed });
+    store({ ...load(), listed: true });
   }
 
   async addPhrase(): Promise<void> {
@@ -125,14 +106,22 @@ export class Account {
     client.keyring.unlocked(Phrase.parse(typed));
     await this.register(client);
     await client.deposit(handleOf(client), await savedGroups(client));
-    store({ ...load(), unsaved: undefined });
+    store({ ...load(), unsaved: undefined, listed: true });
   }
 
-  async replaceKey(typed: string): Promise<void> {
+  /** Once the key has changed, what is left undone is stored, for the next load of the page to show. */
+  async replaceKey(typed: string, isAllListed: boolean): Promise<void> {
     const old = this.client().withKeys(loadKey().unlocked(Phrase.parse(typed)));
-    const { client, groups } = await old.replacement(await savedGroups(old));
-    store({ keyring: client.keyring.export() });
-    throwIfUntold(await client.announceKeys(groups));
+    const saved = await savedGroups(old);
+    const { client, groups } = await (isAllListed ? old.replacementOfAll(saved) : old.replacement(saved));
+    store({ keyring: client.keyring.export(), listed: true, unfinished: { groups: [], isInDoubt: true } });
+    this.isReplacing = true;
+    const untold = await client.announceKeys(groups);
+    const names = [...untold.groups.keys()].map((id) => loadGroup(id)?.name || id.slice(0, 8));
+    const isInDoubt = untold.home !== null;
+    store({ ...load(), unfinished: isInDoubt || names.length > 0 ? { groups: names, isInDoubt } : undefined });
+    // The user can only check a list that has what their home does know.
+    if (isInDoubt) await keepAll(client, groups.slice(saved.length));
   }
 
   async restore(typed: string): Promise<void> {
@@ -141,16 +130,21 @@ export class Account {
     if (!isSame && loadGroups().length > 0)
       throw new Error("this browser holds another member, who would be lost; use another browser profile");
     // The home may not have heard of this browser's latest key.
-    store({ keyring: (isSame && old.keys.number > client.keyring.keys.number ? old : client.keyring).export() });
-    const keep = async (group: Group) => {
-      const snapshot = await group.snapshot().catch(() => null);
-      const kept = await KeptGroup.open(client, group.id);
-      kept.group.merge(group.save());
-      kept.name = snapshot ? snapshot.streams[0]?.state.settings.name : (kept.name ?? group.id.slice(0, 8));
-      await kept.save();
-    };
-    await Promise.all(groups.map(keep));
+    const keyring = (isSame && old.keys.number > client.keyring.keys.number ? old : client.keyring).export();
+    store({ keyring, listed: true, unfinished: keyring === load().keyring ? load().unfinished : undefined });
+    await keepAll(client, groups);
   }
+}
+
+async function keepAll(client: Client, groups: readonly Group[]): Promise<void> {
+  const keep = async (group: Group) => {
+    const snapshot = await group.snapshot().catch(() => null);
+    const kept = await KeptGroup.open(client, group.id);
+    kept.group.merge(group.save());
+    kept.name = snapshot ? snapshot.streams[0]?.state.settings.name : (kept.name ?? group.id.slice(0, 8));
+    await kept.save();
+  };
+  await Promise.all(groups.map(keep));
 }
 
 function handleOf({ keyring }: Client): string {

@@ -1,14 +1,17 @@
 // The recovery phrase on screen: the request to save it, and the dialog that saves it, restores from it or replaces a key.
 
 import { ask, labelled } from "./dialog.js";
-import { banner, button, byId, element } from "./dom.js";
+import { banner, button, byId, element, quoted } from "./dom.js";
 import { type Account, loadKey, unsavedPhrase } from "./keyring.js";
+import { load, type Unfinished } from "./stored-keys.js";
 
 type Parts = (Node | string)[];
 
 export class Keys {
   constructor(private readonly account: Account) {
     byId("restore").addEventListener("click", () => this.restore());
+    // Another tab may have saved the phrase.
+    addEventListener("storage", ({ key }) => key === "guildhall.keys" && this.remind());
     this.remind();
   }
 
@@ -18,12 +21,28 @@ export class Keys {
   }
 
   private remind(): void {
+    const { unfinished } = load();
+    byId("reminder").replaceChildren(...(unfinished ? [this.warning(unfinished)] : this.reminder()));
+  }
+
+  private warning({ groups, isInDoubt }: Unfinished): HTMLElement {
+    const named = groups.flatMap((name) => ["Your earlier key may still work in ", quoted(name), ". "]);
+    const doubt =
+      "Your home could not show that it lists all your groups. Your earlier key still works in any that this page lacks, so open those by an invite. ";
+    return banner(
+      ...named,
+      isInDoubt ? doubt : "",
+      button("link", () => this.replace(), "Replace it again"),
+    );
+  }
+
+  private reminder(): HTMLElement[] {
     const [hasPhrase, isUnsaved] = [loadKey().certificate !== null, unsavedPhrase() !== undefined];
     const words = hasPhrase
       ? "Clearing this browser's data would lose your groups."
       : "You have no recovery phrase. A lost key is lost for good, and a thief could lock you out.";
     const open = button("link", () => this.open(), hasPhrase ? "Save your recovery phrase" : "Add a recovery phrase");
-    byId("reminder").replaceChildren(...(hasPhrase && !isUnsaved ? [] : [banner(words, " ", open)]));
+    return hasPhrase && !isUnsaved ? [] : [banner(words, " ", open)];
   }
 
   open(): void {
@@ -60,10 +79,11 @@ export class Keys {
     const words =
       "If a device of yours is lost or stolen, this shuts every other device out of your groups, and ends your invites.";
     const restore = button("link", () => this.restore(), "Replaced it on another device? Restore this one");
-    this.show("Replace your key", [words, restore], "Replace my key", async (typed) => {
-      await this.account.replaceKey(typed);
-      location.reload();
-    });
+    const isAll = Object.assign(element("input", ""), { type: "checkbox" });
+    const word = load().unfinished?.isInDoubt ? [labelled("This page lists all my groups", isAll)] : [];
+    this.show("Replace your key", [words, restore, ...word], "Replace my key", (typed) =>
+      this.account.replaceKey(typed, isAll.checked).finally(() => this.account.isReplacing && location.reload()),
+    );
   }
 
   private restore(): void {

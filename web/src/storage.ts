@@ -2,6 +2,7 @@
 
 import type { Client, Group, InviteLink, Store } from "guildhall";
 import { type IDBPDatabase, openDB } from "idb";
+import { holdsKeyOf } from "./stored-keys.js";
 
 const GROUP_PREFIX = "guildhall.group.";
 /** A save takes as long as the user has streams, so a busy tail cannot have one for each event. */
@@ -83,6 +84,7 @@ export class KeptGroup {
 
   private constructor(
     readonly group: Group,
+    private readonly user: string,
     private readonly store: Store,
     listed: StoredGroup | null,
   ) {
@@ -100,7 +102,7 @@ export class KeptGroup {
     const group = saved ? client.restore(saved) : link ? client.invited(link) : client.group(id);
     // Release 0.4.0 kept no markers, so all since the user's join would be new.
     if (stored === null) group.markDeliveredRead();
-    return new KeptGroup(group, store, listed);
+    return new KeptGroup(group, client.keyring.public, store, listed);
   }
 
   /** From now on its outbox sends, and the group takes on what other tabs store, their cursors included. */
@@ -127,6 +129,8 @@ export class KeptGroup {
   }
 
   private list(saved: string | undefined): void {
+    // The group would pass for one of whoever has this browser next.
+    if (!holdsKeyOf(this.user)) return;
     const { group, name = "", open, end } = this;
     const listed: StoredGroup = { id: group.id, name, open, end, saved, visitedMs: Date.now() };
     localStorage.setItem(GROUP_PREFIX + group.id, JSON.stringify(listed));

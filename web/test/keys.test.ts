@@ -3,7 +3,10 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
-import { cluster, join, member, messages, newcomer, press, say, sees } from "./stage.js";
+import { decodeMessage } from "../../clients/typescript/src/wire/bcs.js";
+import { Request } from "../../clients/typescript/src/wire/requests.js";
+import { startServers } from "../../clients/typescript/test/servers.js";
+import { cluster, enterCircle, join, member, messages, newcomer, press, say, sees } from "./stage.js";
 
 async function enterPhrase(page: Page, phrase: string, action: string): Promise<void> {
   await page.getByRole("textbox", { name: "Recovery phrase" }).fill(phrase);
@@ -22,8 +25,8 @@ async function save(page: Page): Promise<string> {
   return phrase;
 }
 
-async function restore(page: Page, phrase: string, group: string): Promise<void> {
-  await page.goto(new URL(cluster.web).origin);
+async function restore(page: Page, phrase: string, group: string, site = cluster.web): Promise<void> {
+  await page.goto(new URL(site).origin);
   await press(page, "Been here before? Restore from your phrase");
   await enterPhrase(page, phrase.toUpperCase(), "Restore");
   await page.getByRole("link", { name: `Return to ${group}` }).click();
@@ -93,4 +96,79 @@ test("a user of an earlier release is asked to add a phrase, and no restore take
   await press(other, "Been here before? Restore from your phrase");
   await enterPhrase(other, phrase, "Restore");
   await sees(other, "#dialog p", "holds another member");
+});
+
+async function replace(page: Page, phrase: string): Promise<void> {
+  await Promise.all([page.waitForEvent("load"), enterPhrase(page, phrase, "Replace my key")]);
+  await sees(page, "#check-tail.passed");
+}
+
+test("the user's phrase is taken after the site's data was cleared under an open tab", async (context) => {
+  const page = await member(context, "Cleared");
+  await press(page, "Save your recovery phrase");
+  const phrase = await save(page);
+  await enterCircle(page, "Cleared", "Inner");
+  await page.evaluate("localStorage.clear()");
+  await page.locator("#streams").getByRole("button").first().click();
+  await restore(page, phrase, "Cleared");
+});
+
+test("a second tab stops asking for a phrase that the first has saved", async (context) => {
+  const page = await member(context, "Saved");
+  const second = await page.context().newPage();
+  await second.goto(page.url());
+  await sees(second, "#reminder", "Save your recovery phrase");
+  await press(page, "Save your recovery phrase");
+  await save(page);
+  await second.locator("#reminder").waitFor({ state: "hidden" });
+});
+
+test("a replacement names a group that is down, and the replacing browser goes on", async (context) => {
+  const page = await member(context, "Down");
+  const down = Buffer.from(new URL(page.url()).hash.slice(1), "hex");
+  await join(page, await cluster.found("Up"));
+  await sees(page, "#check-tail.passed");
+  await press(page, "Save your recovery phrase");
+  const phrase = await save(page);
+  await page.route("**/v1/client", (route) => {
+    const body = route.request().postDataBuffer() ?? Buffer.alloc(0);
+    const isAsk = () => ["ViaHome", "Ask"].includes(decodeMessage(Request, body.subarray(1)).kind);
+    return body.includes(down) && isAsk() ? route.abort() : route.continue();
+  });
+  await press(page, "Your account");
+  await press(page, "Your key");
+  await replace(page, phrase);
+  await sees(page, "#reminder", /may still work in .?Down/);
+  await say(page, "under the new key");
+  await page.unrouteAll();
+  await press(page, "Replace it again");
+  await replace(page, phrase);
+  await page.locator("#reminder").waitFor({ state: "hidden" });
+});
+
+test("a replacement at a restored home says that it may have missed a group", async (context) => {
+  const servers = startServers();
+  context.after(servers.stop);
+  const [home, phone, laptop] = [await servers.serve("den", 1), await newcomer(context), await newcomer(context)];
+  const atHome = async (name: string) => `${home.url}/#${(await cluster.found(name)).replace(/.*#/, "")}`;
+  await join(phone, await atHome("Listed"));
+  await sees(phone, "#check-tail.passed");
+  await press(phone, "Save your recovery phrase");
+  const [phrase, goBack, forgotten] = [await save(phone), await home.backUp(), await atHome("Forgotten")];
+  await join(phone, forgotten);
+  await say(phone, "after the backup");
+  await goBack();
+
+  await restore(laptop, phrase, "Listed", home.url);
+  await press(laptop, "Your account");
+  await press(laptop, "Your key");
+  await replace(laptop, phrase);
+  await sees(laptop, "#reminder", "could not show that it lists all your groups");
+  await join(laptop, forgotten);
+  await sees(phone, "#problem", "has been replaced");
+  await sees(laptop, "#check-tail.passed");
+  await press(laptop, "Replace it again");
+  await laptop.getByLabel("This page lists all my groups").check();
+  await replace(laptop, phrase);
+  await laptop.locator("#reminder").waitFor({ state: "hidden" });
 });

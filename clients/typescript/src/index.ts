@@ -1,4 +1,4 @@
-export { Client, type Options, type Recovered, type Untold } from "./client/client.js";
+export { Client, type Options, type Recovered } from "./client/client.js";
 export type { Diagnosis, SourceReport } from "./client/diagnose.js";
 export {
   Blocked,
@@ -25,6 +25,7 @@ export { clearRaid, purgeAuthors, type Raid, raiders, retractAll } from "./clien
 export { ChainFull } from "./client/orders.js";
 export { NotSent, type Outbox, type Outgoing } from "./client/outbox.js";
 export type { Lost } from "./client/record/fates.js";
+export type { Untold } from "./client/replacement.js";
 export { NotRetracted } from "./client/retraction.js";
 export type { Roster } from "./client/roster.js";
 export type { Event, Session, View } from "./client/session.js";

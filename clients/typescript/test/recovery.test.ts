@@ -66,3 +66,32 @@ test("a device puts back the recovery key and the later key that a loss has undo
   }
   await assert.rejects(stolen.snapshot(), wrongKey);
 });
+
+test("a replacement at either of two homes reaches what the other lists", { timeout: 120_000 }, async () => {
+  const [former, home, key] = [parseHint(cluster.hearth), parseHint(cluster.ember), Keyring.generate()];
+  const phone = new Client({ key, transport, home: former });
+  const laptop = new Client({ key, transport, home, formerHomes: [former] });
+  const joined = async (client: Client, name: string) => {
+    await client.register("mover");
+    const { group, session } = await client.join(await cluster.found(name));
+    session.close();
+    await client.deposit("mover", [group]);
+    return group;
+  };
+  const all = [await joined(phone, "Before"), await joined(laptop, "After")];
+  assert.equal((await laptop.tellFormerHomes()).size, 0);
+  let stolen = key;
+  for (const device of [phone, laptop]) {
+    const { client, groups } = await device.replacement([]);
+    assert.deepEqual(await client.announceKeys(groups), { home: null, groups: new Map() });
+    const thief = new Client({ key: stolen, transport });
+    for (const group of all) await assert.rejects(thief.restore(group.save()).snapshot(), wrongKey);
+    stolen = client.keyring;
+  }
+});
+
+test("a replacement after a recovery with no home is not taken for whole", async () => {
+  const found = await Client.recover(Keyring.generate().phrase ?? assert.fail(), { transport });
+  const { client, groups } = await found.client.replacement([]);
+  assert.match(String((await client.announceKeys(groups)).home), /may not be whole/);
+});

@@ -1,7 +1,7 @@
 //! One user: their key, their home, and their links to servers.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use guildhall_flow::backoff_limit;
@@ -16,6 +16,7 @@ use tokio::time::{Sleep, sleep};
 
 use crate::dispatcher::Dispatcher;
 use crate::join_log::JoinLog;
+use crate::keys::replacement::Replacing;
 
 /// Links that a client remembers the health of.
 const LINKS_MAX: usize = 256;
@@ -42,6 +43,11 @@ impl From<&Host> for Environment {
 pub struct Options {
     /// The user's home. Requests go through it for as long as it works.
     pub home: Option<Hint>,
+    /// Those that this device had before. The user's other devices may still list groups there.
+    pub former_homes: Vec<Hint>,
+    /// The user may have groups that this device lacks, and that no home of theirs lists any more, as
+    /// after a recovery with no home. A vault that it begins is then not taken for whole.
+    pub may_lack_groups: bool,
     /// Never go through the home.
     pub direct: bool,
     /// The name shown in the groups that the user founds or joins.
@@ -74,6 +80,8 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             home: None,
+            former_homes: Vec::new(),
+            may_lack_groups: false,
             direct: false,
             name: String::new(),
             authors: Arc::new(CheckAll),
@@ -100,6 +108,7 @@ struct Shared {
     links: Mutex<Vec<Arc<Link>>>,
     dispatcher: Arc<Dispatcher>,
     unfounded: Mutex<Unfounded>,
+    replacing: OnceLock<Replacing>,
     /// The newest card that any group has had of each server.
     cards: Mutex<BTreeMap<PublicKey, Box<Signed<Card>>>>,
 }
@@ -123,6 +132,7 @@ impl Client {
             links: Mutex::default(),
             dispatcher,
             unfounded: Mutex::default(),
+            replacing: OnceLock::new(),
             cards: Mutex::default(),
         }))
     }
@@ -174,6 +184,11 @@ impl Client {
 
     pub(crate) fn unfounded(&self) -> MutexGuard<'_, Unfounded> {
         self.0.unfounded.lock()
+    }
+
+    /// Set if [`Self::replacement`] has made this client.
+    pub(crate) fn replacing(&self) -> &OnceLock<Replacing> {
+        &self.0.replacing
     }
 
     pub(crate) fn random(&self) -> &(dyn Random + 'static) {

@@ -3,18 +3,18 @@
 use std::fs::File;
 use std::sync::Arc;
 
-use guildhall_client::{CallError, Client, Environment, Fault, Group, Options};
+use guildhall_client::{CallError, Client, Environment, Error, Fault, Group, Options};
 use guildhall_host::{NetError, SystemClock, SystemRandom};
 use guildhall_net::{HttpNet, NetOptions};
 use guildhall_protocol::limits::ADDRESSES_MAX;
 use guildhall_protocol::verify::VerifiedSnapshot;
-use guildhall_protocol::{Card, Evidence, GroupId, Hint, Phrase, Problem};
+use guildhall_protocol::{Card, Evidence, GroupId, Hint, Phrase, Problem, Refusal};
 use tokio::time::timeout;
 
 use crate::failure::{Failure, Kind, Outcome};
 use crate::group_file::GroupFile;
 use crate::joins::SavedJoins;
-use crate::keys::SavedKeys;
+use crate::keys::{Reach, SavedKeys};
 use crate::names::Search;
 use crate::output::Output;
 use crate::phrase_input::read_phrase;
@@ -145,8 +145,18 @@ impl Account {
 
     /// This command's options for a client.
     pub fn options(&self, home: Option<Hint>, name: Option<String>) -> Options {
-        let protects_ownership = self.keys().is_ok_and(|keys| keys.unsaved_phrase.is_none());
-        Options { home, name: name.unwrap_or_default(), protects_ownership, ..self.options.clone() }
+        let keys = self.keys().ok();
+        let protects_ownership = keys.as_ref().is_some_and(|keys| keys.unsaved_phrase.is_none());
+        let Reach { former_homes, may_lack_groups, .. } =
+            keys.map(|it| it.reach).unwrap_or_default();
+        Options {
+            home,
+            former_homes,
+            may_lack_groups,
+            name: name.unwrap_or_default(),
+            protects_ownership,
+            ..self.options.clone()
+        }
     }
 
     /// Every saved group's id and name. One whose file cannot be read has only its id.
@@ -229,7 +239,12 @@ impl Account {
         let client = self.client(None)?;
         let group = self.open(&client, id, || client.group(id, &[]))?;
         hints.iter().for_each(|hint| group.add_hint(hint.clone()));
-        let snapshot = group.snapshot().await?;
+        let snapshot = group.snapshot().await;
+        // It knows the user, so a replacement must ask it which key it has.
+        if let Err(Error::Refused(Refusal::WrongKey(_))) = snapshot {
+            self.keep_group();
+        }
+        let snapshot = snapshot?;
         self.opened.last_mut().into_iter().for_each(|it| it.is_located = true);
         self.saw(&snapshot);
         Ok(Visit { group, snapshot, stream: id.stream() })

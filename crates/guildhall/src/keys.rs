@@ -2,12 +2,12 @@
 
 use guildhall_client::Error;
 use guildhall_host::{Random, SystemRandom};
-use guildhall_protocol::{Keyring, Phrase};
+use guildhall_protocol::{Hint, Keyring, Phrase};
 use serde::{Deserialize, Serialize};
 
 use crate::failure::{Failure, Outcome};
 use crate::files;
-use crate::store::{Store, load, save};
+use crate::store::{Home, Store, load, save};
 
 /// What a profile holds of its user's keys.
 #[derive(Clone, Serialize, Deserialize)]
@@ -15,12 +15,29 @@ pub struct SavedKeys {
     pub keyring: Keyring,
     /// The phrase, until the user has shown that they have it elsewhere.
     pub unsaved_phrase: Option<String>,
+    #[serde(default)]
+    pub reach: Reach,
+}
+
+/// What a replacement must know to reach all the user's groups.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Reach {
+    /// The profile's earlier homes, where the user's other devices may still list groups.
+    pub former_homes: Vec<Hint>,
+    /// The profile was restored with no home, so it has only the groups that were opened since.
+    pub may_lack_groups: bool,
+    /// The last replacement has not shown that it knew of every group.
+    pub is_unfinished: bool,
 }
 
 impl SavedKeys {
     /// A keyring that has just got its recovery key.
     pub fn new(keyring: Keyring) -> Self {
-        Self { unsaved_phrase: keyring.phrase().map(Phrase::to_string), keyring }
+        Self {
+            unsaved_phrase: keyring.phrase().map(Phrase::to_string),
+            keyring,
+            reach: Reach::default(),
+        }
     }
 
     /// The keyring, with the phrase that was `given` or else is still here.
@@ -75,6 +92,29 @@ impl Store {
             files::save_key(&path, keys.keyring.first())?;
         }
         Ok(keys)
+    }
+
+    /// Changes the [`Reach`] of a profile that has keys.
+    pub fn update_reach(&self, change: impl FnOnce(&mut Reach)) -> Outcome {
+        let changed = |keys: Option<SavedKeys>| {
+            let mut keys = keys.ok_or_else(|| Failure::local("the profile's key is gone"))?;
+            change(&mut keys.reach);
+            Ok(keys)
+        };
+        self.update_keys(changed).map(drop)
+    }
+
+    /// Changes the profile's home, and keeps the one that it had as a former one.
+    pub fn move_home(&self, home: Option<&Home>) -> Outcome {
+        let next = home.map(|it| it.server.server);
+        if let Some(Home { server, .. }) = self.home()?.filter(|it| Some(it.server.server) != next)
+        {
+            self.update_reach(|Reach { former_homes, .. }| {
+                former_homes.retain(|it| it.server != server.server);
+                former_homes.push(server);
+            })?;
+        }
+        self.set_home(home)
     }
 
     /// Makes a new user, unless another command has just done so.

@@ -55,7 +55,7 @@ impl CommandBatch {
     /// The record of a loss found in `term`: the one kind of batch with no commands. It has its
     /// revision in place of an origin.
     pub fn of_loss(term: u64) -> Self {
-        Self { origin: 1, sequence: term, commands: Vec::new() }
+        Self { origin: 2, sequence: term, commands: Vec::new() }
     }
 
     pub fn loss_term(&self) -> Option<u64> {

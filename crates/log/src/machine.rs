@@ -32,7 +32,7 @@ pub trait Machine: Send + 'static {
 
     /// Commands that were acknowledged after this point may have been lost, because fewer than two
     /// replicas had data of their own. Called at the same position on every replica, and before
-    /// anything more is published. `revision` is 1, or 0 if an earlier release recorded the loss.
+    /// anything more is published. `revision` is 2, or less if an earlier release recorded the loss.
     fn apply_loss(&mut self, revision: u64);
 
     /// Shows readers all that was applied. Called before any proposer or reader is woken.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::{Problem, PublicKey, Vault};
+use guildhall_protocol::{Hash, Problem, PublicKey, Vault};
 
 use crate::{Outcome, View};
 
@@ -20,6 +20,17 @@ impl View {
     pub(super) fn deposit(&mut self, added: &Vault) -> Outcome {
         let Ok(merged) = self.after_deposit(added) else { return Outcome::Rejected };
         merged.into_iter().for_each(|vault| self.vaults.insert(vault.into()));
+        Outcome::Done
+    }
+
+    /// The user's vault once it has the lists of `new`, in place of those with the digest `over`.
+    pub fn after_relisting(&self, new: &Vault, over: Hash) -> Result<Vault, Problem> {
+        self.vaults.rows().get(&new.user).ok_or(Problem::NotRegistered)?.relisted(new, over)
+    }
+
+    pub(super) fn relist(&mut self, new: &Vault, over: Hash) -> Outcome {
+        let Ok(vault) = self.after_relisting(new, over) else { return Outcome::Rejected };
+        self.vaults.insert(vault.into());
         Outcome::Done
     }
 

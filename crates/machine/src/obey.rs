@@ -25,6 +25,7 @@ impl View {
                 self.register_with_token((user, handle), token)?
             }
             ServerOrder::Unregister { user, handle, key } => self.unregister(user, &handle, key),
+            ServerOrder::Relist { vault, over } => self.relist(&vault, over),
         };
         if matches!(outcome, Outcome::Done) {
             self.orders.note(things, place.id);

@@ -4,7 +4,7 @@
 //! it carried out elsewhere. So each names how many the log had carried out when it was given, and is
 //! refused if a later one has concerned the same thing.
 
-use guildhall_protocol::{Hash, PublicKey, Tag, hash};
+use guildhall_protocol::{Hash, PublicKey, Tag, Vault, hash};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,11 @@ pub enum ServerOrder {
         user: PublicKey,
         handle: String,
         key: PublicKey,
+    },
+    /// Replaces the lists in a user's vault, if they still have the digest `over`.
+    Relist {
+        vault: Box<Vault>,
+        over: Hash,
     },
 }
 
@@ -60,6 +65,8 @@ impl ServerOrder {
     pub(crate) fn concerns(&self) -> Vec<u64> {
         match self {
             Self::Register { user, .. } | Self::Unregister { user, .. } => vec![digest(user)],
+            // It names the very list that it follows.
+            Self::Relist { .. } => Vec::new(),
             Self::Admin(AdminStep::DeleteAccounts(all)) => {
                 all.iter().map(|it| digest(it.0)).collect()
             }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::{GroupId, PublicKey, Vault};
+use guildhall_protocol::{Gap, GroupId, PublicKey, Vault};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,7 @@ pub struct Vaults {
     /// The rest follows from the rows, and is never stored.
     users: OrdMap<PublicKey, PublicKey>,
     owed: OrdMap<(GroupId, PublicKey), u32>,
+    owed_to_all: OrdMap<PublicKey, u32>,
     bytes: u64,
 }
 
@@ -25,7 +26,7 @@ pub struct Vaults {
 fn footprint(vault: &Vault) -> u64 {
     let notes: usize = vault.notes.iter().map(|note| 96 + note.bytes.len()).sum();
     let markers = vault.markers.as_ref().map_or(0, |it| it.bytes.len());
-    (704 + markers + notes + 192 * vault.groups.len()) as u64
+    (784 + markers + notes + 192 * vault.groups.len()) as u64
 }
 
 impl Vaults {
@@ -43,8 +44,29 @@ impl Vaults {
         &self.owed
     }
 
+    /// The same for users who have replaced their key since the home lost a part of their list. Any
+    /// group that it knows may be theirs.
+    pub fn owed_to_all(&self) -> &OrdMap<PublicKey, u32> {
+        &self.owed_to_all
+    }
+
+    /// The log has gone back, so each may have lost notes.
+    pub fn mark_restored(&mut self) {
+        for vault in self.rows.clone().values() {
+            if !matches!(vault.gap, Some(Gap::Restored(_))) {
+                let gap = Some(Gap::Restored(vault.certificate.number));
+                self.insert(Vault { gap, ..Vault::clone(vault) }.into());
+            }
+        }
+    }
+
     pub fn footprint(&self) -> u64 {
         self.bytes
+    }
+
+    /// Whether `vault` takes more than the one that its user has.
+    pub fn would_grow_by(&self, vault: &Vault) -> bool {
+        self.rows.get(&vault.user).is_none_or(|held| footprint(held) < footprint(vault))
     }
 
     pub(crate) fn insert(&mut self, vault: Arc<Vault>) {
@@ -52,6 +74,9 @@ impl Vaults {
         self.remove(user);
         self.users.insert(certificate.recovery, *user);
         self.owed.extend(groups.iter().map(|group| ((*group, *user), certificate.number)));
+        if matches!(vault.gap, Some(Gap::Restored(number)) if number < certificate.number) {
+            self.owed_to_all.insert(*user, certificate.number);
+        }
         self.bytes += footprint(&vault);
         self.rows.insert(*user, vault);
     }
@@ -60,6 +85,7 @@ impl Vaults {
         let Some(vault) = self.rows.remove(user) else { return };
         self.users.remove(&vault.certificate.recovery);
         vault.groups.iter().for_each(|group| _ = self.owed.remove(&(*group, *user)));
+        self.owed_to_all.remove(user);
         self.bytes -= footprint(&vault);
     }
 }

@@ -47,6 +47,11 @@ pub enum KeyError {
     /// No number is left.
     #[error("the key has been replaced too often; make a new identity")]
     Exhausted,
+    /// A home has lost or refused a part of the list, or there is none to ask.
+    #[error(
+        "the list of your groups may not be whole, and an earlier key still works in any that it lacks"
+    )]
+    PartialList,
 }
 
 /// A user who has no recovery key.
@@ -180,7 +185,15 @@ impl Keyring {
         let certificate = self.certificate()?.clone();
         let notes = notes.into_iter().map(|it| it.seal(Some(certificate.number), &self.signing));
         let notes = self.escrow.iter().cloned().chain(notes).collect();
-        Some(Vault { user: self.user(), certificate, notes, groups: Vec::new(), markers: None })
+        Some(Vault {
+            user: self.user(),
+            certificate,
+            notes,
+            groups: Vec::new(),
+            markers: None,
+            gap: None,
+            residence: None,
+        })
     }
 
     /// The notes of `vault` that one of the user's signing keys has sealed. It takes the phrase.

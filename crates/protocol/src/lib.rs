@@ -138,7 +138,7 @@ pub use tick::Tick;
 pub use ties::{InviteTag, invite_tag};
 pub use tip::{LinkFault, Opening, Tip};
 pub use turns::{NO_TURN, Turns};
-pub use vault::{Deposit, Note, Recall, Sealed, Unregistration, Vault};
+pub use vault::{Deposit, Gap, Note, Recall, Relisting, Residence, Sealed, Unregistration, Vault};
 pub use vouch::{Staple, Staples, Vouch, VouchTree, Wanted};
 pub use warrant::{Due, Right, Source, Warrants};
 pub use window::Window;

@@ -79,6 +79,8 @@ pub const MANDATE_HOMES_MAX: usize = 4;
 pub const ABSENT_CERTIFICATES_MAX: u8 = 8;
 /// Notes in a vault, and groups that it names.
 pub const VAULT_NOTES_MAX: usize = 1024;
+/// Homes of one user whose vaults a client reads.
+pub const VAULT_HOMES_MAX: usize = 16;
 /// One sealed note.
 pub const NOTE_BYTES_MAX: usize = 512;
 /// Entries in one request.

@@ -91,6 +91,8 @@ pub enum Request {
     Lag { word: Signed<Endorsement>, cosignature: Option<crate::Cosignature> },
     /// As [`Self::Register`], with a token that the home's operator has made.
     RegisterWithToken { registration: Signed<Registration>, token: String },
+    /// To a home: replace the lists in this vault.
+    Relist(Signed<crate::Relisting>),
 }
 
 /// Which copy an owner means by [`Request::Reopen`].
@@ -435,8 +437,10 @@ impl Request {
                     .or_else(|| over(terms.homes.len(), MANDATE_HOMES_MAX, "homes"))
                     .or_else(|| broken_hint(&terms.homes))
             }
-            Self::Deposit(Signed { value, .. }) => (!value.vault.is_well_formed())
-                .then(|| "a note that is too long, or under another key".to_owned()),
+            Self::Deposit(Signed { value: crate::Deposit { vault, .. }, .. })
+            | Self::Relist(Signed { value: crate::Relisting { vault, .. }, .. }) => (!vault
+                .is_well_formed())
+            .then(|| "a note that is too long, or under another key".to_owned()),
             Self::Appoint { hint, .. } => broken_hint(std::slice::from_ref(hint)),
             Self::Tell { joins, .. } => over(joins.len(), INTRODUCED_JOINS_MAX, "joins"),
             Self::Vouch { servers, .. } => over(servers.len(), VOUCHED_SERVERS_MAX, "servers"),

@@ -7,11 +7,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::tagged;
+use crate::extension::extended;
 use crate::limits::{NOTE_BYTES_MAX, VAULT_NOTES_MAX};
 use crate::markers::SEALED_BYTES;
 use crate::{
-    ByUser, Certificate, GroupId, Hint, Problem, PublicKey, SealedMarkers, SecretKey, Tag, bounded,
-    decode, encode, hash,
+    ByUser, Certificate, Ending, GroupId, Hash, Hint, Problem, PublicKey, SealedMarkers, SecretKey,
+    Signature, Tag, bounded, decode, encode, hash,
 };
 
 /// One thing that a new device needs.
@@ -24,6 +25,8 @@ pub enum Note {
     Group { id: GroupId, hints: Vec<Hint> },
     /// Their handle at this home.
     Handle(String),
+    /// Another home that a device of theirs has had, and that may list other groups.
+    Home(Hint),
 }
 
 /// A [`Note`] that only the phrase opens, and the key that wrote it.
@@ -56,25 +59,63 @@ impl Sealed {
     }
 }
 
+/// Why a vault may lack some of its user's groups.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Gap {
+    /// It had no room for some, or was begun by a device that may not have known them all.
+    Unlisted,
+    /// The home has gone back to a time when the signing key had this number.
+    Restored(u32),
+}
+
 /// See the module.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Vault {
     /// Whose it is.
     pub user: PublicKey,
     /// The one with the highest number.
     pub certificate: Certificate,
     /// A signing key only adds to them, so a thief cannot make the user forget a group.
-    #[serde(deserialize_with = "bounded::list::<VAULT_NOTES_MAX, _, _>")]
     pub notes: Vec<Sealed>,
     /// The groups that knew the user before that certificate. The home submits it to each of their
     /// tenures, so these it must be able to read.
-    #[serde(deserialize_with = "bounded::list::<VAULT_NOTES_MAX, _, _>")]
     pub groups: Vec<GroupId>,
     /// The user's read markers. A deposit that has them adds nothing else, and is answered with those held.
     pub markers: Option<SealedMarkers>,
+    /// Only a [`Relisting`] ends it. In a deposit it counts only if the home has no vault yet.
+    pub gap: Option<Gap>,
+    /// The signature of the certificate's key over this home's [`Residence`].
+    pub residence: Option<Signature>,
 }
 
+/// A [`Vault`] as it is encoded. With no gap and no residence it has the bytes of format 4.
+#[derive(Serialize, Deserialize)]
+struct Packed {
+    user: PublicKey,
+    certificate: Certificate,
+    #[serde(deserialize_with = "bounded::list::<VAULT_NOTES_MAX, _, _>")]
+    notes: Vec<Sealed>,
+    #[serde(deserialize_with = "bounded::list::<VAULT_NOTES_MAX, _, _>")]
+    groups: Vec<GroupId>,
+    end: Ending<SealedMarkers, (Option<Gap>, Option<Signature>)>,
+}
+
+extended!(Vault);
+
 impl Vault {
+    fn unpacked(Packed { user, certificate, notes, groups, end }: Packed) -> Self {
+        let (markers, added) = end.split();
+        let (gap, residence) = added.unwrap_or_default();
+        Self { user, certificate, notes, groups, markers, gap, residence }
+    }
+
+    fn packed(&self) -> Packed {
+        let Self { user, certificate, notes, groups, markers, gap, residence } = self.clone();
+        let added = Some((gap, residence)).filter(|it| *it != (None, None));
+        Packed { user, certificate, notes, groups, end: Ending::new(markers, added) }
+    }
+
     /// Whether one signing key could have made it, within the limits.
     pub(crate) fn is_well_formed(&self) -> bool {
         let fits = |note: &Sealed| {
@@ -85,6 +126,7 @@ impl Vault {
         self.notes.len().max(self.groups.len()) <= most
             && self.markers.iter().all(|it| [0, SEALED_BYTES].contains(&it.bytes.len()))
             && self.notes.iter().all(fits)
+            && (self.gap.is_none() || self.markers.is_none())
     }
 
     /// This with what a deposit adds. A thief may have filled it, so the newest of what it holds makes
@@ -102,7 +144,23 @@ impl Vault {
             certificate: if is_later { added } else { self }.certificate.clone(),
             notes: union(&self.notes, &added.notes, is_later)?,
             groups: union(&self.groups, &added.groups, is_later)?,
+            gap: self.gap.or(added.gap),
+            residence: added.residence.or(self.residence.filter(|_| !is_later)),
         })
+    }
+
+    /// Names what a [`Relisting`] replaces.
+    pub fn list_digest(&self) -> Hash {
+        hash(Tag::VaultList, &(&self.notes, self.gap))
+    }
+
+    /// This with the lists of `new`, unless its own have changed since they had the digest `over`.
+    pub fn relisted(&self, new: &Self, over: Hash) -> Result<Self, Problem> {
+        (self.certificate == new.certificate).then_some(()).ok_or(Problem::NotAllowed)?;
+        let is_unchanged = [over, new.list_digest()].contains(&self.list_digest());
+        let gap = new.gap.map(|_| self.gap.unwrap_or(Gap::Unlisted));
+        let relisted = Self { markers: self.markers.clone(), gap, ..new.clone() };
+        is_unchanged.then_some(relisted).ok_or(Problem::Overtaken { place: 0 })
     }
 }
 
@@ -129,6 +187,23 @@ impl ByUser for Deposit {
     }
 }
 
+/// A recovery key's request that `home` keep `vault` in place of the one whose list has the digest `over`.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Relisting {
+    pub home: PublicKey,
+    pub over: Hash,
+    pub vault: Box<Vault>,
+}
+
+/// A new signing key's word that `home` is still that of `user`.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Residence {
+    pub user: PublicKey,
+    pub home: PublicKey,
+}
+
 /// A recovery key's request for the vault that `home` keeps for it.
 #[allow(missing_docs)]
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,3 +225,4 @@ pub struct Unregistration {
 }
 
 tagged!(Deposit => Deposit, Recall => Recall, Unregistration => Unregistration);
+tagged!(Relisting => Relisting, Residence => Residence);

@@ -1,9 +1,11 @@
 //! Accounts: their registration, their vaults and their closing.
 
+use std::collections::BTreeSet;
+
 use guildhall_machine::{Command, Outcome, Place, ServerOrder, token_digest};
 use guildhall_protocol::{
-    Claim, Deposit, Frame, GroupId, Problem, PublicKey, Recall, Registration, Signed,
-    Unregistration,
+    Claim, Deposit, Frame, Gap, GroupId, Problem, PublicKey, Recall, Registration, Relisting,
+    Signed, Unregistration, Vault,
 };
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
 
@@ -74,22 +76,57 @@ impl Server {
             return self.exchange_markers(added).await;
         }
         let view = log.confirmed_view().await?;
-        if view.after_deposit(&added)?.is_none() {
-            return Ok(Frame::Done);
-        }
+        let held = view.vaults.rows().get(&added.user).cloned();
+        added.gap = added.gap.filter(|_| held.is_none()).and(Some(Gap::Unlisted));
+        let room = match view.after_deposit(&added) {
+            Ok(None) => return Ok(Frame::Done),
+            Ok(Some(merged)) => {
+                if held.as_ref().is_some_and(|held| drops_notes(held, &merged)) {
+                    added.gap = Some(Gap::Unlisted);
+                }
+                self.check_room(added.user)
+            }
+            Err(Problem::Full) => Err(Problem::Full),
+            Err(problem) => return Err(problem.into()),
+        };
         // With no room, or for a blocked user, a vault still takes a later certificate.
-        let room = view.check_user(added.user).and_then(|()| self.replica.memory.check_vault());
         if let Err(problem) = &room {
+            let held = held.ok_or(problem.clone())?;
+            added.gap = drops_notes(&added, &held).then_some(Gap::Unlisted);
             (added.notes, added.groups) = (Vec::new(), Vec::new());
-            let held = view.vaults.rows().get(&added.user);
-            held.and(view.after_deposit(&added)?).ok_or(problem.clone())?;
+            view.after_deposit(&added)?.ok_or(problem.clone())?;
         }
         drop(view);
-        let command = Command::Deposit(added);
+        self.change_vault(Command::Deposit(added)).await?;
+        Ok(room.map(|()| Frame::Done)?)
+    }
+
+    /// Replaces the lists in a user's vault.
+    pub(crate) async fn relist(&self, signed: Signed<Relisting>) -> Answer<Frame> {
+        let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
+        let claim = signed.claim(signed.value.vault.certificate.recovery);
+        let Relisting { home, over, vault } = signed.value;
+        self.check_signed(home, vec![claim]).await?;
+        let view = self.replica.shards[0].confirmed_view().await?;
+        if view.vaults.would_grow_by(&view.after_relisting(&vault, over)?) {
+            self.check_room(vault.user)?;
+        }
+        let place = Place { after: view.orders.count, id: None };
+        drop(view);
+        let order = ServerOrder::Relist { vault, over };
+        self.change_vault(Command::Placed { place, order }).await.map(|()| Frame::Done)
+    }
+
+    fn check_room(&self, user: PublicKey) -> Result<(), Problem> {
+        self.replica.shards[0].view().check_user(user)?;
+        self.replica.memory.check_vault()
+    }
+
+    async fn change_vault(&self, command: Command) -> Answer<()> {
         let bytes = COMMAND_BYTES + command.encode().len();
         let _booking = self.replica.space.book(Floor::Additions, bytes).await?;
-        match log.propose(&command).await? {
-            Outcome::Done => Ok(room.map(|()| Frame::Done)?),
+        match self.replica.shards[0].propose(&command).await? {
+            Outcome::Done => Ok(()),
             // Another request came between. The next try is told what of it.
             _ => Err(Problem::Unavailable.into()),
         }
@@ -141,4 +178,9 @@ impl Server {
             .then_some(())
             .ok_or_else(|| bad_request("the request is not signed for this server"))
     }
+}
+
+/// Whether `from` has a note that `kept` lacks.
+fn drops_notes(from: &Vault, kept: &Vault) -> bool {
+    !BTreeSet::from_iter(&from.notes).is_subset(&BTreeSet::from_iter(&kept.notes))
 }

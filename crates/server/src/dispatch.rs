@@ -117,6 +117,7 @@ impl ServesUsers for Server {
                 Box::pin(self.register(registration, Some(token))).await?
             }
             Request::Deposit(signed) => Box::pin(self.deposit(signed)).await?,
+            Request::Relist(signed) => Box::pin(self.relist(signed)).await?,
             Request::Recall(signed) => Box::pin(self.recall(signed)).await?,
             Request::Unregister(signed) => Box::pin(self.unregister(signed)).await?,
             Request::Found(charter) => Box::pin(self.authority.found(charter)).await?,

@@ -1,6 +1,6 @@
 import type { Server, Transport } from "../net/transport.js";
 import { hash } from "../rules/hashes.js";
-import { KeyError, Keyring } from "../rules/keyring.js";
+import { Keyring } from "../rules/keyring.js";
 import type { SecretKey } from "../rules/keys.js";
 import { fits, LIMITS } from "../rules/limits.js";
 import { type InviteLink, isValidHint, parseLink } from "../rules/link.js";
@@ -12,16 +12,16 @@ import type { Hash, Key, Policy, Signed } from "../wire/state.js";
 import { type Diagnosis, diagnose } from "./diagnose.js";
 import type { User } from "./directory.js";
 import { Dispatcher } from "./dispatcher.js";
-import { Blocked, OutcomeUnknown, OverQuota } from "./errors.js";
+import { isDeclined } from "./errors.js";
 import { charterFor, genesisAt } from "./founding.js";
 import { Group } from "./group.js";
 import { Inbox } from "./inbox/inbox.js";
-import { SPARE_STEP_MS } from "./keys.js";
 import { Link, Links } from "./link.js";
+import { announce, nextKey, type Replacing, type Untold } from "./replacement.js";
 import type { Session, View } from "./session.js";
 import { changeAccount } from "./sole-call.js";
 import type { Store } from "./store.js";
-import { deposit, each, groupsOf, noteOf, recall, unregister } from "./vault.js";
+import { deposit, depositAt, groupsOf, noteOf, noteOfHome, survey, unregister } from "./vault.js";
 
 export interface Options {
   /** One `SecretKey` is a user with no recovery key. */
@@ -30,6 +30,13 @@ export interface Options {
   readonly transport: Transport;
   /** Where the user is registered. With no home, every request goes direct. */
   readonly home?: Server;
+  /** Those that this device had before. The user's other devices may still list groups there. */
+  readonly formerHomes?: readonly Hint[];
+  /**
+   * The user may have groups that this device lacks, and that no home of theirs lists any more, as after a recovery with
+   * no home. A vault that it begins is then not taken for whole.
+   */
+  readonly mayLackGroups?: boolean;
   /** The name to join under. */
   readonly name?: string;
   /** When a request is given up. The default is 20 s. */
@@ -61,26 +68,21 @@ export interface Recovered {
   readonly handle: string | null;
 }
 
-/** Why the home lacks the certificate, and why an earlier key may still work in some groups. The call can be repeated. */
-export interface Untold {
-  readonly home: unknown;
-  readonly groups: ReadonlyMap<Hash, unknown>;
-}
-
-/** How far an authority is believed that the user's key has moved on. A liar could use the numbers up. */
-const NUMBERS_BELIEVED = 1024;
-
 /** One user. It trusts their key and each group's id, and hands over only what it has verified. */
 export class Client {
   private readonly user: User;
   /** The charters of foundings that failed, and may have begun. */
   private readonly unfounded = new Map<string, Signed<Charter>>();
+  /** Set if a replacement has made this client. */
+  private replacing: Replacing | null = null;
 
   constructor(private readonly options: Options) {
     const {
       key,
       transport,
       home,
+      formerHomes = [],
+      mayLackGroups = false,
       name = "",
       timeLimitMs = 20_000,
       spotCheckAfterMs = 60_000,
@@ -99,6 +101,8 @@ export class Client {
       name,
       home: homeLink,
       homeHint,
+      formerHomes: formerHomes.filter(({ server }) => server !== home?.server),
+      mayLackGroups,
       links,
       cards: new Map(),
       dispatcher,
@@ -137,57 +141,80 @@ export class Client {
     return new Client({ ...this.options, key });
   }
 
-  /** The user with `phrase`, and their groups, from their home. With no home it is the first key, and no group. */
+  /**
+   * The user with `phrase`, and their groups, from their home and any others that they have had. With no home it is the
+   * first key, and no group.
+   */
   static async recover(phrase: Phrase, options: Omit<Options, "key">): Promise<Recovered> {
-    const caller = new Client({ ...options, key: phrase.recovery() });
-    const vault = await recall(caller.user, phrase);
-    const client = caller.withKeys(Keyring.restore(phrase, vault));
-    return client.withGroups([], vault ? client.keyring.open(vault) : []);
+    const caller = new Client({
+      ...options,
+      key: phrase.recovery(),
+      mayLackGroups: options.mayLackGroups || !options.home,
+    });
+    const {
+      homes: [own],
+      latest,
+      notes,
+    } = await survey(caller.user, phrase, false);
+    if (options.home && !own?.held) throw own?.error;
+    return caller.withKeys(latest ?? Keyring.restore(phrase, null)).withGroups([], notes);
   }
 
   /**
-   * Has the home keep the user's certificate, their `handle` and the way to `groups`, for `recover`. Call it after
-   * registering and joining. It only adds. Without a home or a recovery key it does nothing.
+   * Has the home keep the user's certificate, their `handle`, their `formerHomes` and the way to `groups`, for `recover`.
+   * Call it after registering and joining. It only adds. Without a home or a recovery key it does nothing.
    */
   deposit(handle: string, groups: readonly Group[]): Promise<void> {
     return deposit(this.user, [{ kind: "Handle", value: handle }, ...groups.map(noteOf)], []);
   }
 
   /**
-   * A client with the next signing key, with `groups` and any others that the home lists. It takes a keyring that is
-   * `unlocked`. Nothing changes until that client makes a request: store its keyring, and then `announceKeys`.
+   * After a change of home: has the `formerHomes` keep the way to this one, so that a replacement on a device which is
+   * still there finds the groups that are listed here. It returns those that were not told.
    */
-  async replacement(groups: readonly Group[]): Promise<Recovered> {
-    const { keyring, user } = this;
-    const { phrase } = keyring;
-    if (!phrase) throw new KeyError("NeedsPhrase");
-    // A key must be replaced even while the home is down.
-    const [atHome, notes] = await recall(user, phrase)
-      .then((vault) => [Keyring.restore(phrase, vault).keys.number, vault ? keyring.open(vault) : []] as const)
-      .catch(() => [0, []] as const);
-    const [all, known] = [groupsOf(user, groups, notes), Math.max(atHome, keyring.keys.number)];
-    // The stolen device may have a key of which neither this one nor the home has heard.
-    const told = await each(all, (group) => group.laterKey(SPARE_STEP_MS).catch(() => null));
-    const believed = told.map((number) => (number !== null && number - known <= NUMBERS_BELIEVED ? number : 0));
-    const next = this.withKeys(keyring.replacement(Math.max(known, ...believed))).withGroups(all, notes);
-    for (const [at, heir] of next.groups.entries()) groups[at]?.handOn(heir);
+  async tellFormerHomes(): Promise<ReadonlyMap<Key, unknown>> {
+    const [{ formerHomes, homeHint, links }, untold] = [this.user, new Map<Key, unknown>()];
+    const tell = (former: Hint) =>
+      homeHint &&
+      depositAt(this.user, links.to(former.server, [former]), [noteOfHome(homeHint)], []).catch(
+        // A home that has no account leaves such a replacement in doubt by itself.
+        (error: unknown) => isDeclined(error, "NotRegistered") || untold.set(former.server, error),
+      );
+    await Promise.all(formerHomes.map(tell));
+    return untold;
+  }
+
+  /**
+   * A client with the next signing key, with `groups` and any others that the user's homes list. It takes a keyring that
+   * is `unlocked`. Nothing changes until that client makes a request: store its keyring, and then have it `announceKeys`.
+   */
+  replacement(groups: readonly Group[]): Promise<Recovered> {
+    return this.nextClient(groups, false);
+  }
+
+  /**
+   * The same on the user's word that those are all their groups, after `PartialList` or when a former home is gone for
+   * good. Later replacements go by the list that this one leaves.
+   */
+  replacementOfAll(groups: readonly Group[]): Promise<Recovered> {
+    return this.nextClient(groups, true);
+  }
+
+  private async nextClient(given: readonly Group[], isAllListed: boolean): Promise<Recovered> {
+    const { keyring, groups, notes, ...replacing } = await nextKey(this.user, given, isAllListed);
+    const next = this.withKeys(keyring).withGroups(groups, notes);
+    next.client.replacing = replacing;
+    for (const [at, heir] of next.groups.entries()) given[at]?.handOn(heir);
     return next;
   }
 
-  /** Has the home and each of `groups` take a recovery key that was added, or a signing key that replaces the earlier ones. */
-  async announceKeys(groups: readonly Group[]): Promise<Untold> {
-    const [ids, untold] = [groups.map(({ id }) => id), new Map<Hash, unknown>()];
-    const home = deposit(this.user, groups.map(noteOf), ids).then(
-      () => null,
-      (error: unknown) => error,
-    );
-    // A blocked group takes a key before it says so, and a deleted one needs none. A quota holds up only the home.
-    const isTaken = (error: unknown) =>
-      [Blocked, OverQuota].some((kind) => (error instanceof OutcomeUnknown ? error.cause : error) instanceof kind);
-    await each(groups, (group) =>
-      group.announceKeys().catch((error: unknown) => isTaken(error) || untold.set(group.id, error)),
-    );
-    return { home: await home, groups: untold };
+  /**
+   * Has the home and each of `groups` take a recovery key that was added, or a signing key that replaces the earlier ones.
+   * The client of a `replacement` also tells every other group that the user's homes list, and names its own home in
+   * them all. No other client changes a group's home.
+   */
+  announceKeys(groups: readonly Group[]): Promise<Untold> {
+    return announce(this.user, groups, this.replacing);
   }
 
   private withGroups(groups: readonly Group[], notes: readonly Note[]): Recovered {

@@ -25,6 +25,8 @@ export interface User {
   readonly home: Link | null;
   /** The home as other servers would call it, if the application has said. */
   readonly homeHint: Hint | null;
+  readonly formerHomes: readonly Hint[];
+  readonly mayLackGroups: boolean;
   readonly links: Links;
   /** The newest card that any group has had of each server. */
   readonly cards: Map<Key, Verified<Signed<Card>>>;

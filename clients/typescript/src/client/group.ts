@@ -322,14 +322,17 @@ export class Group extends OwnerCalls {
   }
 
   /**
-   * Has the group take the client's keys, whether the user is in it or has left. It also names the client's home again,
-   * which a new key clears, and makes an owner's recovery key the one that signs in the chain.
+   * Has the group take the client's keys, whether the user is in it or has left. If it `namesHome`, the client's takes
+   * the place of any that a thief has named. It makes an owner's recovery key the one that signs in the chain.
    */
-  async announceKeys(): Promise<void> {
+  async announceKeys(namesHome = true): Promise<void> {
     const { key, home, timeLimitMs } = this.parts.user;
     const { later, mayRead } = await this.parts.requester.presentKey({ signal: never(), limitMs: timeLimitMs });
     if (later !== null) throw new Refused("WrongKey");
-    const setHome = () => key.credential && home && this.write(this.id, { kind: "SetHome", value: home.server });
+    // The group names another home, which is the user's later word.
+    if (!mayRead && !namesHome) return;
+    const setHome = () =>
+      namesHome && key.credential && home && this.write(this.id, { kind: "SetHome", value: home.server });
     if (!mayRead) await setHome();
     const snapshot = await this.snapshot();
     const [wide] = snapshot.streams;

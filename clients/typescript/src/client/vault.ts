@@ -1,41 +1,147 @@
-// What the user's home keeps for their recovery phrase.
+// What the user's homes keep for their recovery phrase. A device that has not heard of a change of home goes on listing
+// its groups at the former one, so each vault names the others, and only all of them together are the list.
 
 import { hash } from "../rules/hashes.js";
-import { KeyError } from "../rules/keyring.js";
+import { KeyError, Keyring } from "../rules/keyring.js";
 import { LIMITS } from "../rules/limits.js";
+import { isValidHint } from "../rules/link.js";
 import type { Phrase } from "../rules/phrase.js";
 import { encode } from "../wire/bcs.js";
 import type { Note, Vault } from "../wire/keys.js";
 import { Hint } from "../wire/records.js";
+import type { Request } from "../wire/requests.js";
 import type { Hash } from "../wire/state.js";
 import type { User } from "./directory.js";
-import { isDeclined } from "./errors.js";
+import { Blocked, isDeclined } from "./errors.js";
 import { Group } from "./group.js";
+import type { Link } from "./link.js";
 import { changeAccount, soleCall } from "./sole-call.js";
 
-/** Null for a user with no home. */
-export async function recall({ home, timeLimitMs }: User, phrase: Phrase): Promise<Vault | null> {
-  if (!home) return null;
+/** A vault, with what the phrase makes of it. */
+export interface Held {
+  readonly vault: Vault;
+  readonly keyring: Keyring;
+  readonly notes: readonly Note[];
+}
+
+interface Way {
+  readonly link: Link;
+  /** A page may know no more of its home than the link. */
+  readonly hint: Hint | null;
+}
+
+/** It has an `error` if nothing is `held`. */
+export interface Home extends Way {
+  readonly held: Held | null;
+  readonly error: unknown;
+}
+
+/** What each of the user's homes keeps, the client's own first. */
+export interface Survey {
+  readonly homes: readonly Home[];
+  readonly notes: readonly Note[];
+  readonly latest: Keyring | null;
+  /** Whether the vaults name more homes than are asked. */
+  readonly hasMore: boolean;
+}
+
+/** Reads every vault. If it `closes` them, each first gets the user's certificate, after which no earlier key adds to it. */
+export async function survey(user: User, phrase: Phrase, closes: boolean): Promise<Survey> {
+  const read = async (link: Link) => {
+    const held = await recall(user, phrase, link);
+    if (!closes) return held;
+    await depositAt(user, link, [], []).catch((error: unknown) => {
+      // With no room, or for a blocked user, it takes the certificate all the same.
+      if (!(isDeclined(error, "Full") || error instanceof Blocked)) throw error;
+    });
+    return recall(user, phrase, link);
+  };
+  const ask = (way: Way): Promise<Home> =>
+    read(way.link).then(
+      (held) => ({ ...way, held, error: null }),
+      (error: unknown) => ({ ...way, held: null, error }),
+    );
+  const nameOf = ({ link }: Way) => `${link.server}@${link.addresses}`;
+  for (const asked: Home[] = []; ; ) {
+    const notes = asked.flatMap(({ held }) => held?.notes ?? []);
+    const hints = [...user.formerHomes, ...notes.flatMap((note) => (note.kind === "Home" ? [note.value] : []))];
+    const ways: Way[] = hints.filter(isValidHint).map((hint) => ({ hint, link: user.links.to(hint.server, [hint]) }));
+    if (user.home) ways.unshift({ link: user.home, hint: user.homeHint });
+    const isNew = (way: Way) =>
+      !asked.some((it) => (it.held ? it.link.server === way.link.server : nameOf(it) === nameOf(way)));
+    const next = [...new Map(ways.filter(isNew).map((way) => [nameOf(way), way])).values()];
+    if (next.length === 0 || asked.length === LIMITS.vaultHomes) return summed(asked, notes, next.length > 0);
+    asked.push(...(await Promise.all(next.slice(0, LIMITS.vaultHomes - asked.length).map(ask))));
+  }
+}
+
+/** One home may have been `asked` at several addresses. */
+function summed(asked: readonly Home[], notes: readonly Note[], hasMore: boolean): Survey {
+  const homes = new Map<Hash, Home>();
+  for (const home of asked) if (home.held || !homes.has(home.link.server)) homes.set(home.link.server, home);
+  const [latest = null] = asked
+    .flatMap(({ held }) => held?.keyring ?? [])
+    .sort((a, b) => b.keys.number - a.keys.number);
+  return { homes: [...homes.values()], notes, latest, hasMore };
+}
+
+async function recall({ timeLimitMs }: User, phrase: Phrase, home: Link): Promise<Held> {
   const key = phrase.recovery();
   const value = key.signed(hash.recall, { home: home.server, recovery: key.public });
   try {
-    return (await soleCall(home, { kind: "Recall", value }, "Vault", timeLimitMs)).value;
+    const vault = (await soleCall(home, { kind: "Recall", value }, "Vault", timeLimitMs)).value;
+    const keyring = Keyring.restore(phrase, vault);
+    return { vault, keyring, notes: keyring.open(vault) };
   } catch (error) {
     throw isDeclined(error, "NotRegistered") ? new KeyError("NoAccount") : error;
   }
 }
 
 /** The home is also to submit the certificate to the `named` groups. */
-export async function deposit({ key, home, timeLimitMs }: User, notes: Note[], named: readonly Hash[]): Promise<void> {
-  const whole = key.vault(notes);
-  if (!home || !whole) return;
-  // A list that a thief has filled must not keep the certificate from the home.
-  const most = named.length > 0 ? LIMITS.vaultNotes : Infinity;
-  const vault = { ...whole, notes: whole.notes.slice(0, most), groups: named.slice(0, most) };
-  const value = key.signed(hash.deposit, { home: home.server, vault });
-  await soleCall(home, { kind: "Deposit", value }, "Done", timeLimitMs).catch((error: unknown) => {
+export async function deposit(user: User, notes: readonly Note[], named: readonly Hash[]): Promise<void> {
+  if (user.home) await depositAt(user, user.home, [...user.formerHomes.map(noteOfHome), ...notes], named);
+}
+
+export function depositAt(user: User, home: Link, notes: readonly Note[], named: readonly Hash[]): Promise<void> {
+  return change(user, home, { notes, named, hasGap: user.mayLackGroups }, (vault) => ({
+    kind: "Deposit",
+    value: user.key.signed(hash.deposit, { home: home.server, vault }),
+  }));
+}
+
+export interface Lists {
+  readonly notes: readonly Note[];
+  readonly named: readonly Hash[];
+  readonly hasGap: boolean;
+}
+
+/** Has `home` keep `lists` in place of all that is in `old`. */
+export function relist(user: User, phrase: Phrase, home: Link, old: Vault, lists: Lists): Promise<void> {
+  return change(user, home, lists, (vault) => ({
+    kind: "Relist",
+    value: phrase.recovery().signed(hash.relisting, { home: home.server, over: hash.vaultList(old), vault }),
+  }));
+}
+
+/** Sends as much of `lists` as fits. */
+async function change(user: User, home: Link, lists: Lists, request: (vault: Vault) => Request): Promise<void> {
+  const [{ key }, whole] = [user, user.key.vault(lists.notes)];
+  if (!whole) return;
+  const [fits, resides] = [
+    whole.notes.length <= LIMITS.vaultNotes,
+    key.credential && home.server === user.home?.server,
+  ];
+  const vault: Vault = {
+    ...whole,
+    notes: whole.notes.slice(0, LIMITS.vaultNotes),
+    groups: lists.named.slice(0, LIMITS.vaultNotes),
+    gap: lists.hasGap || !fits ? { kind: "Unlisted" } : null,
+    residence: resides ? key.sign(hash.residence({ user: key.public, home: home.server })) : null,
+  };
+  await soleCall(home, request(vault), "Done", user.timeLimitMs).catch((error: unknown) => {
     throw isDeclined(error, "NotAllowed") ? new KeyError("Outdated") : error;
   });
+  if (!fits) throw new KeyError("PartialList");
 }
 
 /** The recovery key signs if the home keeps a vault, and else the first. */
@@ -53,9 +159,18 @@ export async function unregister({ key, home, timeLimitMs }: User, handle: strin
   throw new KeyError(key.phrase ? "Outdated" : "NeedsPhrase");
 }
 
+function fitsANote(hint: Hint): boolean {
+  return encode(Hint, hint).length <= LIMITS.noteBytes / 2;
+}
+
+export function noteOfHome(value: Hint): Note {
+  const isShortEnough = value.addresses.length <= 1 || fitsANote(value);
+  return isShortEnough ? { kind: "Home", value } : noteOfHome({ ...value, addresses: value.addresses.slice(0, -1) });
+}
+
 /** The home finds a group that has it in its roster. Its authority is named for any other. */
 export function noteOf({ id, card }: Group): Note {
-  const hints = (card ? [card.value.hint] : []).filter((hint) => encode(Hint, hint).length <= LIMITS.noteBytes / 2);
+  const hints = (card ? [card.value.hint] : []).filter(fitsANote);
   return { kind: "Group", id, hints };
 }
 
@@ -69,16 +184,4 @@ export function groupsOf(user: User, groups: readonly Group[], notes: readonly N
     ...groups.map((group) => Group.restore(user, group.save())),
     ...[...noted].map(([id, hints]) => new Group(user, id, hints)),
   ];
-}
-
-/** Groups that are asked at once. */
-const GROUPS_AT_ONCE = 64;
-
-export async function each<T>(groups: readonly Group[], call: (group: Group) => Promise<T>): Promise<T[]> {
-  const [results, left] = [new Array<T>(groups.length), groups.entries()];
-  const work = async () => {
-    for (const [at, group] of left) results[at] = await call(group);
-  };
-  await Promise.all(Array.from({ length: GROUPS_AT_ONCE }, work));
-  return results;
 }

@@ -3,7 +3,7 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import { bytes, type Codec, joined, list, option, pair, string, struct, u32, u64, Writer } from "../wire/bcs.js";
 import { Head, Header, Unsigned } from "../wire/entries.js";
 import { Statement, Verdict } from "../wire/frames.js";
-import { Deposit, Recall, Unregistration } from "../wire/keys.js";
+import { Deposit, Recall, Relisting, Residence, Unregistration, VaultList } from "../wire/keys.js";
 import {
   Amendment,
   Card,
@@ -89,6 +89,9 @@ export const hash = {
   sealingKey: tagged(94, Hash),
   deposit: tagged(95, Deposit),
   recall: tagged(96, Recall),
+  relisting: tagged(98, Relisting),
+  vaultList: tagged(99, VaultList),
+  residence: tagged(100, Residence),
   unregistration: tagged(97, Unregistration),
   vouch: tagged(50, Vouch),
   vouchLeaf: tagged(51, Hash),

@@ -21,6 +21,7 @@ const MESSAGES = {
   OtherRecovery: "you have a recovery key already; it cannot be changed",
   Outdated: "your home knows a later key of yours, or another recovery key; restore this device from your phrase",
   Exhausted: "the key has been replaced too often; make a new identity",
+  PartialList: "the list of your groups may not be whole, and an earlier key still works in any that it lacks",
 } as const;
 
 /** A phrase does not give the keys that were asked for. */
@@ -170,7 +171,15 @@ export class Keyring {
     const { certificate, escrow } = this.#stored;
     if (!certificate) return null;
     const sealed = notes.map((note) => seal(note, certificate.number, this.#signing));
-    return { user: this.public, certificate, notes: escrow ? [escrow, ...sealed] : sealed, groups: [], markers: null };
+    return {
+      user: this.public,
+      certificate,
+      notes: escrow ? [escrow, ...sealed] : sealed,
+      groups: [],
+      markers: null,
+      gap: null,
+      residence: null,
+    };
   }
 
   /** For the user's devices that have this signing key. */

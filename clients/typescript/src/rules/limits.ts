@@ -5,6 +5,7 @@ import { FORMAT_1, FORMAT_VERSION, type Settings } from "../wire/state.js";
 /** The protocol's limits. Text is measured in UTF-8 bytes. */
 export const LIMITS = {
   vaultNotes: 1024,
+  vaultHomes: 16,
   noteBytes: 512,
   frameBytes: 48 << 20,
   deadlineS: 300,

@@ -1,6 +1,6 @@
 // The formats of a user's certificates, and of what their home keeps for their phrase.
 
-import { bytes, type Infer, list, option, string, struct, u32, u64, variants } from "./bcs.js";
+import { bytes, ending, type Infer, list, option, pair, reshaped, string, struct, u32, u64, variants } from "./bcs.js";
 import { Hint } from "./records.js";
 import { Hash, Key, RecoveryId, Signature } from "./state.js";
 
@@ -22,6 +22,7 @@ export const Note = variants({
   First: { value: Hash },
   Group: { id: Hash, hints: list(Hint) },
   Handle: { value: string },
+  Home: { value: Hint },
 });
 export type Note = Infer<typeof Note>;
 
@@ -32,15 +33,34 @@ export type Sealed = Infer<typeof Sealed>;
 /** `version` counts their replacements. `bytes` is empty where the other side has that version. */
 export const SealedMarkers = struct({ version: u64, bytes });
 
-export const Vault = struct({
-  user: Key,
-  certificate: Certificate,
-  notes: list(Sealed),
-  groups: list(Hash),
-  markers: option(SealedMarkers),
-});
+/** Why a vault may lack some of its user's groups. */
+const Gap = variants({ Unlisted: {}, Restored: { value: u32 } });
+
+export const Vault = reshaped(
+  struct({
+    user: Key,
+    certificate: Certificate,
+    notes: list(Sealed),
+    groups: list(Hash),
+    end: ending(SealedMarkers, pair(option(Gap), option(Signature))),
+  }),
+  ({ end: [markers, added], ...rest }) => ({
+    ...rest,
+    markers,
+    gap: added?.[0] ?? null,
+    residence: added?.[1] ?? null,
+  }),
+  ({ markers, gap, residence, ...rest }) => ({
+    ...rest,
+    end: [markers, gap || residence ? ([gap, residence] as const) : undefined] as const,
+  }),
+);
 export type Vault = Infer<typeof Vault>;
 
 export const Deposit = struct({ home: Key, vault: Vault });
+export const Relisting = struct({ home: Key, over: Hash, vault: Vault });
+/** What a `Relisting` replaces. */
+export const VaultList = struct({ notes: list(Sealed), gap: option(Gap) });
+export const Residence = struct({ user: Key, home: Key });
 export const Recall = struct({ home: Key, recovery: Key });
 export const Unregistration = struct({ user: Key, home: Key, handle: string, place: u64 });

@@ -3,7 +3,7 @@
 import { choice, type Infer, list, option, string, struct, UNUSED, u32, u64, variants } from "./bcs.js";
 import { Addressed, Head } from "./entries.js";
 import { Attestation, Parcel, Statement } from "./frames.js";
-import { Certificate, Deposit, Recall, Unregistration } from "./keys.js";
+import { Certificate, Deposit, Recall, Relisting, Unregistration } from "./keys.js";
 import { Amendment, ChainPart, ChainRecord, Charter, Hint, LossOrder, Order } from "./records.js";
 import { Hash, Key, Salt, Signature, signed } from "./state.js";
 
@@ -137,5 +137,6 @@ export const Request = variants({
   Appoint: { amendment: signed(Amendment), hint: Hint },
   Lag: { word: signed(Endorsement), cosignature: option(Cosignature) },
   RegisterWithToken: { registration: signed(Registration), token: string },
+  Relist: { value: signed(Relisting) },
 });
 export type Request = Infer<typeof Request>;

@@ -21,8 +21,14 @@ impl Submitted {
     pub fn sweep(&mut self, replica: &Replica, directory: &Directory, queues: &mut Queues<Debt>) {
         let vaults = replica.shards[0].view().vaults.clone();
         let all_of = |group| vaults.owed().range((group, PublicKey::ZERO)..=(group, LAST_KEY));
-        let moved = diff(&self.0, directory).flat_map(|(group, ..)| all_of(*group).map(|it| it.0));
-        for &(group, user) in diff(self.1.owed(), vaults.owed()).map(|it| it.0).chain(moved) {
+        let moved = diff(&self.0, directory).flat_map(|(&group, ..)| {
+            let unlisted = vaults.owed_to_all().keys().map(move |user| (group, *user));
+            all_of(group).map(|it| *it.0).chain(unlisted)
+        });
+        let unlisted = diff(self.1.owed_to_all(), vaults.owed_to_all()).filter(|it| it.2.is_some());
+        let unlisted = unlisted.flat_map(|(user, ..)| directory.keys().map(|it| (*it, *user)));
+        let listed = diff(self.1.owed(), vaults.owed()).map(|it| *it.0);
+        for (group, user) in listed.chain(unlisted).chain(moved) {
             if let Some(known) = directory.get(&group)
                 && let Some(authority) = owed::authority_of(replica, known)
             {

@@ -1,6 +1,8 @@
 //! The user's keys in one group.
 
 pub mod recovery;
+pub mod replacement;
+mod vaults;
 
 use std::sync::Arc;
 
@@ -80,15 +82,24 @@ impl Group {
     }
 
     /// Has the group take the client's keys, whether the user is in it or has left. It also names the
-    /// client's home again, which a new key clears, and [protects](Self::protect_ownership) an owner.
+    /// client's home, in place of any that a thief has, and [protects](Self::protect_ownership) an owner.
     pub async fn announce_keys(&self) -> Result<(), Error> {
-        let may_read = match self.present_key().await {
+        self.announce(true).await
+    }
+
+    async fn announce(&self, names_home: bool) -> Result<(), Error> {
+        match self.present_key().await {
             // It is deleted. One that is only blocked still takes a key.
-            Err(Error::Blocked { .. }) => return Ok(()),
-            presented => presented?,
-        };
+            Err(Error::Blocked { .. }) => Ok(()),
+            // The group names another home, which is the user's later word.
+            Ok(false) if !names_home => self.protect_ownership().await,
+            presented => self.resume_membership(presented?, names_home).await,
+        }
+    }
+
+    async fn resume_membership(&self, may_read: bool, names_home: bool) -> Result<(), Error> {
         let home = self.client().profile().home;
-        let home = home.filter(|_| self.client().keyring().keys().number > 0);
+        let home = home.filter(|_| names_home && self.client().keyring().keys().number > 0);
         let as_member = async {
             if home.is_some() && !may_read {
                 self.set_home().await?;

@@ -31,6 +31,7 @@ impl Federation {
     async fn victim(&self, keys: impl Into<Keyring>) -> Group {
         let client = Client::new(keys, self.environment(), self.at_home());
         client.register("eve").await.unwrap();
+        client.deposit("eve", &[]).await.unwrap();
         client.join(&self.link, &View::default()).await.unwrap().group().clone()
     }
 }
@@ -211,6 +212,64 @@ fn the_home_brings_a_certificate_to_a_group_that_could_not_be_reached() {
     });
 }
 
+fn made_up(client: &Client, count: usize) -> Vec<Group> {
+    let group = |number: usize| {
+        let mut id = GroupId::ZERO;
+        id.0[..8].copy_from_slice(&number.to_le_bytes());
+        client.group(id, &[])
+    };
+    (1..=count).map(group).collect()
+}
+
+#[test]
+fn replacements_leave_a_vault_room_for_the_next_group() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let mut client = Client::new(eve(), world.environment(), world.at_home());
+        client.register("eve").await.unwrap();
+        let mut groups = Vec::new();
+        for _ in 0..64 {
+            groups.push(client.found(&world.second, "Own", Policy::Full).await.unwrap());
+        }
+        for _ in 0..=VAULT_NOTES_MAX / groups.len() {
+            client.deposit("eve", &groups).await.expect("K755: the vault is full");
+            Recovered { client, groups, .. } = client.replacement(&groups).await.unwrap();
+            assert_eq!(client.announce_keys(&groups).await, Untold::default());
+        }
+    });
+}
+
+#[test]
+fn a_replacement_says_so_if_the_vault_has_had_no_room_for_a_group() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let group = world.victim(eve()).await;
+        let client = group.client();
+        client.deposit("eve", std::slice::from_ref(&group)).await.unwrap();
+        client.deposit("eve", &made_up(client, VAULT_NOTES_MAX - 1)).await.unwrap_err();
+        let (group, untold) = replace(&group).await;
+        assert_eq!(untold.home, Some(KeyError::PartialList.into()));
+        let next = group.client().replacement_of_all(&[]).await.unwrap();
+        assert_eq!(next.client.announce_keys(&next.groups).await, Untold::default());
+        assert_eq!(replace(&next.groups[0]).await.1, Untold::default());
+    });
+}
+
+#[test]
+fn a_group_that_is_listed_during_a_replacement_gets_the_key_too() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let laptop = Client::new(eve(), world.environment(), world.at_home());
+        laptop.register("eve").await.unwrap();
+        laptop.deposit("eve", &[]).await.unwrap();
+        let next = laptop.replacement(&[]).await.unwrap();
+        let stolen = world.victim(eve()).await;
+        stolen.client().deposit("eve", std::slice::from_ref(&stolen)).await.unwrap();
+        assert_eq!(next.client.announce_keys(&next.groups).await, Untold::default());
+        assert_eq!(stolen.snapshot().await.err(), wrong_key(1));
+    });
+}
+
 #[test]
 fn a_thief_can_fill_the_list_at_the_home_but_takes_nothing_off_it() {
     run(async {
@@ -218,12 +277,7 @@ fn a_thief_can_fill_the_list_at_the_home_but_takes_nothing_off_it() {
         let group = world.victim(eve()).await;
         let stolen = group.client();
         stolen.deposit("eve", std::slice::from_ref(&group)).await.unwrap();
-        let made_up = |number: usize| {
-            let mut id = GroupId::ZERO;
-            id.0[..8].copy_from_slice(&number.to_le_bytes());
-            stolen.group(id, &[])
-        };
-        let noise = Vec::from_iter((1..VAULT_NOTES_MAX).map(made_up));
+        let noise = made_up(stolen, VAULT_NOTES_MAX - 1);
         assert!(matches!(stolen.deposit("eve", &noise).await, Err(Error::Full { .. })));
         stolen.deposit("eve", &noise[1..]).await.unwrap();
         let rival = Keyring::from(eve().first().clone()).with_recovery([2; 16]).unwrap();

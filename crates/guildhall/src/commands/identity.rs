@@ -132,6 +132,12 @@ fn describe_home(home: Option<Home>) -> (serde_json::Value, String) {
 async fn settle(account: &mut Account, home: Option<Home>, token: Option<String>) -> Outcome {
     let client = account.client_at(home.clone(), None)?;
     if let Some(home) = &home {
+        // An account that the home has lost may have listed other devices' groups.
+        if account.store.has_home(Some(home.server.server))?
+            && let Err(Error::NotRegistered { .. }) = client.deposit(&home.handle, &[]).await
+        {
+            account.store.update_reach(|reach| reach.may_lack_groups = true)?;
+        }
         let registered = match token {
             Some(token) => client.register_with_token(&home.handle, &token).await,
             None => client.register(&home.handle).await,
@@ -148,7 +154,7 @@ async fn settle(account: &mut Account, home: Option<Home>, token: Option<String>
     if let Some(former) = &former {
         keep_as_source(account, &client, former)?;
     }
-    account.store.set_home(home.as_ref())?;
+    account.store.move_home(home.as_ref())?;
     let mut groups =
         BTreeMap::from_iter(account.joins().groups()?.into_iter().map(|id| (id, None)));
     groups.extend(account.groups()?.into_iter().map(|(id, name)| (id, Some(name))));
@@ -164,6 +170,13 @@ async fn settle(account: &mut Account, home: Option<Home>, token: Option<String>
         missed = Some(failure);
     }
     account.deposit().await;
+    for (server, error) in account.client(None)?.tell_former_homes().await {
+        account.output.warn(format_args!(
+            "your former home {server:.12} was not told: {}; so that your other devices find all \
+             your groups, run on each: guildhall key restore SERVER",
+            Failure::from(error).cause
+        ));
+    }
     match missed {
         None => {
             let (value, line) = describe_home(home);

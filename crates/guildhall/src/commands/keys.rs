@@ -5,8 +5,8 @@ use guildhall_protocol::{Hint, KeyError, Keyring, Refusal};
 use serde_json::json;
 
 use crate::account::{Account, environment};
-use crate::failure::{Failure, Outcome};
-use crate::keys::{SavedKeys, random};
+use crate::failure::{Failure, Kind, Outcome};
+use crate::keys::{Reach, SavedKeys, random};
 use crate::output::quoted;
 use crate::store::{Hold, Home};
 
@@ -26,7 +26,11 @@ pub enum KeyCommand {
         home: Option<Hint>,
     },
     /// Shut every other device out of all your groups, with the phrase. Restore those that you still have
-    Replace,
+    Replace {
+        /// Your word that `group list` lacks none of your groups, where no home can say so
+        #[arg(long)]
+        all_listed: bool,
+    },
     /// Tell your home and each of your groups of your present keys. It can be repeated at any time
     Sync,
 }
@@ -58,9 +62,14 @@ impl KeyCommand {
                 "The phrase is no longer on this device. As an owner, add --phrase when you need it.".into()
             }
             Self::Restore { home } => restore(account, home).await?,
-            Self::Replace => replace(account).await?,
+            Self::Replace { all_listed } => replace(account, all_listed).await?,
             Self::Sync => {
-                sync(account).await.map(|()| "Your home and your groups have your keys.")?.into()
+                sync(account).await?;
+                if account.keys()?.reach.is_unfinished {
+                    let cause = "your last replacement may not have known of all your groups";
+                    return Err(Failure::new(Kind::PartlyDone, cause).next("guildhall key replace"));
+                }
+                "Your home and your groups have your keys.".into()
             }
         };
         account.output.done(value(&account.keys()?.keyring), line);
@@ -74,6 +83,7 @@ async fn show_phrase(account: &mut Account) -> Outcome {
     let is_new = old.keyring.recovery().is_none();
     if is_new {
         let added = SavedKeys::new(old.keyring.with_recovery(random()).map_err(Error::from)?);
+        let added = SavedKeys { reach: old.reach.clone(), ..added };
         let first = |now: Option<SavedKeys>| now.filter(|it| it.keyring.recovery().is_some());
         account.store.update_keys(|now| Ok(first(now).unwrap_or(added)))?;
         // Each group keeps the first that it hears of, so a second device must not spread another.
@@ -109,10 +119,12 @@ fn keep(account: &Account, keyring: &Keyring) -> Outcome {
         }
         _ => Ok(keyring.clone()),
     };
-    account
-        .store
-        .update_keys(|old| Ok(SavedKeys { keyring: later(old)?, unsaved_phrase: None }))
-        .map(drop)
+    let kept = |old: Option<SavedKeys>| {
+        let fresh = Reach { may_lack_groups: true, ..Reach::default() };
+        let reach = old.as_ref().map_or(fresh, |it| it.reach.clone());
+        Ok(SavedKeys { keyring: later(old)?, unsaved_phrase: None, reach })
+    };
+    account.store.update_keys(kept).map(drop)
 }
 
 async fn restore(account: &mut Account, home: Option<Hint>) -> Outcome<String> {
@@ -125,7 +137,7 @@ async fn restore(account: &mut Account, home: Option<Hint>) -> Outcome<String> {
     keep(account, client.keyring())?;
     account.hold_home(Hold::Change)?;
     let handle = handle.or(saved_handle).unwrap_or_default();
-    account.store.set_home(home.map(|server| Home { server, handle }).as_ref())?;
+    account.store.move_home(home.map(|server| Home { server, handle }).as_ref())?;
     if client.options().home.is_none() {
         account.output.warn("without a home, only this profile's groups are known: name it, or open each other one with `guildhall group show ID --server SERVER`");
         // The present key is the one before that which would replace it.
@@ -133,6 +145,8 @@ async fn restore(account: &mut Account, home: Option<Hint>) -> Outcome<String> {
         if let Some(before) = next.keyring().keys().number.checked_sub(2) {
             keep(account, &client.keyring().replacement(before).map_err(Error::from)?)?;
         }
+    } else {
+        account.store.update_reach(|reach| reach.may_lack_groups = false)?;
     }
     find(account, groups).await.map(|()| format!("Restored {}", client.user()))
 }
@@ -161,7 +175,7 @@ async fn find(account: &mut Account, groups: Vec<Group>) -> Outcome {
     missed.map_or(Ok(()), |failure| Err(failure.after_change()))
 }
 
-async fn replace(account: &mut Account) -> Outcome<String> {
+async fn replace(account: &mut Account, all_listed: bool) -> Outcome<String> {
     if account.keys()?.keyring.recovery().is_none() {
         return Err(Failure::usage("you have no recovery phrase").next("guildhall key phrase"));
     } else if account.keys()?.unsaved_phrase.is_some() {
@@ -170,16 +184,53 @@ async fn replace(account: &mut Account) -> Outcome<String> {
     account.ask_for_phrase()?;
     account.hold_home(Hold::Keep)?;
     let client = account.client(None)?;
-    let Recovered { client, mut groups, .. } =
-        client.replacement(&account.saved_groups(&client)?).await?;
+    let saved = account.saved_groups(&client)?;
+    let Recovered { client, mut groups, .. } = match all_listed {
+        true => client.replacement_of_all(&saved).await?,
+        false => client.replacement(&saved).await?,
+    };
+    account.store.update_reach(|reach| reach.is_unfinished = true)?;
     keep(account, client.keyring())?;
-    let count = groups.len();
-    report(account, &groups, client.announce_keys(&groups).await)?;
+    let (count, has_home) = (groups.len(), client.options().home.is_some());
+    let mut untold = client.announce_keys(&groups).await;
+    let doubt = untold.home.take();
+    // `key sync` could not find a group that was listed only just now.
+    if doubt.is_none() && untold.groups.iter().all(|(id, _)| groups.iter().any(|it| it.id() == *id))
+    {
+        account.store.update_reach(|reach| {
+            // The home's vault names those that still count.
+            reach.former_homes.retain(|_| !has_home && !all_listed);
+            (reach.may_lack_groups, reach.is_unfinished) = (false, false);
+        })?;
+    }
+    let told = report(account, &groups, untold);
     let saved = |group: &Group| account.store.group(group.id()).ok().flatten();
-    groups.retain(|group| saved(group).is_some_and(|it| it.name.is_empty()));
-    find(account, groups).await?;
+    // The user can only check a list that has what their homes do know.
+    groups.retain(|group| saved(group).map_or(doubt.is_some(), |it| it.name.is_empty()));
+    let found = if told.is_ok() { find(account, groups).await } else { told };
+    doubt.map_or(found, |error| Err(in_doubt(error)))?;
+    let scope = if has_home { "" } else { " in this profile's groups" };
     Ok(format!(
-        "Your key is replaced, and your invites have ended. Groups told: {count}. On each device that you still have: guildhall key restore"
+        "Your key is replaced{scope}, and your invites have ended. Groups told: {count}. On each device that you still have: guildhall key restore"
+    ))
+}
+
+/// Why a replacement may have missed a group, and what to do about it.
+fn in_doubt(error: Error) -> Failure {
+    const CHECK: &str = "open each group that `guildhall group list` lacks, with `guildhall group \
+        show ID --server SERVER`, and then: guildhall key replace --all-listed";
+    let is_partial = error == KeyError::PartialList.into();
+    let failure = Failure::from(error);
+    if is_partial {
+        return failure.after_change().next(CHECK);
+    }
+    let cause = format!(
+        "an earlier key may still work in groups that only a present or former home of yours lists: {}",
+        failure.cause
+    );
+    Failure { cause, ..failure }.after_change().next(format_args!(
+        "repeat `guildhall key replace` later. If that home or your account there is gone for good, \
+         register at one that works, {CHECK}"
     ))
 }
 
@@ -201,11 +252,12 @@ fn report(account: &mut Account, groups: &[Group], untold: Untold) -> Outcome {
     let Untold { home, groups: untold } = untold;
     let mut missed = home.map(|error| warn(account, "your home was not told", error));
     for group in groups {
-        let error = untold.iter().find(|(id, _)| *id == group.id()).map(|(_, error)| error.clone());
         // One that only the home has listed stays if `key sync` has to find it.
-        account.merge_group(group, error.is_some())?;
-        let what = format_args!("an earlier key may still work in group {:.8}", group.id());
-        missed = error.map(|error| warn(account, what, error)).or(missed);
+        account.merge_group(group, untold.iter().any(|(id, _)| *id == group.id()))?;
+    }
+    for (id, error) in untold {
+        let what = format_args!("an earlier key may still work in group {id:.8}");
+        missed = Some(warn(account, what, error));
     }
     missed.map_or(Ok(()), |failure| {
         Err(failure.after_change().next("try the rest again: guildhall key sync"))

@@ -1,5 +1,6 @@
 //! Expected failures: replacements that leave a stolen device working, or lose the user's home.
 
+use guildhall::failure::Kind;
 use guildhall::local::LocalServer;
 use rustix::process::Signal;
 
@@ -38,18 +39,58 @@ impl Bob {
     }
 }
 
+fn is_shut_out(device: &User) -> bool {
+    device.run("--direct roster Guild", b"").2.contains("has been replaced")
+}
+
 #[test]
-#[should_panic(expected = "K754: the stolen phone still writes")]
 fn a_replacement_reaches_a_group_that_only_the_former_home_lists() {
     let bob = Bob::new();
     let (phone, next) = (bob.laptop.copied(&bob.world, "phone"), bob.world.server("den", 1));
     bob.laptop.ok(&format!("home change {}", next.hint));
     phone.ok(&format!("join {}", bob.link));
     assert!(!bob.is_misled(&bob.laptop, &phone), "K754: the stolen phone still writes");
+    assert!(is_shut_out(&phone));
+    phone.with(&bob.phrase, "key restore", 0);
+    phone.ok("send Guild mine again");
 }
 
 #[test]
-#[should_panic(expected = "K756: the stolen laptop still writes")]
+fn a_device_that_is_still_at_the_former_home_reaches_what_the_new_one_lists() {
+    let bob = Bob::new();
+    let (phone, next) = (bob.laptop.copied(&bob.world, "phone"), bob.world.server("den", 1));
+    bob.laptop.ok(&format!("home change {}", next.hint));
+    bob.laptop.ok(&format!("join {}", bob.link));
+    phone.with(&bob.phrase, "key replace", 0);
+    assert!(is_shut_out(&bob.laptop));
+}
+
+#[test]
+fn a_former_home_that_is_gone_holds_up_success_until_the_user_vouches_for_the_list() {
+    let mut bob = Bob::new();
+    bob.laptop.ok(&format!("join {}", bob.link));
+    let next = bob.world.server("den", 1);
+    bob.laptop.ok(&format!("home change {}", next.hint));
+    stop_all(&mut bob.home, Signal::TERM);
+    let errors = bob.laptop.with(&bob.phrase, "key replace", Kind::Unreachable as i32);
+    assert!(errors.contains("--all-listed"), "{errors}");
+    bob.laptop.fails("key sync", Kind::PartlyDone, "key replace");
+    bob.laptop.with(&bob.phrase, "key replace --all-listed", 0);
+    bob.laptop.ok("key sync");
+    bob.laptop.with(&bob.phrase, "key replace", 0);
+}
+
+#[test]
+fn an_account_that_was_lost_and_opened_again_is_not_taken_for_whole() {
+    let bob = Bob::new();
+    let phone = bob.laptop.copied(&bob.world, "phone");
+    phone.ok(&format!("join {}", bob.link));
+    phone.with(&bob.phrase, "--phrase unregister", 0);
+    bob.laptop.ok(&format!("register {} bob", bob.home.hint));
+    assert!(!bob.is_misled(&bob.laptop, &phone));
+}
+
+#[test]
 fn a_new_device_with_no_home_does_not_take_the_stolen_key_for_a_new_one() {
     let bob = Bob::new();
     bob.laptop.ok(&format!("join {}", bob.link));
@@ -57,10 +98,19 @@ fn a_new_device_with_no_home_does_not_take_the_stolen_key_for_a_new_one() {
     let device = bob.world.user("new");
     device.with(&bob.phrase, "key restore", 0);
     assert!(!bob.is_misled(&device, &bob.laptop), "K756: the stolen laptop still writes");
+    device.with(&bob.phrase, "key replace --all-listed", Kind::PartlyDone as i32);
+    (0..2).for_each(|_| drop(bob.laptop.with(&bob.phrase, "key replace", 0)));
+    let id = bob.ada.column("group list", "group")[0].as_str().unwrap().to_owned();
+    device.fails(
+        &format!("group show {id} --server {}", bob.server.hint),
+        Kind::Refused,
+        "replaced",
+    );
+    device.with(&bob.phrase, "key replace --all-listed", 0);
+    assert!(is_shut_out(&bob.laptop));
 }
 
 #[test]
-#[should_panic(expected = "K757: the stolen phone still writes")]
 fn a_replacement_reaches_a_group_that_a_restored_home_has_forgotten() {
     let mut bob = Bob::new();
     let (phone, config) = (bob.laptop.copied(&bob.world, "phone"), config(&bob.home));
@@ -70,6 +120,11 @@ fn a_replacement_reaches_a_group_that_a_restored_home_has_forgotten() {
     bob.ada.ok(&format!("restore kept {config}"));
     start(&mut bob.home);
     assert!(!bob.is_misled(&bob.laptop, &phone), "K757: the stolen phone still writes");
+    // Whoever brings the group back to the home, the new key follows.
+    bob.ada.ok(&format!("register {} ada", bob.home.hint));
+    eventually("the home brings the key", || is_shut_out(&phone));
+    bob.laptop.with(&bob.phrase, "key replace --all-listed", 0);
+    bob.laptop.with(&bob.phrase, "key replace", 0);
 }
 
 #[test]
@@ -85,7 +140,6 @@ fn a_ninth_replacement_holds_in_a_group_that_the_user_has_left() {
 }
 
 #[test]
-#[should_panic(expected = "K904: the group names the former home again")]
 fn key_sync_on_another_device_undoes_no_change_of_home() {
     let bob = Bob::new();
     bob.laptop.ok(&format!("join {}", bob.link));
@@ -95,6 +149,9 @@ fn key_sync_on_another_device_undoes_no_change_of_home() {
     let named = bob.home_in_roster();
     phone.run("key sync", b"");
     assert!(bob.home_in_roster() == named, "K904: the group names the former home again");
+    bob.laptop.ok("home clear");
+    phone.run("key sync", b"");
+    assert!(bob.home_in_roster().is_null());
 }
 
 #[test]
@@ -106,8 +163,6 @@ fn a_key_that_the_home_brings_later_leaves_that_home_in_the_roster() {
     stop_all(&mut bob.server, Signal::TERM);
     bob.laptop.run("--timeout 5s key replace", bob.phrase.as_bytes());
     start(&mut bob.server);
-    eventually("the home brings the key", || {
-        thief.run("--direct roster Guild", b"").2.contains("has been replaced")
-    });
+    eventually("the home brings the key", || is_shut_out(&thief));
     assert!(!bob.home_in_roster().is_null(), "K905: the roster has lost the home");
 }

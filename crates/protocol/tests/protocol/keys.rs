@@ -157,13 +157,3 @@ fn an_audit_and_an_import_find_a_message_under_a_replaced_key() {
         }
     }
 }
-
-#[test]
-#[should_panic(expected = "K755: a vault of 100 groups is full")]
-fn replacements_leave_a_vault_room_for_the_next_group() {
-    let note = |group| Note::Group { id: GroupId([group; 32]), hints: Vec::new() };
-    let deposit = |number, groups| keyring(1, number).vault((0..groups).map(note)).unwrap();
-    let replace = |vault: Vault, number| vault.merged(&deposit(number, 100)).unwrap();
-    let vault = (1..=10).fold(deposit(0, 100), replace);
-    assert!(vault.merged(&deposit(10, 101)).is_ok(), "K755: a vault of 100 groups is full");
-}

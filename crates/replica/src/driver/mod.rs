@@ -137,6 +137,9 @@ pub fn apply_loss(view: &mut View, revision: u64, changes: &mut Changes) {
     if revision > 0 {
         view.drop_unfinished_copies(changes);
     }
+    if revision > 1 {
+        view.vaults.mark_restored();
+    }
 }
 
 impl guildhall_log::Machine for Machine {

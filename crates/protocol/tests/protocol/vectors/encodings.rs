@@ -71,6 +71,15 @@ pub fn requests() -> Vec<Request> {
             certificate: eve.credential().unwrap(),
         },
         Request::Deposit(eve.signing().sign(Deposit { home, vault: vault() })),
+        Request::Relist(recovery.sign(Relisting {
+            home,
+            over: vault().list_digest(),
+            vault: Box::new(Vault {
+                gap: Some(Gap::Unlisted),
+                residence: Some(eve.signing().sign(Residence { user: eve.user(), home }).signature),
+                ..*vault()
+            }),
+        })),
         Request::Recall(recovery.sign(Recall { home, recovery: recovery.public() })),
         Request::Unregister(key("ada").sign(Unregistration {
             place: 7,
