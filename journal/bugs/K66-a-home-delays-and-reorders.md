@@ -1,5 +1,7 @@
 # K66: A home could hold, mute and reorder for longer than was promised
 
+**Later: `submit` and `Writer` keep their order too.** Muting is open again, and no longer called a limit. See [the last section](#the-limits-again).
+
 **Outcome: muting is a [stated limit](../../docs/promises.md#stated-limits), by price.** The pushed MAC below was weighed again, on paper. At 250,000 tails it is 50,000 digests a second, each over all of a reader's heads, and a timer for every idle reader, where an idle stream now costs nothing. The rest is as it was written before that.
 
 **Reordering and holding are fixed. Muting is open, unless the reader writes.** Found by a model that read the journal and the manual.
@@ -100,3 +102,21 @@ Not tried: that design, and a check whose answer is a digest of the heads. The l
 
 By a model that did not write the argument.
 **It stands, as a price.** Any signed word that is newer shortens it, and each costs the authority work for every idle reader. Its test is kept, and now bounds the muting from both sides, 50 s and 131 s.
+
+## The limits again
+
+### Rust's `submit` and `Writer`: fixed
+
+`submit` now seals its later entries to the tenure, as other writes do. If the seal does not open, as after a handoff, only the first gets a verdict, and the call sends the rest again.
+
+A `Writer` promised no order even with honest servers, since its requests overlap. It now holds an author's entries while another request has one of theirs, and seals a request in which an author comes twice.
+To give it the user's own queue would have been less code, but that allows 256 entries in a round trip for all authors together.
+
+**Cost.** Through a `Writer`, one author gets 256 entries in a round trip, where they got 4,096. Over 256 of theirs in a row also hold up those behind. Each sealed request costs the authority one key agreement.
+
+**Tests.** `nor_can_it_reorder_the_entries_of_a_submit_or_a_writer`, whose first story was seen to fail with the three messages reversed, and `a_submit_that_meets_a_handoff_has_a_verdict_for_each_entry`.
+
+### Muting: open
+
+**For lack of time.** Some bound must remain, since idle and muted look alike until the authority's next word. The pushed MAC above would make it about 15 s. It needs a new frame on the trunk and in both clients, and was not built.
+The expected failure is `a_home_cannot_make_a_busy_stream_look_idle_for_long`. The test of the bound of 131 s stays.

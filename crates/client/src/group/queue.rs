@@ -6,7 +6,7 @@ use std::time::Duration;
 use guildhall_host::Route;
 use guildhall_protocol::limits::{ENTRIES_MAX, MESSAGE_BYTES_MAX};
 use guildhall_protocol::verify::Receipt;
-use guildhall_protocol::{Addressed, Content, Refusal, encode};
+use guildhall_protocol::{Addressed, Content, PublicKey, Refusal, encode};
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
 
@@ -25,11 +25,12 @@ const OVERHEAD_BYTES: usize = 256;
 
 pub(crate) type Verdict = Result<Receipt, Error>;
 
-/// Whether a request's entries must be committed in their order.
+/// Which entries must be committed in their order.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Order {
-    Any,
-    /// A relay gets them [sealed](guildhall_protocol::Submit::sealed), so perhaps only the first gets a verdict.
+    /// Each author's. They wait while another request has one of that author's.
+    ByAuthor,
+    /// All. A relay gets them [sealed](guildhall_protocol::Submit::sealed), so perhaps only the first gets a verdict.
     Kept,
 }
 
@@ -49,6 +50,8 @@ pub(crate) struct Queue {
     /// Both by the order of the calls.
     unsent: BTreeMap<u64, Queued>,
     sent: BTreeMap<u64, Queued>,
+    /// How many of `sent` each author has.
+    sent_by: BTreeMap<PublicKey, usize>,
     last_place: u64,
     /// Each by its name, with how many of the entries that it was the first to carry still wait.
     requests: BTreeMap<u64, (usize, oneshot::Sender<()>)>,
@@ -100,6 +103,7 @@ impl Queue {
             order,
             unsent: BTreeMap::new(),
             sent: BTreeMap::new(),
+            sent_by: BTreeMap::new(),
             last_place: 0,
             requests: BTreeMap::new(),
             bytes_under_way: 0,
@@ -143,8 +147,17 @@ impl Queue {
         self.fail(place, cause, self.sent.contains_key(&place));
     }
 
+    /// Those of the next unsent entries that wait for no earlier one of their author's.
+    fn next_to_leave(&self) -> impl Iterator<Item = (&u64, &Queued)> {
+        let waits = |it: &Addressed| self.sent_by.contains_key(&it.entry.author);
+        let next = self.unsent.iter().take(ENTRIES_MAX);
+        next.filter(move |(_, it)| {
+            self.order == Order::Kept || !it.entry.as_ref().is_some_and(waits)
+        })
+    }
+
     pub fn may_send(&self) -> bool {
-        let first = self.unsent.values().next().and_then(|queued| queued.entry.as_ref());
+        let first = self.next_to_leave().next().and_then(|(_, queued)| queued.entry.as_ref());
         first.is_some_and(|entry| {
             self.requests.len() < REQUESTS_MAX
                 && self.bytes_under_way + size_bytes(entry) <= self.window
@@ -153,7 +166,7 @@ impl Queue {
 
     /// `renew` sees each of the library's entries just before it first leaves.
     pub fn take(&mut self, renew: impl Fn(&mut Addressed)) -> Option<(Batch, Vec<Addressed>)> {
-        let (&first, _) = self.unsent.first_key_value().filter(|_| self.may_send())?;
+        let (&first, _) = self.next_to_leave().next().filter(|_| self.may_send())?;
         let is_ordered = self.order == Order::Kept;
         let repeated = self.sent.range(..if is_ordered { first } else { 0 });
         let room = (self.window - self.bytes_under_way)
@@ -161,7 +174,8 @@ impl Queue {
         let (mut places, mut bytes) = (Vec::new(), 0);
         let mut epoch = None;
         let overtaken = self.sent.range(first..).next().filter(|_| is_ordered);
-        let fresh = self.unsent.range(..overtaken.map_or(u64::MAX, |(place, _)| *place));
+        let fresh =
+            self.next_to_leave().take_while(|(place, _)| overtaken.is_none_or(|it| *place < it.0));
         for (&place, queued) in repeated.chain(fresh).take(ENTRIES_MAX) {
             let goes_alone = |place| self.unsent.get(place).is_some_and(|it| it.goes_alone);
             let waits = places.first().is_some_and(|first| goes_alone(first) || goes_alone(&place));
@@ -182,6 +196,9 @@ impl Queue {
             if let Some(mut queued) = self.unsent.remove(place) {
                 if queued.signer == Signer::Library && !queued.is_repeated {
                     queued.entry.iter_mut().for_each(&renew);
+                }
+                if let Some(signed) = &queued.entry {
+                    *self.sent_by.entry(signed.entry.author).or_default() += 1;
                 }
                 self.sent.insert(*place, Queued { request: name, ..queued });
                 own += 1;
@@ -266,7 +283,7 @@ impl Queue {
 
     /// Has an entry that was sent wait for another request.
     fn take_back(&mut self, place: u64, goes_alone: bool) {
-        if let Some(queued) = self.sent.remove(&place) {
+        if let Some(queued) = self.remove_sent(place) {
             self.unsent.insert(place, Queued { is_repeated: true, goes_alone, ..queued });
         }
     }
@@ -280,8 +297,18 @@ impl Queue {
         }));
     }
 
+    fn remove_sent(&mut self, place: u64) -> Option<Queued> {
+        let queued = self.sent.remove(&place)?;
+        if let Some(author) = queued.entry.as_ref().map(|it| it.entry.author)
+            && let Some(count @ 2..) = self.sent_by.remove(&author)
+        {
+            self.sent_by.insert(author, count - 1);
+        }
+        Some(queued)
+    }
+
     fn remove(&mut self, place: u64) -> Option<Queued> {
-        let Some(queued) = self.sent.remove(&place) else { return self.unsent.remove(&place) };
+        let Some(queued) = self.remove_sent(place) else { return self.unsent.remove(&place) };
         if let Some((waiting, _)) = self.requests.get_mut(&queued.request) {
             *waiting -= 1;
             if *waiting == 0 {

@@ -72,7 +72,7 @@ impl Group {
     ) -> Result<Result<u32, Refusal>, Error> {
         let question = self.sign_until(stream, content, deadline, Some(NO_TURN));
         let (verdicts, _) =
-            self.send_entries(vec![question], Order::Any).await.map_err(Error::cause)?;
+            self.send_entries(vec![question], Order::ByAuthor).await.map_err(Error::cause)?;
         Ok(match verdicts.results()[0] {
             Err(Refusal::WrongTurn(turn)) => Ok(turn),
             verdict => verdict.map(|_| NO_TURN),

@@ -1,5 +1,6 @@
 //! One request with signed entries, and their verdicts.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use guildhall_protocol::limits::ENTRIES_MAX;
@@ -19,6 +20,14 @@ use crate::{Error, Group};
 /// Every copy that is sent holds the same entries.
 struct Submission(Submit, Order);
 
+impl Submission {
+    /// Whether a relay could spoil its order by taking it apart.
+    fn needs_seal(&self) -> bool {
+        let mut authors = BTreeSet::new();
+        self.1 == Order::Kept || !self.0.entries.iter().all(|it| authors.insert(it.entry.author))
+    }
+}
+
 impl Question for Submission {
     type Sent = Submit;
     type Answer = VerifiedVerdicts;
@@ -37,7 +46,7 @@ impl Question for Submission {
         let home = group.client().home_to_bring(&self.0.entries, via);
         let submit = Submit { tenure, record, home, ..self.0.clone() };
         let request = match via {
-            Some(home) if self.1 == Order::Kept => {
+            Some(home) if self.needs_seal() => {
                 group.via_home(home, Relayed::Submit(group.keep_in_order(submit.clone(), home)))
             }
             Some(home) => group.via_home(home, Relayed::Submit(submit.clone())),
@@ -54,7 +63,7 @@ impl Question for Submission {
         frame: Frame,
     ) -> Result<VerifiedVerdicts, Setback> {
         let Frame::Verdicts(signed) = frame else { return Err(Setback::Fault(unexpected(&frame))) };
-        if self.1 == Order::Kept && signed.value.verdicts.len() == 1 {
+        if signed.value.verdicts.len() == 1 && self.needs_seal() {
             submit.entries.truncate(1);
         }
         let verdicts = verifier.verdicts(&submit, &signed)?;
@@ -86,10 +95,20 @@ impl Question for Submission {
 impl Group {
     /// Submits up to 256 signed entries of any authors, and returns the verdict on each.
     /// Submitting an entry again gives its first receipt, until its deadline. They are
-    /// committed in their order, unless a dishonest home takes them apart, and in none with those of
-    /// other calls.
+    /// committed in their order, and in none with those of other calls.
     pub async fn submit(&self, entries: Vec<Addressed>) -> Result<VerifiedVerdicts, Error> {
-        self.submit_keeping(entries, Order::Any).await.map(|(verdicts, _)| verdicts)
+        let (mut verdicts, entries) = self.submit_keeping(entries, Order::Kept).await?;
+        // Only the first entry of a request is taken if its seal does not open.
+        while let rest @ [_, ..] = &entries[verdicts.results().len()..] {
+            match self.send_entries(rest.to_vec(), Order::Kept).await {
+                Ok((later, _)) => verdicts.append(later),
+                Err(error @ Error::Forked(_)) => return Err(error),
+                Err(error) => {
+                    return Err(Error::OutcomeUnknown { entries, cause: error.cause().into() });
+                }
+            }
+        }
+        Ok(verdicts)
     }
 
     /// What `home` may see of `submit`. The authority chooses the order in any case.

@@ -14,7 +14,7 @@ use crate::parallel::spawn;
 use crate::{Error, Group};
 
 /// Submits signed entries of any authors to one group, batching those that wait. Clones share
-/// the batches. Entries that are under way at the same time may be committed in any order.
+/// the batches. Each author's entries are committed in the order of the calls.
 #[derive(Clone)]
 pub struct Writer {
     group: Group,
@@ -48,7 +48,7 @@ impl Writer {
     /// A writer that goes the way `group` does. Through a home, every author must be registered
     /// there.
     pub fn new(group: Group) -> Self {
-        Self { group, queue: Arc::new(Mutex::new(Queue::new(Order::Any))) }
+        Self { group, queue: Arc::new(Mutex::new(Queue::new(Order::ByAuthor))) }
     }
 
     /// The one that keeps the user's own writes in order.

@@ -51,6 +51,12 @@ pub struct VerifiedVerdicts {
 }
 
 impl VerifiedVerdicts {
+    /// Adds those of a `later` request.
+    pub fn append(&mut self, mut later: Self) {
+        later.results.splice(..0, std::mem::take(&mut self.results));
+        *self = later;
+    }
+
     /// The authority's time.
     pub fn time(&self) -> Time {
         self.time

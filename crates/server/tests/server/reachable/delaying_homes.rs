@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::{StreamExt, stream};
+use guildhall_client::Writer;
 use guildhall_host::{Handler, Incoming, Response};
 use guildhall_protocol::{Frame, Policy, Relayed, Request, Status};
 use guildhall_server::Server;
@@ -55,6 +57,42 @@ fn a_home_cannot_reorder_a_users_writes() {
         assert!(first.is_ok() && second.is_ok(), "{first:?}, {second:?}");
         let said = texts(&history(&scene.owner, scene.stream).await);
         assert!(said == ["first", "second"], "the stream has {said:?}");
+    });
+}
+
+#[test]
+fn nor_can_it_reorder_the_entries_of_a_submit_or_a_writer() {
+    for is_writers in [false, true] {
+        run(async {
+            let (scene, home, user) = resident().await;
+            home.node(0).serve(Arc::new(Reordering(home.server(0))));
+            // A writer needs two requests for so many.
+            let bodies =
+                Vec::from_iter((0..if is_writers { 300 } else { 3 }).map(|it| format!("{it}")));
+            let signing = bodies.iter().map(|body| user.group.sign(scene.stream, text(body)));
+            let entries = try_join_all(signing).await.unwrap();
+            if is_writers {
+                let writer = Writer::new(user.group.clone());
+                try_join_all(entries.into_iter().map(|entry| writer.commit(entry))).await.unwrap();
+            } else {
+                assert_eq!(user.group.submit(entries).await.unwrap().results().len(), 3);
+            }
+            assert_eq!(texts(&history(&scene.owner, scene.stream).await), bodies);
+        });
+    }
+}
+
+/// The entries are sealed to the tenure that has ended, so the next one can take only the first.
+#[test]
+fn a_submit_that_meets_a_handoff_has_a_verdict_for_each_entry() {
+    run(async {
+        let (scene, _home, user) = resident().await;
+        let bodies = ["first", "second", "third"];
+        let entries = try_join_all(bodies.map(|it| user.group.sign(scene.stream, text(it)))).await;
+        let _second = scene.hand_off("second").await;
+        let verdicts = user.group.submit(entries.unwrap()).await.unwrap();
+        assert_eq!(verdicts.results().iter().flatten().count(), 3);
+        assert_eq!(texts(&history(&scene.owner, scene.stream).await), bodies);
     });
 }
 
