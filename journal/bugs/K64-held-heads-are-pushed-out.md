@@ -1,5 +1,7 @@
 # K64: A true head was pushed out, and some forks left no evidence
 
+**Later: no head is forgotten any more.** See [the last section](#the-limit-is-closed).
+
 **Outcome: evidence is no longer pushed out.** A statement signs a Merkle root of its heads, and a hidden head keeps an excerpt: itself and a path, 570 bytes at most. The room for statements is gone. An excerpt is a `Statement` that ends in one more verdict, so evidence and saved state keep their encodings, and those of earlier releases check by their old hash. A statement of one head is hashed as before, so tails pay nothing. Forgetting a head after 4,096 more circles is a [stated limit](../../docs/promises.md#stated-limits). The rest is as it was written before that.
 
 **Fixed in both libraries, as far as a bounded state allows.** Found by a model that read the journal and the manual.
@@ -53,3 +55,12 @@ fail with the rule that they test taken out. The two in `receipts/limits.rs` wer
 
 By a model that did not write the argument.
 **It stands, and its test is kept.** A filter of forgotten circles would keep their ids in fixed room, but not their heads, so the client could only refuse a return, honest or not.
+
+## The limit is closed
+
+The argument held only for a state of fixed size, which nothing requires. Beyond 2,048 streams, each further one takes the user's own signature, and so does each receipt. Both libraries now keep them all.
+An authority can still sign any number of heads of one stream, so those are barred as before, past 12,288 or three for each stream.
+
+**Cost.** Saved state grows with each circle that its user has ever left, by a head and an excerpt, which took 613 bytes for one of 1,000 circles, and by any receipts there that were never checked.
+
+**Tests.** `no_head_is_forgotten_or_barred_however_many_circles_are_left`, and its twin in `held-heads.test.ts`, which was seen to fail first. They replace three that demanded the forgetting. A fourth demanded that the state stop growing, and now bounds it by 650 bytes for each circle.

@@ -77,14 +77,13 @@ function trimmed(heads: readonly Held[]): Held[] {
   const receipts = new Receipts();
   for (const head of heads) receipts.add(head);
   for (const stream of new Set(heads.map(({ stream }) => stream))) receipts.setFloor(stream, LEFT);
-  trim(receipts, "f".repeat(64));
+  trim(receipts);
   return receipts.all();
 }
 
-test("the circles that were left first are forgotten first, and push no receipt out", () => {
-  const receipt = { ...shown(0), isOwn: true };
-  const circles = Array.from({ length: 4106 }, (_, index) => shown(index + 1));
-  assert.deepEqual(trimmed([receipt, ...circles]), [receipt, ...circles.slice(10)]);
+test("no head is forgotten, however many circles are left", () => {
+  const heads = Array.from({ length: 26_000 }, (_, index) => ({ ...shown(index), isOwn: index % 2 === 0 }));
+  assert.equal(trimmed(heads).length, heads.length);
 });
 
 test("many heads of some streams push out no other, and leave their positions barred", () => {

@@ -616,7 +616,7 @@ export class GroupReader {
       const present = new Set(answer.streams.map(({ state }) => state.head.stream));
       for (const { stream } of [...held.values(), ...promised]) if (!present.has(stream)) this.hide(stream, LEFT);
     }
-    trim(receipts, chain.group);
+    trim(receipts);
     excerptStatements(receipts, chain);
     return { ...won, value: { answer, chain, breaks } };
   }

@@ -1,32 +1,28 @@
 // What goes when too many heads are hidden.
 //
-// An authority can sign any number of heads, so nothing that it does alone may make a client forget one. Receipts make
-// way only for other receipts. Other heads make way only for other *circles*, and it takes the user's own signature to
-// bring in that many.
+// No stream is ever forgotten, and no receipt: it takes the user's own signature to get one, and to bring in many
+// circles. But an authority can sign any number of heads of one.
 
 import { excerpts } from "../rules/excerpt.js";
 import { hash } from "../rules/hashes.js";
 import { signedBy } from "../rules/keys.js";
 import type { Chain } from "../verify/chain.js";
 import { SNAPSHOT_STREAMS_MAX, type Statement } from "../wire/frames.js";
-import { type Hash, type Signed, ZERO } from "../wire/state.js";
+import { type Signed, ZERO } from "../wire/state.js";
 import type { Held, Receipts } from "./receipts.js";
 
-/** Hidden receipts kept of one group, and streams whose other hidden heads are kept. */
-const HIDDEN_MAX = 2 * SNAPSHOT_STREAMS_MAX;
-/** Those other heads, in all. */
-const SHOWN_HEADS_MAX = 3 * HIDDEN_MAX;
+/** The hidden heads that are no receipts, for each stream that has any. They share this room. */
+const SHOWN_HEADS_EACH = 3;
+/** Fewer streams have the room of so many. */
+const STREAMS_MIN = 2 * SNAPSHOT_STREAMS_MAX;
 
-/** Keeps the `receipts` of `group` to the limits. */
-export function trim(receipts: Receipts, group: Hash): void {
-  const hidden = receipts.hidden();
-  // The group-wide stream's go last.
-  hidden.sort(([one], [other]) => Number(one?.stream === group) - Number(other?.stream === group));
-  const own = hidden.flat().filter(({ isOwn }) => isOwn);
-  const shown = hidden.map((lot) => lot.filter(({ isOwn }) => !isOwn)).filter((lot) => lot.length > 0);
-  for (const receipt of own.slice(0, -HIDDEN_MAX)) drop(receipts, [receipt]);
-  for (const lot of shown.slice(0, -HIDDEN_MAX)) drop(receipts, lot);
-  barFullest(receipts, shown.slice(-HIDDEN_MAX));
+/** Keeps `receipts` to the limits. */
+export function trim(receipts: Receipts): void {
+  const shown = receipts.hidden().map((lot) => lot.filter(({ isOwn }) => !isOwn));
+  barFullest(
+    receipts,
+    shown.filter((lot) => lot.length > 0),
+  );
 }
 
 /**
@@ -52,10 +48,11 @@ export function excerptStatements(receipts: Receipts, chain: Chain): void {
  */
 function barFullest(receipts: Receipts, streams: Held[][]): void {
   let count = streams.reduce((sum, lot) => sum + lot.length, 0);
+  const room = SHOWN_HEADS_EACH * Math.max(streams.length, STREAMS_MIN);
   for (const lot of streams.sort((one, other) => other.length - one.length)) {
     const barred = lot.slice(0, -1);
     const last = barred.at(-1);
-    if (count <= SHOWN_HEADS_MAX || !last) return;
+    if (count <= room || !last) return;
     const tenure = barred.reduce((latest, { tenure }) => Math.max(latest, tenure), 0);
     const floor = receipts.floor(last.stream);
     drop(receipts, barred);

@@ -54,8 +54,8 @@ impl Heads {
         self.of(stream).next().is_some()
     }
 
-    /// Whether the streams of `new` can be kept on the authority's word alone. So many never push
-    /// another stream's heads out.
+    /// Whether the streams of `new` can be kept on the authority's word alone. None is ever
+    /// forgotten, so it must not be able to add more.
     pub fn has_room_for(&self, new: &[Head]) -> bool {
         let heads = self.all().map(|kept| &kept.head).chain(new);
         BTreeSet::from_iter(heads.map(|head| head.stream)).len() <= SNAPSHOT_STREAMS_MAX

@@ -1,8 +1,7 @@
 //! What goes when too many heads are hidden.
 //!
-//! An authority can sign any number of heads, so nothing that it does alone may make a client forget
-//! one. Receipts make way only for other receipts. Other heads make way only for other *circles*,
-//! and it takes the user's own signature to [bring in](crate::read::admissions) that many.
+//! No stream is ever forgotten, and no receipt: it takes the user's own signature to get one, and to
+//! [bring in](crate::read::admissions) many circles. But an authority can sign any number of heads of one.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
@@ -14,10 +13,10 @@ use guildhall_protocol::{Chain, CommitId, Head, StreamId};
 use super::Receipts;
 use crate::signed_head::{SignedHead, abridged};
 
-/// Hidden receipts kept of one group, and streams whose other hidden heads are kept.
-const HIDDEN_MAX: usize = 2 * SNAPSHOT_STREAMS_MAX;
-/// Those other heads, in all.
-const SHOWN_HEADS_MAX: usize = 3 * HIDDEN_MAX;
+/// The hidden heads that are no receipts, for each stream that has any. They share this room.
+const SHOWN_HEADS_EACH: usize = 3;
+/// Fewer streams have the room of so many.
+const STREAMS_MIN: usize = 2 * SNAPSHOT_STREAMS_MAX;
 
 impl Receipts {
     /// Keeps to the limits.
@@ -28,28 +27,13 @@ impl Receipts {
 
     fn drop_excess(&mut self) {
         let hidden = || self.floors.iter().flat_map(|(&id, &floor)| self.within(id, 0..floor));
-        if hidden().count() > HIDDEN_MAX {
-            let (mut receipts, mut shown) = (Vec::new(), BTreeMap::<StreamId, Vec<_>>::new());
-            for kept in hidden().cloned() {
-                match kept.is_receipt() {
-                    true => receipts.push(vec![kept]),
-                    false => shown.entry(kept.head.stream).or_default().push(kept),
-                }
+        if hidden().count() > SHOWN_HEADS_EACH * STREAMS_MIN {
+            let mut shown = BTreeMap::<StreamId, Vec<_>>::new();
+            for kept in hidden().filter(|kept| !kept.is_receipt()) {
+                shown.entry(kept.head.stream).or_default().push(kept.clone());
             }
-            self.drop_oldest(receipts);
-            let shown = self.drop_oldest(shown.into_values().collect());
-            self.bar_fullest(shown);
+            self.bar_fullest(shown.into_values().collect());
         }
-    }
-
-    /// Each of `lots` goes or stays as a whole, and those of circles go first. Returns what stays.
-    fn drop_oldest(&mut self, mut lots: Vec<Vec<SignedHead>>) -> Vec<Vec<SignedHead>> {
-        let rank = |SignedHead { head, statement }: &SignedHead| {
-            (head.stream == statement.value.group.stream(), statement.value.time)
-        };
-        lots.sort_by_cached_key(|lot| lot.iter().map(rank).max());
-        lots.drain(..lots.len().saturating_sub(HIDDEN_MAX)).for_each(|lot| self.drop_all(&lot));
-        lots
     }
 
     /// Replaces all but the last hidden head of the fullest `streams` with one that no commit
@@ -57,7 +41,8 @@ impl Receipts {
     fn bar_fullest(&mut self, mut streams: Vec<Vec<SignedHead>>) {
         let mut count: usize = streams.iter().map(Vec::len).sum();
         streams.sort_by_key(Vec::len);
-        while count > SHOWN_HEADS_MAX
+        let room = SHOWN_HEADS_EACH * streams.len().max(STREAMS_MIN);
+        while count > room
             && let Some(mut barred) = streams.pop()
         {
             barred.pop();
@@ -126,7 +111,7 @@ mod tests {
 
     #[test]
     fn many_heads_of_one_stream_push_out_no_other_and_leave_their_positions_barred() {
-        let (saved, last) = (shown(0, 5, 0), SHOWN_HEADS_MAX as u64);
+        let (saved, last) = (shown(0, 5, 0), (SHOWN_HEADS_EACH * STREAMS_MIN) as u64);
         let flood = (0..=last).map(|position| shown(1, position, 1));
         let receipts = trimmed(flood.chain([saved.clone()]));
         let bar = Head { id: CommitId::ZERO, ..shown(1, last - 1, 1).head };
@@ -135,20 +120,9 @@ mod tests {
     }
 
     #[test]
-    fn the_circles_that_were_left_first_are_forgotten_first() {
-        let circles = 0..HIDDEN_MAX as u16 + 10;
-        let receipts = trimmed(circles.map(|circle| shown(circle, 0, circle.into())));
-        let times = || receipts.all().map(|it| it.statement.value.time);
-        assert_eq!((times().count(), times().min()), (HIDDEN_MAX, Some(10)));
-    }
-
-    /// A stated limit.
-    #[test]
-    fn a_head_is_forgotten_once_4096_more_circles_are_left() {
-        let is_kept = |last| {
-            let receipts = trimmed((0..=last).map(|circle| shown(circle, 0, circle.into())));
-            receipts.all().any(|it| it.head == shown(0, 0, 0).head)
-        };
-        assert_eq!([4095, 4096].map(is_kept), [true, false]);
+    fn no_head_is_forgotten_or_barred_however_many_circles_are_left() {
+        let heads = |circle: u16| [0, 1, 2].map(|position| shown(circle, position, circle.into()));
+        let receipts = trimmed((0..13_000).flat_map(heads));
+        assert_eq!(receipts.all().filter(|it| it.head.id != CommitId::ZERO).count(), 39_000);
     }
 }

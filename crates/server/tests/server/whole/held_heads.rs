@@ -67,7 +67,8 @@ fn circles_that_another_device_enters_stop_nobody_and_push_no_receipt_out() {
             scene.first.restore(&removed).await;
         }
         member.group.snapshot().await.unwrap();
-        assert_eq!(sizes[5], sizes[6]);
+        // Each circle that was left keeps a head and its own excerpt, and no whole statement.
+        assert!((1..=1000 * 650).contains(&(sizes[6] - sizes[5])), "{sizes:?}");
 
         rewrite(&scene, &before, circle, 1).await;
         assert_refused(&member.group, circle, saved).await;
