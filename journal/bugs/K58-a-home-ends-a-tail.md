@@ -1,6 +1,6 @@
 # K58: a home ended a tail that should stay open
 
-**Fixed, but for one stated limit,** which the last paragraph has.
+**Fixed.** One case was a stated limit for a time: see [the last section](#the-limit-is-closed).
 
 **Found by** the two testers of the record, both models, with their checker's rule `stays_open`.
 
@@ -60,3 +60,12 @@ By a model that did not write it, from the code. **The limit is true, but it is 
 
 A session hides the reopening, so neither is worth its protocol. The manual's argument said that only a count could tell, and now names these.
 The test allowed one snapshot or two, so it would have passed without ever meeting the case. It now needs two.
+
+## The limit is closed
+
+The second design needed no new message. A backfill is answered from a confirmed view, and only for a member. So when a tail's first grants lack one of its streams, the home asks for that stream's last commit in the user's name.
+If it comes, the grants were old, and newer ones follow. If not, the tail ends as before. Nothing is delivered meanwhile. Grants come in order, so later ones need no question.
+
+**Cost.** One round trip to the authority before such a tail goes on, or ends. Grants that are empty still end a tail at once: they may be a block.
+
+**Test.** `late_grants_in_a_quiet_group_do_not_end_a_new_tail`, seen to fail with two snapshots. It is the former test of the limit, which demanded two.

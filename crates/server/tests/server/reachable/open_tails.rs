@@ -132,9 +132,9 @@ fn a_new_tail_is_not_ended_by_grants_that_are_older_than_its_snapshot() {
     }
 }
 
-/// Such grants look just like a removal from the circle. This is a limit in `docs/promises.md`.
+/// Such grants look just like a removal from the circle.
 #[test]
-fn late_grants_in_a_quiet_group_end_a_new_tail_at_most_once_and_cost_no_commit() {
+fn late_grants_in_a_quiet_group_do_not_end_a_new_tail() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let home = scene.home("home").await;
@@ -154,8 +154,34 @@ fn late_grants_in_a_quiet_group_end_a_new_tail_at_most_once_and_cost_no_commit()
         let last = scene.owner.send_text(circle, "later").await.unwrap().position();
         events.extend(reach(&mut session, circle, last).await);
         let snapshots = events.iter().filter(|it| matches!(it, Event::Snapshot(_))).count();
-        assert!(snapshots == 2 && session.is_via_home(), "{snapshots} snapshots");
+        assert!(snapshots == 1 && session.is_via_home(), "{snapshots} snapshots");
         assert_eq!(positions(&delivered(&events, circle)), span(last - 1..=last));
+    });
+}
+
+/// The first grants lack the circle here too, but are newer than the snapshot.
+#[test]
+fn a_removal_between_the_snapshot_and_the_first_grants_still_ends_a_tail() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        let user = quiet_resident(&scene, &home).await;
+        let circle = scene.circle(&[&user]).await;
+        // The home begins the tail only once the snapshot has been taken from it.
+        home.alter(|_, mut response| {
+            let tail = async move {
+                let snapshot = response.next().await;
+                let pause =
+                    stream::once(async { sleep(seconds(1)).await }).filter_map(async |()| None);
+                stream::iter(snapshot).chain(pause).chain(response)
+            };
+            stream::once(tail).flatten().boxed()
+        });
+        let mut tail = open_tail(&scene, &user, &home).await;
+        scene.owner.kick(circle, user.id).await.unwrap();
+        scene.owner.send_text(circle, "not for them").await.unwrap();
+        let (frames, has_ended) = drain(&mut tail, seconds(3)).await;
+        assert!(has_ended && !format!("{frames:?}").contains("not for them"), "{frames:?}");
     });
 }
 
