@@ -1,6 +1,6 @@
 # K32: a founding that lost its link left a group whose id nobody had
 
-**Fixed for whoever repeats the command. [What remains](#what-remains) is a stated limit.**
+**Fixed.** What remained was a stated limit for a time: see [the last section](#the-limit-is-closed).
 
 **Found by** the tester of the field cases, a model (the tester's script `field/3`).
 
@@ -42,3 +42,17 @@ The id is a weak reason to keep it. A group with no commit has no member and no 
 It would save 12 KiB for each lost founding, and bound nothing: whoever may found can as well keep groups with one commit.
 
 To derive the tenure's key from the server's key and the charter would keep the id too. But that key could then never be erased, and a server with empty disks would found the group a second time.
+
+## The limit is closed
+
+A group with no commit has no member and no link, so only its founder can know of it. A leader that has seen one for an hour has the log erase it, with its key and its row in the directory.
+A later repeat founds the group under another id, and the command line forgets the first. A group that is held, or whose chain has a second record, never lapses.
+
+The hour is the leader's own timer, so no clock can bring it forward, and nothing new is stored. A new leader may wait an hour more. To let the client have the id first, the server would have to hand out its key under a seal, and could then never erase that key.
+
+**Cost.** An application that calls `chartered`, and `create` over an hour later, must repeat the first.
+
+**Test.** `a_founding_that_is_given_up_leaves_nothing_and_can_still_be_repeated`, seen to fail without the lapse, and `a_repeat_forgets_the_id_of_a_founding_that_has_lapsed` on real processes.
+
+**The case `field/3` still exits 1.** It wants the failed command to name the group at once, and cuts the link before any client can have the id. It does not wait for the lapse.
+At first `status` also stopped counting such a group. That was undone: it hid from the operator what the server holds, and would only have moved that case's cut to after the first commit.

@@ -26,11 +26,13 @@ impl View {
             Command::Expire { tenure, stream, before, cited, salt } => {
                 self.expire(tenure, stream, (before, cited), salt, changes)
             }
-            Command::Sweep { tenure, circles } => self.sweep(tenure, &circles, false),
+            Command::Sweep { tenure, circles } => self.sweep(tenure, &circles, false, changes),
             Command::ExpireCircles { tenure, circles, salt } => {
                 self.expire_circles(tenure, &circles, salt, changes)
             }
-            Command::SweepConfirmed { tenure, circles } => self.sweep(tenure, &circles, true),
+            Command::SweepConfirmed { tenure, circles } => {
+                self.sweep(tenure, &circles, true, changes)
+            }
             Command::Homes { tenure, step } => self.home_step(tenure, step, changes),
             Command::Found { known, key } => self.found(known, key),
             Command::Tick => Some(Outcome::Done),

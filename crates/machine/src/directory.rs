@@ -172,6 +172,13 @@ impl Directory {
         self.servers.insert((server, group));
     }
 
+    pub(crate) fn remove(&mut self, group: GroupId) {
+        if let Some(old) = self.chains.remove(&group) {
+            self.charters.remove(&(old.chain.charter().digest(), group));
+            self.servers.remove(&(old.chain.current().server, group));
+        }
+    }
+
     /// The groups that `server` governs.
     pub fn at(&self, server: PublicKey) -> impl Iterator<Item = &Arc<Known>> {
         let own = self.servers.range((server, GroupId::ZERO)..=(server, GroupId([0xff; 32])));

@@ -27,6 +27,12 @@ fn has_abandoned_messages(circle: &Stream) -> bool {
 }
 
 impl Group {
+    /// Whether its founding is unfinished. With no commit it has no member and no link, so only its
+    /// founder can know of it. A sweep erases it, and its charter can then found another.
+    pub fn is_only_chartered(&self) -> bool {
+        self.streams.is_empty() && self.tenure.chain.records().len() == 1 && self.may_sweep()
+    }
+
     pub(crate) fn may_erase(&self, circle: &Stream, now: Time) -> bool {
         let state = circle.state();
         let emptied = state.settings.closed.map_or(circle.tip().time(), |closing| closing.time);
@@ -133,7 +139,14 @@ impl View {
         id: TenureId,
         circles: &[StreamId],
         is_confirmed: bool,
+        changes: &mut Changes,
     ) -> Option<Outcome> {
+        // No earlier format swept a group that had no stream.
+        if self.groups.get(&id)?.is_only_chartered() {
+            self.erase(id, changes);
+            self.directory.remove(id.group);
+            return Some(Outcome::Done);
+        }
         let now = self.groups.get(&id).filter(|group| group.may_sweep())?.time(self.time);
         let is_counted = self.rules().has(Rule::Ancestry);
         let group = self.group_mut(id)?;

@@ -123,7 +123,8 @@ impl Client {
         })
     }
 
-    /// The group that `charter` founds, or has founded. It is empty until [`Group::create`].
+    /// The group that `charter` founds, or has founded. It is empty until [`Group::create`],
+    /// and lapses after an hour without that. The charter then founds one with another id.
     pub async fn chartered(&self, server: &Hint, charter: Signed<Charter>) -> Result<Group, Error> {
         let link = self.link(server);
         let lied = |lie| Error::Lied { server: server.server, lie };

@@ -64,6 +64,9 @@ pub async fn found(
         }
         founding.end(&account.store)?;
     };
+    if founding.is_repeat {
+        forget_lapsed(account, client, &founding.charter.value, group.id())?;
+    }
     let group = account.open(client, group.id(), || group)?;
     account.name_group(name, 0);
     group.create(name, history).await.map_err(|it| repeat(Failure::from(it).after_change()))?;
@@ -75,6 +78,26 @@ pub async fn found(
         account.output.warn(format_args!("your recovery key does not own the group yet: {error}"));
     }
     Ok(group.id())
+}
+
+/// Forgets the id that an earlier try got for `charter`, if the server has given up waiting for its
+/// first commit, and has founded `present` in its place.
+fn forget_lapsed(
+    account: &Account,
+    client: &Client,
+    charter: &Charter,
+    present: GroupId,
+) -> Outcome {
+    for (id, _) in account.store.groups()? {
+        if let Ok(Some(saved)) = account.store.group(id)
+            && id != present
+            && saved.named_at == 0
+            && client.restore(saved.state).chain().is_some_and(|it| it.charter() == charter)
+        {
+            account.store.forget_group(id)?;
+        }
+    }
+    Ok(())
 }
 
 /// Whether more than its founding has happened to a group, so that it is no new one any more.

@@ -1,4 +1,4 @@
-//! A founding whose answer is lost. What stays of it is a limit in `docs/promises.md`.
+//! A founding whose answer is lost.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -8,7 +8,7 @@ use guildhall_protocol::{Policy, Request};
 use crate::harness::*;
 
 #[test]
-fn a_founding_that_is_given_up_leaves_one_empty_group_which_a_late_repeat_finishes() {
+fn a_founding_that_is_given_up_leaves_nothing_and_can_still_be_repeated() {
     static IS_LOST: AtomicBool = AtomicBool::new(true);
     run(async {
         let scene = Scene::new(Policy::Full).await;
@@ -22,9 +22,15 @@ fn a_founding_that_is_given_up_leaves_one_empty_group_which_a_late_repeat_finish
         for _ in 0..2 {
             assert!(found().await.is_err());
         }
-        sleep(HOUR).await;
+        sleep(HOUR - seconds(120)).await;
         let status = scene.first.status(0);
         assert!(status.groups == 2 && status.group_memory_bytes <= before + (9 << 10));
+        sleep(seconds(180)).await;
+        scene.first.crash_all();
+        scene.first.start_all().await;
+        scene.say("still here").await;
+        let status = scene.first.status(0);
+        assert!(status.groups == 1 && status.group_memory_bytes <= before, "the empty group stays");
         IS_LOST.store(false, Relaxed);
         let group = found().await.unwrap();
         group.send_text(group.id().stream(), "at last").await.unwrap();
