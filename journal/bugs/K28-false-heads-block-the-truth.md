@@ -1,5 +1,7 @@
 # K28: false heads kept a member from the true history
 
+**Later: a circle that stays disputed is an open bug again.** See [the last section](#the-limits-again).
+
 **Outcome: the false removal is a [stated limit](../../docs/promises.md#stated-limits).** The rest is as it was written before that.
 
 **The disputed circle is fixed, in both libraries. The false removal is open**, and no client can mend it. Found by the independent check.
@@ -35,3 +37,17 @@ The expected failure is `a_false_removal_does_not_make_a_member_refuse_the_true_
 By a model that did not write the argument.
 **The false removal stands as a limit.** Both pasts are signed by the present tenure, and the member has no third word on which one others see. Asking a home would show it the stream's heads.
 Its test had come to accept any error, and its second was in fact the server's own stop. It now requires the evidence each time.
+
+## The limits again
+
+**Two pasts from the present authority: impossible,** by the argument above.
+
+**A disputed circle: open.** The member needs the former tenure's own word that the circle was not handed on. Three ways were worked through, and none was built.
+
+| Design | What stands in its way |
+|---|---|
+| The group-wide seal signs a root of the circles | A proof of absence shows about how many there are, unless it is a zero-knowledge set. The ids of erased circles would be kept for good. |
+| The circle's `Create` has a deadline over 300 s after the seal's time, so that tenure cannot have committed it | It needs only the two entries, and would settle most cases. It says nothing of a circle made in the five minutes after the handoff. |
+| A `Create` names its tenure, and no other takes it | Exact. But one that meets a handoff must be signed anew, and so gets another id than the one that its caller has, and has signed offers for. |
+
+The expected failure is `a_member_comes_to_read_a_circle_of_which_a_former_authority_showed_false_heads`.

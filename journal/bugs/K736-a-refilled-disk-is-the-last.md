@@ -26,3 +26,11 @@ My first version renamed the purge in withheld slots alone. The test's purged na
 ## Tests
 
 `last_disks::a_disk_that_has_just_been_refilled_can_be_the_last` and `a_disk_whose_refill_was_cut_short_can_be_the_last`, which failed with `Membership` and `Withheld`. The vectors `loss: missing texts ...` hold both clients to the rule.
+
+## Was a promise taken back?
+
+The manual now says that a standing order lets an authority list texts as missing. **That cannot be taken out again while a last disk may reopen its groups unattended.** In one world the disk has lost a text, and in the other the authority says so.
+Readers get the same bytes, and nobody else need have the text. To allow `Missing` only with the owner's own order would leave the honest group unserved, or make it drop every commit since that text.
+
+Nor is it a new power over texts, as [the decision](../decisions/what-a-last-disk-lacks.md) feared. Under 0.5.0 the same order let an authority take back everything from the unwanted message on, and commit the other entries again, since it chooses their times.
+Only entries that name an epoch resist that. An owner who wants neither ends the standing order.

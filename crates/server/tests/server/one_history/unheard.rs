@@ -30,7 +30,8 @@ fn a_hints_word_from_just_before_a_handoff_stands() {
 
 /// The owner stopped waiting, orders the next handoff from another device, and no member has a home.
 #[test]
-fn a_target_that_nobody_tells_of_the_next_handoff_keeps_its_promise_an_hour_later() {
+#[should_panic(expected = "K60: two servers serve")]
+fn a_promise_is_of_no_use_an_hour_after_the_next_handoff_from_another_device() {
     run(async {
         let mut scene = Scene::new(Policy::Full).await;
         let other = scene.device(&key_of("owner"), <_>::default());
@@ -38,12 +39,13 @@ fn a_target_that_nobody_tells_of_the_next_handoff_keeps_its_promise_an_hour_late
         wait.abort();
         scene.owner = other.group.clone();
         sleep(seconds(60)).await;
-        assert!(is_taken_late(&scene, &third, &disks).await);
+        assert!(!is_taken_late(&scene, &third, &disks).await, "K60: two servers serve");
     });
 }
 
 #[test]
-fn an_absent_member_takes_a_branch_that_a_source_and_a_target_sign_from_a_failed_order() {
+#[should_panic(expected = "K60: the member is on the false branch")]
+fn an_absent_member_takes_no_branch_that_a_source_and_a_target_sign_from_a_failed_order() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let (member, chain) = (scene.member().await, scene.owner.chain().unwrap());
@@ -62,7 +64,10 @@ fn an_absent_member_takes_a_branch_that_a_source_and_a_target_sign_from_a_failed
         let shown = Frame::Chain(rival.part(0, Some(card))).to_bytes();
         scene.first.alter(move |_, _| stream::iter([shown.clone()]).boxed());
         let _ = member.group.snapshot().await;
-        assert_eq!(member.group.chain().as_deref(), Some(&rival));
+        assert!(
+            member.group.chain().as_deref() != Some(&rival),
+            "K60: the member is on the false branch"
+        );
     });
 }
 

@@ -74,6 +74,19 @@ fn a_dispute_over_one_circle_blocks_nothing_else() {
 }
 
 #[test]
+#[should_panic(expected = "K28: the circle stays disputed")]
+fn a_member_comes_to_read_a_circle_of_which_a_former_authority_showed_false_heads() {
+    run(async {
+        let (_scene, _second, member, circle) = misled(3, 3).await;
+        // This one may tell of the fork.
+        let _ = member.group.snapshot().await;
+        let snapshot = member.group.snapshot().await.unwrap();
+        assert!(snapshot.disputed().is_empty(), "K28: the circle stays disputed");
+        assert_eq!(texts(&history(&member.group, circle).await), ["kept"; 3]);
+    });
+}
+
+#[test]
 fn a_session_follows_the_rest_beside_a_disputed_circle() {
     run(async {
         let (scene, second, member, circle) = misled(0, 1).await;

@@ -18,7 +18,7 @@ const ALL: Window = Window::From { start: 0, count: 4096 };
 
 /// A new device of `reader`, once the authority has put the group-wide stream's last slots
 /// through `change`. If that changes the roster, `roster` is the new one. Its answers
-/// bring each entry that has tightened the history, and the owner's signature on a `former` setting.
+/// bring each entry that has tightened the history or made a moderator, and the owner's signature on a `former` setting.
 async fn changed<const N: usize>(
     scene: &Scene,
     (reader, roster): (&SecretKey, Option<MerkleMap<Member>>),
@@ -39,7 +39,10 @@ async fn changed<const N: usize>(
     let readable = roster.get(&reader.public()).unwrap().floor..tip.size();
     let (membership, size) = (roster.prove(&reader.public()), tip.size());
     let sign = |it| Entry::sign(&key_of("owner"), group, stream, [0; 16], 0, Content::Set(it));
-    let real = commits.iter().filter_map(Commit::entry).filter(|it| it.content.tightens_history());
+    let real = commits.iter().filter_map(Commit::entry).filter(|it| {
+        it.content.tightens_history()
+            || matches!(it.content, Content::SetRole { role: Role::Moderator, .. })
+    });
     let warrants = Vec::from_iter(former.map(sign).into_iter().chain(real.cloned()));
     let rewrite = Arc::new(move |frame: Bytes, want: Option<Want>| {
         let Ok(Frame::Snapshot { statement, mut streams }) = decode_message(&frame[4..]) else {
@@ -168,6 +171,28 @@ fn purges_by_those_who_have_since_lost_the_right_are_no_lie() {
 }
 
 #[test]
+#[should_panic(expected = "K63: the purge is taken")]
+fn a_deposed_moderators_purge_withholds_nothing_from_a_reader_who_skips() {
+    run(async {
+        let (scene, owner) = (Scene::new(Policy::Full).await, key_of("owner"));
+        let (deposed, group, stream) = (scene.member().await, scene.owner.id(), scene.stream);
+        for role in [Role::Moderator, Role::Member] {
+            scene.owner.set_role(stream, deposed.id, role).await.unwrap();
+        }
+        let (start, purge) = (scene.say("unwelcome").await, scene.say("replaced").await);
+        let device = changed(&scene, (&owner, None), None, |[message, last]| {
+            let (time, ranges) = (last.time(), Vec::from_iter(Some(start..purge)));
+            let entry =
+                Entry::sign(&deposed.key, group, stream, [0; 16], time, Content::Purge { ranges });
+            *message = message.withheld(group, stream, purge).unwrap();
+            *last = Slot::Full { time, entry, changes: vec![] };
+        });
+        let read = device.await.read(stream, Window::From { start, count: 2 }).await;
+        assert!(read.is_err(), "K63: the purge is taken");
+    });
+}
+
+#[test]
 fn an_entry_that_stands_twice_in_a_page_or_in_two_is_a_lie() {
     for (direction, slots) in
         [(Direction::Forwards, 4096), (Direction::Forwards, 1), (Direction::Backwards, 1)]
@@ -181,6 +206,21 @@ fn an_entry_that_stands_twice_in_a_page_or_in_two_is_a_lie() {
             assert_eq!(walk(&device.await, direction, slots).await, lied(&scene, Lie::Entry));
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "K63: the message is read twice")]
+fn an_entry_that_stands_twice_is_a_lie_also_to_a_reader_who_restarts_between() {
+    run(async {
+        let (scene, owner) = (Scene::new(Policy::Full).await, key_of("owner"));
+        let [first, second] = [scene.say("once").await, scene.say("replaced").await]
+            .map(|start| Window::From { start, count: 1 });
+        let device =
+            changed(&scene, (&owner, None), None, |[message, last]| *last = message.clone()).await;
+        device.read(scene.stream, first).await.unwrap();
+        let again = device.client().restore(device.state()).read(scene.stream, second).await;
+        assert!(again.is_err(), "K63: the message is read twice");
+    });
 }
 
 #[test]
