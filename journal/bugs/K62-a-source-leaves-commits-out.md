@@ -1,5 +1,7 @@
 # K62: A source leaves commits and refusals out of the copy
 
+**Later: a target refuses an entry that was committed twice.** The owner's own circles are open again. See [the last section](#the-limits-again).
+
 **Outcome: what remains is a [stated limit](../../docs/promises.md#stated-limits).** Nothing more was built. The last `Leave` of an erased circle would let a liar sign a removal in its place, so it would buy a signature that the members' heads already give. The rest is as it was written before that.
 
 **Partly open.** Found by a model that read the journal and the manual.
@@ -91,3 +93,45 @@ By the tester of the handoff's third fixes, a model, from reading. No alternativ
 By a model that did not write the argument.
 **The three rows stand, and each has its test.** The first two are what no design closes: only the author or a circle's members hold what was left out.
 The third, an entry that is committed twice, is a price and not an impossibility. A target could tell, and the manual says why it does not refuse.
+
+## The limits again
+
+### An entry that was committed twice: fixed
+
+A copy's index of retries now goes by its streams' own times, and not by the log's. An entry can only land within 300 s of its first commit, so the import finds any repeat there, also of a message that was purged between.
+
+| Option | Verdict |
+|---|---|
+| Check where the signatures are checked, outside the log | Each request would read five minutes of the stream again. |
+| One pass over the copy before the promise | It misses the remainder and a standby's cuts. |
+| **The index of retries** | Chosen. All replicas must agree on it, so a start reads a copy's last five minutes from its blocks, and a refill folds them in. |
+
+The old objection was that a refusal leaves the group with the liar for good. So an order that names no head, as `--accept-loss` gives, takes the copy as it is. And a source answers only for its own server's commits, so the next one can hand the group on, and have a standby.
+
+**Cost.** The import decodes and hashes every message, where it passed over those of old blocks. A copy keeps up to five minutes of each stream's entries in memory, however old, until it serves.
+
+**Test.** `a_target_takes_no_copy_that_has_an_entry_twice`, seen to fail first. It replaces the test that demanded the opposite.
+
+### A refusal, or a commit that only its author has seen: impossible
+
+The arguments above stand, with their second reader's verdict. The target and the owner get the same bytes as if the entry had never been sent.
+
+### The owner's own circle, after four minutes: open
+
+**Open. The design was worked through, and not built.** The source would show the owner, for each circle of which she holds a head, her `Leave` or a moderator's `Kick` with its warrant. [The grounds of a succession](../decisions/grounds-of-a-succession.md) now give that for a circle that exists. What is in the way:
+
+- For an erased circle those entries must be kept, with its creation and its moderators' keys, and handed on with the group, since her heads outlast tenures. The promise of erasure allows nothing to stay.
+- Any member may become the owner, so that holds for every member of every circle, or else her earlier heads must be exempt, which the client cannot date.
+- Circles that 0.5.0 has erased have no such entries. Either honest handoffs fail after the upgrade, or a liar says the same, until saved state tells old heads from new.
+
+To refuse the order whenever such a circle is missing needs no state, but stops every owner who has left one from another device, and her only way on would drop all her other heads too.
+The expected failure is `a_target_takes_no_copy_without_a_circle_that_the_owner_last_saw_ten_minutes_ago`.
+
+### Commits that a home has relayed: open
+
+For lack of time. The target would ask the mandate's homes for their signed head of the group-wide stream. For circles it cannot, without showing them to whoever has an order. The expected failure is `a_target_takes_no_copy_without_a_message_that_a_home_has_relayed`.
+
+### A home's card: open
+
+For lack of time. A source can commit a member's `SetHome` and no `Home`, so the target cannot tell that home. To demand a contact for each home is a few lines, and would only make the liar commit a false address:
+a member who joins direct brings an unsigned hint. The member's entry must sign the address, which is a new format. The expected failure is `a_target_takes_no_copy_without_the_address_of_a_members_home`.

@@ -1,5 +1,7 @@
 # K63: Readers took a history that no fold would make
 
+**Later: a puppet can no longer be a circle's heir.** Two other parts are open again, and no longer called limits. [The last section](#the-limits-again) has all three.
+
 **Outcome: closed by [warrants](../decisions/warrants.md).** The four expected failures pass. A right that was taken back unseen, a circle's succession and old creations are each a [stated limit](../../docs/promises.md#stated-limits). The rest is as it was written before that.
 
 **Partly fixed, in both libraries.** Found by a model that read the journal and the manual.
@@ -68,3 +70,37 @@ By a model that did not write the argument.
 **The three rows are true, and their vectors are kept, but they were not all that is left.** A right that is given *later* also passes as a floor's warrant: [K331](K331-a-later-policy-warrants-a-floor.md).
 The heir's row is wide. In a circle it lets an authority that is willing to name a puppet do all that warrants forbid, to a reader who does not start at position 0.
 An heir's warrant could bring their admission, which a moderator signed. The puppet would then have to be someone who was once let in. That narrows it and does not close it, and was not built.
+
+## The limits again
+
+A reader of the journal, a model, listed these as prices that had been called limits.
+
+### A puppet as heir: fixed
+
+An heir's warrant now has its *grounds*: the offer or the invite and join that let them in, and an owner's `Leave`, or the group-wide entry that put that owner out, with its own warrant.
+[The decision](../decisions/grounds-of-a-succession.md) has the options and the cost.
+
+Tests: ten `heir:` cases in `vectors/answers.json`, `an_heirs_warrant_shows_why_they_own_the_circle_after_restarts_and_a_handoff`, and `no_copy_is_kept_with_an_heir_whose_predecessor_is_still_in_the_group`.
+
+**What no design closes.** The owner has truly gone and named nobody, and A and B both joined by her link. In one world A's join came first. In the other the authority held it back, or removed A, as it may. Members have signed the same entries in both,
+so the authority picks the heir among those who were let in. Only an end to automatic succession would stop that.
+
+### A right that was taken back: impossible below a floor, open above it
+
+Below the floor: in one world M was never demoted, and in the other the demotion lies below the reader's floor, and the authority keeps M's row as it was. Every entry that the reader may be shown exists in both. Only a fresh signature by the owner
+could tell them apart, so moderators would lose their rights whenever she is away. The same goes for an owner who once left and came back: their old going still serves as a ground.
+
+Above the floor, a reader who skips holds a head that covers the demotion, and does not look. **Open, for lack of time.** Nothing was built. Two designs were worked through:
+
+| Design | What stands in its way |
+|---|---|
+| Count changes of rights in each header, as purges are, so that no skip can pass one | A new format of streams. A first screen also needs all such commits back to its floor. |
+| With each purge, the signer's row under that commit's roots | The server keeps no old rosters. A liar signs a false root, which is evidence only for an auditor. |
+
+The expected failure is `a_deposed_moderators_purge_withholds_nothing_from_a_reader_who_skips`.
+
+### An entry twice, far apart: open
+
+**For lack of time.** A handoff's target [now refuses it](K62-a-source-leaves-commits-out.md#the-limits-again), and readers do not. A reader who keeps every entry until its deadline needs 20 MB for a stream at 2,000 commits a second, and
+has no bound against an authority that lets its time stand still. A new run would first have to read five minutes back. A number in each message that rises for its device would need only a row for each recent author, and a new format of entries.
+The expected failure is `an_entry_that_stands_twice_is_a_lie_also_to_a_reader_who_restarts_between`.

@@ -42,5 +42,4 @@ The owner's own purge in the group-wide stream needs no entry, since the chain n
 
 ## What remains
 
-[The stated limits](../../docs/promises.md#liars). The widest is a circle's succession, which the tenure signs. Closing it means showing why the owner went: their own `Leave`, or the group-wide entry that put them out, with its own warrant.
-That needs an index across streams that an importer can rebuild in any order, with a row for everyone who has ever left. It was not built.
+[The stated limits](../../docs/promises.md#liars). A circle's succession, which the tenure signs, was the widest. It now has [its grounds](grounds-of-a-succession.md).

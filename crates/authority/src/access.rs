@@ -22,6 +22,8 @@ pub struct Cut {
 #[derive(Clone)]
 pub struct Grant {
     stream: Arc<Stream>,
+    /// The group-wide stream, which may have a part of an heir's warrant.
+    wide: Arc<Stream>,
     user: PublicKey,
     floor: u64,
     joined: (Time, u64),
@@ -40,6 +42,7 @@ impl Cut {
         let member = stream.state().roster.get(&user).filter(|_| !self.group.is_dormant(stream))?;
         Some(Grant {
             stream: stream.clone(),
+            wide: self.group.group_wide()?.clone(),
             user,
             floor: member.floor,
             joined: (member.joined_at, member.joined),
@@ -176,7 +179,11 @@ impl Grant {
 
     /// These are the only entries that a reader is shown from below their floor, but for seals.
     fn warrants(&self, reader: &Reader<'_>, page: Option<&Page>) -> Result<Vec<Entry>, ReadError> {
-        reader.warrants(self.due, page.into_iter().flat_map(Page::all_slots), self.stream.size())
+        reader.warrants(
+            (self.due, &self.wide),
+            page.into_iter().flat_map(Page::all_slots),
+            self.stream.size(),
+        )
     }
 
     /// The answer to a read, for a home that holds `runs`. See [`Reader::page_with_blanks`].

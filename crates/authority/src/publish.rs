@@ -51,7 +51,9 @@ fn build(
     let (id, time) = (cut.group.id(), stored_slot(slot).time());
     let statement = cut.group.tenure.key.sign(Statement::of_tail(id.group, id.number, time, head));
     let slots = slots.slice(0, position + 1 - from);
-    let warrants = reader.warrants(Due::in_tail(id.group, head.stream), [&slots], position)?;
+    let wide = cut.group.group_wide().map_or(stream, Arc::as_ref);
+    let warrants =
+        reader.warrants((Due::in_tail(id.group, head.stream), wide), [&slots], position)?;
     Ok(Some(Batch::new(tip.clone(), (slots, ids, warrants), statement)))
 }
 

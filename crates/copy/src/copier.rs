@@ -293,7 +293,8 @@ impl<From: Source, To: Sink> Copier<From, To> {
         let checked = hashed.beyond(Some(&stream), archive, Reach::Bulk);
         let Checked { run, links, cited } =
             checked.map_err(|error| StoreError::Damaged(error.to_string()))?;
-        let imported = stream.import(&tenure.chain, (&run.slots, &links), &cited, now, |_| {});
+        let live_at = tenure.retries_time(now);
+        let imported = stream.import(&tenure.chain, (&run.slots, &links), &cited, live_at, |_| {});
         imported.map_err(|error| CopyError::Differs(error.to_string()))?;
         let bytes = stream.unsaved_bytes();
         if bytes >= if stream.size() == end { FLUSH_BYTES_LAST } else { FLUSH_BYTES } {

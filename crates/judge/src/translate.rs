@@ -290,7 +290,7 @@ impl RunBuilder {
     }
 }
 
-/// Each warrant in `frame`, as a [`Disclosure`] lists it.
+/// Each warrant in `frame`, as a [`Disclosure`] lists it, but for the grounds of successions.
 pub fn warrants(frame: &protocol::Frame) -> Vec<(u64, bool)> {
     let lists = match frame {
         protocol::Frame::Snapshot { streams, .. } => {
@@ -305,5 +305,39 @@ pub fn warrants(frame: &protocol::Frame) -> Vec<(u64, bool)> {
         (long_digest(&entry.hashes(statement.group, stream).entry.0), has_text)
     };
     let lists = statement.heads.iter().zip(lists);
-    lists.flat_map(|(head, list)| list.iter().map(move |entry| note(head.stream, entry))).collect()
+    let noted = |(head, list): (&protocol::Head, &Vec<Entry>)| {
+        let wide = statement.group.stream();
+        let own = list.iter().position(|it| matches!(it.content, Content::Create { .. }));
+        let shown = list.iter().enumerate();
+        let shown = shown.filter(|(_, entry)| head.stream == wide || !is_ground(entry, list));
+        Vec::from_iter(
+            shown.map(|(at, it)| note(if Some(at) < own { wide } else { head.stream }, it)),
+        )
+    };
+    lists.flat_map(noted).collect()
+}
+
+/// Whether `entry` has no text, and shows only how an owner whom a circle's `warrant` names came or went.
+fn is_ground(entry: &Entry, warrant: &[Entry]) -> bool {
+    let inherits = |who| {
+        warrant
+            .iter()
+            .any(|it| matches!(it.content, Content::PassOwnership { user, .. } if user == who))
+    };
+    let has_owned = |who| {
+        let founds = |it: &Entry| matches!(it.content, Content::Create { .. }) && it.author == who;
+        let passes = |it: &Entry| matches!(it.content, Content::PassOwnership { .. });
+        inherits(who) || warrant.iter().any(founds) && warrant.iter().any(passes)
+    };
+    match &entry.content {
+        Content::Offer { user } => inherits(*user),
+        Content::Join { profile, .. } => profile.name.is_empty() && inherits(entry.author),
+        Content::Invite { key, .. } => warrant.iter().any(|it| {
+            matches!(it.content, Content::Join { invite, .. } if invite == *key)
+                && inherits(it.author)
+        }),
+        Content::Leave => has_owned(entry.author),
+        Content::Kick { user } | Content::Ban { user } => has_owned(*user),
+        _ => false,
+    }
 }

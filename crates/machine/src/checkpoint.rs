@@ -78,6 +78,8 @@ type IndexChanges = (
     Rows<(u64, u64), ()>,
     Rows<guildhall_protocol::Meter, (Time, u32)>,
 );
+/// Both, and since format 5 the grounds for successions.
+type StreamRows = (StreamChanges, IndexChanges, Rows<Right, u64>);
 
 /// Those of its table and of its retries.
 fn spaces_of_tenure(id: TenureId, arrival: u64) -> [Space; 2] {
@@ -242,10 +244,13 @@ fn load_stream(
     (format, time): (u32, Time),
 ) -> Result<Stream, StoreError> {
     let (store, [_, space, names, _]) = (&*archive.store, spaces_of_stream(tenure.space(id)));
-    let (header, changes): (StreamHeader, Vec<(StreamChanges, IndexChanges)>) = match format {
+    let (header, changes): (StreamHeader, Vec<StreamRows>) = match format {
         ..4 => table::load(store, space).map(|(saved, changes): (_, Vec<StreamChanges>)| {
             let header = (saved, Leaves::default(), Makers::default());
-            (header, changes.into_iter().map(|it| (it, IndexChanges::default())).collect())
+            (header, changes.into_iter().map(|it| (it, <_>::default(), <_>::default())).collect())
+        })?,
+        4 => table::load(store, space).map(|(header, changes): (_, Vec<(_, _)>)| {
+            (header, changes.into_iter().map(|it| (it.0, it.1, <_>::default())).collect())
         })?,
         _ => table::load(store, space)?,
     };
@@ -254,11 +259,17 @@ fn load_stream(
     if let Some(retries) = &mut retries {
         retries.leaves = leaves;
     }
-    let (changes, (warrants, unread, turns, former, awaited, meters)): (
+    let (changes, indexes, grounds): (Vec<_>, Vec<_>, Vec<_>) = changes.into_iter().collect();
+    let (warrants, unread, turns, former, awaited, meters): (
         Vec<_>,
-        (Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>),
-    ) = changes.into_iter().collect();
-    (saved.warrants.0, saved.unread) = (fold(warrants).collect(), fold(unread).collect());
+        Vec<_>,
+        Vec<_>,
+        Vec<_>,
+        Vec<_>,
+        Vec<_>,
+    ) = indexes.into_iter().collect();
+    saved.warrants.grounds = fold(grounds).collect();
+    (saved.warrants.entries, saved.unread) = (fold(warrants).collect(), fold(unread).collect());
     let (roster, bans, invites, purged): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
         changes.into_iter().collect();
     let members = table::in_map_order(&roster);

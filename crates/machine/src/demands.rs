@@ -44,6 +44,12 @@ impl Group {
             || streams.iter().any(|stream| !self.streams.contains_key(stream))
     }
 
+    /// Whether the owner has named no head, and so wants the group out of its source whatever that has done.
+    pub(super) fn is_taken_as_is(&self) -> bool {
+        self.tenure.incoming().is_some_and(|it| it.ready.is_none())
+            && self.tenure.awaited.streams.is_empty()
+    }
+
     /// Adds `terms` at the log's time `now`, and the heads that were looked up and are `missing`.
     pub(super) fn demand(&mut self, mut terms: Demands, missing: Vec<Head>, now: Time) {
         terms.heads.retain(|head| !self.is_past(head));

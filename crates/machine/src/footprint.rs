@@ -56,12 +56,12 @@ pub struct Footprint {
 impl Stream {
     fn footprint(&self) -> u64 {
         let (state, keys) = (self.state(), &self.state().settings.keys);
-        let small_rows = keys.len() + self.owed.runs();
+        let small_rows = keys.len() + self.owed.runs() + self.warrants.grounds.len();
         let (retries, deadlines) = self.retry_counts();
         let indexed = retries + self.covered().len() + self.pending_ranges();
         let named = if self.tip().is_group_wide() { state.roster.len() } else { 0 };
         STREAM_BYTES
-            + (state.rows() + (deadlines + 2 * self.warrants.0.len()) as u64) * ROW_BYTES
+            + (state.rows() + (deadlines + 2 * self.warrants.entries.len()) as u64) * ROW_BYTES
             + (named + state.names.rows() as u64) * USER_BYTES
             + small_rows as u64 * SMALL_ROW_BYTES
             + (indexed as u64 + self.size() / BLOCK_SLOTS) * INDEX_BYTES

@@ -24,6 +24,8 @@ pub(crate) enum Rule {
     StrictImports,
     /// A circle passes to an heir.
     Heirs,
+    /// No heir is named, or taken in a copy, whose warrant readers would refuse.
+    WarrantedHeirs,
     /// An offer ends with its user's stay in the group.
     OffersEndWithStays,
     /// A link's invites are spent together.
@@ -53,6 +55,8 @@ pub(crate) enum Rule {
     OwnersPhrase,
     /// A copy refuses no commit by a rate.
     CopiesHaveNoRates,
+    /// A copy has no entry that its source has committed twice, unless the owner demands nothing of it.
+    CopiesHaveNoRepeats,
     /// A standby folds a cut whose purges are still to come. A handoff that overflows its backlog
     /// makes a second copy.
     StandbysOwePurges,
@@ -84,7 +88,7 @@ impl Rule {
             CountedRefusals | Limits | StrictImports => 2,
             Heirs | OffersEndWithStays | LinksSpentTogether | HomesAreTold | HaltsEnd | Dating => 3,
             Ancestry | EarlySeals | HomesInStream | Turns | WholeCuts => 4,
-            Proposers => 5,
+            CopiesHaveNoRepeats | Proposers | WarrantedHeirs => 5,
             OwnersPhrase | StandingDeclines => 5,
             CopiesHaveNoRates | PurgesAreChecked | StandbysOwePurges => 5,
             TiedInvites | StrangersApart | SlowReturns => 5,

@@ -243,6 +243,12 @@ impl TenureState {
         matches!(self.phase, Phase::Serving | Phase::Copying(_))
     }
 
+    /// The time from which its streams remember entries, when the log's is `time`. A copy's go only by
+    /// their own commits' times, so that a repeat is found however old it is.
+    pub fn retries_time(&self, time: Time) -> Time {
+        if self.is_copy() { Time::MIN } else { time }
+    }
+
     /// The handoff that this server is the source of.
     pub fn outgoing(&self) -> Option<&Attempt> {
         match &self.phase {

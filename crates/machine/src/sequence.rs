@@ -307,8 +307,12 @@ impl Sequencer<'_> {
 
     /// Gives `circle` an owner, if it has members and none.
     fn name_heir(&mut self, circle: StreamId) {
-        if let Some(user) =
-            self.group.streams[&circle].state().heir().filter(|_| self.rules.has(Rule::Heirs))
+        let held = &self.group.streams[&circle];
+        // A source may have removed the owner with no cause, and readers would blame this server.
+        let is_warranted = |wide: &Arc<Stream>| held.allows_heir(held.size(), wide);
+        if let Some(user) = held.state().heir().filter(|_| self.rules.has(Rule::Heirs))
+            && (!self.rules.has(Rule::WarrantedHeirs)
+                || self.group.group_wide().is_some_and(is_warranted))
         {
             let content = Content::PassOwnership { user, record: None };
             // It is refused only if the tenure's key is itself a member.

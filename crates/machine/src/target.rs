@@ -28,6 +28,8 @@ enum Fault {
     Backlog,
     #[error("someone is removed from a circle who does not go from the group")]
     Removal,
+    #[error("a circle has an heir, although none of its owners has left or been put out")]
+    Heir,
     #[error("a seal has come without the activation")]
     EarlySeal,
     #[error("a seal does not name the server that follows it")]

@@ -140,5 +140,5 @@ pub use tip::{LinkFault, Opening, Tip};
 pub use turns::{NO_TURN, Turns};
 pub use vault::{Deposit, Gap, Note, Recall, Relisting, Residence, Sealed, Unregistration, Vault};
 pub use vouch::{Staple, Staples, Vouch, VouchTree, Wanted};
-pub use warrant::{Due, Right, Source, Warrants};
+pub use warrant::{Due, Grantor, Right, Source, Warrants};
 pub use window::Window;

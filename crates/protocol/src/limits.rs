@@ -123,5 +123,7 @@ pub const IDLE_STATUS_PERIOD: Duration = Duration::from_secs(30);
 pub const IDLE_STATUS_REPEAT: Duration = Duration::from_secs(6);
 /// Owners of a circle in a line, each of whom first had it from the one before.
 pub const CIRCLE_OWNERS_MAX: usize = 32;
+/// The owners that a circle may have had before an heir, whose warrant can rest on them all.
+pub const HEIR_PREDECESSORS_MAX: usize = 256;
 /// An operator's reason for a block.
 pub const REASON_BYTES_MAX: usize = 200;

@@ -3,14 +3,16 @@
 //! A warrant is bare entries. Each is signed for its group and stream, which no authority can forge.
 //! A proof of its position would add only that authority's word, and show the roots of that time.
 //! Order matters only for a floor, so the entry that ends full history signs its own place.
+//!
+//! Only the tenure signs a circle's succession. So that comes with its *grounds*, which members have
+//! signed: what let the heir in, and what ended an owner's stay in the circle or in the group.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+mod selection;
 
-use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{CIRCLE_OWNERS_MAX, DEADLINE_S_MAX};
+pub use self::selection::{Grantor, Source, Warrants};
+use crate::limits::DEADLINE_S_MAX;
 use crate::{
     Chain, Charter, Content, Entry, GroupId, Member, Policy, PublicKey, Role, Salt, Setting, Slots,
     StreamId,
@@ -65,6 +67,12 @@ pub enum Right {
     Eraser(PublicKey),
     /// The owner has lifted the [guard](crate::Rules::guarded), or the stream began with none.
     Unguarded,
+    /// A ground: a moderator has made an invite or an offer for this key.
+    Invited(PublicKey),
+    /// A ground: the user has joined by an invite.
+    Joined(PublicKey),
+    /// A ground: the user has left, or a moderator has put them out.
+    Gone(PublicKey),
 }
 
 impl Content {
@@ -110,7 +118,7 @@ impl Entry {
         }
     }
 
-    /// The rights that it gives. Only an entry that gives some can be part of a warrant.
+    /// The rights that it gives. Only an entry that gives some, or a ground, can be part of a warrant.
     pub fn grants(&self) -> Vec<Right> {
         let owner = |user| vec![Right::Owner(user), Right::Moderator(user)];
         match self.content {
@@ -122,6 +130,22 @@ impl Entry {
             Content::Set(Setting::History(Policy::SinceJoin)) => vec![Right::Floor],
             Content::Set(Setting::Rule(crate::Rule::Guarded(false))) => vec![Right::Unguarded],
             _ => Vec::new(),
+        }
+    }
+
+    /// The ground for a succession that it gives, and the right that it then rests on.
+    pub fn ground(&self) -> Option<(Right, Option<Right>)> {
+        let by_moderator = |ground| Some((ground, Some(Right::Moderator(self.author))));
+        match self.content {
+            Content::Invite { key, .. } | Content::Offer { user: key } => {
+                by_moderator(Right::Invited(key))
+            }
+            Content::Join { invite, .. } => {
+                Some((Right::Joined(self.author), Some(Right::Invited(invite))))
+            }
+            Content::Leave => Some((Right::Gone(self.author), None)),
+            Content::Kick { user } | Content::Ban { user } => by_moderator(Right::Gone(user)),
+            _ => None,
         }
     }
 }
@@ -138,6 +162,8 @@ pub struct Due {
     pub(crate) for_floor: bool,
     /// Not an unmarked circle. Who owns a group is public, so showing that needlessly tells nothing.
     may_be_guarded: bool,
+    /// In a marked circle. An older one may have an heir whose grounds were lost with a torn copy.
+    pub(crate) for_heirs: bool,
 }
 
 impl Due {
@@ -155,7 +181,21 @@ impl Due {
     pub fn in_tail(group: GroupId, stream: StreamId) -> Self {
         let is_circle = stream != group.stream();
         let is_shown = !is_circle || marked(&stream.0).is_some();
-        Self { is_circle, for_purges: is_shown, for_floor: false, may_be_guarded: is_shown }
+        let for_heirs = is_circle && is_shown;
+        Self {
+            is_circle,
+            for_purges: is_shown,
+            for_floor: false,
+            may_be_guarded: is_shown,
+            for_heirs,
+        }
+    }
+
+    /// Those of `warrants` that are of the group-wide stream, as all before a circle's creation are,
+    /// and the stream's own.
+    pub fn parts(self, warrants: &[Entry]) -> (&[Entry], &[Entry]) {
+        let creation = warrants.iter().position(|it| matches!(it.content, Content::Create { .. }));
+        warrants.split_at(creation.filter(|_| self.for_heirs).unwrap_or(0))
     }
 
     /// The rights that must be shown with `entries`.
@@ -174,75 +214,5 @@ impl Due {
     /// The same for packed slots, of which only the purges are decoded.
     pub fn rights_in<'a>(self, slots: impl IntoIterator<Item = &'a Slots>) -> Vec<Right> {
         self.rights(slots.into_iter().flat_map(Slots::warranted))
-    }
-}
-
-/// An entry that gave a right, with its position.
-pub type Source = Arc<(u64, Entry)>;
-
-/// The first entry of a stream that gave each right. It follows from the stream, and no root covers
-/// it. A later entry would tell a reader no more, and the first lies before every use of its right.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Warrants(pub OrdMap<Right, Source>);
-
-impl Warrants {
-    /// Those that came in one list, whose order stands for their positions.
-    pub fn among<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Self {
-        let mut warrants = Self::default();
-        (0..).zip(entries).for_each(|(index, entry)| warrants.note(entry, index));
-        warrants
-    }
-
-    /// Whether `entry` would make a circle's line of owners too long to send with each purge.
-    pub fn overflow(&self, due: Due, entry: &Entry) -> bool {
-        let Content::PassOwnership { user, .. } = entry.content else { return false };
-        let line = || self.select(due, &[Right::Owner(entry.author)], u64::MAX).0.len();
-        due.is_circle
-            && due.for_purges
-            && !self.0.contains_key(&Right::Owner(user))
-            && line() >= CIRCLE_OWNERS_MAX
-    }
-
-    /// Takes one of the stream's entries, in any order. It keeps none of a creation's names that can go.
-    pub fn note(&mut self, entry: &Entry, position: u64) {
-        let mut source = None;
-        for right in entry.grants() {
-            if self.0.get(&right).is_none_or(|first| position < first.0) {
-                let source = source.get_or_insert_with(|| {
-                    Arc::new((position, entry.stripped().unwrap_or_else(|| entry.clone())))
-                });
-                self.0.insert(right, source.clone());
-            }
-        }
-    }
-
-    /// The entries that gave `rights` before `end`, and those that they rest on, oldest first.
-    /// Also whether each right was found: one that the chain or a tenure gave is not.
-    pub fn select(&self, due: Due, rights: &[Right], end: u64) -> (Vec<Entry>, bool) {
-        let (mut shown, mut is_whole) = (BTreeMap::new(), true);
-        let mut wanted = Vec::from_iter(rights.iter().map(|right| (*right, end)));
-        while let Some((right, end)) = wanted.pop() {
-            if let Right::Eraser(user) = right {
-                // The earlier of the two lies before every use, if the stream began guarded.
-                let given = |right| Some((self.0.get(&right)?.0, right));
-                let first =
-                    [Right::Owner(user), Right::Unguarded].into_iter().filter_map(given).min();
-                let first = first.filter(|(position, _)| *position < end && due.may_be_guarded);
-                wanted.extend(first.map(|(_, right)| (right, end)));
-                wanted.push((Right::Moderator(user), end));
-                continue;
-            }
-            let Some((position, entry)) =
-                self.0.get(&right).map(|it| &**it).filter(|it| it.0 < end)
-            else {
-                is_whole = false;
-                continue;
-            };
-            let is_in_chain = !due.is_circle && entry.needs().is_none() && right != Right::Floor;
-            if !is_in_chain && shown.insert(*position, entry).is_none() {
-                wanted.extend(entry.needs().map(|right| (right, *position)));
-            }
-        }
-        (shown.into_values().cloned().collect(), is_whole)
     }
 }

@@ -158,12 +158,15 @@ impl Stretch {
     }
 
     fn warrants_of<'a>(&self, slots: impl IntoIterator<Item = &'a Slots>) -> Vec<Entry> {
-        let all = Vec::from_iter(self.batches.iter().flat_map(|batch| &batch.warrants).cloned());
-        if all.is_empty() {
-            return all;
+        if self.batches.iter().all(|batch| batch.warrants.is_empty()) {
+            return Vec::new();
         }
         let due = Due::in_tail(self.last().tip.group(), self.last().tip.stream());
-        Warrants::among(&all).select(due, &due.rights_in(slots), u64::MAX).0
+        let parts = || self.batches.iter().map(|batch| due.parts(&batch.warrants));
+        let wide = Warrants::among(parts().flat_map(|(wide, _)| wide));
+        let own = Warrants::among(parts().flat_map(|(_, own)| own));
+        let Ok(entries) = due.select((&own, &wide), &due.rights_in(slots), u64::MAX);
+        entries
     }
 
     pub fn for_tail(&self) -> Bytes {

@@ -79,7 +79,7 @@ export class Hindsight {
   }
 
   /**
-   * A server takes a copy without looking for repeats, so it answers only for its own. Nor are its own entries retried:
+   * A server may have taken a copy with repeats, so it answers only for its own. Nor are its own entries retried:
    * two may be equal.
    */
   private checkOnce(chain: Chain, { header, entry, position }: Linked): void {

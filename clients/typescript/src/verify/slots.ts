@@ -5,7 +5,7 @@ import { authorClaims } from "../rules/certificates.js";
 import { countLessPurges, countOfAll, countsAfter } from "../rules/counts.js";
 import { entryDigest, isByAuthority, isWellFormed } from "../rules/entry.js";
 import { hash } from "../rules/hashes.js";
-import { allHold } from "../rules/keys.js";
+import { allHold, type Claim } from "../rules/keys.js";
 import { LIMITS } from "../rules/limits.js";
 import { indexOf, positionIn } from "../rules/positions.js";
 import { append, openTip, type Tip, tipPast } from "../rules/tip.js";
@@ -74,6 +74,8 @@ export function checkMissing({ entry, index }: Linked, { losses }: Settings): vo
 /** Links the slots of one frame. Their authors' signatures, the costly part, wait for `finish`. */
 export class Linker {
   private readonly signed: { readonly entry: Entry; readonly digest: Hash }[] = [];
+  /** Those of the joins in warrants. */
+  private readonly proofs: Claim[] = [];
 
   /** Whether the last step was a skip that only the next slot can prove. */
   isOwedASlot = false;
@@ -206,15 +208,20 @@ export class Linker {
 
   /** See {@link checkWarrants}. */
   warrant(stream: Hash, reader: Member | null, commits: readonly Linked[], warrants: readonly Entry[]): void {
-    checkWarrants(this.chain, stream, reader, commits, warrants);
-    for (const entry of warrants) this.signed.push({ entry, digest: entryDigest(this.chain.group, stream, entry) });
+    const { group } = this.chain;
+    for (const { stream: of, entry } of checkWarrants(this.chain, stream, reader, commits, warrants)) {
+      const { author, content } = entry;
+      this.signed.push({ entry, digest: entryDigest(group, of, entry) });
+      if (content.kind === "Join")
+        this.proofs.push([content.invite, hash.admission({ group, stream: of, user: author }), content.proof]);
+    }
   }
 
   /** Checks the authors of all that was linked, and returns the function that marks those commits verified. */
   async finish(): Promise<(commit: Linked) => Commit> {
     const certified = new Set<string>();
     const claims = this.signed.flatMap(({ entry, digest }) => authorClaims(entry, digest, certified));
-    check(await allHold(claims), "Author");
+    check(await allHold([...claims, ...this.proofs]), "Author");
     return verified;
   }
 }

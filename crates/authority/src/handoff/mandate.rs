@@ -110,7 +110,9 @@ fn verified(chain: &Chain, terms: Terms, now: Time) -> Answer<Demands> {
         let own = own.ok_or_else(|| bad_request("a statement is not the authority's"))?;
         streams.extend(own.streams_kept_at(now));
     }
-    Ok(Demands { heads: terms.all_heads().collect(), streams, homes: terms.homes })
+    let heads = Vec::from_iter(terms.all_heads());
+    streams.extend(heads.first().map(|_| (chain.group().stream(), Time::MAX)));
+    Ok(Demands { heads, streams, homes: terms.homes })
 }
 
 /// Compares the owner's heads with what a standby's copy had before the handoff.

@@ -5,7 +5,7 @@ use std::fs;
 use guildhall::failure::Kind;
 use rustix::process::Signal;
 
-use crate::fixture::{World, copy_tree, start, stop_all};
+use crate::fixture::{World, copy_tree, start, start_on_word, stop_all};
 
 #[test]
 fn a_repeat_of_an_unanswered_founding_gives_the_same_group() {
@@ -55,7 +55,7 @@ fn a_repeat_forgets_the_id_of_a_founding_that_has_lapsed() {
     copy_tree(&twin.profile.join("groups"), &ada.profile.join("groups"));
     stop_all(&mut ember, Signal::TERM);
     (0..3).for_each(|replica| fs::remove_dir_all(ember.config.directory(replica)).unwrap());
-    start(&mut ember);
+    start_on_word(&mut ember, "begin");
 
     let founded = ada.column(&create, "group");
     assert_ne!(founded, lapsed);

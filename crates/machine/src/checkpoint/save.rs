@@ -177,7 +177,7 @@ impl Saver<'_> {
     }
 }
 
-/// Encodes a `StreamChanges` and an `IndexChanges`.
+/// Encodes a `StreamRows`.
 fn stream_changes(old: Option<&Arc<Stream>>, new: &Stream) -> Vec<u8> {
     let empty = (State::default(), OrdMap::new());
     let (state, covered) = old.map_or((&empty.0, &empty.1), |old| (old.state(), old.covered()));
@@ -191,12 +191,13 @@ fn stream_changes(old: Option<&Arc<Stream>>, new: &Stream) -> Vec<u8> {
         new.state().bans.changes_from(&state.bans),
         new.state().invites.changes_from(&state.invites),
         Vec::from_iter(purged),
-        rows(old.map_or(&OrdMap::new(), |old| &old.warrants.0), &new.warrants.0),
+        rows(old.map_or(&OrdMap::new(), |old| &old.warrants.entries), &new.warrants.entries),
         rows(old.map_or(&OrdMap::new(), |old| &old.unread), &new.unread),
         new.state().turns.changes_from(&state.turns),
         rows(&state.names.former, &new.state().names.former),
         rows(&state.names.awaited, &new.state().names.awaited),
         rows(state.meters.rows(), new.state().meters.rows()),
+        rows(old.map_or(&OrdMap::new(), |old| &old.warrants.grounds), &new.warrants.grounds),
     ))
 }
 

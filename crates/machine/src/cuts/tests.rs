@@ -66,7 +66,8 @@ impl Pair {
 
     fn commit(&mut self, who: u8, stream: StreamId, content: Content) -> StreamId {
         let group = id().group;
-        let entry = Entry::sign(&key(who), group, stream, [0; 16], NOW, content);
+        let salt = self.streams.get(&stream).map_or(0, |it| it.1.len() as u128).to_le_bytes();
+        let entry = Entry::sign(&key(who), group, stream, salt, NOW, content);
         let stream = if stream == StreamId::ZERO { entry.circle(group) } else { stream };
         let new = || (Ledger::start(group, stream, 0), Vec::new());
         let (ledger, slots) = self.streams.entry(stream).or_insert_with(new);

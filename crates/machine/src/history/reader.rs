@@ -30,7 +30,7 @@ pub enum Reach {
 pub struct Reader<'a> {
     pub(super) stream: &'a Stream,
     pub(super) archive: &'a Archive,
-    reach: Reach,
+    pub(super) reach: Reach,
     /// The blocks last used, and their bytes. A page returns to its first and last for proofs.
     held: RefCell<(BTreeMap<u64, Arc<Block>>, usize)>,
     /// The blocks that are being read through, and those of them that the last disk read brought.

@@ -16,7 +16,7 @@ impl Group {
         &mut self,
         checked: &Checked,
         slots: &Slots,
-        now: Time,
+        refuses_repeats: bool,
         counter: Counter,
         erasures: &mut u64,
     ) -> Result<(Vec<PublicKey>, usize), Fault> {
@@ -28,7 +28,8 @@ impl Group {
             let piece =
                 stop.map_or(rest.clone(), |at| rest.slice(0, (at - size).saturating_add(1)));
             rest.0.advance(piece.0.len());
-            let (out, circles) = self.import(checked, &piece, now, counter, erasures)?;
+            let (out, circles) =
+                self.import(checked, &piece, refuses_repeats, counter, erasures)?;
             users.extend(out);
             most_circles = most_circles.max(circles);
             let head = self.streams[&stream].head().head();
@@ -46,7 +47,7 @@ impl Group {
         &mut self,
         Checked { run, links, cited }: &Checked,
         slots: &Slots,
-        now: Time,
+        refuses_repeats: bool,
         counter: Counter,
         erasures: &mut u64,
     ) -> Result<(Vec<PublicKey>, usize), Fault> {
@@ -58,22 +59,30 @@ impl Group {
         let (mut users, mut number, mut seals_fit) = (Vec::new(), stream.tip().tenure(), true);
         let (mut homes, mut notice, mut most_circles) = (Vec::new(), None, 0);
         stream
-            .begin_import(&tenure.chain, (slots, links), cited, now, counter, |entry| {
-                let change = RosterChange::of(entry).filter(|_| entry.admits().is_none());
-                users.extend(change.map(|change| change.user));
-                number = entry.content.begins().unwrap_or(number);
-                if let Content::Home { home, contacts } = &entry.content {
-                    homes.push((number, *home, contacts.clone()));
-                }
-                if let Content::Standby(hint) = &entry.content {
-                    notice = Some(hint.clone());
-                }
-                if let Content::Seal { server, .. } = entry.content {
-                    number = number.saturating_add(1);
-                    seals_fit &= tenure.chain.tenure(number).is_none_or(|it| it.copied.is_none());
-                    seals_fit &= tenure.server_of(number) == Some(server);
-                }
-            })
+            .begin_import(
+                &tenure.chain,
+                (slots, links),
+                cited,
+                (Time::MIN, refuses_repeats),
+                counter,
+                |entry| {
+                    let change = RosterChange::of(entry).filter(|_| entry.admits().is_none());
+                    users.extend(change.map(|change| change.user));
+                    number = entry.content.begins().unwrap_or(number);
+                    if let Content::Home { home, contacts } = &entry.content {
+                        homes.push((number, *home, contacts.clone()));
+                    }
+                    if let Content::Standby(hint) = &entry.content {
+                        notice = Some(hint.clone());
+                    }
+                    if let Content::Seal { server, .. } = entry.content {
+                        number = number.saturating_add(1);
+                        seals_fit &=
+                            tenure.chain.tenure(number).is_none_or(|it| it.copied.is_none());
+                        seals_fit &= tenure.server_of(number) == Some(server);
+                    }
+                },
+            )
             .and_then(|()| {
                 stream.finish_import(|moves| most_circles = self.index_imported(run.stream, moves))
             })

@@ -8,6 +8,7 @@ use guildhall_protocol::{Class, Content, Counter, Entry, Slots};
 use super::Fault;
 use crate::format::Rule;
 use crate::goings::Goings;
+use crate::history::Stream;
 use crate::row_bytes::VERSION_BYTES;
 use crate::{Changes, Checked, Group, Incoming, NextStep, Outcome, Phase, Run, View};
 
@@ -121,6 +122,9 @@ impl View {
                 Err(fault) => return Some(self.reject(group, fault, changes)),
             }
         }
+        if self.rules().has(Rule::WarrantedHeirs) && group.has_false_heir(runs, &then) {
+            return Some(self.reject(group, Fault::Heir, changes));
+        }
         let is_kept = group.is_kept_whole() || !matches!(then, NextStep::Wait);
         let are_early = is_kept && !matches!(then, NextStep::Activate(_));
         if group.sealed > sealed && are_early && self.rules().has(Rule::WholeCuts) {
@@ -163,8 +167,10 @@ impl View {
             true => Counter::Copy,
             false => Counter::Authority,
         };
+        let refuses_repeats =
+            self.rules().has(Rule::CopiesHaveNoRepeats) && !group.is_taken_as_is();
         let imported = group
-            .import_awaited(checked, &new, self.time, counter, &mut self.erasures)
+            .import_awaited(checked, &new, refuses_repeats, counter, &mut self.erasures)
             .and_then(|(users, most_circles)| {
                 let head = *group.streams[&stream].head();
                 if self.rules().has(Rule::OffersEndWithStays) && stream == group.id().group.stream()
@@ -201,6 +207,22 @@ impl View {
 }
 
 impl Group {
+    /// Whether a copy that has just taken `runs`, and may be kept as it is, has an heir with no warrant.
+    /// Between two cuts, the grounds may be still to come.
+    fn has_false_heir(&self, runs: &[Checked], then: &NextStep) -> bool {
+        let Some(wide) = self.group_wide() else { return false };
+        let is_false = |circle: &Arc<Stream>| !circle.warrants_its_heirs(wide);
+        match then {
+            _ if self.is_kept_whole() => {
+                runs.iter().filter_map(|it| self.streams.get(&it.run.stream)).any(is_false)
+            }
+            NextStep::Cut { heads, .. } | NextStep::Promise(heads) | NextStep::Ready(heads) => {
+                self.streams.values().any(is_false) && self.heads_digest() == *heads
+            }
+            NextStep::Wait | NextStep::UntimedCut { .. } | NextStep::Activate(_) => false,
+        }
+    }
+
     /// Whether `run` is just the seal with which one of the copy's streams comes to this server.
     fn is_due_seal(&self, Run { stream, start, slots, .. }: &Run) -> bool {
         let own = self.tenure.server_of(self.id().number);

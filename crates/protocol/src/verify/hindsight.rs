@@ -94,7 +94,7 @@ impl Hindsight {
         self.deposed.remove(&stream);
     }
 
-    /// A server takes a copy without looking for repeats, so it answers only for its own. Nor are
+    /// A server may have taken a copy with repeats, so it answers only for its own. Nor are
     /// its own entries retried: two may be equal.
     fn check_once(&mut self, chain: &Chain, commit: &Commit) -> Result<(), Lie> {
         let header = commit.header();

@@ -167,14 +167,20 @@ impl Stream {
         Inclusion { header: self.headers[position as usize], peaks: opening.peaks, closing }
     }
 
-    pub fn warrants<'a>(&self, due: Due, slots: impl Iterator<Item = &'a Slots>) -> Vec<Entry> {
-        let all = Warrants::among(self.slots.iter().filter_map(Slot::entry));
-        all.select(due, &due.rights_in(slots), u64::MAX).0
+    pub fn warrants<'a>(
+        &self,
+        (due, wide): (Due, &Self),
+        slots: impl Iterator<Item = &'a Slots>,
+    ) -> Vec<Entry> {
+        let [own, wide] =
+            [self, wide].map(|it| Warrants::among(it.slots.iter().filter_map(Slot::entry)));
+        let Ok(entries) = due.select((&own, &wide), &due.rights_in(slots), u64::MAX);
+        entries
     }
 
     pub fn part(
         &self,
-        chain: &Chain,
+        group: &Authority,
         user: &PublicKey,
         want: Option<&Want>,
         is_open: bool,
@@ -189,9 +195,9 @@ impl Stream {
         let in_page = is_open && sent.last() == Some(&(self.size() - 1));
         let with_seal = is_open && Want::needs_seal(want, self.tip().is_group_wide());
         let page = (!sent.is_empty()).then(|| self.page_of(&sent));
-        let due = Due::at_floor(chain, self.tip().stream(), readable.start);
+        let due = Due::at_floor(&group.chain, self.tip().stream(), readable.start);
         StreamSnapshot {
-            warrants: self.warrants(due, page.iter().flat_map(Page::all_slots)),
+            warrants: self.warrants((due, group.wide()), page.iter().flat_map(Page::all_slots)),
             head: (!in_page).then(|| HeadProof {
                 header: self.header(),
                 peaks,
@@ -392,22 +398,22 @@ impl Authority {
                 streams.retain(|(_, stream)| stream.state().roster.get(&ask.user).is_some());
                 streams.sort_by_key(|(id, _)| **id != self.main());
                 let want = |id| wants.iter().find(|want| want.stream == id);
-                let parts = streams.iter().map(|(id, stream)| {
-                    (**id, stream.part(&self.chain, &ask.user, want(**id), true))
-                });
+                let parts = streams
+                    .iter()
+                    .map(|(id, stream)| (**id, stream.part(self, &ask.user, want(**id), true)));
                 (parts.collect(), joins.len())
             }
             Operation::Read(want) => (
                 vec![(
                     want.stream,
-                    self.streams[&want.stream].part(&self.chain, &ask.user, Some(want), false),
+                    self.streams[&want.stream].part(self, &ask.user, Some(want), false),
                 )],
                 0,
             ),
             Operation::Members { want, users } => {
                 let stream = &self.streams[&want.stream];
                 let membership = stream.state().roster.prove_each(users.iter().chain([&ask.user]));
-                let part = stream.part(&self.chain, &ask.user, Some(want), false);
+                let part = stream.part(self, &ask.user, Some(want), false);
                 (vec![(want.stream, StreamSnapshot { membership, ..part })], 0)
             }
             &Operation::List { stream, map, from, rows } => {
@@ -481,7 +487,11 @@ impl Authority {
             (stream.steps(from, mode), Due::in_tail(self.group(), stream.tip().stream()));
         let slots =
             steps.iter().filter_map(|it| if let Step::Slots(it) = it { Some(it) } else { None });
-        Frame::Tail(TailFrame { statement, warrants: stream.warrants(due, slots), steps })
+        Frame::Tail(TailFrame {
+            statement,
+            warrants: stream.warrants((due, self.wide()), slots),
+            steps,
+        })
     }
 }
 

@@ -29,7 +29,7 @@ fn lists_of_small_items_are_limited_as_they_decode() {
         let steps = vec![Step::Slots(Slots::default()); count];
         decodes(Frame::Tail(TailFrame { statement: statement(1, 0), steps, warrants: vec![] }))
     });
-    let part = group.wide().part(&group.chain, &id("ada"), None, false);
+    let part = group.wide().part(&group, &id("ada"), None, false);
     let snapshot = |streams| decodes(Frame::Snapshot { statement: statement(1, 0), streams });
     limit(SNAPSHOT_STREAMS_MAX, |count| snapshot(vec![part.clone(); count]));
     limit(PROOF_TOKENS_MAX, |count| {
@@ -51,7 +51,7 @@ fn all_the_lists_of_a_message_together_are_limited_as_they_decode() {
     let group = early();
     let decodes = |frame: Frame| decode_message::<Frame>(&encode(&frame)).is_ok();
     let statement = group.statement(None, Vec::new(), vec![Verdict::Joined; ENTRIES_MAX + 1]);
-    let part = group.wide().part(&group.chain, &id("ada"), None, false);
+    let part = group.wide().part(&group, &id("ada"), None, false);
     let snapshot = |tokens| {
         let part =
             StreamSnapshot { membership: MapProof(vec![Token::Empty; tokens]), ..part.clone() };

@@ -45,7 +45,7 @@ pub fn exhibits() -> Vec<(&'static str, Evidence, Result<u64, EvidenceError>)> {
     (0..3).for_each(|_| _ = longer.post("ada", message("on top")));
     let shown = |known, window| {
         let want = Want { stream: longer.main(), known, window };
-        let part = longer.wide().part(&longer.chain, &id("ada"), Some(&want), true);
+        let part = longer.wide().part(&longer, &id("ada"), Some(&want), true);
         Past::shown_in(longer.group(), longer.main(), &part).pop().unwrap()
     };
     let descent = shown(Some(EARLY), Window::NONE);

@@ -117,7 +117,13 @@ impl Target {
                 let Checked { run, links, cited } =
                     hashed.beyond(Some(&stream), &self.archive, Reach::Memory).unwrap();
                 let slots = (&run.slots, &links);
-                let imported = stream.import(&tenure.chain, slots, &cited, self.view.time, |_| {});
+                let imported = stream.import(
+                    &tenure.chain,
+                    slots,
+                    &cited,
+                    tenure.retries_time(self.view.time),
+                    |_| {},
+                );
                 imported.expect("what was accepted refolds");
             }
             stream

@@ -184,6 +184,22 @@ fn a_stream_must_begin_as_one_of_the_groups() {
 }
 
 #[test]
+fn no_copy_is_kept_with_an_heir_whose_predecessor_is_still_in_the_group() {
+    for (is_kicked, is_promised) in [(true, false), (true, true), (false, false), (false, true)] {
+        let (mut source, mut target, [stream, circle]) = copied();
+        let [heir, user] = [OWNER, GUEST].map(|who| key(who).public());
+        assert!(!is_promised || target.takes(Vec::new(), source.promise()));
+        assert!(!is_kicked || source.commit(stream, OWNER, Content::Kick { user }));
+        assert!(
+            source.join(circle, OWNER) && source.commit(circle, TENURE, Content::Removal { user })
+        );
+        assert!(source.commit(circle, TENURE, Content::PassOwnership { user: heir, record: None }));
+        assert!(target.takes(source.parts(), NextStep::Wait));
+        assert_eq!(target.restarted().takes(Vec::new(), source.ready()), is_kicked);
+    }
+}
+
+#[test]
 fn a_copy_is_ready_only_if_its_streams_agree_with_each_other_and_with_the_chain() {
     type Change = fn(&mut Source, [StreamId; 2]) -> bool;
     let stranger_in_circle: Change = |it, [_, circle]| it.join(circle, STRANGER);

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{
-    Chain, Counter, Due, Entry, Facts, JOB_ROWS, Move, Owed, Refusal, ReplayError, Slot, Slots,
-    Time, Tip, Warrants, decode,
+    Chain, Counter, Due, Entry, Facts, Hash, JOB_ROWS, Move, Owed, Refusal, ReplayError, Slot,
+    Slots, Time, Tip, Warrants, decode,
 };
 
 use super::{Stream, entry_hash, note_purge};
 use crate::history::links::{BlockLink, Links, by_block};
-use crate::history::{BLOCK_SLOTS, Block};
+use crate::history::{BLOCK_SLOTS, Block, Retries};
 use crate::parallel;
 
 /// Why recorded slots cannot be appended.
@@ -18,6 +18,8 @@ use crate::parallel;
 pub enum ImportError {
     #[error("a slot does not decode")]
     Malformed,
+    #[error("an entry is committed twice")]
+    Repeat,
     #[error(transparent)]
     Replay(#[from] ReplayError),
 }
@@ -25,6 +27,20 @@ pub enum ImportError {
 fn check_line(warrants: &Warrants, due: Due, slot: &Slot) -> Result<(), ReplayError> {
     let is_too_long = slot.entry().is_some_and(|entry| warrants.overflow(due, entry));
     if is_too_long { Err(Refusal::TooLarge.into()) } else { Ok(()) }
+}
+
+/// Whether the slot at `tip` is by the server that the copy comes from, which answers for no other's.
+fn is_sources(chain: &Chain, tip: &Tip) -> bool {
+    chain.tenure(tip.tenure()).is_some_and(|it| it.server == chain.current().server)
+}
+
+/// Fails if `slot` has a member's entry that is among the `earlier` ones. Returns that entry's hash.
+fn check_first(earlier: &Retries, slot: &Slot, tip: &Tip) -> Result<Option<Hash>, ImportError> {
+    let Some(entry) = slot.entry().filter(|it| !it.content.is_by_authority()) else {
+        return Ok(None);
+    };
+    let hashes = entry.hashes(tip.group(), tip.stream());
+    earlier.find(entry, &hashes).map_or(Ok(Some(hashes.entry)), |_| Err(ImportError::Repeat))
 }
 
 impl Stream {
@@ -39,7 +55,7 @@ impl Stream {
         now: Time,
         each: impl FnMut(&Entry),
     ) -> Result<(), ImportError> {
-        self.begin_import(chain, slots, cited, now, Counter::Copy, each)?;
+        self.begin_import(chain, slots, cited, (now, false), Counter::Copy, each)?;
         Ok(self.ledger.settle()?)
     }
 
@@ -58,13 +74,14 @@ impl Stream {
         Ok(settled?)
     }
 
-    /// The part of [`Self::import`] that takes one slot after another.
+    /// The part of [`Self::import`] that takes one slot after another. If it `refuses_repeats`, it fails
+    /// at an entry that is live at `now`, and that the chain's last server has committed again.
     pub(crate) fn begin_import(
         &mut self,
         chain: &Chain,
         (slots, links): (&Slots, &Links),
         cited: &BTreeMap<u64, Facts>,
-        now: Time,
+        (now, refuses_repeats): (Time, bool),
         counter: Counter,
         mut each: impl FnMut(&Entry),
     ) -> Result<(), ImportError> {
@@ -80,13 +97,16 @@ impl Stream {
             let opening = self.tip().opening();
             if let Some(link) = links.after(&opening).filter(|_| piece.count() == BLOCK_SLOTS) {
                 let block = Block::with_root(opening, piece, link.root);
-                self.import_linked(chain, block, link, now, read)?;
+                self.import_linked(chain, block, link, (now, refuses_repeats), read)?;
                 continue;
             }
             let mut offset = 0;
             for encoded in piece.encoded() {
                 let (facts, slot) = read(&mut self.owed, self.ledger.tip().size(), encoded)?;
                 check_line(&self.warrants, self.shared_warrants(), &slot)?;
+                if refuses_repeats && is_sources(chain, self.tip()) {
+                    check_first(&self.retries, &slot, self.tip())?;
+                }
                 let (header, _) = self.ledger.replay(chain, &slot, facts)?;
                 let end = offset + 2 + encoded.len();
                 self.push(&slot, &piece.0[offset..end], header, now);
@@ -106,13 +126,14 @@ impl Stream {
         chain: &Chain,
         block: Block,
         link: &BlockLink,
-        now: Time,
+        (now, refuses_repeats): (Time, bool),
         mut read: impl FnMut(&mut Owed, u64, &[u8]) -> Result<(Option<Facts>, Slot), ImportError>,
     ) -> Result<(), ImportError> {
         let end = Tip::open(self.tip().group(), self.tip().stream(), &link.to);
         let end = end.map_err(ReplayError::from)?;
         let is_old = end.time().saturating_add(DEADLINE_S_MAX) < now;
-        let due = self.shared_warrants();
+        let (due, refuses_repeats) =
+            (self.shared_warrants(), refuses_repeats && is_sources(chain, &end));
         let mut refold = self.ledger.refold(chain);
         refold.expect(&block.slots);
         let mut awaits_purge = self.owed.awaits(block.start()..end.size());
@@ -127,7 +148,10 @@ impl Stream {
             awaits_purge |= Slot::purge_of(encoded).is_some_and(|purge| purge < end.size());
             check_line(&self.warrants, due, &slot)?;
             refold.slot(&slot, facts)?;
-            self.retries.note(&slot, position, now, || entry_hash(&slot, &end));
+            let hashed =
+                if refuses_repeats { check_first(&self.retries, &slot, &end)? } else { None };
+            self.retries
+                .note(&slot, position, now, || hashed.unwrap_or_else(|| entry_hash(&slot, &end)));
             slot.entry().inspect(|entry| self.warrants.note(entry, position));
             note_purge(&slot, position, &mut self.purges, &mut self.expired);
         }

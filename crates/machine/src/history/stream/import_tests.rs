@@ -210,7 +210,8 @@ fn a_warrant_in_a_block_that_was_damaged_at_an_upgrade_is_found_once_that_is_men
 
     let purge = Slots::from_iter(&story.slots[PURGED_AT..=PURGED_AT]);
     let due = stream.shared_warrants();
-    let warrants = || Reader::new(&stream, &archive, Reach::Bulk).warrants(due, [&purge], u64::MAX);
+    let warrants =
+        || Reader::new(&stream, &archive, Reach::Bulk).warrants((due, &stream), [&purge], u64::MAX);
     assert_eq!(warrants(), Err(ReadError::Unreadable));
     put(encode(&first));
     assert_eq!(warrants(), Ok(Vec::from_iter(story.slots[0].entry().unwrap().stripped())));

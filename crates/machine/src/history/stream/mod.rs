@@ -431,17 +431,18 @@ impl Stream {
     }
 
     /// Rebuilds the retry index of a restored stream, from the position that was saved for it.
-    /// Earlier formats saved one that may lie past a leave, so theirs is found by the blocks' times.
+    /// Where that may be too late, it `searches` back from there by the blocks' times.
     pub fn recall_retries(
         &mut self,
         archive: &Archive,
-        (mut from, format): (u64, u32),
+        (mut from, searches): (u64, bool),
         now: Time,
     ) -> Result<(), ReadError> {
         if self.tip().time().saturating_add(DEADLINE_S_MAX) < now {
             return Ok(());
         }
-        while format < 3 && from > 0 {
+        let now = now.max(self.tip().time());
+        while searches && from > 0 {
             let block = Reader::new(self, archive, Reach::Bulk).block((from - 1) / BLOCK_SLOTS)?;
             from = block.start();
             if block.opening.time.saturating_add(DEADLINE_S_MAX) < now {

@@ -1,6 +1,6 @@
 //! Finds a stream's warrants and its members' first stays, in indexes that earlier releases did not keep.
 
-use guildhall_protocol::{Due, Entry, PublicKey, Right, Slot, Slots, Warrants};
+use guildhall_protocol::{Due, Entry, Grantor, PublicKey, Right, Slot, Slots, Source, Warrants};
 
 use super::Stream;
 use crate::history::{Archive, BLOCK_SLOTS, Reach, ReadError, Reader, blocks_of, stored_slot};
@@ -45,25 +45,58 @@ impl Stream {
         let unread = self.unread.get_min().map(|(block, ())| block * BLOCK_SLOTS);
         self.state().turns.get(user).map(|it| it.first_joined).into_iter().chain(unread).min()
     }
+
+    /// Whether an heir of this circle at `position` has a warrant, given the group-`wide` stream.
+    pub(crate) fn allows_heir(&self, position: u64, wide: &Self) -> bool {
+        self.warrants.allows_heir(self.shared_warrants(), position, &wide.warrants)
+    }
+
+    /// Whether that is so of every heir that it has had.
+    pub(crate) fn warrants_its_heirs(&self, wide: &Self) -> bool {
+        self.warrants.successions().all(|position| self.allows_heir(position, wide))
+    }
+}
+
+impl Grantor for Reader<'_> {
+    type Error = ReadError;
+
+    fn index(&self) -> &Warrants {
+        &self.stream.warrants
+    }
+
+    fn first(&self, right: Right) -> Result<Option<Source>, ReadError> {
+        if let Some(source) = self.index().entries.get(&right) {
+            return Ok(Some(source.clone()));
+        }
+        let state = self.stream.state();
+        let position = match right {
+            Right::Joined(user) => {
+                let earlier = state.turns.get(&user).map(|it| it.first_joined);
+                earlier.or(state.roster.get(&user).map(|it| it.joined))
+            }
+            _ => self.index().grounds.get(&right).copied(),
+        };
+        let mut read = Warrants::default();
+        if let Some(position) = position {
+            self.slot(position)?.entry().inspect(|entry| read.keep(entry, position));
+        } else {
+            for &block in self.stream.unread.keys() {
+                note_all(block, &self.block(block)?.slots, |entry, at| read.keep(entry, at));
+            }
+        }
+        Ok(read.entries.remove(&right))
+    }
 }
 
 impl Reader<'_> {
-    /// The warrants that are `due` with `slots`, which lie before `end`.
+    /// The warrants that are `due` with `slots`, which lie before `end`. `wide` is the group-wide stream.
     pub fn warrants<'a>(
         &self,
-        due: Due,
+        (due, wide): (Due, &Stream),
         slots: impl IntoIterator<Item = &'a Slots>,
         end: u64,
     ) -> Result<Vec<Entry>, ReadError> {
-        let rights: Vec<Right> = due.rights_in(slots);
-        let (found, is_whole) = self.stream.warrants.select(due, &rights, end);
-        if is_whole || self.stream.unread.is_empty() {
-            return Ok(found);
-        }
-        let mut warrants = self.stream.warrants.clone();
-        for &block in self.stream.unread.keys() {
-            note_all(block, &self.block(block)?.slots, |entry, at| warrants.note(entry, at));
-        }
-        Ok(warrants.select(due, &rights, end).0)
+        let [own, wide] = [self.stream, wide].map(|it| Reader::new(it, self.archive, self.reach));
+        due.select((&own, &wide), &due.rights_in(slots), end)
     }
 }

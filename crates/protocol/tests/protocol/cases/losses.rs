@@ -40,7 +40,31 @@ pub fn reopened() -> Authority {
     group
 }
 
+/// Ben has become the owner on a rival branch, which he leaves for this one. No record here passes it to him.
+fn overruled() -> Authority {
+    let (mut group, server) = (early(), id("server 0"));
+    let standing = key("olga").sign(group.chain.amendment(Provision::StandingOrder(true)));
+    let shared =
+        group.chain.appended(&[Record::amendment(standing, None, &tenure_key(0))]).unwrap();
+    let loss = shared.loss((server, tenure_key(1).public()), 1, group.time, None);
+    group.chain = shared.clone().appended(&[Record::Loss(key("server 0").sign(loss))]).unwrap();
+    let change = key("olga").sign(shared.owner_change(id("ben")));
+    let rival = shared.appended(&[Record::owner(change, &tenure_key(0))]).unwrap();
+    let order = Some(key("ben").sign(rival.loss_order_for(server, &group.chain)));
+    let loss = group.chain.loss((server, tenure_key(2).public()), 2, group.time, order);
+    group.chain = group.chain.appended(&[Record::Loss(key("server 0").sign(loss))]).unwrap();
+    let Content::Loss { first_lost, owner, .. } = loss_slot(&group, group.main()) else {
+        unreachable!()
+    };
+    group.post("tenure 2", Content::Loss { tenure: 2, first_lost, owner });
+    group
+}
+
 pub(super) fn add(cases: &mut Cases) {
+    let mut group = overruled();
+    group.post("ben", purge(14..15));
+    cases.honest("loss: a purge by an owner from another branch", group.newest(1));
+
     let (group, main) = (reopened(), early().main());
     cases.honest("loss: a page across it", group.newest(50));
     cases.honest("loss: an open", group.open(None));

@@ -11,6 +11,7 @@ pub(super) fn add(cases: &mut Cases) {
     expiries(cases);
     floors(cases);
     circles(cases);
+    heirs(cases);
 }
 
 fn role(user: &str, role: Role) -> Content {
@@ -173,4 +174,59 @@ fn circles(cases: &mut Cases) {
     cases.relay("Warrant", "warrant: another circle's creation", &page, |it| {
         *it.warrants() = Vec::from_iter(group.streams[&other].slots[0].entry().cloned());
     });
+}
+
+/// Ben owns the circle, and Ada is in it.
+fn heirs(cases: &mut Cases) {
+    let circle = early().circle();
+    let purged_by_heir = |mut group: Authority, heir: &str| {
+        let succession = Content::PassOwnership { user: id(heir), record: None };
+        group.write("tenure 0", circle, Content::Removal { user: id("ben") });
+        group.force(circle, group.entry(&key("tenure 0"), circle, succession), |_| {});
+        group.force(circle, group.entry(&key(heir), circle, purge(5..6)), |_| {});
+        group.read(circle, 5, 1)
+    };
+    cases.signed(
+        "Warrant",
+        "heir: while the owner is in the group",
+        purged_by_heir(early(), "ada"),
+    );
+    cases.signed("Warrant", "heir: a puppet, with no grounds", purged_by_heir(early(), "mallory"));
+    let mut group = early();
+    force(&mut group, "mallory", Content::Kick { user: id("ben") });
+    cases.signed(
+        "Warrant",
+        "heir: of an owner whom a puppet put out",
+        purged_by_heir(group, "ada"),
+    );
+
+    let mut group = early();
+    group.post("olga", role("cy", Role::Moderator));
+    group.post("cy", Content::Ban { user: id("ben") });
+    let honest = purged_by_heir(group.clone(), "ada");
+    cases.honest("heir: of an owner whom a moderator put out", honest.clone());
+    cases.relay("Warrant", "heir: with somebody else's going", &honest, |it| {
+        it.warrants()[1] = group.entry(&key("cy"), group.main(), Content::Leave);
+    });
+    cases.relay("Author", "heir: with a forged going", &honest, |it| {
+        let leave = group.entry(&key("mallory"), group.main(), Content::Leave);
+        it.warrants()[1] = Entry { author: id("ben"), ..leave };
+    });
+    cases.signed("Warrant", "heir: whom nobody let in", purged_by_heir(group.clone(), "mallory"));
+
+    let joined = |maker: &str, prover: &str| {
+        let (mut group, invite) = (group.clone(), id("door"));
+        let terms = InviteTerms { expires: group.time + 1000, uses: None };
+        let mut join = Content::join(group.group(), circle, &key(prover), id("cy"), <_>::default());
+        if let Content::Join { invite: named, .. } = &mut join {
+            *named = invite;
+        }
+        for (author, content) in [(maker, Content::Invite { key: invite, terms }), ("cy", join)] {
+            group.force(circle, group.entry(&key(author), circle, content), |_| {});
+        }
+        purged_by_heir(group, "cy")
+    };
+    cases.honest("heir: who joined by a link", joined("ben", "door"));
+    cases.signed("Warrant", "heir: who joined by a puppet's link", joined("mallory", "door"));
+    cases.signed("Author", "heir: who joined without the link", joined("ben", "mallory"));
 }

@@ -314,18 +314,74 @@ fn a_copy_is_refused_if_a_purge_that_was_foretold_does_not_come() {
     }
 }
 
-/// A stated limit.
+/// The two are in requests of their own, and their deadline has long passed.
 #[test]
-fn a_target_takes_a_copy_that_has_an_entry_twice() {
+fn a_target_takes_no_copy_that_has_an_entry_twice() {
+    for meanwhile in ["nothing", "a purge", "a restart", "a refill", "the owner accepts a loss"] {
+        run(async {
+            let mut source = Source::new(10 * DEADLINE_S_MAX).await;
+            let (wide, is_accepted) = (source.wide(), meanwhile == "the owner accepts a loss");
+            let entry = source.commit("owner", wide, text("once"));
+            if meanwhile == "a purge" {
+                let EntryHashes { entry, author, .. } =
+                    entry.entry.hashes(source.chain.group(), wide);
+                source.commit("owner", wide, Content::Purge { ranges: Vec::from_iter(Some(1..2)) });
+                source.streams.get_mut(&wide).unwrap().1[1] =
+                    Slot::Withheld { time: source.time, author, entry, purge: 2 };
+            }
+            source.offer().await;
+            let tip = source.streams[&wide].0.tip();
+            let head = Head { stream: wide, position: tip.size() - 1, id: tip.previous() };
+            let terms =
+                Terms { heads: Vec::from_iter((!is_accepted).then_some(head)), ..Terms::default() };
+            let (server, records) = (source.scene.first.key(), source.chain.records().to_vec());
+            let mandate = Mandate {
+                server,
+                group: source.chain.group(),
+                records,
+                attempt: 1,
+                terms: Some(terms),
+            };
+            let mandate = Request::Mandate(key_of("owner").sign(mandate));
+            assert!(matches!(
+                source.caller.call((&source.scene.first, 0), &mandate).await,
+                Frame::Done
+            ));
+            source.step(source.copy(usize::MAX, NextStep::Wait)).await;
+            let target = &source.scene.first;
+            if matches!(meanwhile, "a restart" | "a refill") {
+                sleep(seconds(70)).await;
+                target.crash(0);
+                if meanwhile == "a refill" {
+                    target.node(0).disk().wipe();
+                }
+                target.start(0).await;
+                target.settle().await;
+            }
+            source.commit("owner", wide, text("between"));
+            let answer = source.step(source.copy(1, NextStep::Wait)).await;
+            assert!(!matches!(answer, PeerFrame::No), "{meanwhile}");
+            source.append(entry);
+            let answer = source.step(source.copy(1, NextStep::Wait)).await;
+            assert_eq!(!matches!(answer, PeerFrame::No), is_accepted, "{meanwhile}: {answer:?}");
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "K62: the target cannot call that home")]
+fn a_target_takes_no_copy_without_the_address_of_a_members_home() {
     run(async {
-        let mut source = Source::new(DEADLINE_S_MAX + 100).await;
-        let entry = source.commit("owner", source.wide(), text("once"));
-        source.append(entry);
+        let mut source = Source::new(0).await;
+        source.commit("owner", source.wide(), Content::SetHome(Some(key_of("home").public())));
         source.offer().await;
         let heads = vec![source.streams[&source.wide()].0.tip().previous()];
         let heads = hash(Tag::Server, &("heads", source.chain.group(), heads));
         let answer = source.step(source.copy(usize::MAX, NextStep::Ready(heads))).await;
-        assert!(matches!(answer, PeerFrame::Ready { .. }), "{answer:?}");
+        assert!(
+            !matches!(answer, PeerFrame::Ready { .. }),
+            "K62: the target cannot call that home"
+        );
     });
 }
 

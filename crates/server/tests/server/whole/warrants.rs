@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use guildhall_client::{Options, View};
 use guildhall_protocol::verify::{AuthorCheck, CheckAll};
 use guildhall_protocol::{
-    Claim, Content, Entry, Frame, Operation, Policy, Role, Setting, StreamId, TailMode, Want,
-    Window,
+    Claim, Content, Entry, Frame, InviteTerms, Operation, Policy, Role, Setting, StreamId,
+    TailMode, Want, Window,
 };
 
 use crate::harness::*;
@@ -172,5 +172,72 @@ fn a_purge_that_arrives_with_its_author_s_step_down_is_a_moderator_s() {
             scene.owner.purge(circle, Vec::from_iter(Some(spam..spam + 1)))
         );
         assert_eq!(passed.unwrap().position() + 1, purged.unwrap().position());
+    });
+}
+
+/// Each heir came by a link or an offer, and each owner goes in another way. All that lies in old blocks.
+#[test]
+fn an_heirs_warrant_shows_why_they_own_the_circle_after_restarts_and_a_handoff() {
+    run(async {
+        let scene = Scene::new(Policy::SinceJoin).await;
+        let (home, moderator) = (scene.home("home").await, scene.member().await);
+        scene.owner.set_role(scene.stream, moderator.id, Role::Moderator).await.unwrap();
+        let mut owner = scene.member().await;
+        let id = owner.group.create_circle("circle", Policy::SinceJoin).await.unwrap();
+        let mut sites = Vec::new();
+        for step in ["is banned", "leaves the circle", "leaves the group", "is kicked"] {
+            let heir = scene.member().await;
+            let readers = [scene.member().await, scene.resident(&home).await];
+            scene.join(&readers[1]).await;
+            let door = key_of(step);
+            let terms = InviteTerms { expires: u32::MAX, uses: None };
+            let join = Content::join(scene.owner.id(), id, &door, heir.id, <_>::default());
+            let (invite, entrance) = match step.starts_with("is") {
+                true => (Content::Invite { key: door.public(), terms }, join),
+                false => (Content::Offer { user: heir.id }, Content::Accept),
+            };
+            owner.group.write(id, invite).await.unwrap();
+            heir.group.write(id, entrance).await.unwrap();
+            let (by, stream, going) = match step {
+                "is banned" => (&moderator, scene.stream, Content::Ban { user: owner.id }),
+                "is kicked" => (&moderator, scene.stream, Content::Kick { user: owner.id }),
+                "leaves the circle" => (&owner, id, Content::Leave),
+                _ => (&owner, scene.stream, Content::Leave),
+            };
+            by.group.write(stream, going).await.unwrap();
+            scene.chatter(70).await;
+            for _ in 0..70 {
+                heir.group.send_text(id, "kept").await.unwrap();
+            }
+            match step {
+                "is banned" => {
+                    sleep(seconds(40)).await;
+                    scene.first.crash_all();
+                    scene.first.start_all().await;
+                }
+                "is kicked" => sites.push(scene.hand_off("second").await),
+                _ => {}
+            }
+            for user in &readers {
+                heir.group.write(id, Content::Offer { user: user.id }).await.unwrap();
+                user.group.write(id, Content::Accept).await.unwrap();
+                let mut session = user.group.resume(&View::default()).await.unwrap();
+                catch_up(&mut session).await;
+                let spam = user.group.send_text(id, "spam").await.unwrap().position();
+                let purge = heir.group.purge(id, Vec::from_iter(Some(spam..spam + 1))).await;
+                let last = purge.unwrap().position();
+                reach(&mut session, id, last).await;
+                assert_eq!(history(&user.group, id).await.last().unwrap().position(), last);
+                let lies = user.group.take_incidents().into_iter().map(|it| format!("{it:?}"));
+                assert_eq!(lies.filter(|it| it.contains("Lie")).count(), 0, "{step}");
+                if sites.is_empty() {
+                    let (shown, bytes) = warrants(&scene, user, id).await;
+                    println!("{step}: {} entries, {bytes} bytes", shown.len());
+                    assert!(shown.iter().any(|it| it.removes() == Some(owner.id)), "{step}");
+                }
+                user.group.write(id, Content::Leave).await.unwrap();
+            }
+            owner = heir;
+        }
     });
 }
